@@ -1,0 +1,28 @@
+// Package wire reads and writes the RTP and RTCP packets of the media path
+// without allocating.
+package wire
+
+// The relay makes every SDP offer, so these are the same for everyone and no
+// packet needs rewriting.
+const (
+	PayloadTypeOpus = 111
+	PayloadTypeVP8  = 96
+	PayloadTypeRTX  = 97
+
+	ExtensionAudioLevel   = 1
+	ExtensionAbsSendTime  = 3 // publisher to relay
+	ExtensionTransportSeq = 5 // relay to subscriber
+
+	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.
+	RelaySSRC = 0x62726c79
+)
+
+const (
+	// MaxPacket is the largest plain RTP or RTCP packet accepted. With the
+	// relay's additions, SRTP, UDP and IPv6 it still fits 1,500 bytes.
+	MaxPacket = 1420
+	// TagSize is what AES-GCM adds to an RTP packet.
+	TagSize = 16
+	// IPOverhead is the IPv4 and UDP headers, which use up a link as well.
+	IPOverhead = 28
+)
