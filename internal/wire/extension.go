@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The two forms of header extension block (RFC 8285).
+const (
+	oneByteProfile     = 0xbede
+	twoByteProfile     = 0x1000
+	twoByteProfileMask = 0xfff0
+	oneByteStop        = 15
+)
+
+// Extensions holds the elements that Brightrelay reads.
+type Extensions struct {
+	HasAbsSendTime, HasTransportSeq bool
+	AbsSendTime                     uint32 // 24 bits; see AbsSendTime
+	TransportSeq                    uint16
+}
+
+// ParseExtensions reads a header that ParseRTP accepted. It fails unless an
+// element can be appended to the block and later removed without a trace.
+func ParseExtensions(header []byte) (e Extensions, ok bool) {
+	if header[0]&extensionBit == 0 {
+		return e, true
+	}
+	block := header[extensionStart(header):]
+	profile, elements := binary.BigEndian.Uint16(block), block[4:]
+	twoByte := profile&twoByteProfileMask == twoByteProfile
+	if len(elements) == 0 || !twoByte && profile != oneByteProfile {
+		return e, false
+	}
+	for len(elements) > 0 {
+		id, start, size := elements[0]>>4, 1, int(elements[0]&0x0f)+1
+		switch {
+		case elements[0] == 0: // padding
+			size = 0
+		case twoByte && len(elements) >= 2:
+			id, start, size = elements[0], 2, int(elements[1])
+		case twoByte || id == 0 || id == oneByteStop:
+			return e, false
+		}
+		if start+size > len(elements) {
+			return e, false
+		}
+		value := elements[start : start+size]
+		switch {
+		case id == ExtensionAbsSendTime && size == 3:
+			e.HasAbsSendTime, e.AbsSendTime = true, uint24(value)
+		case id == ExtensionTransportSeq && size == 2:
+			e.HasTransportSeq, e.TransportSeq = true, binary.BigEndian.Uint16(value)
+		case id == ExtensionTransportSeq:
+			return e, false
+		}
+		elements = elements[start+size:]
+	}
+	return e, true
+}
+
+// AppendTransportSeq adds one word with the transport-wide sequence number to
+// header, which must end where its payload would start.
+func AppendTransportSeq(header []byte, seq uint16) []byte {
+	hi, lo := byte(seq>>8), byte(seq)
+	header, twoByte := growBlock(header)
+	if twoByte {
+		return append(header, ExtensionTransportSeq, 2, hi, lo)
+	}
+	return append(header, ExtensionTransportSeq<<4|1, hi, lo, 0)
+}
+
+// TransportSeqSize is how many bytes AppendTransportSeq adds to this header.
+func TransportSeqSize(header []byte) int {
+	if header[0]&extensionBit == 0 {
+		return 8
+	}
+	return 4
+}
+
+// RemoveTransportSeq undoes AppendTransportSeq in place, and returns the
+// shorter packet. The packet must have the element.
+func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) {
+	length, removed := packet[extensionStart(packet)+2:], 4
+	words := binary.BigEndian.Uint16(length) - 1
+	binary.BigEndian.PutUint16(length, words)
+	if words == 0 {
+		packet[0] &^= extensionBit
+		removed += 4
+	}
+	h.HeaderSize -= removed
+	copy(packet[removed:], packet[:h.HeaderSize])
+	return packet[removed:], h
+}
+
+// AppendAbsSendTime adds the send time to a header with no two-byte extensions.
+func AppendAbsSendTime(header []byte, now time.Duration) []byte {
+	t := AbsSendTime(now)
+	header, _ = growBlock(header)
+	return append(header, ExtensionAbsSendTime<<4|2, byte(t>>16), byte(t>>8), byte(t))
+}
+
+// The abs-send-time element counts 2^18 ticks a second in 24 bits.
+const (
+	absSendTimeShift  = 18
+	absSendTimePeriod = 64 * time.Second
+)
+
+// AbsSendTime encodes a time as the abs-send-time element does.
+func AbsSendTime(t time.Duration) uint32 {
+	return uint32(t % absSendTimePeriod << absSendTimeShift / time.Second)
+}
+
+// ExtendAbsSendTime returns the time nearest to reference that encodes as ticks.
+func ExtendAbsSendTime(reference time.Duration, ticks uint32) time.Duration {
+	ahead := (time.Duration(ticks)*time.Second>>absSendTimeShift - reference) % absSendTimePeriod
+	const half = absSendTimePeriod / 2
+	return reference + (ahead+absSendTimePeriod+half)%absSendTimePeriod - half
+}
+
+// growBlock makes the extension block's length one word more, and starts a block if there is none.
+func growBlock(header []byte) (_ []byte, twoByte bool) {
+	if header[0]&extensionBit == 0 {
+		header[0] |= extensionBit
+		return binary.BigEndian.AppendUint32(header, oneByteProfile<<16|1), false
+	}
+	block := header[extensionStart(header):]
+	binary.BigEndian.PutUint16(block[2:], binary.BigEndian.Uint16(block[2:])+1)
+	return header, binary.BigEndian.Uint16(block) != oneByteProfile
+}
+
+func extensionStart(header []byte) int { return FixedHeaderSize + 4*int(header[0]&0x0f) }
+
+func uint24(b []byte) uint32 { return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2]) }
