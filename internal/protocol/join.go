@@ -1,0 +1,83 @@
+package protocol
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// Path is where every node accepts participants' WebSockets.
+	Path = "/v1/signal"
+	// Subprotocol names this version of the protocol.
+	Subprotocol = "brightrelay.v1"
+
+	// The token travels as a second subprotocol: it is the only header that a
+	// browser can set, and proxies do not log it as they do a URL.
+	tokenPrefix = "token."
+)
+
+var clientPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,40}$`)
+
+// Join is what a client says in its WebSocket handshake.
+type Join struct {
+	Token string
+	// Client is random, and the same for all sessions of one stay in a lesson.
+	Client string
+	// Age is the time since that stay began. Of a member's clients, the youngest stays.
+	Age time.Duration
+	// Epoch is the highest that the client has seen, or zero.
+	Epoch uint64
+}
+
+// URL returns the address to dial at the node with the given http or https base URL.
+func (j Join) URL(base string) string {
+	query := url.Values{
+		"client": {j.Client},
+		"age":    {strconv.FormatInt(j.Age.Milliseconds(), 10)},
+		"epoch":  {strconv.FormatUint(j.Epoch, 10)},
+	}
+	if rest, ok := strings.CutPrefix(base, "http"); ok {
+		base = "ws" + rest
+	}
+	return strings.TrimSuffix(base, "/") + Path + "?" + query.Encode()
+}
+
+// Subprotocols returns the list to offer when dialling.
+func (j Join) Subprotocols() []string { return []string{Subprotocol, tokenPrefix + j.Token} }
+
+// ParseJoin reads a Join from a handshake.
+func ParseJoin(r *http.Request) (Join, *Error) {
+	offered := strings.FieldsFunc(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","),
+		func(c rune) bool { return c == ',' || c == ' ' })
+	if !slices.Contains(offered, Subprotocol) {
+		return Join{}, NewError(CodeBadVersion, "offer the subprotocol "+Subprotocol)
+	}
+	query := r.URL.Query()
+	join := Join{Client: query.Get("client")}
+	for _, name := range offered {
+		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
+			join.Token = token
+		}
+	}
+	if join.Token == "" {
+		return Join{}, NewError(CodeBadToken, "offer the token as the subprotocol "+tokenPrefix+"TOKEN")
+	}
+	if !clientPattern.MatchString(join.Client) {
+		return Join{}, NewError(CodeBadMessage, "client must be 8 to 40 letters, digits, _ or -")
+	}
+	age, err := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 32)
+	if err != nil {
+		return Join{}, NewError(CodeBadMessage, "age must be a whole number of milliseconds")
+	}
+	join.Age = time.Duration(age) * time.Millisecond
+	if join.Epoch, err = strconv.ParseUint(cmp.Or(query.Get("epoch"), "0"), 10, 64); err != nil {
+		return Join{}, NewError(CodeBadMessage, "epoch must be a whole number")
+	}
+	return join, nil
+}

@@ -1,0 +1,161 @@
+// Package protocol defines the signalling messages between a participant and a
+// relay. docs/protocol.md says when each is sent, and what a client must do.
+package protocol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MaxMessageBytes is several times the answer of a browser in a full room.
+const MaxMessageBytes = 64 << 10
+
+// The timers of a client.
+const (
+	// RedialAfter is when a WebSocket that has not spoken gets a rival. TCP
+	// itself would wait a second for a lost SYN.
+	RedialAfter = 500 * time.Millisecond
+	// SuspectAfter is a silence that spans two of the owner's keepalives.
+	SuspectAfter = 250 * time.Millisecond
+	// UnreachableAfter is how long the owner's WebSocket may take to open.
+	UnreachableAfter = 2 * time.Second
+	// ProbeEvery keeps enough segments in flight for TCP's fast retransmit.
+	ProbeEvery = 50 * time.Millisecond
+	// ComplainAfter is how long the standby alone must answer. When a client's
+	// own outage ends, the owner's packets are back well within it.
+	ComplainAfter = 500 * time.Millisecond
+)
+
+// Type says which of a Message's fields are set.
+type Type string
+
+// Messages from a relay, with their fields.
+const (
+	TypeRoute   Type = "route"   // Route
+	TypeWelcome Type = "welcome" // Relay, Room, Member, ICEServers
+	TypeOffer   Type = "offer"   // ID, SDP, Streams
+	TypeRoster  Type = "roster"  // People
+	TypePaused  Type = "paused"  // Member
+	TypeResumed Type = "resumed" // Member
+	TypeQuality Type = "quality" // Quality
+	TypeUnheard Type = "unheard"
+	TypeHeard   Type = "heard"
+	TypeToken   Type = "token" // Token
+	TypePong    Type = "pong"  // ID
+	TypeError   Type = "error" // Error
+)
+
+// Messages from a client, with their fields.
+const (
+	TypeAnswer   Type = "answer"   // ID, SDP
+	TypeState    Type = "state"    // State
+	TypeSwitched Type = "switched" // Epoch
+	TypePing     Type = "ping"     // ID
+	TypeComplain Type = "complain" // Epoch
+	TypeLeave    Type = "leave"
+)
+
+// Message is one WebSocket text message, in either direction.
+type Message struct {
+	Type       Type        `json:"type"`
+	ID         uint64      `json:"id,omitempty"`
+	Epoch      uint64      `json:"epoch,omitempty"`
+	Route      *Route      `json:"route,omitempty"`
+	Relay      string      `json:"relay,omitempty"`
+	Room       string      `json:"room,omitempty"`
+	Member     string      `json:"member,omitempty"`
+	ICEServers []ICEServer `json:"ice_servers,omitempty"`
+	SDP        string      `json:"sdp,omitempty"`
+	Streams    []Stream    `json:"streams,omitempty"`
+	People     []Person    `json:"people,omitempty"`
+	State      *State      `json:"state,omitempty"`
+	Quality    *Quality    `json:"quality,omitempty"`
+	Token      string      `json:"token,omitempty"`
+	Error      *Error      `json:"error,omitempty"`
+}
+
+// Route says which relays serve a room.
+type Route struct {
+	Epoch    uint64 `json:"epoch"`    // rises with each change of owner
+	Revision int64  `json:"revision"` // orders the routes of one epoch
+	Owner    Relay  `json:"owner"`
+	Standby  *Relay `json:"standby,omitempty"`
+}
+
+// After reports whether r replaces old.
+func (r Route) After(old Route) bool {
+	if r.Epoch != old.Epoch {
+		return r.Epoch > old.Epoch
+	}
+	return r.Revision > old.Revision
+}
+
+// Relay is a node as its clients see it.
+type Relay struct {
+	ID  string `json:"id"`
+	URL string `json:"url"` // a base URL, as Join.URL takes
+}
+
+// ICEServer has the shape of a browser's RTCIceServer.
+type ICEServer struct {
+	URLs       []string `json:"urls"`
+	Username   string   `json:"username,omitempty"`
+	Credential string   `json:"credential,omitempty"`
+}
+
+// Stream says where an offer carries another member's tracks. The mid and SSRCs
+// of a track that the member does not publish are empty.
+type Stream struct {
+	Member       string `json:"member"`
+	AudioMid     string `json:"audio_mid,omitempty"`
+	VideoMid     string `json:"video_mid,omitempty"`
+	AudioSSRC    uint32 `json:"audio_ssrc,omitempty"`
+	VideoSSRC    uint32 `json:"video_ssrc,omitempty"`
+	VideoRTXSSRC uint32 `json:"video_rtx_ssrc,omitempty"`
+}
+
+// Person is one connected member.
+type Person struct {
+	Member string `json:"member"`
+	Name   string `json:"name"`
+	Role   string `json:"role"` // "tutor" or "student"
+	State  State  `json:"state"`
+}
+
+// State is what a member says about their own tracks.
+type State struct {
+	AudioMuted bool `json:"audio_muted"`
+	VideoMuted bool `json:"video_muted"`
+	Screen     bool `json:"screen"` // the video shows a screen, not the camera
+}
+
+// Quality describes the receiver's own link. Counts run from the session's start.
+type Quality struct {
+	Level             string  `json:"level"` // "good", "fair" or "poor"
+	Loss              float64 `json:"loss"`
+	UplinkLoss        float64 `json:"uplink_loss"`
+	EstimateBps       int     `json:"estimate_bps"`
+	UplinkEstimateBps int     `json:"uplink_estimate_bps"`
+	RTTMillis         int64   `json:"rtt_ms"`
+	Resends           uint64  `json:"resends"`
+	Refusals          uint64  `json:"refusals"`
+}
+
+// Decode parses a message, and checks that it has the object that its type
+// needs. Unknown types and fields pass, so that either side may be the newer.
+func Decode(data []byte) (Message, error) {
+	var m Message
+	if err := json.Unmarshal(data, &m); err != nil {
+		return Message{}, fmt.Errorf("not a JSON message: %w", err)
+	}
+	if m.Type == "" {
+		return Message{}, errors.New(`the message has no "type"`)
+	}
+	if m.Type == TypeRoute && m.Route == nil || m.Type == TypeState && m.State == nil ||
+		m.Type == TypeQuality && m.Quality == nil || m.Type == TypeError && m.Error == nil {
+		return Message{}, fmt.Errorf("a %[1]s message needs the field %[1]q", m.Type)
+	}
+	return m, nil
+}
