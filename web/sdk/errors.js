@@ -1,0 +1,13 @@
+/** Why a join, a lesson or a device failed. Programs read `code`; `message` is for logs. */
+export class LessonError extends Error {
+  /**
+   * @param {string} code
+   * @param {string} message
+   * @param {ErrorOptions} [options]
+   */
+  constructor(code, message, options) {
+    super(message, options);
+    this.name = "LessonError";
+    this.code = code;
+  }
+}

@@ -1,0 +1,1 @@
+export { LessonError } from "./errors.js";

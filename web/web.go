@@ -1,0 +1,40 @@
+// Package web embeds and serves what runs in a browser: the SDK, the classroom
+// page and the operator's page.
+package web
+
+import (
+	"embed"
+	"net/http"
+)
+
+//go:embed sdk/*.js pages
+var files embed.FS
+
+// contentPolicy allows only our own code. The classroom signals to every node
+// of the cluster, so its WebSockets may go to any host.
+const contentPolicy = "default-src 'self'; connect-src 'self' ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Handler serves the classroom at /, the operator's page at /operator and the
+// SDK, to any origin, under /sdk/. None of them holds data: that needs a token
+// or the API key.
+func Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", file("pages/classroom.html"))
+	mux.Handle("GET /operator", file("pages/operator.html"))
+	mux.Handle("GET /pages/{name}", http.FileServerFS(files))
+	mux.HandleFunc("GET /sdk/{name}", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		http.FileServerFS(files).ServeHTTP(w, r)
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", contentPolicy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		// An upgrade must not leave a browser with modules of two versions.
+		w.Header().Set("Cache-Control", "no-cache")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func file(name string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, name) }
+}
