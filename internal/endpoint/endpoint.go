@@ -1,0 +1,244 @@
+// Package endpoint is the client's side of one RTP connection. It paces, resends,
+// asks and reports as Chromium does, and no better, so that what is measured with
+// it holds for browsers.
+//
+// It has no socket, clock, lock or goroutine, and does not allocate once its
+// buffers have grown. Times are durations since any fixed origin, above zero.
+package endpoint
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Tracks are the SSRCs of one publisher. Zero means not published.
+type Tracks struct{ Audio, Video, VideoRTX uint32 }
+
+// Output is the connection. A packet is valid only during the call.
+type Output interface {
+	// SendRTP encrypts under the given SRTP index. An index that repeats comes
+	// with the same bytes.
+	SendRTP(packet []byte, index uint64)
+	SendRTCP(packet []byte)
+}
+
+// Encoder is the source of the published video.
+type Encoder interface {
+	RequestKeyframe(now time.Duration)
+	// SetTarget gives the rate of payload to aim for, in bits a second.
+	SetTarget(bps int)
+}
+
+// Quirks are ways to behave worse than a browser, for testing a relay.
+type Quirks struct {
+	NACKDelay      time.Duration // NACKs leave this late
+	NACKEverything int           // each packet is NACKed this many times, received or not
+	NoFeedback     bool          // no arrival is reported
+	KeyframeEvery  time.Duration // keyframes are asked for this often, needed or not
+}
+
+// Config describes an Endpoint.
+type Config struct {
+	Tracks  Tracks
+	Output  Output
+	Encoder Encoder // may be nil if no video is published
+	// VideoBps is the full rate of the video's payload, which sets the pace.
+	VideoBps int
+	// Adapts lowers the rate on REMB and on reported loss.
+	Adapts bool
+	// FirstSeq, if set, starts the numbering of audio and video.
+	FirstSeq *uint16
+	Quirks   Quirks
+	Seed     uint64
+}
+
+// Packet is a subscribed packet as its publisher sent it, delivered once.
+type Packet struct {
+	wire.RTP
+	Bytes   []byte // the whole packet, valid only during the call
+	Payload []byte // part of Bytes
+	Video   bool
+	Resent  bool // it came as RTX
+	// MissedAt is when a later packet showed this one to be missing, or zero.
+	MissedAt time.Duration
+}
+
+// Stats counts from the start of the connection.
+type Stats struct {
+	RTT       time.Duration
+	TargetBps int
+
+	PacketsSent, PacketsResent  uint64
+	NACKedTooOld, NACKedTooSoon uint64 // numbers that were asked for and not resent
+	QueueOverflows              uint64 // packets dropped because the pacer was far behind
+
+	PacketsReceived, Duplicates uint64
+	NACKsSent, PLIsSent         uint64 // NACKsSent counts numbers
+	Malformed, UnknownSSRC      uint64
+}
+
+// Endpoint publishes one person's tracks and receives those of others.
+type Endpoint struct {
+	config Config
+	rand   *rand.Rand
+	stats  Stats
+	rttAt  time.Duration
+
+	audio, video outgoing
+	pacer        pacer
+	rate         rateControl
+
+	streams  []*incoming
+	arrivals arrivals
+	delayed  []delayedNACK
+
+	nackDue, feedbackDue, reportDue, timersDue time.Duration
+
+	packet  Packet
+	seqs    []uint16
+	scratch [wire.MaxPacket]byte
+}
+
+// New returns an Endpoint that has sent nothing yet.
+func New(config Config) *Endpoint {
+	e := &Endpoint{config: config, rand: rand.New(rand.NewPCG(config.Seed, 1))}
+	e.audio.init(config.Tracks.Audio, wire.PayloadTypeOpus, audioClock, e.firstSeq())
+	e.video.init(config.Tracks.Video, wire.PayloadTypeVP8, videoClock, e.firstSeq())
+	e.pacer.rtxIndex = e.randomSeq()
+	e.rate.init(config.VideoBps)
+	return e
+}
+
+// randomSeq leaves SRTP half of the numbers before the first wrap, as Chromium does.
+func (e *Endpoint) randomSeq() int64 { return 1 + e.rand.Int64N(math.MaxInt16) }
+
+func (e *Endpoint) firstSeq() int64 {
+	if e.config.FirstSeq != nil {
+		return int64(*e.config.FirstSeq)
+	}
+	return e.randomSeq()
+}
+
+// Subscribe starts delivering another publisher's packets. Repeating it does nothing.
+func (e *Endpoint) Subscribe(tracks Tracks, deliver func(now time.Duration, packet *Packet)) {
+	if tracks.Audio != 0 && e.stream(tracks.Audio) == nil {
+		e.streams = append(e.streams, &incoming{ssrc: tracks.Audio, deliver: deliver})
+	}
+	if tracks.Video != 0 && e.stream(tracks.Video) == nil {
+		e.streams = append(e.streams, &incoming{ssrc: tracks.Video, rtx: tracks.VideoRTX, video: true, deliver: deliver})
+	}
+}
+
+// Unsubscribe forgets a publisher's streams.
+func (e *Endpoint) Unsubscribe(tracks Tracks) {
+	e.streams = slices.DeleteFunc(e.streams, func(s *incoming) bool {
+		return s.ssrc == tracks.Audio || s.ssrc == tracks.Video
+	})
+}
+
+func (e *Endpoint) stream(ssrc uint32) *incoming {
+	for _, s := range e.streams {
+		if s.ssrc == ssrc || s.rtx == ssrc && ssrc != 0 {
+			return s
+		}
+	}
+	return nil
+}
+
+// Tick sends what is due, and returns when more will be. Any other call may bring
+// that time forward, so tick again after it. A Tick with nothing due is cheap.
+func (e *Endpoint) Tick(now time.Duration) time.Duration {
+	if now >= e.timersDue {
+		e.runTimers(now)
+	}
+	return min(e.timersDue, e.pace(now))
+}
+
+func (e *Endpoint) runTimers(now time.Duration) {
+	if e.nackDue == 0 {
+		e.nackDue = now + e.within(nackInterval)
+		e.feedbackDue = now + e.within(feedbackInterval)
+		e.reportDue = now + e.around(reportInterval/2)
+	}
+	if now >= e.nackDue {
+		e.nackDue = following(e.nackDue, now, nackInterval)
+		e.repeatRequests(now)
+		e.sendSenderReport(now, &e.audio, audioReportInterval)
+		e.sendSenderReport(now, &e.video, e.rate.reportInterval())
+		e.adapt(now)
+	}
+	if now >= e.feedbackDue {
+		e.feedbackDue = following(e.feedbackDue, now, feedbackInterval)
+		e.sendFeedback()
+	}
+	if now >= e.reportDue {
+		e.reportDue = now + e.around(reportInterval)
+		e.sendReceiverReport(now)
+	}
+	e.timersDue = min(e.nackDue, e.feedbackDue, e.reportDue, e.sendDelayedNACKs(now))
+}
+
+// following keeps a timer's phase, and skips the beats that were missed.
+func following(due, now, interval time.Duration) time.Duration {
+	return due + ((now-due)/interval+1)*interval
+}
+
+func (e *Endpoint) within(d time.Duration) time.Duration {
+	return time.Duration(e.rand.Int64N(int64(d)))
+}
+
+// around spreads reports over half to one and a half intervals (RFC 3550).
+func (e *Endpoint) around(interval time.Duration) time.Duration {
+	return interval/2 + e.within(interval)
+}
+
+// ReceiveRTCP takes a decrypted compound or reduced-size RTCP packet.
+func (e *Endpoint) ReceiveRTCP(now time.Duration, compound []byte) {
+	for len(compound) > 0 {
+		p, rest, ok := wire.NextRTCP(compound)
+		if !ok {
+			e.stats.Malformed++
+			return
+		}
+		compound = rest
+		switch p.Kind {
+		case wire.KindNACK:
+			e.onNACK(now, p)
+		case wire.KindKeyframeRequest:
+			if p.MediaSSRC() == e.video.ssrc && e.config.Encoder != nil {
+				e.config.Encoder.RequestKeyframe(now)
+			}
+		case wire.KindREMB:
+			e.rate.remb = float64(p.REMB())
+			e.adapt(now)
+		case wire.KindSenderReport, wire.KindReceiverReport:
+			e.onReport(now, p)
+		case wire.KindExtendedReport:
+			if echo, ok := p.ReferenceEcho(e.ssrc()); ok {
+				e.onEcho(now, echo)
+			}
+		case wire.KindOther, wire.KindTransportFeedback:
+		}
+	}
+}
+
+// ssrc is the sender of this endpoint's requests and reports.
+func (e *Endpoint) ssrc() uint32 {
+	if e.video.ssrc == 0 {
+		return max(e.audio.ssrc, 1)
+	}
+	return e.video.ssrc
+}
+
+// Stats returns the counts so far.
+func (e *Endpoint) Stats() Stats {
+	stats := e.stats
+	stats.TargetBps = e.rate.target
+	return stats
+}

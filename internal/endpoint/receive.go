@@ -1,0 +1,165 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// window is how many numbers are remembered: the size of Chromium's packet buffer.
+	window = 2048
+	// firstCycle keeps extended numbers above zero, even those before the first packet.
+	firstCycle = 1 << 16
+)
+
+// What is known of a sequence number.
+const (
+	markReceived uint8 = 1 << iota
+	markStartsFrame
+	markStartsKeyframe
+	markEndsFrame
+)
+
+// incoming is one subscribed stream. Numbers are extended; zero means none yet.
+type incoming struct {
+	ssrc, rtx uint32
+	video     bool
+	deliver   func(time.Duration, *Packet)
+
+	highest   int64
+	reception reception
+
+	// The decoder has every packet from its last keyframe up to needed.
+	needed    int64
+	assembled bool // some frame has been complete
+
+	lastPacketAt, lastKeyframeAt time.Duration
+	keyframeTimestamp            uint32
+	requests                     requests
+
+	marks [window]uint8
+}
+
+func (s *incoming) mark(n int64) uint8 {
+	if n > s.highest || n <= s.highest-window {
+		return 0
+	}
+	return s.marks[n%window]
+}
+
+// ReceiveRTP takes a decrypted packet, and may overwrite it.
+func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
+	h, ok := wire.ParseRTP(packet)
+	if !ok {
+		e.stats.Malformed++
+		return
+	}
+	if extensions, ok := wire.ParseExtensions(packet[:h.HeaderSize]); ok && extensions.HasTransportSeq {
+		if !e.config.Quirks.NoFeedback {
+			e.arrivals.add(now, extensions.TransportSeq, h.SSRC)
+		}
+		packet, h = wire.RemoveTransportSeq(packet, h)
+	}
+	s := e.stream(h.SSRC)
+	if s == nil {
+		e.stats.UnknownSSRC++
+		return
+	}
+	resent := h.SSRC != s.ssrc
+	if resent {
+		if packet, h, ok = wire.UnwrapRTX(packet, h, s.ssrc); !ok {
+			return // a probe
+		}
+	}
+	e.packet = Packet{RTP: h, Bytes: packet, Payload: h.Payload(packet), Video: s.video, Resent: resent}
+	e.accept(now, s, &e.packet)
+}
+
+func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
+	if s.highest == 0 {
+		s.start(now, firstCycle+int64(p.Seq))
+	}
+	n := wire.Extend(s.highest, p.Seq)
+	s.lastPacketAt = now
+	if !p.Resent {
+		clockRate := int64(audioClock)
+		if s.video {
+			clockRate = videoClock
+		}
+		s.reception.onArrival(now, p.Timestamp, clockRate)
+	}
+	if n <= max(0, s.highest-window) || s.mark(n) != 0 {
+		e.stats.Duplicates++
+		return
+	}
+	e.stats.PacketsReceived++
+	for m := max(s.highest+1, n-window); m < n; m++ {
+		s.marks[m%window] = 0
+	}
+	s.highest, s.marks[n%window] = max(s.highest, n), markReceived
+
+	p.MissedAt = s.requests.arrived(n)
+	if !p.Resent {
+		// Chromium sees no gap behind a packet that came as RTX.
+		e.requestGap(now, s, n)
+	}
+	if s.video {
+		e.assemble(now, s, n, p)
+	}
+	if len(p.Payload) > 0 {
+		s.deliver(now, p)
+	}
+}
+
+func (s *incoming) start(now time.Duration, first int64) {
+	s.highest, s.reception.first = first, first
+	s.requests = requests{newest: first, keyframeDue: now + keyframeWait}
+}
+
+// assemble follows what a decoder could play, to know when it is stuck.
+func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) {
+	marks := &s.marks[n%window]
+	if p.Marker {
+		*marks |= markEndsFrame
+	}
+	if wire.StartsFrame(p.Payload) {
+		*marks |= markStartsFrame
+	}
+	if wire.StartsKeyframe(p.Payload) {
+		*marks |= markStartsKeyframe
+		s.keyframeTimestamp, s.lastKeyframeAt = p.Timestamp, now
+	} else if p.Timestamp == s.keyframeTimestamp {
+		s.lastKeyframeAt = now
+	}
+
+	if n > s.needed {
+		first, complete := s.frameAround(n)
+		if complete && s.mark(first)&markStartsKeyframe != 0 {
+			s.needed = first
+		} else if complete && !s.assembled {
+			e.requestKeyframe(s)
+		}
+		s.assembled = s.assembled || complete
+	}
+	for ; s.needed != 0 && s.mark(s.needed) != 0; s.needed++ {
+		if s.mark(s.needed)&markEndsFrame != 0 {
+			s.requests.decoded(now, s.needed)
+		}
+	}
+}
+
+// frameAround finds the first packet of the frame that n is in, if all of it is here.
+func (s *incoming) frameAround(n int64) (first int64, complete bool) {
+	for last := n; s.mark(last)&markEndsFrame == 0; last++ {
+		if s.mark(last) == 0 {
+			return 0, false
+		}
+	}
+	for first = n; s.mark(first)&markStartsFrame == 0; first-- {
+		if s.mark(first) == 0 {
+			return 0, false
+		}
+	}
+	return first, true
+}

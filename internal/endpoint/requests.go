@@ -1,0 +1,202 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// Chromium's limits on asking for packets and keyframes.
+const (
+	nackInterval = 20 * time.Millisecond
+	defaultRTT   = 100 * time.Millisecond
+	mostMissing  = 1000
+	mostTries    = 100
+	// audioPatience is how long a lost audio packet is worth asking for.
+	audioPatience = time.Second
+
+	// The relay offers rtx-time=400. Chromium then waits that long for its first
+	// keyframe, and three times as long for any later frame.
+	keyframeWait = 400 * time.Millisecond
+	frameWait    = 3 * keyframeWait
+	// A stream that has been silent for this long is taken to be switched off.
+	inactiveAfter = 5 * time.Second
+
+	// seqsPerNACK fits a packet even if no two numbers share an entry.
+	seqsPerNACK = 300
+)
+
+// requests is what one stream is waiting for.
+type requests struct {
+	newest      int64     // gaps below it have been noticed
+	missing     []missing // in rising order
+	keyframeDue time.Duration
+
+	spamDue time.Duration
+	recent  []int64 // for Quirks.NACKEverything: newest as of the last few ticks
+}
+
+type missing struct {
+	n              int64
+	noticed, asked time.Duration
+	tries          int
+}
+
+type delayedNACK struct {
+	due  time.Duration
+	ssrc uint32
+	seqs []uint16
+}
+
+func (r *requests) find(n int64) (int, bool) {
+	return slices.BinarySearchFunc(r.missing, n, func(m missing, n int64) int { return cmp.Compare(m.n, n) })
+}
+
+// arrived returns when the packet was noticed to be missing, if it was.
+func (r *requests) arrived(n int64) (noticed time.Duration) {
+	if n > r.newest {
+		return 0
+	}
+	if i, found := r.find(n); found {
+		noticed = r.missing[i].noticed
+		r.missing = slices.Delete(r.missing, i, i+1)
+	}
+	return noticed
+}
+
+// decoded gives up on everything before a frame that could be played.
+func (r *requests) decoded(now time.Duration, last int64) {
+	r.keyframeDue = now + frameWait
+	if len(r.missing) > 0 {
+		i, _ := r.find(last)
+		r.missing = slices.Delete(r.missing, 0, i)
+	}
+}
+
+// requestGap asks at once for the packets that n shows to be missing.
+func (e *Endpoint) requestGap(now time.Duration, s *incoming, n int64) {
+	r := &s.requests
+	first := r.newest + 1
+	r.newest = max(r.newest, n)
+	if n <= first {
+		return
+	}
+	if int64(len(r.missing))+n-first > mostMissing {
+		r.missing = r.missing[:0]
+		if s.video {
+			e.requestKeyframe(s)
+		}
+		return
+	}
+	e.seqs = e.seqs[:0]
+	for m := max(first, s.needed); m < n; m++ {
+		if s.mark(m) == 0 {
+			r.missing = append(r.missing, missing{n: m, noticed: now, asked: now, tries: 1})
+			e.seqs = append(e.seqs, uint16(m))
+		}
+	}
+	e.request(now, s.ssrc, e.seqs)
+}
+
+func (e *Endpoint) repeatRequests(now time.Duration) {
+	for _, s := range e.streams {
+		if s.highest == 0 {
+			continue
+		}
+		e.repeatNACKs(now, s)
+		if s.video {
+			e.checkStall(now, s)
+		}
+		e.pester(now, s)
+	}
+}
+
+func (e *Endpoint) repeatNACKs(now time.Duration, s *incoming) {
+	rtt := cmp.Or(e.stats.RTT, defaultRTT)
+	kept := s.requests.missing[:0]
+	e.seqs = e.seqs[:0]
+	for _, m := range s.requests.missing {
+		if m.tries >= mostTries || m.n <= s.highest-window || !s.video && now-m.noticed+rtt > audioPatience {
+			continue
+		}
+		if now-m.asked >= rtt {
+			m.asked, m.tries = now, m.tries+1
+			e.seqs = append(e.seqs, uint16(m.n))
+		}
+		kept = append(kept, m)
+	}
+	s.requests.missing = kept
+	e.request(now, s.ssrc, e.seqs)
+}
+
+// checkStall asks for a keyframe when nothing has been decoded for too long,
+// unless the stream is off or a keyframe is arriving.
+func (e *Endpoint) checkStall(now time.Duration, s *incoming) {
+	r := &s.requests
+	if now < r.keyframeDue {
+		return
+	}
+	r.keyframeDue = now + frameWait
+	if s.needed == 0 {
+		r.keyframeDue = now + keyframeWait
+	}
+	if now-s.lastPacketAt < inactiveAfter && (s.lastKeyframeAt == 0 || now-s.lastKeyframeAt >= keyframeWait) {
+		e.requestKeyframe(s)
+	}
+}
+
+// pester makes the needless requests of the Quirks.
+func (e *Endpoint) pester(now time.Duration, s *incoming) {
+	quirks, r := &e.config.Quirks, &s.requests
+	if quirks.KeyframeEvery > 0 && s.video && now >= r.spamDue {
+		r.spamDue = following(r.spamDue, now, quirks.KeyframeEvery)
+		e.requestKeyframe(s)
+	}
+	if quirks.NACKEverything == 0 {
+		return
+	}
+	for len(r.recent) < quirks.NACKEverything {
+		r.recent = append(r.recent, s.reception.first-1)
+	}
+	e.seqs = e.seqs[:0]
+	for n := max(r.recent[0], r.newest-mostMissing) + 1; n <= r.newest; n++ {
+		e.seqs = append(e.seqs, uint16(n))
+	}
+	r.recent = append(slices.Delete(r.recent, 0, 1), r.newest)
+	e.request(now, s.ssrc, e.seqs)
+}
+
+func (e *Endpoint) requestKeyframe(s *incoming) {
+	e.stats.PLIsSent++
+	e.config.Output.SendRTCP(wire.AppendPLI(e.scratch[:0], e.ssrc(), s.ssrc))
+}
+
+func (e *Endpoint) request(now time.Duration, ssrc uint32, seqs []uint16) {
+	if delay := e.config.Quirks.NACKDelay; delay > 0 && len(seqs) > 0 {
+		e.delayed = append(e.delayed, delayedNACK{now + delay, ssrc, slices.Clone(seqs)})
+		e.timersDue = min(e.timersDue, now+delay)
+		return
+	}
+	e.sendNACK(ssrc, seqs)
+}
+
+// sendDelayedNACKs returns when the next one is due.
+func (e *Endpoint) sendDelayedNACKs(now time.Duration) time.Duration {
+	for ; len(e.delayed) > 0; e.delayed = e.delayed[1:] {
+		nack := e.delayed[0]
+		if nack.due > now {
+			return nack.due
+		}
+		e.sendNACK(nack.ssrc, nack.seqs)
+	}
+	return never
+}
+
+func (e *Endpoint) sendNACK(ssrc uint32, seqs []uint16) {
+	e.stats.NACKsSent += uint64(len(seqs))
+	for part := range slices.Chunk(seqs, seqsPerNACK) {
+		e.config.Output.SendRTCP(wire.AppendNACK(e.scratch[:0], e.ssrc(), ssrc, part))
+	}
+}
