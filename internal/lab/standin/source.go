@@ -1,0 +1,169 @@
+package standin
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	audioInterval = 20 * time.Millisecond
+	audioClock    = 48_000
+	videoClock    = 90_000
+
+	// audioLevel is ordinary speech, in -dBov.
+	audioLevel = 30
+
+	// keyframeGap is the least time that Chromium leaves between keyframes on request.
+	keyframeGap = 300 * time.Millisecond
+
+	// A frame is scored this long after its send. What is still missing by then never comes.
+	videoHorizon = 4 * time.Second
+	audioHorizon = time.Second
+)
+
+// Media is what a person publishes. Rates are of RTP payload, in bits a second.
+type Media struct {
+	VideoBps, AudioBps int
+	FPS                float64
+	FrameSpread        float64 // standard deviation of a delta frame's size, over the mean
+	KeyframeFactor     float64 // a keyframe's size, in mean frames
+}
+
+// sentFrame is a video frame or an audio packet, as its publisher made it.
+type sentFrame struct {
+	at      time.Duration
+	bytes   int32
+	packets uint16
+	key     bool
+}
+
+// frameLog holds the frames that have been sent and not yet scored.
+type frameLog struct {
+	ring          []sentFrame // its length is a power of two
+	horizon       time.Duration
+	settled, next uint32
+}
+
+func newFrameLog(horizon, interval time.Duration) frameLog {
+	return frameLog{ring: make([]sentFrame, 1<<bits.Len(uint(horizon/interval)+1)), horizon: horizon}
+}
+
+func (l *frameLog) slot(n uint32) int { return int(n) & (len(l.ring) - 1) }
+
+func (l *frameLog) holds(n uint32) bool { return l.settled <= n && n < l.next }
+
+func (l *frameLog) frame(n uint32) *sentFrame { return &l.ring[l.slot(n)] }
+
+func (l *frameLog) add(f sentFrame) uint32 {
+	*l.frame(l.next) = f
+	l.next++
+	return l.next - 1
+}
+
+// hasSettled reports whether the oldest frame is due to be scored.
+func (l *frameLog) hasSettled(now time.Duration) bool {
+	held := int(l.next - l.settled)
+	return held == len(l.ring) || held > 0 && now-l.frame(l.settled).at >= l.horizon
+}
+
+type camera struct {
+	media         Media
+	interval, due time.Duration
+	meanBytes     float64
+	excessBytes   float64 // of keyframes, still to be repaid
+
+	keyframeWanted bool
+	keyframeFrom   time.Duration
+
+	log     frameLog
+	payload [maxPayload]byte
+}
+
+func (c *camera) init(media Media) {
+	c.media, c.interval = media, time.Duration(float64(time.Second)/media.FPS)
+	c.log = newFrameLog(videoHorizon, c.interval)
+	c.restart()
+}
+
+func (c *camera) restart() {
+	c.keyframeWanted, c.keyframeFrom = true, 0
+	c.setRate(c.media.VideoBps)
+}
+
+func (c *camera) setRate(bps int) {
+	mean := float64(min(bps, c.media.VideoBps)) / 8 / c.media.FPS
+	if mean < c.meanBytes {
+		c.excessBytes *= mean / c.meanBytes
+	}
+	c.meanBytes = mean
+}
+
+// nextSize picks a frame's size. The frames after a keyframe shrink until its
+// excess is repaid, so that the rate holds however many are asked for.
+func (c *camera) nextSize(key bool, deviation float64) float64 {
+	if key {
+		c.excessBytes += (c.media.KeyframeFactor - 1) * c.meanBytes
+		return c.media.KeyframeFactor * c.meanBytes
+	}
+	// A frame gives up half of its size, and more only under a run of keyframes.
+	const usualShare, largestShare, repayWithinFrames = 0.5, 0.9, 10
+	repaid := min(c.excessBytes, max(usualShare*c.meanBytes, c.excessBytes/repayWithinFrames), largestShare*c.meanBytes)
+	c.excessBytes -= repaid
+	// Clamping both ways keeps the mean.
+	return (c.meanBytes - repaid) * (1 + max(-1, min(1, deviation*c.media.FrameSpread)))
+}
+
+func (p *Person) sendFrame(now time.Duration) {
+	p.settle(now)
+	c := &p.camera
+	timestamp := rtpTime(c.due, videoClock)
+	c.due += c.interval
+	key := c.keyframeWanted && now >= c.keyframeFrom
+	if key {
+		c.keyframeWanted, c.keyframeFrom = false, now+keyframeGap
+	}
+	size := max(minVideoPayload, int(c.nextSize(key, p.rand.NormFloat64())))
+	packets := (size + maxPayload - 1) / maxPayload
+	number := c.log.add(sentFrame{at: now, bytes: int32(size), packets: uint16(packets), key: key})
+	if p.sink == nil {
+		return
+	}
+	for i := range packets {
+		payload := c.payload[:(size+i)/packets]
+		fill(payload, p.rand.Uint32())
+		writeVP8Header(payload, number, i == 0, key)
+		stamp{source: uint8(p.index), frame: number}.writeTo(payload)
+		p.sink.WriteVideo(now, timestamp, i == packets-1, payload)
+	}
+}
+
+type microphone struct {
+	due     time.Duration
+	log     frameLog
+	payload []byte
+}
+
+func (m *microphone) init(media Media) {
+	size := media.AudioBps / 8 / int(time.Second/audioInterval)
+	m.payload = make([]byte, min(maxPayload, max(minAudioPayload, size)))
+	m.log = newFrameLog(audioHorizon, audioInterval)
+}
+
+func (p *Person) sendAudio(now time.Duration) {
+	p.settle(now)
+	m := &p.microphone
+	timestamp := rtpTime(m.due, audioClock)
+	m.due += audioInterval
+	number := m.log.add(sentFrame{at: now})
+	if p.sink == nil {
+		return
+	}
+	fill(m.payload, p.rand.Uint32())
+	m.payload[0] = opusFullBand20ms
+	stamp{source: uint8(p.index), frame: number}.writeTo(m.payload)
+	p.sink.WriteAudio(now, timestamp, audioLevel, m.payload)
+}
+
+func rtpTime(t time.Duration, clockRate int64) uint32 {
+	return uint32(t.Microseconds() * (clockRate / 1000) / 1000)
+}

@@ -1,0 +1,135 @@
+package standin
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// ResumeLimit is how soon everyone is promised to be back after a relay's fault.
+const ResumeLimit = 3 * time.Second
+
+// faultReach is how long after a fault a move to another connection is put down to it.
+const faultReach = 10 * time.Second
+
+// playback records the gaps in a stream's picture or sound.
+type playback struct {
+	freeze      time.Duration // a longer gap is a stall
+	first, last time.Duration
+	path        path
+	stalls      []stall
+}
+
+type stall struct {
+	Span
+	moved bool // it ended on another connection, or not at all
+}
+
+func (p *playback) play(at time.Duration, by path) {
+	if p.first == 0 {
+		p.first = at
+	} else if at-p.last > p.freeze {
+		p.stalls = append(p.stalls, stall{Span{p.last, at}, by != p.path})
+	}
+	p.last, p.path = max(p.last, at), by
+}
+
+// stallsUntil includes a stall that was still going on at the end.
+func (p *playback) stallsUntil(end time.Duration) []stall {
+	if p.first == 0 || end-p.last <= p.freeze {
+		return p.stalls
+	}
+	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, true})
+}
+
+// Fault notes the start of a fault of the relay that carries this person's room.
+func (p *Person) Fault(now time.Duration) { p.faults = append(p.faults, now) }
+
+// Resume is one person's return from a fault that interrupted them.
+type Resume struct {
+	Fault time.Duration
+	Took  time.Duration // until the end of their lesson, if they never resumed
+	Never bool
+}
+
+// Resumes is valid once the room has finished. It leaves out a fault that stalled
+// none of the person's streams, and a stream that ended within ResumeLimit of it.
+func (p *Person) Resumes() []Resume {
+	var resumes []Resume
+	for i, at := range p.faults {
+		fault := Span{at, at + faultReach}
+		if i+1 < len(p.faults) {
+			fault.To = min(fault.To, p.faults[i+1])
+		}
+		resume := Resume{Fault: at}
+		for _, v := range p.views {
+			if v != nil {
+				resume.await(fault, v.together().To, &v.picture, v.pauses)
+				resume.await(fault, v.together().To, &v.sound, nil)
+			}
+		}
+		if resume.Took > 0 {
+			resumes = append(resumes, resume)
+		}
+	}
+	return resumes
+}
+
+// await extends the resume over the stalls that the fault caused in one stream:
+// those that began as its last packets arrived, and those of a later move.
+func (r *Resume) await(fault Span, end time.Duration, stream *playback, pauses []Span) {
+	for _, s := range stream.stallsUntil(end) {
+		caused := s.From <= fault.From+Deadline || s.moved && s.From < fault.To
+		if !caused {
+			continue
+		}
+		back := s.To
+		for _, pause := range pauses {
+			if pause.To > max(s.From, fault.From) && pause.From < back {
+				back = pause.From
+			}
+		}
+		if back == Never {
+			if end-fault.From <= ResumeLimit {
+				continue
+			}
+			back, r.Never = end, true
+		}
+		r.Took = max(r.Took, back-fault.From)
+	}
+}
+
+// Recovery is the time from since until 99% of the people decode on time and go
+// on doing so. A person is behind from the send of a late frame until a frame of
+// that stream is on time again. It is valid once their rooms have finished.
+func Recovery(people []*Person, since time.Duration) time.Duration {
+	type change struct {
+		at     time.Duration
+		person int
+		by     int
+	}
+	var changes []change
+	for i, p := range people {
+		for _, v := range p.views {
+			if v == nil {
+				continue
+			}
+			for _, s := range v.lateSpans {
+				end := min(s.To, v.together().To)
+				changes = append(changes, change{s.From, i, 1}, change{end, i, -1})
+			}
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+
+	lateStreams, behind, recovered := make([]int, len(people)), 0, since
+	for _, c := range changes {
+		if behind > len(people)/100 {
+			recovered = max(recovered, c.at)
+		}
+		behind -= min(lateStreams[c.person], 1)
+		lateStreams[c.person] += c.by
+		behind += min(lateStreams[c.person], 1)
+	}
+	return recovered - since
+}

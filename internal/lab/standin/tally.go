@@ -1,0 +1,182 @@
+package standin
+
+import (
+	"math"
+	"time"
+)
+
+// Tally is the raw score of any number of rooms. It survives JSON, so that the
+// scores of several machines or seeds can be merged.
+type Tally struct {
+	Viewers                       []Counts
+	TutorFrames, Frames250, Audio Share
+	Frozen                        Share // in nanoseconds
+	FrameDelay, RepairDelay       Histogram
+
+	KeyframeRequests int
+	Published        time.Duration
+
+	Joins, Resumes []time.Duration
+	FailedJoins    int
+}
+
+// Counts is what one person saw of all the others' video.
+type Counts struct {
+	Frames     Share
+	VideoBytes int64         // of decodable frames
+	Watched    time.Duration // summed over the streams
+}
+
+// Kbps is the mean decodable rate of a stream.
+func (c Counts) Kbps() float64 {
+	if c.Watched == 0 {
+		return 0
+	}
+	return float64(c.VideoBytes) * 8 / 1000 / c.Watched.Seconds()
+}
+
+// Share counts the bad among all.
+type Share struct{ Bad, All int64 }
+
+func (s *Share) add(bad bool) {
+	s.All++
+	if bad {
+		s.Bad++
+	}
+}
+
+func (s *Share) merge(o Share) { s.Bad, s.All = s.Bad+o.Bad, s.All+o.All }
+
+// Value is zero if nothing was counted.
+func (s Share) Value() float64 { return float64(s.Bad) / float64(max(1, s.All)) }
+
+// Histogram counts delays: by the millisecond up to the Deadline, coarsely above.
+type Histogram []uint32
+
+const (
+	fineBuckets  = int(Deadline / time.Millisecond)
+	coarseBucket = 10 * time.Millisecond
+)
+
+func (h *Histogram) add(d time.Duration) {
+	i := int(max(0, d+time.Millisecond/2) / time.Millisecond)
+	if d > Deadline {
+		i = fineBuckets + int((d-Deadline+coarseBucket-1)/coarseBucket)
+	}
+	h.addCount(i, 1)
+}
+
+func (h *Histogram) addCount(i int, n uint32) {
+	for len(*h) <= i {
+		*h = append(*h, 0)
+	}
+	(*h)[i] += n
+}
+
+func (h *Histogram) merge(o Histogram) {
+	for i, n := range o {
+		h.addCount(i, n)
+	}
+}
+
+// Quantile is the least delay that the share q of those counted do not exceed.
+func (h Histogram) Quantile(q float64) time.Duration {
+	var all float64
+	for _, n := range h {
+		all += float64(n)
+	}
+	left := math.Ceil(q * all)
+	for i, n := range h {
+		if left -= float64(n); left <= 0 {
+			return time.Duration(min(i, fineBuckets))*time.Millisecond + time.Duration(max(0, i-fineBuckets))*coarseBucket
+		}
+	}
+	return 0
+}
+
+// Merge adds another score to t.
+func (t *Tally) Merge(o *Tally) {
+	t.Viewers = append(t.Viewers, o.Viewers...)
+	t.TutorFrames.merge(o.TutorFrames)
+	t.Frames250.merge(o.Frames250)
+	t.Audio.merge(o.Audio)
+	t.Frozen.merge(o.Frozen)
+	t.FrameDelay.merge(o.FrameDelay)
+	t.RepairDelay.merge(o.RepairDelay)
+	t.KeyframeRequests += o.KeyframeRequests
+	t.Published += o.Published
+	t.Joins = append(t.Joins, o.Joins...)
+	t.Resumes = append(t.Resumes, o.Resumes...)
+	t.FailedJoins += o.FailedJoins
+}
+
+// All sums what the viewers saw.
+func (t *Tally) All() Counts {
+	var all Counts
+	for _, c := range t.Viewers {
+		all.merge(c)
+	}
+	return all
+}
+
+func (c *Counts) merge(o Counts) {
+	c.Frames.merge(o.Frames)
+	c.VideoBytes += o.VideoBytes
+	c.Watched += o.Watched
+}
+
+// Fairness is Jain's index of the viewers' decodable rates: 1 if all get the
+// same, and k/n if k of n share everything evenly. It is 0 if nobody gets any.
+func (t *Tally) Fairness() float64 {
+	var sum, squares float64
+	for _, c := range t.Viewers {
+		sum += c.Kbps()
+		squares += c.Kbps() * c.Kbps()
+	}
+	if squares == 0 {
+		return 0
+	}
+	return sum * sum / squares / float64(len(t.Viewers))
+}
+
+func (t *Tally) addPerson(p *Person) {
+	var seen Counts
+	for _, v := range p.views {
+		if v == nil {
+			continue
+		}
+		seen.merge(v.framesSeen)
+		frozen, of := v.frozen()
+		t.Frozen.merge(Share{int64(frozen), int64(of)})
+	}
+	if seen.Frames.All > 0 {
+		t.Viewers = append(t.Viewers, seen)
+	}
+	if p.connections == 0 {
+		t.FailedJoins++
+	} else if took, ok := p.joinTime(); ok {
+		t.Joins = append(t.Joins, took)
+	}
+	t.Published += p.present.overlap(p.room.measured)
+	for _, r := range p.Resumes() {
+		t.Resumes = append(t.Resumes, r.Took)
+	}
+}
+
+// joinTime is the wait for the first picture, from when there was someone to see.
+// For a person who never saw one, it is the wait so far.
+func (p *Person) joinTime() (took time.Duration, ok bool) {
+	waited := Span{Never, p.present.To}
+	for _, v := range p.views {
+		if v == nil || v.publisher.connections == 0 {
+			continue
+		}
+		if together := v.together(); together.From < together.To {
+			waited.From = min(waited.From, together.From)
+		}
+		if v.picture.first != 0 {
+			waited.To = min(waited.To, v.picture.first)
+		}
+	}
+	return waited.To - waited.From, waited.From < waited.To
+}
