@@ -1,0 +1,145 @@
+package srtp
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// Why a packet was not accepted.
+var (
+	ErrMalformed       = errors.New("srtp: malformed packet")
+	ErrUnknownSSRC     = errors.New("srtp: SSRC was not signalled")
+	ErrUnauthenticated = errors.New("srtp: authentication failed")
+	// ErrReplayed comes with the packet, which is authentic but seen or too old.
+	ErrReplayed = errors.New("srtp: packet was replayed")
+)
+
+// maxRTCPSources bounds the replay state for RTCP, whose senders are not
+// signalled. Some clients use a new SSRC for each stream that they report on.
+const maxRTCPSources = 64
+
+// Receiver checks and decrypts one direction of a connection.
+type Receiver struct {
+	// TryNextRollover accepts a stream whose first packets were lost across the
+	// sequence number's wrap. Browsers do not.
+	TryNextRollover bool
+
+	rtp, rtcp   sessionKey
+	streams     []source
+	rtcpSources []source
+	rtcpClock   uint64
+	newest      bool
+	associated  rtcpAssociated
+}
+
+type source struct {
+	ssrc     uint32
+	lastUsed uint64
+	window
+}
+
+// NewReceiver returns a Receiver that expects no RTP stream yet.
+func NewReceiver(key MasterKey) *Receiver {
+	return &Receiver{rtp: key.derive(labelRTP), rtcp: key.derive(labelRTCP)}
+}
+
+// Expect admits RTP packets with this SSRC. Repeating it does nothing.
+func (r *Receiver) Expect(ssrc uint32) {
+	if find(r.streams, ssrc) == nil {
+		r.streams = append(r.streams, source{ssrc: ssrc})
+	}
+}
+
+// Forget undoes Expect.
+func (r *Receiver) Forget(ssrc uint32) {
+	r.streams = slices.DeleteFunc(r.streams, func(s source) bool { return s.ssrc == ssrc })
+}
+
+// Newest reports whether the last packet accepted was ahead of all others of its
+// SSRC, which no recording of an earlier packet can be.
+func (r *Receiver) Newest() bool { return r.newest }
+
+func find(sources []source, ssrc uint32) *source {
+	for i := range sources {
+		if sources[i].ssrc == ssrc {
+			return &sources[i]
+		}
+	}
+	return nil
+}
+
+// OpenRTP decrypts a packet into buffer's memory, which must not overlap it.
+func (r *Receiver) OpenRTP(buffer, packet []byte) ([]byte, error) {
+	size := HeaderSize(packet)
+	if size == 0 || len(packet) < size+wire.TagSize {
+		return nil, ErrMalformed
+	}
+	stream := find(r.streams, binary.BigEndian.Uint32(packet[8:]))
+	if stream == nil {
+		return nil, ErrUnknownSSRC
+	}
+	header, sealed := packet[:size], packet[size:]
+	buffer = append(buffer[:0], header...)
+	index := stream.nearestIndex(binary.BigEndian.Uint16(packet[2:]))
+	plain, err := r.rtp.aead.Open(buffer, r.rtp.nonceFor(stream.ssrc, index), sealed, header)
+	if err != nil && !stream.started && r.TryNextRollover {
+		index += 1 << 16
+		plain, err = r.rtp.aead.Open(buffer, r.rtp.nonceFor(stream.ssrc, index), sealed, header)
+	}
+	if err != nil {
+		return nil, ErrUnauthenticated
+	}
+	return plain, r.accept(stream, index)
+}
+
+// OpenRTCP is OpenRTP for RTCP.
+func (r *Receiver) OpenRTCP(buffer, packet []byte) ([]byte, error) {
+	if len(packet) < rtcpHeaderSize+RTCPOverhead {
+		return nil, ErrMalformed
+	}
+	end := len(packet) - 4
+	ssrc, flagged := binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[end:])
+	if flagged&encryptedFlag == 0 {
+		return nil, ErrMalformed // WebRTC always encrypts
+	}
+	index := uint64(flagged &^ encryptedFlag)
+	buffer = append(buffer[:0], packet[:rtcpHeaderSize]...)
+	nonce := r.rtcp.nonceFor(ssrc, index)
+	plain, err := r.rtcp.aead.Open(buffer, nonce, packet[rtcpHeaderSize:end], r.associated.set(packet, flagged))
+	if err != nil {
+		return nil, ErrUnauthenticated
+	}
+	return plain, r.accept(r.rtcpSource(ssrc), index)
+}
+
+func (r *Receiver) accept(s *source, index uint64) error {
+	r.newest = !s.started || index > s.highest
+	if !s.add(index) {
+		return ErrReplayed
+	}
+	return nil
+}
+
+// rtcpSource finds or makes the state of an authenticated sender, in place of
+// the one that has been silent longest if need be.
+func (r *Receiver) rtcpSource(ssrc uint32) *source {
+	s := find(r.rtcpSources, ssrc)
+	if s == nil {
+		if len(r.rtcpSources) < maxRTCPSources {
+			r.rtcpSources = append(r.rtcpSources, source{})
+		}
+		s = &r.rtcpSources[0]
+		for i := range r.rtcpSources {
+			if r.rtcpSources[i].lastUsed < s.lastUsed {
+				s = &r.rtcpSources[i]
+			}
+		}
+		*s = source{ssrc: ssrc}
+	}
+	r.rtcpClock++
+	s.lastUsed = r.rtcpClock
+	return s
+}

@@ -1,0 +1,156 @@
+package udp
+
+import (
+	"fmt"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Conn is a UDP socket that Go's network poller does not know of: a thread that
+// waits in epoll triples what each packet costs its sender.
+type Conn struct {
+	fd      int
+	addr    netip.AddrPort
+	ipv6    bool
+	noGSO   bool
+	clamped []string
+	clock   arrivalClock
+}
+
+// Listen binds a socket with kernel buffers of the given size, or of the system's
+// default size if that is zero. The address [::] serves IPv4 too.
+func Listen(addr netip.AddrPort, bufferBytes int) (*Conn, error) {
+	if !addr.IsValid() {
+		return nil, fmt.Errorf("listen on UDP: %v", addr)
+	}
+	c := &Conn{addr: unmap(addr), clock: newArrivalClock(readClocks())}
+	family := unix.AF_INET
+	if c.ipv6 = c.addr.Addr().Is6(); c.ipv6 {
+		family = unix.AF_INET6
+	}
+	var err error
+	if c.fd, err = unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0); err != nil {
+		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
+	}
+	if err := c.bind(); err != nil {
+		_ = c.Close()
+		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
+	}
+	if bufferBytes > 0 {
+		c.growBuffer(unix.SO_RCVBUF, bufferBytes, "net.core.rmem_max")
+		c.growBuffer(unix.SO_SNDBUF, bufferBytes, "net.core.wmem_max")
+	}
+	_, err = unix.GetsockoptInt(c.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	c.noGSO = err != nil // a kernel without it would send a run as one datagram
+	return c, nil
+}
+
+func (c *Conn) bind() error {
+	if err := unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
+		return err
+	}
+	var local unix.Sockaddr
+	if c.ipv6 {
+		if err := unix.SetsockoptInt(c.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
+			return err
+		}
+		local = &unix.SockaddrInet6{Addr: c.addr.Addr().As16(), Port: int(c.addr.Port())}
+	} else {
+		local = &unix.SockaddrInet4{Addr: c.addr.Addr().As4(), Port: int(c.addr.Port())}
+	}
+	if err := unix.Bind(c.fd, local); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(c.fd)
+	switch bound := bound.(type) {
+	case *unix.SockaddrInet4:
+		c.addr = netip.AddrPortFrom(c.addr.Addr(), uint16(bound.Port))
+	case *unix.SockaddrInet6:
+		c.addr = netip.AddrPortFrom(c.addr.Addr(), uint16(bound.Port))
+	}
+	return err
+}
+
+func (c *Conn) growBuffer(option, size int, setting string) {
+	_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, option, size) // reading it back tells
+	// The kernel reports double what it granted.
+	if got, _ := unix.GetsockoptInt(c.fd, unix.SOL_SOCKET, option); got/2 < size {
+		c.clamped = append(c.clamped, setting)
+	}
+}
+
+// Addr is the bound address.
+func (c *Conn) Addr() netip.AddrPort { return c.addr }
+
+// Clamped names the system settings that kept a buffer below the size asked for.
+func (c *Conn) Clamped() []string { return c.clamped }
+
+// KernelDrops counts the datagrams lost to a full receive buffer. Any goroutine
+// may call it while the Conn is open.
+func (c *Conn) KernelDrops() uint64 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(info[unix.SK_MEMINFO_DROPS])
+}
+
+// Close releases the socket. Later sends fail, and nothing more is received.
+func (c *Conn) Close() error {
+	fd := c.fd
+	c.fd = -1
+	return unix.Close(fd)
+}
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	size uint32
+}
+
+// transfer makes a recvmmsg or sendmmsg call. Neither blocks, so Go's scheduler
+// need not be told.
+func (c *Conn) transfer(call uintptr, messages []message) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(c.fd),
+		uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// socketAddr holds the kernel's form of an address of either family.
+type socketAddr unix.RawSockaddrInet6
+
+func (a *socketAddr) ipv4() *unix.RawSockaddrInet4 {
+	return (*unix.RawSockaddrInet4)(unsafe.Pointer(a))
+}
+
+func (a *socketAddr) portBytes() *[2]byte { return (*[2]byte)(unsafe.Pointer(&a.Port)) }
+
+func (a *socketAddr) get() netip.AddrPort {
+	port := uint16(a.portBytes()[0])<<8 | uint16(a.portBytes()[1])
+	if a.Family == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4(a.ipv4().Addr), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), port)
+}
+
+// set stores an address. A socket of either family takes an IPv4 one as it is.
+func (a *socketAddr) set(addr netip.AddrPort) {
+	if ip := addr.Addr().Unmap(); ip.Is4() {
+		*a.ipv4() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
+	} else {
+		*a = socketAddr{Family: unix.AF_INET6, Addr: ip.As16()}
+	}
+	*a.portBytes() = [2]byte{byte(addr.Port() >> 8), byte(addr.Port())}
+}
+
+// point aims a message at one buffer and an address.
+func (m *message) point(vector *unix.Iovec, data []byte, addr *socketAddr) {
+	vector.Base = &data[0]
+	vector.SetLen(len(data))
+	m.Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(addr)), Namelen: unix.SizeofSockaddrInet6, Iov: vector, Iovlen: 1}
+}

@@ -1,0 +1,92 @@
+package udp
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	// outboxSize keeps a batch in the processor's cache, and its system call to
+	// about a quarter of a millisecond.
+	outboxSize = 64
+
+	// ExpiryMargin is how long before its expiry a packet is already dropped. It
+	// covers the system call, inside which the clock cannot be read.
+	ExpiryMargin = 2 * time.Millisecond
+)
+
+// SendStats counts what became of an Outbox's packets.
+type SendStats struct {
+	Packets, Bytes uint64 // handed to the kernel
+	Messages       uint64 // a run of packets sent with GSO is one message
+	Failed         uint64 // refused by the kernel
+	Expired        uint64 // dropped before the system call
+	// InGap counts packets that were in time before the system call and expired
+	// when it returned. They may have left late.
+	InGap uint64
+}
+
+// Outbox collects packets for Conn.Send, which keeps their order.
+type Outbox struct {
+	Stats SendStats
+
+	data    []byte
+	packets []outgoing
+	now     func() time.Duration
+	system  outboxSystem
+}
+
+type outgoing struct {
+	to          netip.AddrPort
+	start, size int
+	expires     time.Duration
+}
+
+// NewOutbox returns an empty Outbox.
+func NewOutbox() *Outbox {
+	return &Outbox{
+		data:    make([]byte, 0, outboxSize*MaxDatagram),
+		packets: make([]outgoing, 0, outboxSize),
+		now:     Now,
+	}
+}
+
+// Full reports whether the Outbox must be sent before the next Buffer or Add.
+func (o *Outbox) Full() bool { return len(o.packets) == outboxSize }
+
+// Buffer returns an empty slice. A packet appended to it needs no copy in Add.
+func (o *Outbox) Buffer() []byte {
+	return o.data[len(o.data) : len(o.data) : len(o.data)+MaxDatagram]
+}
+
+// Add queues a packet. If expires is not zero, it is not sent after that time.
+func (o *Outbox) Add(packet []byte, to netip.AddrPort, expires time.Duration) {
+	if len(packet) == 0 || len(packet) > MaxDatagram {
+		o.Stats.Failed++
+		return
+	}
+	start := len(o.data)
+	o.data = o.data[:start+len(packet)]
+	if &o.data[start] != &packet[0] {
+		copy(o.data[start:], packet)
+	}
+	o.packets = append(o.packets, outgoing{to: to, start: start, size: len(packet), expires: expires})
+}
+
+func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }
+
+// tooLate reports whether something that expires then must not be sent now.
+func tooLate(expires, now time.Duration) bool {
+	return expires != 0 && now+ExpiryMargin > expires
+}
+
+// countSent records packets that a system call, which returned at now, took.
+func (o *Outbox) countSent(packets []outgoing, now time.Duration) {
+	for i := range packets {
+		o.Stats.Packets++
+		o.Stats.Bytes += uint64(packets[i].size)
+		if packets[i].expires != 0 && now > packets[i].expires {
+			o.Stats.InGap++
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package udp
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+type inboxSystem struct {
+	messages [inboxSize]message
+	vectors  [inboxSize]unix.Iovec
+	addrs    [inboxSize]socketAddr
+	stamps   [inboxSize]timestampControl
+}
+
+type timestampControl struct {
+	unix.Cmsghdr
+	time unix.Timespec
+}
+
+func (in *Inbox) prepare() {
+	for i := range inboxSize {
+		in.system.messages[i].point(&in.system.vectors[i], in.buffers[i][:], &in.system.addrs[i])
+		in.system.messages[i].Control = (*byte)(unsafe.Pointer(&in.system.stamps[i]))
+		in.rearm(i)
+	}
+}
+
+// rearm restores the lengths that the kernel overwrites.
+func (in *Inbox) rearm(i int) {
+	in.system.messages[i].Namelen = unix.SizeofSockaddrInet6
+	in.system.messages[i].SetControllen(int(unsafe.Sizeof(timestampControl{})))
+}
+
+// Receive returns the next batch of waiting datagrams, which may be empty.
+func (c *Conn) Receive(in *Inbox) []Packet {
+	n, _ := c.transfer(unix.SYS_RECVMMSG, in.system.messages[:]) // an error means nothing to read
+	clocks := readClocks()
+	for i := range n {
+		in.packets[i] = Packet{
+			Data:    in.buffers[i][:in.system.messages[i].size],
+			From:    in.system.addrs[i].get(),
+			Arrival: c.clock.arrival(time.Duration(in.system.stamps[i].time.Nano()), clocks),
+		}
+		in.rearm(i)
+	}
+	if n < inboxSize {
+		c.clock = newArrivalClock(clocks)
+	}
+	return in.packets[:n]
+}
+
+// clocks is one reading of the monotonic clock, and the wall clock's lead on it.
+type clocks struct{ now, wallLead time.Duration }
+
+func readClocks() clocks {
+	t := time.Now()
+	now := t.Sub(origin)
+	return clocks{now: now, wallLead: time.Duration(t.UnixNano()) - now}
+}
+
+// stepThreshold is the least change of the wall clock's lead that is taken for a
+// step. Two readings differ by far less.
+const stepThreshold = 200 * time.Microsecond
+
+// arrivalClock turns the kernel's wall-clock stamps into monotonic times.
+type arrivalClock struct {
+	drained  clocks        // when the socket was last empty
+	earliest time.Duration // no waiting packet came before this
+}
+
+func newArrivalClock(drained clocks) arrivalClock {
+	return arrivalClock{drained: drained, earliest: drained.now - stepThreshold}
+}
+
+// arrival converts a stamp. If the wall clock has stepped, the stamp may be from
+// either side of the step: the earlier possible reading never understates an age.
+func (a *arrivalClock) arrival(stamp time.Duration, c clocks) time.Duration {
+	arrival := min(stamp-c.wallLead, c.now)
+	if (c.wallLead - a.drained.wallLead).Abs() > stepThreshold {
+		first := stamp - max(c.wallLead, a.drained.wallLead)
+		second := stamp - min(c.wallLead, a.drained.wallLead)
+		switch {
+		case first >= a.earliest && first <= c.now:
+			arrival = first
+		case second >= a.earliest && second <= c.now:
+			arrival = second
+		default:
+			arrival = a.earliest
+		}
+	}
+	a.earliest = max(a.earliest, arrival-stepThreshold)
+	return arrival
+}

@@ -1,0 +1,119 @@
+package udp
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSegments keeps a GSO message of the largest packets within 64 KiB.
+	maxSegments = 40
+	// fullBufferWait is how long one Send waits in all for a full send buffer.
+	fullBufferWait = 5 * time.Millisecond
+)
+
+type outboxSystem struct {
+	messages [outboxSize]message
+	vectors  [outboxSize]unix.Iovec
+	addrs    [outboxSize]socketAddr
+	segments [outboxSize]segmentControl
+	ends     [outboxSize]int // where each message's packets end
+}
+
+type segmentControl struct {
+	unix.Cmsghdr
+	size uint16
+}
+
+// Send empties the Outbox. Neighbouring packets of one size for one address
+// leave as one GSO message, which a shorter packet may end.
+func (c *Conn) Send(o *Outbox) {
+	if len(o.packets) == 0 {
+		return
+	}
+	gso, giveUp := !c.noGSO, o.now()+fullBufferWait
+	for waiting := o.packets; len(waiting) > 0; {
+		count, expires := o.buildMessages(waiting, gso)
+		// Nothing may come between this reading of the clock and the system call.
+		if now := o.now(); tooLate(expires, now) {
+			waiting = o.dropExpired(waiting, now)
+			continue
+		}
+		sent, errno := c.transfer(unix.SYS_SENDMMSG, o.system.messages[:count])
+		now := o.now()
+		switch {
+		case errno == 0:
+			end := o.system.ends[sent-1]
+			o.countSent(waiting[:end], now)
+			o.Stats.Messages += uint64(sent)
+			waiting = waiting[end:]
+		case errno == unix.EAGAIN && now < giveUp:
+			waitFor([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLOUT}}, giveUp-now)
+		case o.system.ends[0] > 1:
+			gso = false // some devices and routes refuse it
+		default:
+			o.Stats.Failed++
+			waiting = waiting[1:]
+		}
+	}
+	o.reset()
+}
+
+// buildMessages returns the number of messages and the first expiry among them.
+func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int, expires time.Duration) {
+	s := &o.system
+	for start := 0; start < len(packets); count++ {
+		end := start + 1
+		if gso {
+			end = start + runLength(packets[start:])
+		}
+		first, last := &packets[start], &packets[end-1]
+		s.addrs[count].set(first.to)
+		s.messages[count].point(&s.vectors[count], o.data[first.start:last.start+last.size], &s.addrs[count])
+		if first != last {
+			s.messages[count].segment(&s.segments[count], first.size)
+		}
+		s.ends[count], start = end, end
+	}
+	for i := range packets {
+		if e := packets[i].expires; e != 0 && (expires == 0 || e < expires) {
+			expires = e
+		}
+	}
+	return count, expires
+}
+
+// segment has the kernel cut the message into packets of the given size.
+func (m *message) segment(control *segmentControl, size int) {
+	*control = segmentControl{Cmsghdr: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size: uint16(size)}
+	control.SetLen(unix.CmsgLen(2))
+	m.Control = (*byte)(unsafe.Pointer(control))
+	m.SetControllen(int(unsafe.Sizeof(*control)))
+}
+
+// runLength counts the leading packets that fit one GSO message.
+func runLength(packets []outgoing) int {
+	first, n := &packets[0], 1
+	for ; n < min(len(packets), maxSegments); n++ {
+		// The test of start also ends a run after a shorter or a dropped packet.
+		next := &packets[n]
+		if next.to != first.to || next.size > first.size || next.start != first.start+n*first.size || packets[n-1].size != first.size {
+			break
+		}
+	}
+	return n
+}
+
+func (o *Outbox) dropExpired(packets []outgoing, now time.Duration) []outgoing {
+	kept := packets[:0]
+	for _, p := range packets {
+		if tooLate(p.expires, now) {
+			o.Stats.Expired++
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,57 @@
+// Package udp sends and receives datagrams in batches, without blocking or
+// allocating. On Linux it uses recvmmsg, sendmmsg, kernel timestamps and GSO;
+// elsewhere a plain socket stands in, which is enough for development.
+//
+// A Conn, Inbox or Outbox belongs to one goroutine at a time. One Inbox and one
+// Outbox can serve all the Conns of a thread.
+package udp
+
+import (
+	"net/netip"
+	"time"
+)
+
+// MaxDatagram is the largest payload sent or received whole.
+const MaxDatagram = 1500
+
+// origin lies a little in the past, so that Now is well above zero.
+var origin = time.Now().Add(-time.Minute)
+
+// Now is the monotonic clock of this package's times.
+func Now() time.Duration { return time.Since(origin) }
+
+// Time converts a reading of Now to an ordinary time.
+func Time(t time.Duration) time.Time { return origin.Add(t) }
+
+// Packet is one received datagram.
+type Packet struct {
+	// Data is valid until the Inbox is used again. An oversized datagram is cut
+	// to one byte more than MaxDatagram.
+	Data    []byte
+	From    netip.AddrPort
+	Arrival time.Duration // when it reached the kernel
+}
+
+// inboxSize is the most datagrams that one Receive returns.
+const inboxSize = 64
+
+// Inbox is the memory for one batch of received datagrams.
+type Inbox struct {
+	buffers [inboxSize][MaxDatagram + 1]byte
+	packets [inboxSize]Packet
+	system  inboxSystem
+}
+
+// NewInbox returns an empty Inbox.
+func NewInbox() *Inbox {
+	in := new(Inbox)
+	in.prepare()
+	return in
+}
+
+// Drained reports whether a batch from Receive left the socket empty.
+func Drained(batch []Packet) bool { return len(batch) < inboxSize }
+
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
