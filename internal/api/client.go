@@ -1,0 +1,172 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Client calls one node's API. Each method makes one request; see Retry.
+// An answer that is not a success is returned as an *Error.
+type Client struct {
+	URL  string       // such as https://relay1.example:7880
+	Key  string       // the API key
+	HTTP *http.Client // nil means http.DefaultClient
+}
+
+// retryPause is short because the server has already waited before it refused.
+const retryPause = 100 * time.Millisecond
+
+// Retry repeats call while it fails in a way that time may mend: pending,
+// unavailable, busy, or no answer. When ctx ends it returns the last error.
+func Retry(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		_, noAnswer := errors.AsType[*url.Error](err)
+		if code := CodeOf(err); !noAnswer && code != CodePending && code != CodeUnavailable && code != CodeBusy {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+// PutRoom creates a room, or changes the one that exists.
+func (c *Client) PutRoom(ctx context.Context, id string, change RoomChange) (Room, error) {
+	return request[Room](ctx, c, http.MethodPut, roomPath(id), change)
+}
+
+// Room returns one room.
+func (c *Client) Room(ctx context.Context, id string) (Room, error) {
+	return request[Room](ctx, c, http.MethodGet, roomPath(id), nil)
+}
+
+// DeleteRoom ends a lesson. It succeeds if there is no such room.
+func (c *Client) DeleteRoom(ctx context.Context, id string) error {
+	return c.do(ctx, http.MethodDelete, roomPath(id), nil, nil)
+}
+
+// Rooms returns up to limit rooms whose IDs sort after the given one.
+func (c *Client) Rooms(ctx context.Context, after string, limit int) (RoomPage, error) {
+	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
+	return request[RoomPage](ctx, c, http.MethodGet, "/v1/rooms?"+query.Encode(), nil)
+}
+
+// PutMember adds a member, or changes their name and role.
+func (c *Client) PutMember(ctx context.Context, roomID string, m Member) (Member, error) {
+	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m)
+}
+
+// RemoveMember ends a member's media and voids their tokens.
+func (c *Client) RemoveMember(ctx context.Context, roomID, member string) error {
+	return c.do(ctx, http.MethodDelete, memberPath(roomID, member), nil, nil)
+}
+
+// Token makes a token for a member. Zero ttl means DefaultTokenTTL.
+func (c *Client) Token(ctx context.Context, roomID, member string, ttl time.Duration) (Token, error) {
+	body := TokenRequest{TTLSeconds: int((ttl + time.Second - 1) / time.Second)}
+	return request[Token](ctx, c, http.MethodPost, memberPath(roomID, member)+"/token", body)
+}
+
+// SetBudget changes a room's budget and returns the values in force.
+func (c *Client) SetBudget(ctx context.Context, roomID string, change BudgetChange) (Budget, error) {
+	return request[Budget](ctx, c, http.MethodPatch, roomPath(roomID)+"/budget", change)
+}
+
+// Stats returns the recent state of each person's link.
+func (c *Client) Stats(ctx context.Context, roomID string) (LessonStats, error) {
+	return request[LessonStats](ctx, c, http.MethodGet, roomPath(roomID)+"/stats", nil)
+}
+
+// Relays lists the cluster's nodes.
+func (c *Client) Relays(ctx context.Context) ([]Relay, error) {
+	list, err := request[RelayList](ctx, c, http.MethodGet, "/v1/relays", nil)
+	return list.Relays, err
+}
+
+// Drain starts moving a relay's rooms away, or with false lets it take rooms again.
+func (c *Client) Drain(ctx context.Context, relay string, drain bool) error {
+	method := http.MethodPut
+	if !drain {
+		method = http.MethodDelete
+	}
+	return c.do(ctx, method, relayPath(relay)+"/drain", nil, nil)
+}
+
+// ForgetRelay takes a relay that is gone for good off the list.
+func (c *Client) ForgetRelay(ctx context.Context, relay string) error {
+	return c.do(ctx, http.MethodDelete, relayPath(relay), nil, nil)
+}
+
+// Backup returns the first page of a backup, or the one after a page's Next.
+func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
+	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?after="+url.QueryEscape(next), nil)
+}
+
+// Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
+func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {
+	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore", page)
+}
+
+func roomPath(id string) string    { return "/v1/rooms/" + url.PathEscape(id) }
+func relayPath(name string) string { return "/v1/relays/" + url.PathEscape(name) }
+
+func memberPath(roomID, member string) string {
+	return roomPath(roomID) + "/members/" + url.PathEscape(member)
+}
+
+func request[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
+	var answer T
+	err := c.do(ctx, method, path, body, &answer)
+	return answer, err
+}
+
+func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
+	var payload bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&payload).Encode(body); err != nil {
+			return err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, &payload)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Authorization", "Bearer "+c.Key)
+	req.Header.Set("Content-Type", "application/json")
+	client := c.HTTP
+	if client == nil {
+		client = http.DefaultClient
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close() //nolint:errcheck // only read
+	data, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return &url.Error{Op: method, URL: req.URL.String(), Err: err}
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		failure := &Error{}
+		if json.Unmarshal(data, failure) != nil || failure.Code == "" {
+			return fmt.Errorf("%s %s: %s: %.200s", method, req.URL, resp.Status, bytes.TrimSpace(data))
+		}
+		return failure
+	}
+	if answer == nil {
+		return nil
+	}
+	return json.Unmarshal(data, answer)
+}

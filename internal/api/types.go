@@ -1,0 +1,134 @@
+package api
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// Room is a lesson as the application sees it.
+type Room struct {
+	ID      string    `json:"id"`
+	Created time.Time `json:"created"`
+	Members []Member  `json:"members"`
+	Budget  Budget    `json:"budget"`
+	Owner   string    `json:"owner"`
+	Standby string    `json:"standby"`
+	Epoch   uint64    `json:"epoch"`
+}
+
+// Member is someone who may join a room. In a request, Role defaults to student.
+type Member struct {
+	ID   string    `json:"id"`
+	Name string    `json:"name"`
+	Role room.Role `json:"role"`
+}
+
+// Budget holds the limits on repair that are in force.
+type Budget struct {
+	Ratio      float64 `json:"ratio"`
+	BurstBytes int     `json:"burst_bytes"`
+	MaxAgeMS   int     `json:"max_age_ms"`
+}
+
+// BudgetChange changes the values that are not nil.
+type BudgetChange struct {
+	Ratio      *float64 `json:"ratio,omitempty"`
+	BurstBytes *int     `json:"burst_bytes,omitempty"`
+	MaxAgeMS   *int     `json:"max_age_ms,omitempty"`
+}
+
+// RoomChange creates a room or changes one. Members, unless nil, is the whole list.
+type RoomChange struct {
+	Members []Member     `json:"members,omitzero"`
+	Budget  BudgetChange `json:"budget,omitzero"`
+}
+
+// RoomPage is part of the list of rooms. Next is empty on the last page.
+type RoomPage struct {
+	Rooms []Room `json:"rooms"`
+	Next  string `json:"next,omitempty"`
+}
+
+// TokenRequest asks for a token. Zero TTLSeconds means DefaultTokenTTL.
+type TokenRequest struct {
+	TTLSeconds int `json:"ttl_seconds,omitempty"`
+}
+
+// Token is all that a client needs to join.
+type Token struct {
+	Token   string    `json:"token"`
+	Expires time.Time `json:"expires"`
+	// URLs are relays to join through, the best first.
+	URLs []string `json:"urls"`
+}
+
+// Relay is one node and its load.
+type Relay struct {
+	Name     string `json:"name"`
+	Zone     string `json:"zone"`
+	URL      string `json:"url"`
+	Alive    bool   `json:"alive"`
+	Draining bool   `json:"draining"`
+	// StoreLeader is filled in by the Server.
+	StoreLeader  bool `json:"store_leader"`
+	Rooms        int  `json:"rooms"`
+	StandbyRooms int  `json:"standby_rooms"`
+	People       int  `json:"people"`
+	// Streams and Capacity count outgoing video streams.
+	Streams  int `json:"streams"`
+	Capacity int `json:"capacity"`
+}
+
+// RelayList holds every relay, by name.
+type RelayList struct {
+	Relays []Relay `json:"relays"`
+}
+
+// LessonStats shows how each person's link has been doing.
+type LessonStats struct {
+	Room   string        `json:"room"`
+	Relay  string        `json:"relay"`
+	People []PersonStats `json:"people"`
+}
+
+// PersonStats holds one member's recent samples, the oldest first.
+type PersonStats struct {
+	Member
+	Connected bool     `json:"connected"`
+	Samples   []Sample `json:"samples"`
+}
+
+// Sample is the state of one person's link. Rates and counts cover the time since
+// the sample before. Fields without "uplink" are of the relay-to-person direction.
+type Sample struct {
+	Time              time.Time `json:"time"`
+	EstimateBps       int       `json:"estimate_bps"`
+	UplinkEstimateBps int       `json:"uplink_estimate_bps"`
+	MediaBps          int       `json:"media_bps"`
+	ResentBps         int       `json:"resent_bps"`
+	Loss              float64   `json:"loss"`
+	UplinkLoss        float64   `json:"uplink_loss"`
+	RTTMS             int       `json:"rtt_ms"`
+	QueueDelayMS      int       `json:"queue_delay_ms"`
+	PacerDelayMS      int       `json:"pacer_delay_ms"`
+	TokenBytes        int       `json:"token_bytes"`
+	Resends           int       `json:"resends"`
+	Refusals          int       `json:"refusals"`
+	KeyframeRequests  int       `json:"keyframe_requests"`
+	PausedStreams     int       `json:"paused_streams"`
+}
+
+// BackupPage is part of a backup, in the stored form. All pages of one backup are
+// read at the same instant.
+type BackupPage struct {
+	Rooms []room.Room `json:"rooms"`
+	Next  string      `json:"next,omitempty"`
+}
+
+// RestoreResult counts the rooms of a BackupPage that were restored, and those
+// that were kept as they are because they exist.
+type RestoreResult struct {
+	Restored int `json:"restored"`
+	Kept     int `json:"kept"`
+}

@@ -1,0 +1,141 @@
+// Package room defines the stored record of a lesson: who may join, what may be
+// resent to them, and which relay carries it.
+package room
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+// MaxMembers is the size of the largest class.
+const MaxMembers = 8
+
+// ErrFull refuses a member beyond MaxMembers.
+var ErrFull = fmt.Errorf("a room has at most %d members", MaxMembers)
+
+// ErrNoMember says that a room has no member with that ID.
+var ErrNoMember = errors.New("no such member")
+
+// Role decides whose video is the last to be paused.
+type Role string
+
+// The roles.
+const (
+	Tutor   Role = "tutor"
+	Student Role = "student"
+)
+
+// Member is someone who may join a room.
+type Member struct {
+	ID   string `json:"id"`
+	Name string `json:"name,omitempty"`
+	Role Role   `json:"role"`
+	// Incarnation is drawn anew whenever the ID is added, and tokens carry it.
+	// So a removed member's token stays dead if the ID is added again.
+	Incarnation string `json:"incarnation"`
+}
+
+// Room is the stored record.
+type Room struct {
+	ID      string       `json:"id"`
+	Created time.Time    `json:"created"`
+	Members []Member     `json:"members,omitempty"`
+	Budget  media.Budget `json:"-"`
+
+	// Owner carries the media, and Standby takes over from it. Either may be empty.
+	Owner   string `json:"owner,omitempty"`
+	Standby string `json:"standby,omitempty"`
+	// Former lists earlier owners that may still carry media. They go on
+	// receiving the record until they are taken off this list.
+	Former []string `json:"former,omitempty"`
+	// Epoch rises whenever the owner changes. It stays below 2^53, for JavaScript.
+	Epoch uint64 `json:"epoch"`
+
+	// Closed marks a deleted room, without members, whose record is kept until
+	// its relays have applied the deletion.
+	Closed bool `json:"closed,omitempty"`
+
+	// Revision is set by the store: it rises with every write, across all rooms.
+	// It is zero in a room that is not stored yet.
+	Revision int64 `json:"-"`
+}
+
+// New returns a room with the default budget and no members.
+func New(id string, now time.Time) Room {
+	return Room{ID: id, Created: now.UTC().Truncate(time.Millisecond), Budget: media.DefaultBudget, Epoch: 1}
+}
+
+// Clone returns a copy that shares no memory with r.
+func (r Room) Clone() Room {
+	r.Members, r.Former = slices.Clone(r.Members), slices.Clone(r.Former)
+	return r
+}
+
+// Relays lists, once each, the owner, the standby and the former owners.
+func (r Room) Relays() []string {
+	var names []string
+	for _, name := range append([]string{r.Owner, r.Standby}, r.Former...) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Member finds a member by ID.
+func (r Room) Member(id string) (Member, bool) {
+	if i := r.indexOf(id); i >= 0 {
+		return r.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Admit returns the member that a token names, unless they were removed since it was made.
+func (r Room) Admit(id, incarnation string) (Member, bool) {
+	if m, ok := r.Member(id); ok && m.Incarnation == incarnation {
+		return m, true
+	}
+	return Member{}, false
+}
+
+// SetMember adds a member, or changes the name and role of one who keeps their tokens.
+func (r *Room) SetMember(id, name string, role Role) error {
+	m := Member{ID: id, Name: name, Role: role}
+	if err := m.Validate(); err != nil {
+		return err
+	}
+	if i := r.indexOf(id); i >= 0 {
+		m.Incarnation = r.Members[i].Incarnation
+		r.Members[i] = m
+		return nil
+	}
+	if len(r.Members) >= MaxMembers {
+		return ErrFull
+	}
+	m.Incarnation = newIncarnation()
+	r.Members = append(r.Members, m)
+	return nil
+}
+
+// RemoveMember does nothing if there is no such member.
+func (r *Room) RemoveMember(id string) {
+	if i := r.indexOf(id); i >= 0 {
+		r.Members = slices.Delete(r.Members, i, i+1)
+	}
+}
+
+// Close removes every member and marks the room as deleted.
+func (r *Room) Close() { r.Members, r.Closed = nil, true }
+
+func (r Room) indexOf(id string) int {
+	return slices.IndexFunc(r.Members, func(m Member) bool { return m.ID == id })
+}
+
+// newIncarnation has 60 random bits. It need only differ from earlier ones: the
+// token's signature is what keeps strangers out.
+func newIncarnation() string { return rand.Text()[:12] }

@@ -1,0 +1,112 @@
+// Package token signs and checks the tokens with which members join a room.
+// A token is an HS256 JWT that expires and names one member of one room.
+package token
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// MinKeyLength is the size of HMAC-SHA256's output, as RFC 7518 requires.
+	MinKeyLength = 32
+	// maxLength is three times the longest token that Sign makes.
+	maxLength = 1536
+	audience  = "brightrelay"
+)
+
+// The reasons for which Verify refuses a token.
+var (
+	ErrInvalid = errors.New("the token is not valid")
+	ErrExpired = errors.New("the token has expired")
+)
+
+// Claims are what a token says. Check them with room.Room.Admit.
+type Claims struct {
+	Room, Member, Incarnation string
+	Expires                   time.Time
+}
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Room        string `json:"room"`
+	Incarnation string `json:"inc"`
+}
+
+// Keyring signs with its first key and accepts all of them, so that keys can be
+// rotated without ending a lesson.
+type Keyring struct {
+	signingID string
+	keys      map[string][]byte
+}
+
+// NewKeyring needs at least one key.
+func NewKeyring(keys ...string) (*Keyring, error) {
+	if len(keys) == 0 {
+		return nil, errors.New("no token key")
+	}
+	k := &Keyring{signingID: keyID(keys[0]), keys: map[string][]byte{}}
+	for i, key := range keys {
+		if len(key) < MinKeyLength {
+			return nil, fmt.Errorf("token key %d is shorter than %d characters", i+1, MinKeyLength)
+		}
+		k.keys[keyID(key)] = []byte(key)
+	}
+	return k, nil
+}
+
+func keyID(key string) string {
+	sum := sha256.Sum256([]byte(key))
+	return hex.EncodeToString(sum[:6])
+}
+
+// Sign returns a token for the claims.
+func (k *Keyring) Sign(c Claims) (string, error) {
+	t := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject:   c.Member,
+			Audience:  jwt.ClaimStrings{audience},
+			ExpiresAt: jwt.NewNumericDate(c.Expires),
+		},
+		Room:        c.Room,
+		Incarnation: c.Incarnation,
+	})
+	t.Header["kid"] = k.signingID
+	return t.SignedString(k.keys[k.signingID])
+}
+
+// Verify returns a token's claims, or ErrInvalid or ErrExpired. A genuine token
+// that has expired returns its claims too, for a member who is still in a lesson.
+func (k *Keyring) Verify(text string, now time.Time) (Claims, error) {
+	if len(text) > maxLength {
+		return Claims{}, ErrInvalid
+	}
+	var c jwtClaims
+	_, err := jwt.ParseWithClaims(text, &c, k.findKey,
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+		jwt.WithAudience(audience),
+		jwt.WithExpirationRequired(),
+		jwt.WithStrictDecoding(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	if err != nil && !errors.Is(err, jwt.ErrTokenExpired) {
+		return Claims{}, ErrInvalid
+	}
+	claims := Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time}
+	if err != nil {
+		return claims, ErrExpired
+	}
+	return claims, nil
+}
+
+func (k *Keyring) findKey(t *jwt.Token) (any, error) {
+	id, _ := t.Header["kid"].(string)
+	if key, ok := k.keys[id]; ok {
+		return key, nil
+	}
+	return nil, ErrInvalid
+}
