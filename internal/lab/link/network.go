@@ -1,0 +1,175 @@
+package link
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+)
+
+// sharedIDs keeps the shared links' random sources apart from the people's.
+const sharedIDs = 1 << 40
+
+// Network is every link of a scenario. Once Begin has been called, it plays the
+// scenario's events on links by itself. It is safe for concurrent use.
+type Network struct {
+	scenario *scenario.Scenario
+	origin   atomic.Int64
+	people   []*Access
+	shared   map[string]*Access
+}
+
+// NewNetwork builds the links of a scenario, from its seed.
+func NewNetwork(s *scenario.Scenario) *Network {
+	n := &Network{scenario: s, shared: map[string]*Access{}}
+	n.origin.Store(int64(forever))
+	var people []scenario.Person
+	for _, lesson := range s.Lessons() {
+		people = append(people, lesson.People...)
+	}
+	for i, name := range slices.Sorted(maps.Keys(s.Shared)) {
+		var subscribed, published float64
+		for _, p := range people {
+			if p.Via == name {
+				subscribed += p.SubscribedBps
+				published += p.PublishedBps
+			}
+		}
+		shared := n.build(name, s.Shared[name], subscribed, published, sharedIDs+uint64(i))
+		shared.Down.plan.load = &loadMeter{duration: s.Duration}
+		shared.Up.plan.load = &loadMeter{duration: s.Duration}
+		n.shared[name] = shared
+	}
+	for _, p := range people {
+		access := n.build(p.Link, s.Links[p.Link], p.SubscribedBps, p.PublishedBps, uint64(p.Index))
+		if shared := n.shared[p.Via]; shared != nil {
+			access.SharedDown, access.SharedUp = shared.Down, shared.Up
+		}
+		n.people = append(n.people, access)
+	}
+	return n
+}
+
+// Access returns a person's links.
+func (n *Network) Access(p scenario.Person) *Access { return n.people[p.Index] }
+
+// Begin says when the measured time starts, on the clock that packets are sent
+// by. Call it once, at or before that time.
+func (n *Network) Begin(at time.Duration) { n.origin.Store(int64(at)) }
+
+func (n *Network) build(name string, base scenario.Link, subscribed, published float64, id uint64) *Access {
+	downConfig, upConfig := Resolve(base, subscribed, published)
+	access := NewAccess(downConfig, upConfig, n.scenario.Seed, id)
+	down, up := &plan{origin: &n.origin}, &plan{origin: &n.origin}
+	access.Down.plan, access.Up.plan = down, up
+
+	var moments []time.Duration
+	for _, e := range n.scenario.Events {
+		if !e.Kind.OnLink() || e.Target != name {
+			continue
+		}
+		lasts := spanOf(e)
+		switch e.Kind {
+		case scenario.Outage:
+			down.outages = append(down.outages, lasts)
+			up.outages = down.outages
+		case scenario.CrossTraffic:
+			down.rivals = append(down.rivals, &crossTraffic{lasts, max(1, transmitTime(mtu, e.Rate.Of(subscribed)))})
+		case scenario.CompetingFlow:
+			for range e.Flows {
+				down.rivals = append(down.rivals, newCompetingFlow(lasts, e.RTT))
+			}
+		default:
+			moments = append(moments, lasts.from, lasts.to)
+		}
+	}
+	slices.Sort(moments)
+	for _, at := range moments {
+		downConfig, upConfig := Resolve(n.linkAt(name, base, at), subscribed, published)
+		down.changes = append(down.changes, change{at, downConfig})
+		up.changes = append(up.changes, change{at, upConfig})
+	}
+	return access
+}
+
+// linkAt applies the set_link events in force, so that they may overlap.
+func (n *Network) linkAt(name string, l scenario.Link, at time.Duration) scenario.Link {
+	for _, e := range n.scenario.Events {
+		if e.Kind == scenario.SetLink && e.Target == name && spanOf(e).contains(at) {
+			l = e.ChangeLink(l)
+		}
+	}
+	return l
+}
+
+func spanOf(e scenario.Event) span {
+	if e.For == 0 {
+		return span{e.At, forever}
+	}
+	return span{e.At, e.At + e.For}
+}
+
+// SharedReport gives a shared link's load and drops in the measured time.
+// RecoveryMS and RateFloor are for the caller to fill in from the playout.
+func (n *Network) SharedReport(name string) report.Shared {
+	var r report.Shared
+	shared := n.shared[name]
+	shared.Down.withPlan(func(p *plan) {
+		r.PeakLoad, r.QueueDrops = slices.Max(append(p.load.loads(), 0)), p.load.dropShare()
+	})
+	shared.Up.withPlan(func(p *plan) { r.UpQueueDrops = p.load.dropShare() })
+	return r
+}
+
+// SharedLoad gives a shared link's downstream load in each LoadWindow of the measured time.
+func (n *Network) SharedLoad(name string) []float64 {
+	var windows []float64
+	n.shared[name].Down.withPlan(func(p *plan) {
+		loads := p.load.loads()
+		for i := stepsInWindow - 1; i < len(loads); i += stepsInWindow {
+			windows = append(windows, loads[i])
+		}
+	})
+	return windows
+}
+
+// LastOutageEnd is when, in the measured time, the last outage of a link or a
+// shared link ends. It is zero if there is none.
+func (n *Network) LastOutageEnd(name string) time.Duration {
+	var end time.Duration
+	for _, e := range n.scenario.Events {
+		if e.Kind == scenario.Outage && e.Target == name {
+			end = max(end, e.At+e.For)
+		}
+	}
+	return end
+}
+
+// CompetingKbps is the mean rate of a competing flow while it ran. Call it at
+// the end of the measured time.
+func (n *Network) CompetingKbps() float64 {
+	var bytes, seconds float64
+	for _, access := range slices.AppendSeq(slices.Clone(n.people), maps.Values(n.shared)) {
+		access.Down.withPlan(func(p *plan) {
+			for _, r := range p.rivals {
+				if flow, ok := r.(*competingFlow); ok {
+					bytes += float64(flow.delivered)
+					seconds += (min(flow.now, flow.runs.to) - flow.runs.from).Seconds()
+				}
+			}
+		})
+	}
+	if seconds == 0 {
+		return 0
+	}
+	return bytes * 8 / 1000 / seconds
+}
+
+func (l *Link) withPlan(read func(*plan)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	read(l.plan)
+}
