@@ -56,7 +56,7 @@ type sentPacket struct {
 
 type pacer struct {
 	freeAt      time.Duration
-	idle        bool
+	busy        bool
 	queuedBytes int
 	resends     []int64
 	rtxIndex    int64
@@ -143,8 +143,8 @@ func (e *Endpoint) pace(now time.Duration) time.Duration {
 		if now < p.freeAt {
 			return p.freeAt
 		}
-		if p.idle {
-			p.freeAt, p.idle = max(p.freeAt, now-pacerSlack), false
+		if !p.busy {
+			p.freeAt, p.busy = max(p.freeAt, now-pacerSlack), true
 		}
 		var size int
 		if len(p.resends) > 0 {
@@ -159,7 +159,7 @@ func (e *Endpoint) pace(now time.Duration) time.Duration {
 		const burstLimit = 40 * time.Millisecond
 		p.freeAt = max(p.freeAt, now-burstLimit) + time.Duration(float64(size)/bytesPerSecond*float64(time.Second))
 	}
-	p.idle = true
+	p.busy = false
 	return never
 }
 

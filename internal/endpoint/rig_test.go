@@ -1,0 +1,146 @@
+package endpoint_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const ms = time.Millisecond
+
+var (
+	own   = endpoint.Tracks{Audio: 11, Video: 12, VideoRTX: 13}
+	other = endpoint.Tracks{Audio: 21, Video: 22, VideoRTX: 23}
+
+	keyStart   = []byte{0x10, 0x00, 0, 0}
+	deltaStart = []byte{0x10, 0x01, 0, 0}
+	middle     = []byte{0x00, 0xaa, 0, 0}
+)
+
+type timed[T any] struct {
+	at     time.Duration
+	packet T
+}
+
+// rig plays the relay, and reads what the endpoint sends with pion's parsers.
+type rig struct {
+	*endpoint.Endpoint
+	t   *testing.T
+	now time.Duration
+
+	rtp          []timed[*rtp.Packet]
+	rtcp         []timed[rtcp.Packet]
+	delivered    []endpoint.Packet
+	keyframes    int
+	target       int
+	transportSeq uint16
+}
+
+func newRig(t *testing.T, config endpoint.Config) *rig {
+	r := &rig{t: t, now: time.Second}
+	config.Tracks, config.Output, config.Encoder, config.VideoBps = own, r, r, 1_500_000
+	r.Endpoint = endpoint.New(config)
+	r.Subscribe(other, func(_ time.Duration, p *endpoint.Packet) {
+		kept := *p
+		kept.Bytes = bytes.Clone(p.Bytes)
+		r.delivered = append(r.delivered, kept)
+	})
+	return r
+}
+
+func (r *rig) SendRTP(packet []byte, index uint64) {
+	p := &rtp.Packet{}
+	if err := p.Unmarshal(bytes.Clone(packet)); err != nil || uint16(index) != p.SequenceNumber {
+		r.t.Fatalf("index %d, packet %v: %v", index, p, err)
+	}
+	r.rtp = append(r.rtp, timed[*rtp.Packet]{r.now, p})
+}
+
+func (r *rig) SendRTCP(compound []byte) {
+	packets, err := rtcp.Unmarshal(bytes.Clone(compound))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	for _, p := range packets {
+		r.rtcp = append(r.rtcp, timed[rtcp.Packet]{r.now, p})
+	}
+}
+
+func (r *rig) RequestKeyframe(time.Duration) { r.keyframes++ }
+
+func (r *rig) SetTarget(bps int) { r.target = bps }
+
+func (r *rig) wait(d time.Duration) {
+	end := r.now + d
+	for due := r.Tick(r.now); due <= end; due = r.Tick(r.now) {
+		r.now = due
+	}
+	r.now = end
+}
+
+func videoPacket(seq uint16, marker bool, payload []byte) []byte {
+	h := wire.RTP{PayloadType: wire.PayloadTypeVP8, SSRC: other.Video, Seq: seq, Timestamp: uint32(seq), Marker: marker}
+	return append(wire.AppendRTPHeader(nil, h), payload...)
+}
+
+// forward adds a transport number to a packet with a bare header.
+func (r *rig) forward(packet []byte) {
+	header := wire.AppendTransportSeq(bytes.Clone(packet[:wire.FixedHeaderSize]), r.transportSeq)
+	r.transportSeq++
+	r.ReceiveRTP(r.now, append(header, packet[wire.FixedHeaderSize:]...))
+}
+
+func (r *rig) frame(seq uint16, payload []byte) { r.forward(videoPacket(seq, true, payload)) }
+
+func (r *rig) resend(seq uint16, payload []byte) {
+	packet := videoPacket(seq, true, append(binary.BigEndian.AppendUint16(nil, seq), payload...))
+	wire.Readdress(packet, wire.PayloadTypeRTX, r.transportSeq, other.VideoRTX)
+	r.forward(packet)
+}
+
+func (r *rig) tell(p rtcp.Packet) {
+	packet, err := p.Marshal()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.ReceiveRTCP(r.now, packet)
+}
+
+// learnRTT answers a report that left rtt ago.
+func (r *rig) learnRTT(rtt time.Duration) {
+	r.ReceiveRTCP(r.now, wire.AppendReferenceEcho(nil, wire.RelaySSRC, own.Video, wire.NewEcho(wire.NTP(r.now-rtt), 0)))
+}
+
+func sent[T rtcp.Packet](r *rig) (found []timed[T]) {
+	for _, s := range r.rtcp {
+		if p, ok := s.packet.(T); ok {
+			found = append(found, timed[T]{s.at, p})
+		}
+	}
+	return found
+}
+
+func (r *rig) nackTimes(seq uint16) (times []time.Duration) {
+	for _, s := range sent[*rtcp.TransportLayerNack](r) {
+		for _, pair := range s.packet.Nacks {
+			pair.Range(func(n uint16) bool {
+				if n == seq {
+					times = append(times, s.at)
+				}
+				return true
+			})
+		}
+	}
+	return times
+}
+
+func (r *rig) plis() []timed[*rtcp.PictureLossIndication] {
+	return sent[*rtcp.PictureLossIndication](r)
+}

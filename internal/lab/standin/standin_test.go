@@ -1,0 +1,208 @@
+package standin_test
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp/codecs"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	ms      = time.Millisecond
+	start   = time.Second
+	lost    = standin.Never
+	transit = 40 * ms
+)
+
+// At 25 frames a second, the 20 s that are measured hold exactly 500 frames.
+var (
+	media    = standin.Media{VideoBps: 1_500_000, AudioBps: 64_000, FPS: 25, FrameSpread: 0.3, KeyframeFactor: 5}
+	measured = standin.Span{From: 2 * time.Second, To: 22 * time.Second}
+)
+
+// lesson carries a tutor's packets to a student with scripted delays.
+type lesson struct {
+	room           standin.Room
+	tutor, student *standin.Person
+	ssrc           uint32
+	delay          func(sent time.Duration) time.Duration
+	script         map[time.Duration]func(now time.Duration)
+	inFlight       map[time.Duration][]endpoint.Packet
+	frames         [][][]byte
+	inFrame        bool
+}
+
+func newLesson() *lesson {
+	l := &lesson{
+		delay:  func(time.Duration) time.Duration { return transit },
+		script: map[time.Duration]func(time.Duration){}, inFlight: map[time.Duration][]endpoint.Packet{},
+	}
+	l.tutor = l.room.Add(standin.Config{Media: media, Tutor: true, Seed: 1})
+	l.student = l.room.Add(standin.Config{Media: media, Seed: 2})
+	l.room.Measure(measured)
+	l.tutor.Join(start)
+	l.student.Join(start)
+	l.tutor.Connect(l)
+	l.student.Connect(nil)
+	return l
+}
+
+func (l *lesson) send(now time.Duration, video bool, payload []byte) {
+	at := now + l.delay(now)
+	l.inFlight[at] = append(l.inFlight[at], endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Video: video, Payload: bytes.Clone(payload)})
+}
+
+func (l *lesson) WriteVideo(now time.Duration, _ uint32, marker bool, payload []byte) {
+	if !l.inFrame {
+		l.frames = append(l.frames, nil)
+	}
+	l.frames[len(l.frames)-1], l.inFrame = append(l.frames[len(l.frames)-1], bytes.Clone(payload)), !marker
+	l.send(now, true, payload)
+}
+
+func (l *lesson) WriteAudio(now time.Duration, _ uint32, _ uint8, payload []byte) {
+	l.send(now, false, payload)
+}
+
+// delayBetween gives another delay to what is sent between two times.
+func (l *lesson) delayBetween(from, to, delay time.Duration) {
+	usual := l.delay
+	l.delay = func(sent time.Duration) time.Duration {
+		if sent >= from && sent < to {
+			return delay
+		}
+		return usual(sent)
+	}
+}
+
+// move loses what is sent from the fault until both people are on new connections.
+func (l *lesson) move(fault, back time.Duration) {
+	l.delayBetween(fault, back, lost)
+	l.script[fault] = l.student.Fault
+	l.script[back] = func(time.Duration) {
+		l.ssrc++
+		l.tutor.Connect(l)
+		l.student.Connect(nil)
+	}
+}
+
+// play never ticks the student, so that only the tutor's media is scored.
+func (l *lesson) play() *standin.Tally {
+	end := measured.To + standin.Deadline
+	for now := start; now < end; now += ms {
+		if step := l.script[now]; step != nil {
+			step(now)
+		}
+		l.tutor.Tick(now)
+		for _, p := range l.inFlight[now] {
+			l.student.Receive(now, &p)
+		}
+	}
+	return l.room.Finish(end)
+}
+
+func TestCleanLinkScoresNothingLate(t *testing.T) {
+	tally := newLesson().play()
+	all := tally.All()
+	if all.Frames != (standin.Share{All: 500}) || tally.Audio != (standin.Share{All: 1000}) || tally.TutorFrames != all.Frames {
+		t.Errorf("frames %v, audio %v, tutor's %v", all.Frames, tally.Audio, tally.TutorFrames)
+	}
+	if math.Abs(all.Kbps()-1500) > 60 || tally.FrameDelay.Quantile(0.99) != transit {
+		t.Errorf("%v kbit/s after %v", all.Kbps(), tally.FrameDelay.Quantile(0.99))
+	}
+}
+
+func TestRateHoldsUnderConstantKeyframeRequests(t *testing.T) {
+	l := newLesson()
+	for at := start; at < measured.To+standin.Deadline; at += 50 * ms {
+		l.script[at] = l.tutor.RequestKeyframe
+	}
+	tally := l.play()
+	if kbps := tally.All().Kbps(); math.Abs(kbps-1500) > 45 || tally.KeyframeRequests != 400 {
+		t.Errorf("%v kbit/s, %d requests", kbps, tally.KeyframeRequests)
+	}
+	for i, frame := range l.frames {
+		if key := wire.StartsKeyframe(frame[0]); key != (i%8 == 0) { // the first frame after 300 ms
+			t.Fatalf("frame %d: keyframe %v", i, key)
+		}
+	}
+}
+
+func TestFramesAreValidVP8InEqualPackets(t *testing.T) {
+	l := newLesson()
+	l.play()
+	for n, frame := range l.frames {
+		for i, payload := range frame {
+			var vp8 codecs.VP8Packet
+			_, err := vp8.Unmarshal(payload)
+			if err != nil || int(vp8.PictureID) != n || (vp8.S == 1) != (i == 0) || len(payload) > 1178 || len(payload)-len(frame[0]) > 1 {
+				t.Fatalf("frame %d, packet %d of %d bytes: %v", n, i, len(payload), err)
+			}
+		}
+	}
+}
+
+func TestLostFrameSpoilsAllUntilTheNextKeyframe(t *testing.T) {
+	l := newLesson()
+	l.delayBetween(10*time.Second, 10*time.Second+40*ms, lost)
+	l.script[12*time.Second] = l.tutor.RequestKeyframe
+	tally := l.play()
+	frozen := time.Duration(tally.Frozen.Bad) - 20*time.Second // the tutor never sees the student
+	if late := tally.All().Frames.Bad; late != 50 || tally.Audio.Bad != 2 || frozen != 2040*ms {
+		t.Errorf("%d frames late, %d audio packets, frozen for %v", late, tally.Audio.Bad, frozen)
+	}
+	if recovery := standin.Recovery([]*standin.Person{l.student}, 11*time.Second); recovery < 1040*ms || recovery > 1080*ms {
+		t.Errorf("recovered after %v", recovery)
+	}
+}
+
+func TestSlowFrameHoldsUpThoseBehindIt(t *testing.T) {
+	l := newLesson()
+	l.delayBetween(10*time.Second, 10*time.Second+40*ms, 600*ms)
+	tally := l.play()
+	if late := tally.All().Frames.Bad; late != 3 || tally.Frames250.Bad != 9 {
+		t.Errorf("%d late, %d at 250 ms", late, tally.Frames250.Bad)
+	}
+}
+
+func TestStreamThatNeverStartsIsLateAndFrozenThroughout(t *testing.T) {
+	l := newLesson()
+	l.tutor.Disconnect()
+	if tally := l.play(); tally.All().Frames.Value() != 1 || tally.Audio.Value() != 1 || tally.Frozen.Value() != 1 {
+		t.Errorf("%+v", tally)
+	}
+}
+
+func TestDecoderDoesNotCarryOverToANewConnection(t *testing.T) {
+	l := newLesson()
+	l.script[12*time.Second+transit] = func(time.Duration) { l.student.Connect(nil) }
+	if late := l.play().All().Frames.Bad; late != 250 {
+		t.Errorf("%d late", late)
+	}
+}
+
+func TestResumeRunsFromTheFaultToPictureAndSound(t *testing.T) {
+	l := newLesson()
+	l.move(4*time.Second, 5*time.Second)
+	l.script[8*time.Second] = l.student.Fault // interrupts nothing
+	l.move(15*time.Second, lost)
+	l.play()
+	resumes := l.student.Resumes()
+	if len(resumes) != 2 || resumes[0].Never || resumes[0].Took < 1040*ms || resumes[0].Took > 1080*ms || !resumes[1].Never {
+		t.Errorf("%+v", resumes)
+	}
+}
+
+func TestFairnessIsJainsIndex(t *testing.T) {
+	some, none := standin.Counts{VideoBytes: 1000, Watched: time.Second}, standin.Counts{Watched: time.Second}
+	tally := standin.Tally{Viewers: []standin.Counts{some, some, some, none}}
+	if tally.Fairness() != 0.75 {
+		t.Errorf("fairness %v", tally.Fairness())
+	}
+}
