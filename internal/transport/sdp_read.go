@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pion/sdp/v3"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// ParseOffer reads an offer that a relay wrote.
+func ParseOffer(text string) (*Offer, error) {
+	d, err := parseDescription(text)
+	if err != nil {
+		return nil, fmt.Errorf("SDP offer: %w", err)
+	}
+	offer := &Offer{Version: int(d.Origin.SessionVersion), ICE: d.ice, Fingerprint: d.fingerprint}
+	for _, candidate := range values(d.MediaDescriptions[0], "candidate") {
+		if fields := strings.Fields(candidate); len(fields) >= 6 {
+			ip, badIP := netip.ParseAddr(fields[4])
+			port, badPort := strconv.ParseUint(fields[5], 10, 16)
+			if badIP == nil && badPort == nil {
+				offer.Candidates = append(offer.Candidates, netip.AddrPortFrom(ip, uint16(port)))
+			}
+		}
+	}
+	if len(offer.Candidates) == 0 {
+		return nil, errors.New("SDP offer: no candidate")
+	}
+	for pair := range slices.Chunk(d.MediaDescriptions[2:], 2) {
+		var slot Slot
+		if slot.Tracks, err = parseTracks(pair[0], pair[1]); err != nil {
+			return nil, fmt.Errorf("SDP offer: %w", err)
+		}
+		for _, msid := range append(values(pair[0], "msid"), values(pair[1], "msid")...) {
+			streamID, _, _ := strings.Cut(msid, " ")
+			slot.StreamID = strings.Clone(streamID)
+		}
+		offer.Slots = append(offer.Slots, slot)
+	}
+	return offer, nil
+}
+
+// ParseAnswer reads a client's answer to an offer with that many Slots. The
+// client's candidates are not needed: its checks show where it is.
+func ParseAnswer(text string, slots int) (*Answer, error) {
+	answer, err := parseAnswer(text, slots)
+	if err != nil {
+		return nil, fmt.Errorf("SDP answer: %w", err)
+	}
+	return answer, nil
+}
+
+func parseAnswer(text string, slots int) (*Answer, error) {
+	d, err := parseDescription(text)
+	if err != nil {
+		return nil, err
+	}
+	if got, want := len(d.MediaDescriptions), 2+2*slots; got != want {
+		return nil, fmt.Errorf("it has %d m-lines, and the offer has %d", got, want)
+	}
+	if d.attribute("setup") != "passive" {
+		return nil, errors.New("need a=setup:passive, because the relay starts DTLS")
+	}
+	tracks, err := parseTracks(d.MediaDescriptions[0], d.MediaDescriptions[1])
+	return &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Tracks: tracks}, err
+}
+
+// description is what offers and answers have in common.
+type description struct {
+	sdp.SessionDescription
+	ice         Credentials
+	fingerprint Fingerprint
+}
+
+func parseDescription(text string) (d *description, err error) {
+	d = new(description)
+	if err := d.UnmarshalString(strings.TrimSpace(text) + "\r\n"); err != nil {
+		return nil, fmt.Errorf("%.100s", err.Error())
+	}
+	if n := len(d.MediaDescriptions); n == 0 || n%2 != 0 {
+		return nil, errors.New("need m-lines in pairs of audio and video")
+	}
+	for i, section := range d.MediaDescriptions {
+		if want := [2]string{"audio", "video"}[i%2]; section.MediaName.Media != want {
+			return nil, fmt.Errorf("m-line %d is not %s", i, want)
+		}
+	}
+	d.ice = Credentials{Ufrag: d.attribute("ice-ufrag"), Password: d.attribute("ice-pwd")}
+	if d.ice.Ufrag == "" || d.ice.Password == "" {
+		return nil, errors.New("need a=ice-ufrag and a=ice-pwd")
+	}
+	d.fingerprint, err = parseFingerprint(d.attribute("fingerprint"))
+	return d, err
+}
+
+// attribute finds a property of the bundled transport. It returns a copy, so that
+// keeping it does not keep the whole text.
+func (d *description) attribute(key string) string {
+	value, ok := d.MediaDescriptions[0].Attribute(key)
+	if !ok {
+		value, _ = d.Attribute(key)
+	}
+	return strings.Clone(value)
+}
+
+func values(section *sdp.MediaDescription, key string) (found []string) {
+	for _, attribute := range section.Attributes {
+		if attribute.Key == key {
+			found = append(found, attribute.Value)
+		}
+	}
+	return found
+}
+
+func parseTracks(audio, video *sdp.MediaDescription) (tracks media.Tracks, err error) {
+	if tracks.Audio, _, err = parseSources(audio, wire.PayloadTypeOpus); err != nil {
+		return media.Tracks{}, fmt.Errorf("audio: %w", err)
+	}
+	if tracks.Video, tracks.VideoRTX, err = parseSources(video, wire.PayloadTypeVP8); err != nil {
+		return media.Tracks{}, fmt.Errorf("video: %w", err)
+	}
+	return tracks, nil
+}
+
+// parseSources returns the SSRCs that an m-line sends, or zeros if it sends nothing.
+func parseSources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uint32, err error) {
+	has := func(key string) bool { return values(section, key) != nil }
+	if has("inactive") || has("recvonly") || section.MediaName.Port.Value == 0 && !has("bundle-only") {
+		return 0, 0, nil
+	}
+	if !slices.Contains(section.MediaName.Formats, strconv.Itoa(payloadType)) {
+		return 0, 0, fmt.Errorf("need payload type %d", payloadType)
+	}
+	var sources []uint32 // a group's come first, since only it tells which is RTX
+	add := func(text string) {
+		n, bad := strconv.ParseUint(text, 10, 32)
+		if bad != nil || n == 0 {
+			err = fmt.Errorf("bad SSRC %.20q", text)
+		} else if len(sources) <= 2 && !slices.Contains(sources, uint32(n)) {
+			sources = append(sources, uint32(n))
+		}
+	}
+	for _, group := range values(section, "ssrc-group") {
+		if fields := strings.Fields(group); len(fields) == 3 && fields[0] == "FID" {
+			add(fields[1])
+			add(fields[2])
+		}
+	}
+	grouped := len(sources) == 2
+	for _, line := range values(section, "ssrc") {
+		number, _, _ := strings.Cut(line, " ")
+		add(number)
+	}
+	switch {
+	case err != nil:
+		return 0, 0, err
+	case len(sources) == 1:
+		return sources[0], 0, nil
+	case len(sources) == 2 && grouped:
+		return sources[0], sources[1], nil
+	}
+	return 0, 0, errors.New("a sending m-line needs one a=ssrc, or two in an FID group; simulcast is not supported")
+}
