@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,13 @@ type Member struct {
 	Incarnation string `json:"incarnation"`
 }
 
+// Former is an earlier owner, with the clients that may still publish to it.
+type Former struct {
+	Relay   string   `json:"relay"`
+	Epoch   uint64   `json:"epoch"` // that it served
+	Clients []string `json:"clients"`
+}
+
 // Room is the stored record.
 type Room struct {
 	ID      string       `json:"id"`
@@ -52,7 +60,14 @@ type Room struct {
 	Standby string `json:"standby,omitempty"`
 	// Former lists earlier owners that may still carry media. They go on
 	// receiving the record until they are taken off this list.
-	Former []string `json:"former,omitempty"`
+	Former []Former `json:"former,omitempty"`
+	// Clients lists all that may be connected to the owner. A client is stored
+	// here before it is let in, so a new owner knows whom to wait for.
+	Clients []string `json:"clients,omitempty"`
+	// Complained holds when each member's complaint last moved the room.
+	Complained map[string]time.Time `json:"complained,omitempty"`
+	// Used is when the room was last changed, joined or left.
+	Used time.Time `json:"used,omitzero"`
 	// Epoch rises whenever the owner changes. It stays below 2^53, for JavaScript.
 	Epoch uint64 `json:"epoch"`
 
@@ -73,19 +88,41 @@ func New(id string, now time.Time) Room {
 // Clone returns a copy that shares no memory with r.
 func (r Room) Clone() Room {
 	r.Members, r.Former = slices.Clone(r.Members), slices.Clone(r.Former)
+	r.Clients, r.Complained = slices.Clone(r.Clients), maps.Clone(r.Complained)
+	for i := range r.Former {
+		r.Former[i].Clients = slices.Clone(r.Former[i].Clients)
+	}
 	return r
 }
 
 // Relays lists, once each, the owner, the standby and the former owners.
 func (r Room) Relays() []string {
 	var names []string
-	for _, name := range append([]string{r.Owner, r.Standby}, r.Former...) {
+	add := func(name string) {
 		if name != "" && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
+	add(r.Owner)
+	add(r.Standby)
+	for _, former := range r.Former {
+		add(former.Relay)
+	}
 	return names
 }
+
+// MoveTo starts a new epoch under the given owner, which may be empty. The old
+// owner becomes a former one if it may have clients.
+func (r *Room) MoveTo(owner string) {
+	if len(r.Clients) > 0 {
+		r.Former = append(r.Former, Former{Relay: r.Owner, Epoch: r.Epoch, Clients: r.Clients})
+	}
+	r.Owner, r.Standby, r.Clients = owner, "", nil
+	r.Epoch++
+}
+
+// ClientKey names one client of a member in Clients.
+func ClientKey(member, client string) string { return member + "/" + client }
 
 // Member finds a member by ID.
 func (r Room) Member(id string) (Member, bool) {
