@@ -50,13 +50,15 @@ type Config struct {
 	Media Media
 	Tutor bool
 	Seed  uint64
+	// RecordDelivery keeps what RateFloor needs, which grows with the run.
+	RecordDelivery bool
 }
 
 // Add makes a person, who does nothing until Join. Add everyone before anyone joins.
 func (r *Room) Add(config Config) *Person {
 	p := &Person{
 		room: r, index: len(r.people), tutor: config.Tutor, present: Span{Never, Never},
-		rand: rand.New(rand.NewPCG(config.Seed, 0)),
+		rand: rand.New(rand.NewPCG(config.Seed, 0)), recordsDelivery: config.RecordDelivery,
 	}
 	p.camera.init(config.Media)
 	p.microphone.init(config.Media)
@@ -107,6 +109,9 @@ type Person struct {
 
 	views  []*view // by publisher; nil at the person's own index
 	faults []time.Duration
+
+	recordsDelivery bool
+	delivered       []int32 // bytes in each deliveryStep
 }
 
 // Join marks the start of the person's attempt to get in. Media is made from
@@ -165,6 +170,7 @@ func (p *Person) Receive(now time.Duration, packet *endpoint.Packet) {
 	if !ok || int(s.source) >= len(p.views) || p.views[s.source] == nil || now >= p.present.To {
 		return
 	}
+	p.noteDelivery(now, len(packet.Payload))
 	if v := p.views[s.source]; packet.Video {
 		v.receiveVideo(now, s, packet)
 	} else {

@@ -1,0 +1,54 @@
+// Package cast turns a scenario's rooms into stand-ins, and what they saw into a
+// report. It is the part that bench and sim have in common.
+package cast
+
+import (
+	"math/rand/v2"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+)
+
+// Lesson is a room of a scenario with its stand-ins. It is for one goroutine at a time.
+type Lesson struct {
+	scenario.Lesson
+	Room     standin.Room
+	Standins []*standin.Person // in step with People
+	seeds    *rand.Rand
+}
+
+// NewLesson makes a room's stand-ins. None of them has joined.
+func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
+	// The links draw from the low streams of the same seed.
+	const lessonStreams = 1 << 48
+	l := &Lesson{Lesson: plan, seeds: rand.New(rand.NewPCG(s.Seed, lessonStreams+uint64(plan.Index)))}
+	m := plan.Rooms.Media
+	media := standin.Media{
+		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS),
+		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor,
+	}
+	for _, p := range plan.People {
+		l.Standins = append(l.Standins, l.Room.Add(standin.Config{
+			Media: media, Tutor: p.Tutor, Seed: l.Seed(), RecordDelivery: p.Via != "",
+		}))
+	}
+	return l
+}
+
+// Seed draws a new number, which follows from the scenario's seed.
+func (l *Lesson) Seed() uint64 { return l.seeds.Uint64() }
+
+// Endpoint configures a new connection of the person in a seat, but for its
+// Tracks and Output.
+func (l *Lesson) Endpoint(seat int) endpoint.Config {
+	media := l.Rooms.Media
+	config := endpoint.Config{
+		Encoder: l.Standins[seat], VideoBps: media.VideoBps, Adapts: media.Adapts,
+		Quirks: standin.Quirks(string(l.People[seat].Behaviour)), Seed: l.Seed(),
+	}
+	if media.FirstSeq != scenario.RandomSeq {
+		config.FirstSeq = new(uint16(media.FirstSeq))
+	}
+	return config
+}
