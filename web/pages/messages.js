@@ -1,0 +1,34 @@
+// What the classroom says to a student, by LessonError code.
+
+/** @type {Record<string, string>} */
+const DEVICE_PROBLEMS = {
+  denied: "Your browser is blocking the $. Allow it next to the address bar, then press its button below.",
+  missing: "We can't find a $. Plug one in, then press its button below.",
+  busy: "Your $ didn't start. Close other apps that use it, then press its button below.",
+  unsupported: "This browser can't use the $ on this page.",
+};
+
+/** @type {Record<string, {title: string, advice: string, retry?: boolean}>} */
+const ENDINGS = {
+  left: { title: "You left the lesson", advice: "See you next time!", retry: true },
+  page_hidden: { title: "You left the lesson", advice: "You can go straight back in.", retry: true },
+  removed: { title: "You are no longer in this lesson", advice: "If that seems wrong, ask your tutor for a new link." },
+  replaced: { title: "You joined somewhere else", advice: "The lesson goes on in your other tab or device.", retry: true },
+  no_room: { title: "This lesson is over", advice: "If you expected it to be on, ask your tutor for a new link." },
+  bad_token: { title: "This link doesn't work", advice: "It may be incomplete or too old. Ask your tutor for a new one." },
+  no_link: { title: "You need a lesson link", advice: "Open the link that your tutor sent you." },
+  room_full: { title: "This lesson is full", advice: "It has room for eight people. Try again when someone has left.", retry: true },
+  full: { title: "All classrooms are busy", advice: "Try again in a minute.", retry: true },
+  unreachable: { title: "We can't reach your lesson", advice: "Check your internet connection, then try again.", retry: true },
+};
+
+/** @param {string} code such as camera_denied */
+export function deviceProblem(code) {
+  const [device, problem] = code.split("_");
+  return (DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", device);
+}
+
+/** @param {string} code */
+export function ending(code) {
+  return ENDINGS[code] ?? { title: "Something went wrong", advice: `Please try again. (${code})`, retry: true };
+}

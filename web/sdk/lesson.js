@@ -1,0 +1,217 @@
+import { Device } from "./devices.js";
+import { Emitter } from "./emitter.js";
+import { LessonError } from "./errors.js";
+import { People } from "./people.js";
+import { Relays } from "./relays.js";
+
+/** @import { Source } from "./devices.js" */
+/** @import { PeopleEvents } from "./people.js" */
+/** @import { LinkReport } from "./protocol.js" */
+
+/**
+ * @typedef {object} JoinOptions
+ * @property {string | string[]} url the base URL of one or more nodes
+ * @property {string} token from the HTTP API
+ * @property {boolean} [forceTurn] use only TURN over TCP or TLS, never UDP
+ */
+
+/** @typedef {"idle" | "connecting" | "connected" | "reconnecting" | "ended"} LessonState */
+
+/**
+ * Your own link, as the relay measures it.
+ * @typedef {object} Quality
+ * @property {"good" | "fair" | "poor"} level
+ * @property {number} loss the share of packets lost on the way to you, before repair
+ * @property {number} uplinkLoss
+ * @property {number} estimateBps
+ * @property {number} uplinkEstimateBps
+ * @property {number} rttMs
+ * @property {number} resends packets resent to you by the present relay
+ * @property {number} refusals resends that it refused
+ */
+
+/**
+ * @typedef {object} OwnEvents
+ * @property {LessonState} state
+ * @property {Quality} quality every 2 s
+ * @property {LessonError} deviceerror a device that was in use stopped
+ * @property {LessonError} ended the lesson is over for you, and not because you left
+ */
+/** @typedef {OwnEvents & PeopleEvents} LessonEvents */
+
+/** Long enough to fall back to TURN on a lossy link. */
+const JOIN_TIMEOUT_MS = 20_000;
+
+/**
+ * One stay in a lesson. It reconnects by itself until you leave or the cluster refuses you.
+ * @extends {Emitter<LessonEvents>}
+ */
+export class Lesson extends Emitter {
+  /** @type {LessonState} */
+  #state = "idle";
+  /** @type {Relays | undefined} */
+  #relays;
+  /** @type {{resolve: () => void, reject: (error: LessonError) => void} | undefined} */
+  #joining;
+  #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)));
+  #microphone = new Device("microphone", (lost) => this.#devicesChanged(lost));
+  #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
+  #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
+  #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
+
+  get state() {
+    return this.#state;
+  }
+
+  /** Yourself. The id, name and role are known once you have joined. */
+  get me() {
+    return this.#people.me;
+  }
+
+  /** Everyone else. */
+  get people() {
+    return [...this.#people.others.values()];
+  }
+
+  /** The id of the relay that carries the lesson now. */
+  get relay() {
+    return this.#relays?.owner?.relay;
+  }
+
+  /** The tracks that are switched on. A shared screen is sent in place of the camera. */
+  get devices() {
+    return { microphone: this.#microphone.track, camera: this.#camera.track, screen: this.#screen.track };
+  }
+
+  /**
+   * Resolves once the relay is connected. Rejects with a LessonError, which ends this Lesson.
+   * @param {JoinOptions} options
+   * @returns {Promise<void>}
+   */
+  async join({ url, token, forceTurn = false }) {
+    if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once: make a new one");
+    if (typeof token !== "string" || !/^[\w.-]+$/.test(token)) {
+      throw this.#end(new LessonError("bad_token", "the token is missing or malformed"));
+    }
+    const urls = [url].flat();
+    if (urls.length === 0) throw new TypeError("url names no node");
+    const relays = new Relays({ urls, token, forceTurn }, {
+      changed: () => this.#relaysChanged(),
+      quality: (report) => this.emit("quality", quality(report)),
+      refused: ({ code, message }) => this.#end(new LessonError(code, message)),
+    });
+    this.#relays = relays;
+    this.#devicesChanged();
+    relays.start(); // throws if the browser forbids the URL, as for http from an https page
+
+    const timeout = setTimeout(() => {
+      this.#end(new LessonError("unreachable", `could not join: ${relays.lastFailure ?? "no answer"}`));
+    }, JOIN_TIMEOUT_MS);
+    addEventListener("pagehide", this.#onPageHide);
+    await new Promise((resolve, reject) => {
+      this.#joining = { resolve: () => resolve(undefined), reject };
+      this.#setState("connecting");
+    }).finally(() => clearTimeout(timeout));
+  }
+
+  /** Leaves for good, and releases the devices. */
+  leave() {
+    this.#end();
+  }
+
+  /**
+   * Mutes, unmutes or switches the microphone, before or after joining.
+   * @param {Source} source
+   */
+  setMicrophone(source) {
+    return this.#set(this.#microphone, source);
+  }
+
+  /** @param {Source} source */
+  setCamera(source) {
+    return this.#set(this.#camera, source);
+  }
+
+  /**
+   * Shares a screen in place of the camera. `true` opens the browser's picker, so it must follow a click.
+   * @param {boolean | MediaStreamTrack} source
+   */
+  setScreen(source) {
+    return this.#set(this.#screen, source);
+  }
+
+  /** The browser's own statistics for the present relay. They start again after a failover. */
+  async getStats() {
+    return this.#relays?.owner?.connection?.getStats();
+  }
+
+  /**
+   * @param {Device} device
+   * @param {Source} source
+   */
+  async #set(device, source) {
+    if (this.#state === "ended") throw new LessonError("ended", "this Lesson has ended");
+    await device.set(source);
+  }
+
+  /** @param {LessonError} [lost] */
+  #devicesChanged(lost) {
+    const { microphone, camera, screen } = this.devices;
+    const tracks = { audio: microphone, video: screen ?? camera };
+    const state = { audio_muted: !tracks.audio, video_muted: !tracks.video, screen: Boolean(screen) };
+    this.#relays?.publish(tracks, state);
+    this.#people.updateMe(tracks, state);
+    if (lost) this.emit("deviceerror", lost);
+  }
+
+  #relaysChanged() {
+    const relays = this.#relays;
+    if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member);
+    if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
+    if (this.#joining && relays?.flowing) {
+      this.#joining.resolve();
+      this.#joining = undefined;
+    }
+    if (this.#state !== "idle" && !this.#joining) this.#setState(relays?.flowing ? "connected" : "reconnecting");
+  }
+
+  /** @param {LessonState} state */
+  #setState(state) {
+    if (state === this.#state) return;
+    this.#state = state;
+    this.emit("state", state);
+  }
+
+  /** @param {LessonError} [error] */
+  #end(error) {
+    if (this.#state === "ended") return error;
+    const joined = this.#state !== "idle" && !this.#joining;
+    removeEventListener("pagehide", this.#onPageHide);
+    this.#relays?.leave();
+    this.#relays = undefined;
+    for (const device of [this.#microphone, this.#camera, this.#screen]) device.release();
+    this.#setState("ended");
+    this.#devicesChanged();
+    this.#people.clear();
+    this.#joining?.reject(error ?? new LessonError("ended", "left before the join was complete"));
+    if (error && joined) this.emit("ended", error);
+    return error;
+  }
+}
+
+/**
+ * @param {LinkReport} report
+ * @returns {Quality}
+ */
+function quality(report) {
+  return {
+    level: report.level,
+    loss: report.loss ?? 0,
+    uplinkLoss: report.uplink_loss ?? 0,
+    estimateBps: report.estimate_bps ?? 0,
+    uplinkEstimateBps: report.uplink_estimate_bps ?? 0,
+    rttMs: report.rtt_ms ?? 0,
+    resends: report.resends ?? 0,
+    refusals: report.refusals ?? 0,
+  };
+}

@@ -1,0 +1,295 @@
+import { Nodes } from "./nodes.js";
+import { isHigher } from "./protocol.js";
+import { Pulse } from "./pulse.js";
+import { Session } from "./session.js";
+import { Suspicion } from "./suspicion.js";
+
+/** @import { Tracks } from "./connection.js" */
+/** @import { Failure, LinkReport, MediaState, Message, Relay, Route, Welcome } from "./protocol.js" */
+
+// The protocol's timings.
+const TICK_MS = 50;
+const SUSPECT_SILENCE_MS = 250;
+const SUSPECT_UNREACHED_MS = 2000;
+const SEARCH_EVERY_MS = 500;
+
+/** Shorter silences are ordinary on a mobile link, and not worth showing. */
+const NOTICEABLE_SILENCE_MS = 600;
+/** No takeover explains a silence this long: our own address has probably changed. */
+const HOPELESS_SILENCE_MS = 4000;
+/** Allows for two lost TCP segments. */
+const DIAL_TIMEOUT_MS = 5000;
+/** ICE has sent dozens of checks by then, so UDP is blocked rather than lossy. */
+const TRY_TURN_AFTER_MS = 2000;
+const CONNECT_TIMEOUT_MS = 10_000;
+
+/**
+ * @typedef {object} RelayHooks
+ * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
+ * @property {(report: LinkReport) => void} quality
+ * @property {(failure: Failure) => void} refused the stay is over
+ */
+
+/** Keeps a session with the room's owner and one with its standby, and follows the room when it moves. */
+export class Relays {
+  /** @type {Session | undefined} the session that we publish on and play from */
+  owner;
+  /** @type {string | undefined} our own member id */
+  member;
+  /** @type {unknown} why the latest session was lost */
+  lastFailure;
+
+  /** @type {Set<Session>} those still dialling too */
+  #sessions = new Set();
+  /** @type {Route | undefined} */
+  #route;
+  /** @type {Pulse | undefined} */
+  #pulse;
+  /** @type {Suspicion | undefined} */
+  #suspicion;
+  /** @type {Tracks} */
+  #tracks = { audio: null, video: null };
+  /** @type {MediaState} */
+  #state = {};
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #timer;
+  #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
+  #began = Date.now();
+  #ownerlessSince = 0;
+  #dialledAt = -Infinity;
+  #pings = 0;
+  #nodes;
+  #token;
+  #hooks;
+  #forceTurn;
+  #wantsTurn;
+
+  /**
+   * @param {{urls: string[], token: string, forceTurn: boolean}} options
+   * @param {RelayHooks} hooks
+   */
+  constructor({ urls, token, forceTurn }, hooks) {
+    this.#nodes = new Nodes(urls);
+    this.#token = token;
+    this.#hooks = hooks;
+    this.#forceTurn = this.#wantsTurn = forceTurn;
+  }
+
+  /** Whether the owner's packets are arriving. */
+  get flowing() {
+    return Boolean(this.owner?.connected && this.#pulse?.beating && this.#pulse.silentMs < NOTICEABLE_SILENCE_MS);
+  }
+
+  start() {
+    this.#ownerlessSince = performance.now();
+    this.#search(this.#ownerlessSince);
+    this.#timer = setInterval(() => this.#tick(), TICK_MS);
+  }
+
+  /**
+   * @param {Tracks} tracks
+   * @param {MediaState} state
+   */
+  publish(tracks, state) {
+    this.#tracks = tracks;
+    this.#state = state;
+    this.owner?.publish(tracks);
+    for (const session of this.#sessions) if (session.relay) session.send({ type: "state", state });
+  }
+
+  leave() {
+    clearInterval(this.#timer);
+    this.#timer = undefined;
+    this.owner?.connection?.close(); // `leave` promises that we have stopped publishing
+    for (const session of this.#sessions) {
+      session.send({ type: "leave" });
+      this.#drop(session);
+    }
+  }
+
+  #tick() {
+    const now = performance.now();
+    this.#dropStuck(now);
+    this.#watchOwner(now);
+    this.#reconcile();
+  }
+
+  /** Makes the sessions match the route. */
+  #reconcile() {
+    if (this.#timer === undefined) return;
+    const now = performance.now();
+    const named = [this.#route?.owner, this.#route?.standby].filter((relay) => relay !== undefined);
+    for (const session of this.#sessions) {
+      if (session.relay && !named.some(({ id }) => id === session.relay)) this.#drop(session);
+    }
+    if (!this.owner) this.#switchTo(this.#sessionWith(this.#route?.owner));
+    for (const relay of named) {
+      const wanted = this.#nodes.learn(relay.url);
+      if (!this.#sessionWith(relay)) this.#dial(now, (url) => url === wanted);
+    }
+    this.#search(now);
+    this.#hooks.changed();
+  }
+
+  /** @param {Session | undefined} session */
+  #switchTo(session) {
+    if (!session?.connection) return;
+    this.owner = session;
+    this.#pulse = new Pulse(session.connection);
+    this.#suspicion = undefined;
+    session.publish(this.#tracks);
+    session.send({ type: "switched", epoch: this.#route?.epoch });
+  }
+
+  /**
+   * The cold path: asks any other node where the room is.
+   * @param {number} now
+   */
+  #search(now) {
+    const alone = ![...this.#sessions].some((session) => session.relay);
+    if (!alone && !this.#suspicion?.standbySilent(now)) return;
+    if (this.#sessions.size === 0 || now - this.#dialledAt >= SEARCH_EVERY_MS) this.#dial(now, () => true);
+  }
+
+  /**
+   * Browsers queue handshakes to one host, so a node is never dialled twice at once.
+   * @param {number} now
+   * @param {(url: string) => boolean} suits
+   */
+  #dial(now, suits) {
+    const busy = [...this.#sessions].map((session) => session.url);
+    const url = this.#nodes.take(now, (url) => suits(url) && !busy.includes(url));
+    if (!url) return;
+    this.#dialledAt = now;
+    const query = new URLSearchParams({
+      client: this.#client,
+      age: String(Math.max(0, Date.now() - this.#began)),
+      epoch: String(this.#route?.epoch ?? 0),
+    });
+    const session = new Session(url, { token: this.#token, query }, {
+      configure: (welcome) => this.#configure(welcome),
+      message: (from, message) => this.#receive(from, message),
+      changed: (from) => {
+        if (from.connected) this.#nodes.succeeded(from.url);
+        this.#hooks.changed();
+      },
+      lost: (from, cause) => {
+        this.#fail(from, cause);
+        this.#reconcile();
+      },
+    });
+    this.#sessions.add(session);
+  }
+
+  /**
+   * TURN waits until UDP has failed once, or each client would hold TCP connections that it never uses.
+   * @param {Welcome} welcome
+   * @returns {RTCConfiguration}
+   */
+  #configure(welcome) {
+    if (!this.#wantsTurn) return {};
+    return { iceServers: welcome.ice_servers ?? [], iceTransportPolicy: this.#forceTurn ? "relay" : "all" };
+  }
+
+  /**
+   * @param {Session} session
+   * @param {Message} message
+   */
+  #receive(session, message) {
+    switch (message.type) {
+      case "route":
+        this.#follow(message.route);
+        break;
+      case "welcome":
+        this.member = message.member;
+        for (const other of this.#sessions) if (other !== session && other.relay === message.relay) this.#drop(other);
+        session.send({ type: "state", state: this.#state });
+        break;
+      case "token":
+        this.#token = message.token;
+        break;
+      case "pong":
+        this.#suspicion?.ponged(message.id, performance.now());
+        break;
+      case "quality":
+        if (session === this.owner) this.#hooks.quality(message.quality);
+        break;
+      case "error": {
+        const spared = message.error.code === "bad_token" && this.owner && this.owner !== session;
+        if (message.error.final && !spared) this.#hooks.refused(message.error);
+        break;
+      }
+    }
+    this.#reconcile();
+  }
+
+  /** @param {Route} route */
+  #follow(route) {
+    if (!isHigher(route, this.#route)) return;
+    if (route.epoch !== this.#route?.epoch) {
+      if (this.owner) this.#drop(this.owner);
+      this.#suspicion = undefined;
+      this.#ownerlessSince = performance.now();
+      this.#nodes.succeeded(this.#nodes.learn(route.owner.url)); // no pause before dialling a new owner
+    }
+    this.#route = route;
+  }
+
+  /** @param {number} now */
+  #watchOwner(now) {
+    if (this.owner?.wasConnected) this.#pulse?.read(now);
+    const suspect = this.owner
+      ? this.owner.unheard || (this.#pulse?.silentMs ?? 0) >= SUSPECT_SILENCE_MS
+      : this.#route && now - this.#ownerlessSince >= SUSPECT_UNREACHED_MS;
+    this.#suspicion = suspect ? (this.#suspicion ?? new Suspicion(now)) : undefined;
+
+    const standby = this.#sessionWith(this.#route?.standby);
+    if (!this.#suspicion || !standby) return;
+    this.#suspicion.pinged(++this.#pings, now);
+    standby.send({ type: "ping", id: this.#pings });
+    if (this.#suspicion.proven) standby.send({ type: "complain", epoch: this.#route?.epoch });
+  }
+
+  /** @param {number} now */
+  #dropStuck(now) {
+    if (this.owner && (this.#pulse?.silentMs ?? 0) >= HOPELESS_SILENCE_MS) {
+      const standby = this.#sessionWith(this.#route?.standby);
+      if (standby && this.#suspicion?.standbySilent(now)) this.#drop(standby);
+      this.#fail(this.owner, "the relay fell silent");
+    }
+    for (const session of this.#sessions) {
+      if (session.wasConnected) continue;
+      const waited = now - session.since;
+      if (session.skipsTurn && !session.connection?.hasPath && waited >= TRY_TURN_AFTER_MS) {
+        this.#wantsTurn = true;
+        this.#drop(session);
+      } else if (waited >= (session.relay ? CONNECT_TIMEOUT_MS : DIAL_TIMEOUT_MS)) {
+        this.#fail(session, `timed out connecting to ${session.url}`);
+      }
+    }
+  }
+
+  /** @param {Relay | undefined} relay */
+  #sessionWith(relay) {
+    return relay && [...this.#sessions].find((session) => session.relay === relay.id);
+  }
+
+  /**
+   * @param {Session} session
+   * @param {unknown} cause
+   */
+  #fail(session, cause) {
+    this.lastFailure = cause;
+    this.#nodes.failed(session.url, performance.now());
+    this.#drop(session);
+  }
+
+  /** @param {Session} session */
+  #drop(session) {
+    session.close();
+    this.#sessions.delete(session);
+    if (session !== this.owner) return;
+    this.owner = this.#pulse = undefined;
+    this.#ownerlessSince = performance.now();
+  }
+}
