@@ -1,0 +1,49 @@
+import { timeOf } from "./diagnosis.js";
+import { element } from "./dom.js";
+
+/** @import { Incident, Sample } from "./diagnosis.js" */
+/** @typedef {Exclude<keyof Sample, "time">} Field */
+/** @typedef {{title: string, least: number, format: (value: number) => string, lines: Partial<Record<Field, string>>}} Chart */
+/** @typedef {{from: number, to: number}} Span */
+
+/** @param {number} time */
+export const clock = (time) => new Date(time).toLocaleTimeString(undefined, { hour12: false });
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ */
+function shape(tag, attributes) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, String(value));
+  return made;
+}
+
+/**
+ * Lines over time, with the incidents shaded and the latest values in the legend.
+ * @param {Chart} chart `least` keeps the scale from magnifying noise
+ * @param {Sample[]} samples
+ * @param {Incident[]} incidents
+ * @param {Span} span
+ */
+export function drawChart({ title, least, format, lines }, samples, incidents, span) {
+  const fields = /** @type {Field[]} */ (Object.keys(lines));
+  const top = Math.max(least, ...samples.flatMap((sample) => fields.map((field) => sample[field])));
+  const x = (/** @type {number} */ time) => (100 * (time - span.from)) / Math.max(1, span.to - span.from);
+
+  const plot = shape("svg", { viewBox: "0 -3 100 106", preserveAspectRatio: "none", role: "img", "aria-label": title });
+  for (const { from, to } of incidents) {
+    plot.append(shape("rect", { x: x(from) - 0.5, width: x(to) - x(from) + 1, y: -3, height: 106 }));
+  }
+  const legend = fields.map((field, i) => {
+    const points = samples.map((sample) => `${x(timeOf(sample))},${100 - (100 * sample[field]) / top}`);
+    plot.append(shape("polyline", { class: `line${i}`, points: points.join(" ") }));
+    return element("span", { className: `line${i}` }, `${lines[field]} ${format(samples.at(-1)?.[field] ?? 0)}`);
+  });
+  return element("figure", {},
+    element("figcaption", {}, element("b", {}, title), element("span", {}, `0 to ${format(top)}`)),
+    plot,
+    element("div", { className: "axis" }, element("span", {}, clock(span.from)), element("span", {}, clock(span.to))),
+    element("div", { className: "legend" }, ...legend),
+  );
+}

@@ -1,0 +1,182 @@
+// The operator's page. The API key stays in memory, and the fragment names the lesson on show.
+
+import { clock, drawChart } from "./chart.js";
+import { diagnose, timeOf } from "./diagnosis.js";
+import { element, find, percent, rate } from "./dom.js";
+
+/** @import { Chart, Span } from "./chart.js" */
+/** @import { Incident, PersonStats } from "./diagnosis.js" */
+/**
+ * @typedef {{name: string, zone: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
+ *   standby_rooms: number, people: number, streams: number, capacity: number}} Relay
+ * @typedef {{id: string, members: {id: string, name: string}[] | null, owner: string, standby: string, epoch: number,
+ *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}}} Room
+ */
+
+const REFRESH_MS = 2000;
+const ROOMS_PER_PAGE = 25;
+const INCIDENTS_SHOWN = 6;
+
+/** @type {Chart[]} */
+const CHARTS = [
+  { title: "Loss", least: 0.05, format: percent, lines: { loss: "to them", uplink_loss: "from them" } },
+  {
+    title: "Repair", least: 10, format: String,
+    lines: { resends: "resent", refusals: "refused", keyframe_requests: "keyframes" },
+  },
+  {
+    title: "Estimate", least: 2e6, format: rate,
+    lines: { estimate_bps: "to them", uplink_estimate_bps: "from them", media_bps: "media sent" },
+  },
+  {
+    title: "Delay", least: 100, format: (ms) => `${ms} ms`,
+    lines: { rtt_ms: "round trip", queue_delay_ms: "link queue", pacer_delay_ms: "pacer" },
+  },
+];
+
+let key = "";
+let after = "";
+let next = "";
+let latestRefresh = 0;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let timer;
+
+/** @param {string} path */
+async function get(path) {
+  const response = await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` } });
+  if (response.status === 401) {
+    key = "";
+    throw new Error("That API key was not accepted.");
+  }
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}
+
+/**
+ * @param {string} selector
+ * @param {string[]} headings
+ * @param {(Node | string | number)[][]} rows
+ */
+function fillTable(selector, headings, rows) {
+  const cell = (/** @type {Node | string | number} */ value) =>
+    element("td", {}, typeof value === "number" ? value.toLocaleString() : value);
+  const table = find(selector, HTMLTableElement);
+  const fresh = element("table", { id: table.id },
+    element("tr", {}, ...headings.map((heading) => element("th", {}, heading))),
+    ...rows.map((row) => element("tr", {}, ...row.map(cell))),
+  );
+  if (!fresh.isEqualNode(table)) table.replaceWith(fresh); // or a refresh would steal focus and clicks
+}
+
+/** @param {Relay} relay */
+function relayRow(relay) {
+  const state = relay.alive ? (relay.draining ? "draining" : "up") : "down";
+  const load = element("meter", { max: relay.capacity, high: relay.capacity * 0.85, value: relay.streams });
+  return [
+    relay.name + (relay.store_leader ? " (store leader)" : ""), relay.zone, element("span", { className: state }, state),
+    relay.rooms, relay.standby_rooms, relay.people,
+    element("span", {}, load, ` ${relay.streams.toLocaleString()} of ${relay.capacity.toLocaleString()}`),
+  ];
+}
+
+/** @param {Room} room */
+function roomRow(room) {
+  const link = element("a", { href: `#${new URLSearchParams({ room: room.id })}` }, room.id);
+  return [link, (room.members ?? []).map(({ id, name }) => name || id).join(", "), room.owner, room.standby];
+}
+
+/** Each table fills by itself: the relays are worth seeing when the store is down. */
+function showCluster() {
+  return Promise.all([
+    get("relays").then(({ relays }) => {
+      fillTable("#relays", ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams"], (relays ?? []).map(relayRow));
+    }),
+    get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
+      fillTable("#rooms", ["Room", "Members", "Relay", "Standby"], (page.rooms ?? []).map(roomRow));
+      next = page.next ?? "";
+      Object.assign(find("#more", HTMLElement), { hidden: !next && !after, textContent: next ? "Next page" : "First page" });
+    }),
+  ]);
+}
+
+/** @param {Incident} incident */
+function incidentItem({ from, to, text }) {
+  return element("li", {}, element("time", {}, from === to ? clock(from) : `${clock(from)}–${clock(to)}`), text);
+}
+
+/**
+ * @param {PersonStats} person
+ * @param {Incident[]} incidents
+ * @param {Span} span
+ */
+function personSection(person, incidents, span) {
+  const samples = person.samples ?? [];
+  const state = person.connected ? "connected" : "not connected";
+  const section = element("article", {},
+    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, `${person.role}, ${state}`)),
+  );
+  if (samples.length === 0) return section;
+  const items = incidents.slice(0, INCIDENTS_SHOWN).map(incidentItem);
+  if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, `…and ${incidents.length - INCIDENTS_SHOWN} earlier.`));
+  section.append(
+    items.length > 0 ? element("ul", {}, ...items) : element("p", { className: "up" }, "The relay saw nothing that would freeze this person's picture."),
+    element("div", { className: "charts" }, ...CHARTS.map((chart) => drawChart(chart, samples, incidents, span))),
+  );
+  return section;
+}
+
+/** @param {string} id */
+async function showLesson(id) {
+  const path = `rooms/${encodeURIComponent(id)}`;
+  /** @type {[Room, {people: PersonStats[] | null}]} */
+  const [room, stats] = await Promise.all([get(path), get(`${path}/stats`)]);
+  if (id !== roomOnShow()) return;
+  const { ratio, burst_bytes, max_age_ms } = room.budget;
+  find("#lesson-facts", HTMLElement).textContent =
+    (room.owner ? `On ${room.owner} (epoch ${room.epoch}), standby ${room.standby || "none"}. ` : "Not on any relay. ") +
+    `Repair budget: ratio ${ratio}, burst ${Math.round(burst_bytes / 1024)} KiB, age limit ${max_age_ms} ms. ` +
+    "A lesson's history starts again when it moves to another relay.";
+  const people = stats.people ?? [];
+  const times = people.flatMap((person) => (person.samples ?? []).map(timeOf));
+  const span = { from: Math.min(...times), to: Math.max(...times) };
+  find("#people", HTMLElement).replaceChildren(
+    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span)),
+  );
+}
+
+const roomOnShow = () => new URLSearchParams(location.hash.slice(1)).get("room") ?? "";
+
+async function refresh() {
+  clearTimeout(timer);
+  const mine = ++latestRefresh;
+  const room = roomOnShow();
+  find("#cluster", HTMLElement).hidden = Boolean(room);
+  find("#lesson", HTMLElement).hidden = !room;
+  find("#lesson-title", HTMLElement).textContent = room;
+  const problem = await (room ? showLesson(room) : showCluster()).then(() => "", (error) => error.message);
+  if (mine !== latestRefresh) return;
+  Object.assign(find("#problem", HTMLElement), { hidden: !problem, textContent: problem });
+  find("#sign-in", HTMLElement).hidden = Boolean(key);
+  find("main", HTMLElement).hidden = !key;
+  if (key) timer = setTimeout(refresh, REFRESH_MS);
+}
+
+find("#sign-in", HTMLFormElement).addEventListener("submit", (event) => {
+  event.preventDefault();
+  key = find("#key", HTMLInputElement).value.trim();
+  refresh();
+});
+find("#find", HTMLFormElement).addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = String(new URLSearchParams({ room: find("#room", HTMLInputElement).value.trim() }));
+});
+find("#more", HTMLElement).addEventListener("click", () => {
+  after = next;
+  refresh();
+});
+addEventListener("hashchange", () => {
+  find("#people", HTMLElement).replaceChildren();
+  find("#lesson-facts", HTMLElement).textContent = "";
+  if (key) refresh();
+});
