@@ -1,0 +1,256 @@
+// Package client joins a Brightrelay lesson from Go. It publishes VP8 and Opus,
+// and receives everyone else's. It keeps a session with the room's standby relay
+// and moves there by itself, so a caller sees a relay's failure only as a short
+// Reconnecting and a request for a keyframe.
+//
+// Join is all that most programs need. A program that runs thousands of clients
+// can make them with New, give them a Network, and call Poll from a few threads.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// leaveWait is how long Close waits for the relays to hear that the client left.
+const leaveWait = time.Second
+
+// Now reads the monotonic clock that this package's times are on.
+func Now() time.Duration { return udp.Now() }
+
+// Client is one stay in a lesson. Its methods may be called from any goroutine,
+// and from its callbacks, unless they say otherwise.
+type Client struct {
+	config  Config
+	network Network
+	http    *http.Client
+	id      string
+	began   time.Duration
+
+	// Other goroutines reach the client through these.
+	mail     mailbox
+	outgoing outgoing
+	status   atomic.Int32
+	lastErr  atomic.Pointer[error]
+	joined   chan struct{} // closed at the first Connected
+	done     chan struct{}
+	err      error // set before the status is Closed
+	sockets  sync.WaitGroup
+
+	// The rest belongs to the goroutine that polls.
+	now            time.Duration
+	token          string
+	state          TrackState
+	route          protocol.Route
+	sessions       []*session
+	active         *session // the owner's, once it has said welcome
+	live           *session // the one that media last flowed on
+	people         []Person
+	dialler        dialler
+	doubt          suspicion
+	ownerlessSince time.Duration // when the route or the active session last changed
+	checkDue       time.Duration
+	made           uint64 // connections so far
+}
+
+// Join enters a lesson, and returns once media can flow. It tries until ctx ends
+// or a relay refuses for good. After that ctx has no effect: call Close.
+func Join(ctx context.Context, config Config) (*Client, error) {
+	network := &systemNetwork{}
+	c, err := New(config, network)
+	if err != nil {
+		return nil, err
+	}
+	network.client = c
+	go c.pollUntilDone()
+	select {
+	case <-c.joined:
+		return c, nil
+	case <-c.done:
+		return nil, c.err
+	case <-ctx.Done():
+		c.Close()
+		if last := c.lastErr.Load(); last != nil {
+			return nil, fmt.Errorf("join: %w; the last attempt failed with: %w", ctx.Err(), *last)
+		}
+		return nil, fmt.Errorf("join: %w", ctx.Err())
+	}
+}
+
+// New returns a client that does nothing except when Poll is called.
+func New(config Config, network Network) (*Client, error) {
+	if len(config.URLs) == 0 || config.Token == "" {
+		return nil, errors.New("a client needs URLs and a Token")
+	}
+	for _, base := range config.URLs {
+		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not an http or https URL", base)
+		}
+	}
+	return &Client{
+		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
+		http: &http.Client{Transport: &http.Transport{
+			DialContext: network.DialContext, TLSClientConfig: config.TLS, DisableKeepAlives: true,
+		}},
+		dialler: dialler{known: slices.Clone(config.URLs)},
+		mail:    mailbox{wake: make(chan struct{}, 1)},
+		joined:  make(chan struct{}), done: make(chan struct{}),
+	}, nil
+}
+
+// Poll does the client's work and makes its callbacks, without blocking. Call it
+// every few milliseconds, from one goroutine at a time, or by the time it returns.
+// It is only for a client that New made.
+func (c *Client) Poll(now time.Duration) (next time.Duration) {
+	c.now = now
+	c.mail.deliver()
+	if now >= c.checkDue && c.Status() != Closed {
+		c.checkDue = now + checkInterval
+		c.check()
+	}
+	next = c.checkDue
+	for _, s := range c.sessions {
+		if s.media != nil {
+			next = min(next, s.media.tick(now))
+		}
+	}
+	c.goLive()
+	if c.outgoing.drain(now, c.sink()) {
+		next = min(next, c.live.media.tick(now))
+	}
+	return next
+}
+
+func (c *Client) pollUntilDone() {
+	timer := time.NewTimer(0)
+	for c.Status() != Closed {
+		select {
+		case <-timer.C:
+		case <-c.mail.wake:
+		}
+		timer.Reset(c.Poll(Now()) - Now())
+	}
+}
+
+// SetTrackState tells the others what is muted, and whether the video is a
+// screen. Media that is written to a muted track is not sent.
+func (c *Client) SetTrackState(state TrackState) {
+	c.outgoing.setState(state)
+	c.mail.post(func() {
+		unmuted := c.state.VideoMuted && !state.VideoMuted
+		c.state = state
+		for _, s := range c.sessions {
+			s.sendState()
+		}
+		if unmuted {
+			c.wantKeyframe()
+		}
+	})
+}
+
+// Leave ends the stay without waiting.
+func (c *Client) Leave() { c.mail.post(func() { c.end(nil) }) }
+
+// Close ends the stay, and waits up to a second for the relays to hear of it.
+// A callback must use Leave.
+func (c *Client) Close() {
+	c.Leave()
+	<-c.done
+	heard := make(chan struct{})
+	go func() {
+		c.sockets.Wait()
+		close(heard)
+	}()
+	select {
+	case <-heard:
+	case <-time.After(leaveWait):
+	}
+}
+
+// Status says whether media can flow.
+func (c *Client) Status() Status { return Status(c.status.Load()) }
+
+// Done is closed when the stay has ended.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+// Err is the *Error with which a relay ended the stay, or else nil.
+func (c *Client) Err() error {
+	if c.Status() != Closed {
+		return nil
+	}
+	return c.err
+}
+
+func (c *Client) setStatus(status Status) {
+	old := Status(c.status.Swap(int32(status)))
+	if old == status {
+		return
+	}
+	if old == Joining && status == Connected {
+		close(c.joined)
+	}
+	if c.config.OnStatus != nil {
+		c.config.OnStatus(status)
+	}
+}
+
+func (c *Client) end(err error) {
+	if c.Status() == Closed {
+		return
+	}
+	for _, s := range slices.Clone(c.sessions) {
+		s.socket.send(protocol.Message{Type: protocol.TypeLeave})
+		c.drop(s)
+	}
+	c.err = err
+	c.setStatus(Closed)
+	close(c.done)
+}
+
+// mailbox carries work from any goroutine to the one that polls.
+type mailbox struct {
+	waiting atomic.Bool
+	mu      sync.Mutex
+	work    []func()
+	wake    chan struct{}
+}
+
+func (m *mailbox) post(work func()) {
+	m.mu.Lock()
+	m.work = append(m.work, work)
+	m.waiting.Store(true)
+	m.mu.Unlock()
+	m.ring()
+}
+
+func (m *mailbox) ring() {
+	select {
+	case m.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (m *mailbox) deliver() {
+	if !m.waiting.Load() {
+		return
+	}
+	m.mu.Lock()
+	work := m.work
+	m.work = nil
+	m.waiting.Store(false)
+	m.mu.Unlock()
+	for _, do := range work {
+		do()
+	}
+}

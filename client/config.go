@@ -1,0 +1,123 @@
+package client
+
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// DefaultVideoBitrate is that of a Config which names none, in bits a second.
+const DefaultVideoBitrate = 1_500_000
+
+// Config says which lesson to join, and what to do with what arrives.
+//
+// Every callback is optional. They are called one at a time, from the goroutine
+// that also moves the media, so they must not block. The first may come before
+// Join returns.
+type Config struct {
+	// URLs and Token are from the HTTP API's answer to a request for a token.
+	URLs  []string
+	Token string
+	// TLS is for https URLs. Nil trusts the system's authorities.
+	TLS *tls.Config
+
+	// Audio and Video say what is published. With neither, the client only watches.
+	Audio, Video bool
+	// VideoBitrate is the encoder's full rate in bits a second, which sets the pace of sending.
+	VideoBitrate int
+
+	// OnPacket gets each packet of the others' once, as it arrives: a repaired
+	// packet comes after later ones.
+	OnPacket func(*Packet)
+	// OnKeyframeNeeded asks for the next video frame to be a keyframe.
+	OnKeyframeNeeded func()
+	// OnBitrate gives the video rate that the links allow. Set it only if the
+	// encoder follows: the client then paces at that rate too.
+	OnBitrate func(bps int)
+	// OnPeople gets everyone who is connected, this client included, on each change.
+	OnPeople func([]Person)
+	// OnVideoPaused says that a member's video stopped, or started again, for
+	// lack of bandwidth on this client's link.
+	OnVideoPaused func(member string, paused bool)
+	// OnQuality describes this client's link every two seconds.
+	OnQuality func(Quality)
+	// OnStatus follows Client.Status.
+	OnStatus func(Status)
+	// OnRelay names the relay that media flows through, each time that it starts
+	// on a new connection. Streams have new SSRCs and numbers from then on.
+	OnRelay func(relay string, epoch uint64)
+
+	// Testing is for load tests.
+	Testing Testing
+}
+
+// Testing makes a client repeatable, or worse than a browser.
+type Testing struct {
+	// Seed, unless zero, fixes the timers' phases and the first sequence numbers.
+	Seed uint64
+	// FirstSeq, if set, starts the numbering of each stream.
+	FirstSeq *uint16
+	// Quirks change how the client asks for repair.
+	Quirks endpoint.Quirks
+	// NoStandby keeps no session with the standby, so that every failover is cold.
+	NoStandby bool
+	// Lies makes the client complain about a healthy owner, all the time.
+	Lies bool
+}
+
+// Packet is an RTP packet exactly as its publisher sent it. It is valid only
+// during the callback.
+type Packet struct {
+	Member string
+	Video  bool // VP8; otherwise Opus
+
+	SSRC      uint32
+	Seq       uint16
+	Timestamp uint32
+	Marker    bool   // the last packet of a video frame
+	Payload   []byte // part of RTP
+	RTP       []byte // the whole packet
+
+	Arrival time.Duration // on the clock of Now
+	// MissedAt is when a later packet showed this one to be missing, or zero.
+	MissedAt time.Duration
+	// Resent says that it came as RTX.
+	Resent bool
+}
+
+// Status is the state of a Client's media.
+type Status int32
+
+// A Client starts out Joining, and stays Closed.
+const (
+	Joining Status = iota
+	Connected
+	Reconnecting
+	Closed
+)
+
+func (s Status) String() string {
+	return [...]string{"joining", "connected", "reconnecting", "closed"}[s]
+}
+
+type (
+	// Person is a connected member: Member, Name, Role and State.
+	Person = protocol.Person
+	// TrackState has the fields AudioMuted, VideoMuted and Screen.
+	TrackState = protocol.State
+	// Quality has a Level ("good", "fair" or "poor"), and the figures behind it.
+	Quality = protocol.Quality
+	// Error is a relay's refusal, with a Code and a Message.
+	Error = protocol.Error
+)
+
+// The codes of an Error that ends a stay.
+const (
+	CodeBadToken = protocol.CodeBadToken // forged, malformed or expired
+	CodeNoRoom   = protocol.CodeNoRoom   // the room does not exist, or was deleted
+	CodeRemoved  = protocol.CodeRemoved  // the member is not in the room
+	CodeReplaced = protocol.CodeReplaced // the member joined from a newer client
+	CodeFull     = protocol.CodeFull     // the cluster has no space for the lesson
+)

@@ -1,0 +1,280 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+const (
+	// checkInterval paces the probes, and is fine enough for the other timers.
+	checkInterval = protocol.ProbeEvery
+	// coldAfter is how long a suspicion lasts before other nodes are asked.
+	coldAfter = time.Second
+	// welcomeTimeout gives up on a socket. Its rivals have long been dialled by then.
+	welcomeTimeout = 10 * time.Second
+)
+
+var errNoWelcome = errors.New("the node did not answer")
+
+// follow obeys a route, if it is the highest so far.
+func (c *Client) follow(route protocol.Route) {
+	if !route.After(c.route) {
+		return
+	}
+	moved := route.Epoch > c.route.Epoch
+	c.route = route
+	c.dialler.learn(route)
+	if moved {
+		if c.active != nil {
+			c.drop(c.active) // a session serves one epoch only
+		}
+		c.ownerlessSince = c.now
+		c.doubt.clear()
+	}
+	c.dropIf(func(s *session) bool { return s.relay != "" && !c.wants(s.relay) })
+	c.arrange()
+}
+
+func (c *Client) wants(relay string) bool {
+	return relay == c.route.Owner.ID || c.wantsStandby() && relay == c.route.Standby.ID
+}
+
+func (c *Client) wantsStandby() bool { return c.route.Standby != nil && !c.config.Testing.NoStandby }
+
+func (c *Client) sessionWith(relay string) *session {
+	for _, s := range c.sessions {
+		if s.relay == relay && relay != "" {
+			return s
+		}
+	}
+	return nil
+}
+
+func (c *Client) standby() *session {
+	if c.route.Standby == nil {
+		return nil
+	}
+	return c.sessionWith(c.route.Standby.ID)
+}
+
+// arrange switches to the owner's session if there is one, and dials what is missing.
+func (c *Client) arrange() {
+	if c.Status() == Closed {
+		return
+	}
+	if owner := c.sessionWith(c.route.Owner.ID); owner != nil && c.active == nil {
+		c.active = owner
+		owner.socket.send(protocol.Message{Type: protocol.TypeSwitched, Epoch: c.route.Epoch})
+		c.showPeople()
+	}
+	if c.route.Owner.ID != "" && c.active == nil {
+		c.redial(c.route.Owner.URL)
+	}
+	if c.wantsStandby() && c.standby() == nil {
+		c.redial(c.route.Standby.URL)
+	}
+	if c.route.Owner.ID == "" || c.needsColdPath() {
+		c.dialAnother()
+	}
+}
+
+// needsColdPath reports whether neither of the room's relays is of any use.
+func (c *Client) needsColdPath() bool {
+	if c.active == nil && c.standby() == nil {
+		return c.dialler.at(c.route.Owner.URL).pause != 0 || c.now-c.ownerlessSince >= protocol.RedialAfter
+	}
+	return c.doubt.since != 0 && c.now-c.doubt.since >= coldAfter && c.doubt.firstPong == 0
+}
+
+// goLive starts the media once the owner's connection is ready.
+func (c *Client) goLive() {
+	s := c.active
+	if s == nil || c.live == s || s.media == nil || !s.media.secured() {
+		return
+	}
+	c.live = s
+	s.media.startMedia()
+	c.outgoing.setOpen(true)
+	if c.config.OnRelay != nil {
+		c.config.OnRelay(s.relay, c.route.Epoch)
+	}
+	if c.config.OnBitrate != nil {
+		c.config.OnBitrate(c.videoBitrate())
+	}
+	c.wantKeyframe()
+	c.setStatus(Connected)
+	s.media.release(c.now)
+}
+
+// check runs the timers that watch the relays.
+func (c *Client) check() {
+	for _, s := range c.sessions {
+		if s.relay == "" && c.now-s.dialled > welcomeTimeout {
+			s.fail(errNoWelcome)
+		}
+	}
+	suspect := c.suspectsOwner()
+	if !suspect && !c.config.Testing.Lies {
+		c.doubt.clear()
+	} else {
+		c.probe()
+	}
+	if c.live != nil && !suspect {
+		c.setStatus(Connected)
+	} else if c.Status() == Connected {
+		c.setStatus(Reconnecting)
+	}
+	c.arrange()
+}
+
+func (c *Client) suspectsOwner() bool {
+	s := c.active
+	if s == nil {
+		return c.route.Owner.ID != "" && c.now-c.ownerlessSince >= protocol.UnreachableAfter
+	}
+	return s.unheard || s == c.live && c.now-s.media.lastHeard >= protocol.SuspectAfter
+}
+
+// probe asks whether the standby can be reached, and complains once it alone has
+// answered for long enough. The client's own outage silences both relays.
+func (c *Client) probe() {
+	d := &c.doubt
+	if d.since == 0 {
+		d.since, d.firstPing = c.now, d.pings+1
+	}
+	standby := c.standby()
+	if standby == nil {
+		return
+	}
+	d.pings++
+	if d.firstPong != 0 && d.decisivePing == 0 && c.now-d.firstPong >= protocol.ComplainAfter {
+		d.decisivePing = d.pings
+	}
+	standby.socket.send(protocol.Message{Type: protocol.TypePing, ID: d.pings})
+	if d.proven {
+		standby.socket.send(protocol.Message{Type: protocol.TypeComplain, Epoch: c.route.Epoch})
+	}
+}
+
+// suspicion is the case against the owner. Pings are numbered across suspicions.
+type suspicion struct {
+	pings uint64
+
+	since, firstPong        time.Duration
+	firstPing, decisivePing uint64
+	proven                  bool
+}
+
+func (d *suspicion) clear() { *d = suspicion{pings: d.pings} }
+
+func (d *suspicion) pong(now time.Duration, ping uint64) {
+	if d.since == 0 || ping < d.firstPing {
+		return
+	}
+	if d.firstPong == 0 {
+		d.firstPong = now
+	}
+	d.proven = d.proven || d.decisivePing != 0 && ping >= d.decisivePing
+}
+
+// redial dials a relay unless it is answering, or was tried a moment ago.
+func (c *Client) redial(url string) bool {
+	silent := 0
+	for _, s := range c.sessions {
+		if s.url == url && s.spoke {
+			return false
+		} else if s.url == url {
+			silent++
+		}
+	}
+	if !c.dialler.allow(c.now, url, silent) {
+		return false
+	}
+	c.dial(url)
+	return true
+}
+
+// dialAnother asks the next of the known nodes where the room is.
+func (c *Client) dialAnother() {
+	d := &c.dialler
+	if c.now < d.anotherDue {
+		return
+	}
+	for range d.known {
+		url := d.known[d.turn%len(d.known)]
+		d.turn++
+		if url != c.route.Owner.URL && c.redial(url) {
+			d.anotherDue = c.now + protocol.RedialAfter
+			return
+		}
+	}
+}
+
+const (
+	// The pause after a failure doubles between these, with each failure in a row.
+	leastPause, mostPause = 250 * time.Millisecond, 2 * time.Second
+	// soundSession is long enough that its end is news, and not a repeated failure.
+	soundSession = 5 * time.Second
+)
+
+// dialler remembers the nodes, and how soon each may be tried again.
+type dialler struct {
+	known      []string
+	turn       int
+	anotherDue time.Duration
+	nodes      map[string]*attempts
+}
+
+type attempts struct {
+	due   time.Duration
+	pause time.Duration // zero if the last session did not fail
+}
+
+func (d *dialler) at(url string) *attempts {
+	if d.nodes[url] == nil {
+		if d.nodes == nil {
+			d.nodes = map[string]*attempts{}
+		}
+		d.nodes[url] = &attempts{}
+	}
+	return d.nodes[url]
+}
+
+// learn notes a route's relays, which are worth dialling at once whatever went before.
+func (d *dialler) learn(route protocol.Route) {
+	for _, relay := range []*protocol.Relay{&route.Owner, route.Standby} {
+		if relay == nil {
+			continue
+		}
+		if a := d.at(relay.URL); a.pause != 0 {
+			a.due, a.pause = 0, 0
+		}
+		if !slices.Contains(d.known, relay.URL) {
+			d.known = append(d.known, relay.URL)
+		}
+	}
+}
+
+// allow takes a turn to dial. Rivals come less often as they pile up, so that a
+// node that is slow from overload is not given more.
+func (d *dialler) allow(now time.Duration, url string, silent int) bool {
+	a := d.at(url)
+	if now < a.due {
+		return false
+	}
+	a.due = now + min(mostPause, protocol.RedialAfter*time.Duration(1+silent/2))
+	return true
+}
+
+func (d *dialler) failed(now time.Duration, url string, lasted time.Duration) {
+	a := d.at(url)
+	if lasted >= soundSession {
+		a.due, a.pause = now, 0
+		return
+	}
+	a.pause = min(mostPause, max(leastPause, 2*a.pause))
+	a.due = now + a.pause
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+const (
+	// Checks go out at a browser's pace: quickly until the first reply, and then to keep consent.
+	connectingCheck, consentCheck = 50 * time.Millisecond, 2500 * time.Millisecond
+	// deadAfter spans enough checks that loss alone never ends a connection.
+	deadAfter = 15 * time.Second
+)
+
+var errSilent = errors.New("no UDP packet came from the relay for " + deadAfter.String())
+
+// Flow is the UDP traffic between a client and one media address of a relay.
+// Its methods belong to the goroutine that calls Poll.
+type Flow struct {
+	connection *connection
+	path       Path
+}
+
+// Receive takes a datagram from the relay, and when it arrived. It may overwrite it.
+func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
+	c := f.connection
+	if f.path == nil {
+		return
+	}
+	switch transport.Classify(datagram) {
+	case transport.STUN:
+		if _, signed := transport.ParseReply(datagram, c.relayICE); signed {
+			c.choose(f)
+			c.lastHeard = max(c.lastHeard, arrival)
+			c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
+		}
+	case transport.DTLS:
+		// The relay sends its handshake by the way that it has chosen, and that may beat its reply.
+		c.choose(f)
+		if c.handshake != nil {
+			c.handshake.Receive(datagram)
+		}
+	case transport.RTP, transport.RTCP:
+		c.receive(arrival, datagram)
+	case transport.Unknown:
+	}
+}
+
+// Relay is the name of the node at the other end.
+func (f *Flow) Relay() string { return f.connection.session.relay }
+
+// Keys returns the SRTP keys once there are any, so that a Network can inspect the traffic.
+func (f *Flow) Keys() (transport.Keys, bool) { return f.connection.keys, f.connection.secured() }
+
+// Tracks returns the SSRCs that the client publishes on this Flow. Zero means none.
+func (f *Flow) Tracks() (audio, video, videoRTX uint32) {
+	tracks := f.connection.local.Tracks
+	return tracks.Audio, tracks.Video, tracks.VideoRTX
+}
+
+func (f *Flow) close() {
+	f.path.Close()
+	f.path = nil
+}
+
+// openFlows starts to try each of the relay's addresses.
+func (c *connection) openFlows(candidates []netip.AddrPort) error {
+	failures := errors.New("no way to any of the relay's media addresses")
+	for _, candidate := range candidates {
+		flow := &Flow{connection: c}
+		path, err := c.session.client.network.Open(candidate, flow)
+		if err != nil {
+			failures = fmt.Errorf("%w; %w", failures, err)
+			continue
+		}
+		flow.path = path
+		c.flows = append(c.flows, flow)
+	}
+	if len(c.flows) == 0 {
+		return failures
+	}
+	return nil
+}
+
+// choose keeps the first flow that works.
+func (c *connection) choose(chosen *Flow) {
+	c.flows = slices.DeleteFunc(c.flows, func(f *Flow) bool {
+		if f != chosen {
+			f.close()
+		}
+		return f != chosen
+	})
+}
+
+func (c *connection) send(datagram []byte) {
+	for _, f := range c.flows {
+		f.path.Send(datagram)
+	}
+}
+
+// keepAlive sends the connectivity check that is due, and gives up a dead connection.
+func (c *connection) keepAlive(now time.Duration) {
+	if now-c.lastHeard > deadAfter {
+		c.session.fail(errSilent)
+		return
+	}
+	_, check := transport.NewCheck(c.local.ICE, c.relayICE)
+	c.send(check)
+	c.lastCheck, c.checkDue = now, now+consentCheck
+	if !c.secured() {
+		// Slow down as a browser does, in case the relay is the one who is busy.
+		c.checkDue = now + min(consentCheck, max(connectingCheck, (now-c.lastHeard)/10))
+	}
+}

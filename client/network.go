@@ -1,0 +1,62 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// Network carries the traffic of a client that New made.
+type Network interface {
+	// DialContext opens a connection for signalling. Any goroutine may call it.
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	// Open makes a way to a relay's media address, from a source address that no
+	// other Path to it has. What comes back goes to flow.Receive. Poll calls it.
+	Open(relay netip.AddrPort, flow *Flow) (Path, error)
+}
+
+// Path sends a Flow's datagrams. It is used only within Poll and Flow.Receive.
+type Path interface {
+	// Send must not keep the datagram.
+	Send(datagram []byte)
+	Close()
+}
+
+// systemNetwork is the Network of Join: ordinary sockets, each with a goroutine.
+type systemNetwork struct {
+	net.Dialer
+	client *Client
+}
+
+// receiveBuffer holds the keyframes of a full room while the reader is descheduled.
+const receiveBuffer = 2 << 20
+
+func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(relay))
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetReadBuffer(receiveBuffer) // a smaller one works too
+	go func() {
+		buffer := make([]byte, udp.MaxDatagram)
+		for {
+			// Other errors are ICMP's, and say nothing of the next datagram.
+			if size, err := conn.Read(buffer); err == nil {
+				arrival, datagram := Now(), bytes.Clone(buffer[:size])
+				n.client.mail.post(func() { flow.Receive(arrival, datagram) })
+			} else if errors.Is(err, net.ErrClosed) {
+				return
+			}
+		}
+	}()
+	return systemPath{conn}, nil
+}
+
+type systemPath struct{ conn *net.UDPConn }
+
+func (p systemPath) Send(datagram []byte) { _, _ = p.conn.Write(datagram) } // UDP may lose
+func (p systemPath) Close()               { _ = p.conn.Close() }

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+const (
+	// farewellTimeout is how long a closed socket may go on sending its last messages.
+	farewellTimeout = 5 * time.Second
+	// maxUnsent is over a minute of probes. A socket that far behind is dead.
+	maxUnsent = 2048
+)
+
+// socket is one WebSocket. None of its methods blocks.
+type socket struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	conn    *websocket.Conn
+	unsent  []protocol.Message
+	writing bool
+	closing bool
+}
+
+func newSocket() *socket {
+	s := &socket{}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// run dials a node and hands over its messages until the connection ends.
+func (s *socket) run(client *http.Client, url string, join protocol.Join, receive func(protocol.Message)) error {
+	defer s.cancel()
+	//nolint:bodyclose // the library owns the response
+	conn, _, err := websocket.Dial(s.ctx, join.URL(url), &websocket.DialOptions{HTTPClient: client, Subprotocols: join.Subprotocols()})
+	if err != nil {
+		return err
+	}
+	defer conn.CloseNow() //nolint:errcheck // it has already failed, or been closed
+	conn.SetReadLimit(protocol.MaxMessageBytes)
+	s.mu.Lock()
+	s.conn = conn
+	s.mu.Unlock()
+	for {
+		_, data, err := conn.Read(s.ctx)
+		if err != nil {
+			return err
+		}
+		message, err := protocol.Decode(data)
+		if err != nil {
+			return err
+		}
+		receive(message)
+	}
+}
+
+// send queues a message. The relay speaks first, so there is nothing to say
+// before the connection is open.
+func (s *socket) send(message protocol.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.unsent) == maxUnsent {
+		s.cancel()
+	} else if s.conn != nil && !s.closing {
+		s.unsent = append(s.unsent, message)
+		s.startWriting()
+	}
+}
+
+// close ends the connection once what is queued has left.
+func (s *socket) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		s.cancel()
+		return
+	}
+	s.closing = true
+	s.startWriting()
+	time.AfterFunc(farewellTimeout, s.cancel)
+}
+
+// startWriting uses a goroutine only while there is work, since most sockets are idle.
+func (s *socket) startWriting() {
+	if !s.writing {
+		s.writing = true
+		go s.write()
+	}
+}
+
+func (s *socket) write() {
+	for {
+		s.mu.Lock()
+		batch, closing := s.unsent, s.closing
+		s.unsent, s.writing = nil, len(batch) > 0
+		s.mu.Unlock()
+		if len(batch) == 0 {
+			if closing {
+				_ = s.conn.Close(websocket.StatusNormalClosure, "") // run sees the end either way
+			}
+			return
+		}
+		for _, message := range batch {
+			data, err := json.Marshal(message)
+			if err != nil || s.conn.Write(s.ctx, websocket.MessageText, data) != nil {
+				s.cancel()
+			}
+		}
+	}
+}
