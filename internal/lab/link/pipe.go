@@ -25,6 +25,12 @@ func NewAccess(down, up Config, seed, id uint64) *Access {
 	return &Access{Down: New(down, seed, 2*id), Up: New(up, seed, 2*id+1)}
 }
 
+// Set changes both directions from the next packet on.
+func (a *Access) Set(down, up Config) {
+	a.Down.Set(down)
+	a.Up.Set(up)
+}
+
 // NewPipes returns empty pipes from the relays to the person, and back.
 func (a *Access) NewPipes() (down, up *Pipe) {
 	return &Pipe{before: a.SharedDown, link: a.Down}, &Pipe{link: a.Up, after: a.SharedUp}

@@ -135,17 +135,17 @@ const defaultQueue = 100 * time.Millisecond
 
 // BuiltinLinks returns the links that every file may use.
 func BuiltinLinks() map[string]Link {
-	access := func(loss float64, burstMS, delayMS, jitterMS time.Duration) Link {
+	const ms = time.Millisecond
+	access := func(loss float64, burst, delay, jitter time.Duration) Link {
 		return Link{
-			Loss: loss, Burst: burstMS * time.Millisecond,
-			Delay: delayMS * time.Millisecond, Jitter: jitterMS * time.Millisecond,
+			Loss: loss, Burst: burst, Delay: delay, Jitter: jitter,
 			Down: Rate{Multiple: 2}, Up: Rate{Bps: 4e6}, Queue: defaultQueue, LossyPublish: true,
 		}
 	}
 	return map[string]Link{
-		"clean":    access(0, 0, 10, 0),
-		"wifi2":    access(0.02, 15, 15, 3),
-		"wifi8":    access(0.08, 25, 20, 5),
-		"mobile15": access(0.15, 40, 35, 10),
+		"clean":    access(0, 0, 10*ms, 0),
+		"wifi2":    access(0.02, 15*ms, 15*ms, 3*ms),
+		"wifi8":    access(0.08, 25*ms, 20*ms, 5*ms),
+		"mobile15": access(0.15, 40*ms, 35*ms, 10*ms),
 	}
 }

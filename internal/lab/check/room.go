@@ -1,0 +1,197 @@
+// Package check judges the promises from outside the relay. It sees plain RTP
+// packets at the relay's end of each link, and shares no code with the media
+// core, not even its parser.
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/report"
+)
+
+// maxMembers is the width of record.sentTo, far above a room's size.
+const maxMembers = 64
+
+// Room checks the identical, budget and age promises in one room, as packets
+// come. It is for one goroutine at a time, and all its times are on one clock.
+type Room struct {
+	name     string
+	members  []*Member
+	sources  []source
+	budgets  budgetHistory
+	promises report.Promises
+}
+
+// source is an SSRC that a member has announced.
+type source struct {
+	ssrc   uint32
+	rtx    bool
+	stream *stream
+}
+
+// NewRoom starts with the budget that the API reported for the room.
+func NewRoom(name string, budget Budget) *Room {
+	return &Room{name: name, budgets: newBudgetHistory(budget)}
+}
+
+// Promises returns the counts so far.
+func (r *Room) Promises() report.Promises { return r.promises }
+
+// BudgetRequested says that a change was asked for. Until its acknowledgement,
+// the relay may follow either budget.
+func (r *Room) BudgetRequested(at time.Duration, budget Budget) { r.budgets.request(at, budget) }
+
+// BudgetAcknowledged says that a requested change binds from the given time.
+// Packets from before that time may still be passed in afterwards.
+func (r *Room) BudgetAcknowledged(at time.Duration, budget Budget) { r.budgets.acknowledge(at, budget) }
+
+// Member is one person, over all their connections to any relay.
+type Member struct {
+	room                    *Room
+	id                      string
+	bit                     uint64
+	account                 account
+	mediaBytes, resentBytes uint64
+}
+
+// Member returns the person of that id, and adds them if they are new.
+func (r *Room) Member(id string) *Member {
+	if i := slices.IndexFunc(r.members, func(m *Member) bool { return m.id == id }); i >= 0 {
+		return r.members[i]
+	}
+	if len(r.members) == maxMembers {
+		panic("check: too many members in room " + r.name)
+	}
+	m := &Member{room: r, id: id, bit: 1 << len(r.members)}
+	r.members = append(r.members, m)
+	return m
+}
+
+// Tracks announces SSRCs that the member publishes; zero stands for none. Call
+// it for each connection. The SSRCs of earlier ones stay known.
+func (m *Member) Tracks(audio, video, videoRTX uint32) {
+	m.announce(audio)
+	if s := m.announce(video); s != nil && videoRTX != 0 && m.room.source(videoRTX) == nil {
+		m.room.sources = append(m.room.sources, source{videoRTX, true, s})
+	}
+}
+
+func (m *Member) announce(ssrc uint32) *stream {
+	if ssrc == 0 {
+		return nil
+	}
+	if known := m.room.source(ssrc); known != nil {
+		return known.stream
+	}
+	s := &stream{ssrc: ssrc, publisher: m}
+	m.room.sources = append(m.room.sources, source{ssrc, false, s})
+	return s
+}
+
+// source looks at the newest first, since those are in use.
+func (r *Room) source(ssrc uint32) *source {
+	for i := len(r.sources) - 1; i >= 0; i-- {
+		if r.sources[i].ssrc == ssrc {
+			return &r.sources[i]
+		}
+	}
+	return nil
+}
+
+// Arrived takes a plain RTP packet of the member's, original or RTX, with the
+// time at which it reaches the relay. Packets that the uplink lost are left out.
+// Call it before Sent sees the relay's copy; the order of calls is otherwise free.
+func (m *Member) Arrived(at time.Duration, plain []byte) {
+	p, ok := parse(plain)
+	if !ok {
+		return
+	}
+	from := m.room.source(p.ssrc)
+	if from == nil || from.stream.publisher != m || from.rtx && !p.unwrapRTX(from.stream.ssrc) {
+		return
+	}
+	from.stream.arrived(at, p.seq, p.fingerprint())
+}
+
+// Kind is what a packet from the relay turned out to be.
+type Kind int
+
+// The kinds.
+const (
+	FirstSend Kind = iota
+	Resend
+	Probe
+	Unknown // nothing that was published, which breaks a promise
+)
+
+// Sent takes a decrypted RTP packet as it leaves the relay for the member, before
+// any loss, in the order of the wire. Its size is that of the UDP payload.
+func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
+	p, rec, kind := m.identify(at, plain)
+	if kind != FirstSend {
+		return kind
+	}
+	budget := m.account.advance(at, m.room.budgets.periods)
+	if rec.sentTo&m.bit == 0 {
+		rec.sentTo |= m.bit
+		m.mediaBytes += uint64(size)
+		m.account.earn(budget.Ratio * float64(size))
+		return FirstSend
+	}
+	m.resentBytes += uint64(size)
+
+	promises := &m.room.promises
+	count(&promises.Budget)
+	if excess := m.account.spend(float64(size)); excess > 0 {
+		m.violate(&promises.Budget, at, p, "a resend went %.0f bytes over ratio %g and burst %d", excess, budget.Ratio, budget.BurstBytes)
+	}
+	count(&promises.Age)
+	if age := at - rec.origin; age > budget.MaxAge {
+		m.violate(&promises.Age, at, p, "resent at the age of %v, over %v", age, budget.MaxAge)
+	}
+	return Resend
+}
+
+// identify checks a packet against what was published. It gives FirstSend for
+// any media packet that has a record.
+func (m *Member) identify(at time.Duration, plain []byte) (packet, *record, Kind) {
+	identical := &m.room.promises.Identical
+	p, ok := parse(plain)
+	from := m.room.source(p.ssrc)
+	if ok && from != nil && from.rtx && !p.unwrapRTX(from.stream.ssrc) {
+		return p, nil, Probe
+	}
+	count(identical)
+	if !ok || from == nil {
+		m.violate(identical, at, p, "the packet is malformed, or nobody in the room publishes its SSRC")
+		return p, nil, Unknown
+	}
+	rec := from.stream.find(p.seq)
+	if rec == nil {
+		m.violate(identical, at, p, "no such packet reached the relay in the last %v", memory)
+		return p, nil, Unknown
+	}
+	fingerprint := p.withoutTransportSeq().fingerprint()
+	switch {
+	case fingerprint == rec.fingerprint || p.fingerprint() == rec.fingerprint:
+	case !from.stream.choose(rec, fingerprint):
+		m.violate(identical, at, p, "the bytes are not the publisher's")
+	case rec.sentTo&m.bit != 0:
+		m.violate(identical, at, p, "this is a second version of the packet")
+	}
+	return p, rec, FirstSend
+}
+
+// Bytes returns the UDP payload bytes sent to the member so far.
+func (m *Member) Bytes() (media, resent uint64) { return m.mediaBytes, m.resentBytes }
+
+func count(promise *report.Promise) {
+	promise.Checked++
+	promise.Exercised = true
+}
+
+func (m *Member) violate(promise *report.Promise, at time.Duration, p packet, format string, args ...any) {
+	promise.Violate("room %s, to %s, at %v, SSRC %d, number %d: "+format,
+		append([]any{m.room.name, m.id, at, p.ssrc, p.seq}, args...)...)
+}
