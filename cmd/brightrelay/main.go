@@ -5,6 +5,7 @@ import "github.com/alecthomas/kong"
 
 // commands has one field for each subcommand, which lives in a file of its name.
 type commands struct {
+	Sim simCommand `cmd:"" help:"Play a scenario in virtual time."`
 }
 
 func main() {

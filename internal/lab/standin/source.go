@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"math"
 	"math/bits"
 	"time"
 )
@@ -15,6 +16,9 @@ const (
 
 	// keyframeGap is the least time that Chromium leaves between keyframes on request.
 	keyframeGap = 300 * time.Millisecond
+
+	// largestFrame just fits a browser's packet buffer.
+	largestFrame = 2000 * maxPayload
 
 	// A frame is scored this long after its send. What is still missing by then never comes.
 	videoHorizon = 4 * time.Second
@@ -70,6 +74,7 @@ type camera struct {
 	media         Media
 	interval, due time.Duration
 	meanBytes     float64
+	sigma         float64 // of the logarithm of a delta frame's size
 	excessBytes   float64 // of keyframes, still to be repaid
 
 	keyframeWanted bool
@@ -81,6 +86,7 @@ type camera struct {
 
 func (c *camera) init(media Media) {
 	c.media, c.interval = media, time.Duration(float64(time.Second)/media.FPS)
+	c.sigma = math.Sqrt(math.Log1p(media.FrameSpread * media.FrameSpread))
 	c.log = newFrameLog(videoHorizon, c.interval)
 	c.restart()
 }
@@ -109,8 +115,8 @@ func (c *camera) nextSize(key bool, deviation float64) float64 {
 	const usualShare, largestShare, repayWithinFrames = 0.5, 0.9, 10
 	repaid := min(c.excessBytes, max(usualShare*c.meanBytes, c.excessBytes/repayWithinFrames), largestShare*c.meanBytes)
 	c.excessBytes -= repaid
-	// Clamping both ways keeps the mean.
-	return (c.meanBytes - repaid) * (1 + max(-1, min(1, deviation*c.media.FrameSpread)))
+	// A log-normal size is never negative, and has exactly the given mean and spread.
+	return (c.meanBytes - repaid) * math.Exp(c.sigma*deviation-c.sigma*c.sigma/2)
 }
 
 func (p *Person) sendFrame(now time.Duration) {
@@ -122,7 +128,7 @@ func (p *Person) sendFrame(now time.Duration) {
 	if key {
 		c.keyframeWanted, c.keyframeFrom = false, now+keyframeGap
 	}
-	size := max(minVideoPayload, int(c.nextSize(key, p.rand.NormFloat64())))
+	size := min(largestFrame, max(minVideoPayload, int(c.nextSize(key, p.rand.NormFloat64()))))
 	packets := (size + maxPayload - 1) / maxPayload
 	number := c.log.add(sentFrame{at: now, bytes: int32(size), packets: uint16(packets), key: key})
 	if p.sink == nil {

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// datagram is a plain packet that stands for its encrypted form.
+type datagram struct {
+	data       []byte
+	connection *connection
+	index      uint64 // that it was encrypted under
+	port       uint8  // the client's
+	rtcp       bool
+}
+
+func (d datagram) size() int {
+	if d.rtcp {
+		return len(d.data) + srtp.RTCPOverhead
+	}
+	return len(d.data) + wire.TagSize
+}
+
+// connection is both ends of one session. It is the relay's media.Output.
+type connection struct {
+	person   *person
+	tracks   endpoint.Tracks
+	endpoint *endpoint.Endpoint
+	peer     *media.Peer
+	offered  []offer
+
+	port              uint8 // where the relay believes the client to be
+	atClient, atRelay rollovers
+	sealed            nonces
+}
+
+type offer struct {
+	from     *connection
+	answered time.Duration
+}
+
+// clientOutput is the client's endpoint.Output.
+type clientOutput struct{ *connection }
+
+func (l *lesson) memberID(seat int) string { return strconv.Itoa(seat) }
+
+func newConnection(p *person) *connection {
+	l := p.lesson
+	l.connections++
+	first := l.connections << 2
+	c := &connection{
+		person: p, port: p.port, atRelay: rollovers{tryNext: true},
+		tracks: endpoint.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
+	}
+	config := l.Endpoint(p.seat)
+	config.Tracks, config.Output = c.tracks, clientOutput{c}
+	c.endpoint = endpoint.New(config)
+	p.member.Tracks(c.tracks.Audio, c.tracks.Video, c.tracks.VideoRTX)
+
+	var err error
+	c.peer, err = l.room.Join(l.now, media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: media.Tracks(c.tracks), Output: c})
+	if err != nil {
+		panic("sim: the relay refused SSRCs that nobody has used: " + err.Error())
+	}
+	return c
+}
+
+func (c *connection) subscribe(from *connection) {
+	c.endpoint.Subscribe(from.tracks, c.person.standin.Receive)
+	c.peer.Subscribe(c.person.lesson.now, from.peer)
+}
+
+func (c clientOutput) SendRTP(packet []byte, index uint64) {
+	p := c.person
+	p.sendUp(datagram{data: p.lesson.hold(nil, packet), connection: c.connection, index: index, port: p.port})
+}
+
+func (c clientOutput) SendRTCP(packet []byte) {
+	p := c.person
+	p.sendUp(datagram{data: p.lesson.hold(nil, packet), connection: c.connection, port: p.port, rtcp: true})
+}
+
+func (c *connection) relayReceives(arrival time.Duration, d datagram) {
+	p := c.person
+	if p.connection != c {
+		return
+	}
+	c.port = max(c.port, d.port)
+	if d.rtcp {
+		c.peer.ReceiveRTCP(arrival, d.data)
+		return
+	}
+	p.member.Arrived(arrival, d.data)
+	if c.atRelay.decrypts(d) {
+		c.peer.ReceiveRTP(arrival, d.data)
+	} else {
+		p.lesson.counts[undecryptable]++
+	}
+}
+
+func (c *connection) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
+	p, l := c.person, c.person.lesson
+	if expires != 0 && l.now > expires-udp.ExpiryMargin {
+		l.counts[expiredAtSocket]++
+		return
+	}
+	d := datagram{data: l.hold(header, payload), connection: c, index: index, port: c.port}
+	if c.sealed.reused(header, index) {
+		l.checked.Promises.Identical.Violate("%s: SRTP index %d was used for two different packets", l.Name, index)
+	}
+	p.member.Sent(l.now, d.data, d.size())
+	p.sendDown(d)
+}
+
+func (c *connection) SendRTCP(packet []byte) {
+	c.person.sendDown(datagram{data: c.person.lesson.hold(nil, packet), connection: c, port: c.port, rtcp: true})
+}
+
+// VideoPaused matters only to the resume promise, which needs a cluster.
+func (c *connection) VideoPaused(*media.Peer, bool) {}
+
+func (c *connection) Desynced() {
+	c.person.lesson.counts[desynced]++
+	c.person.reconnect()
+}
+
+func (c *connection) clientReceives(d datagram) {
+	switch p := c.person; {
+	case p.connection != c || d.port != p.port:
+	case d.rtcp:
+		c.endpoint.ReceiveRTCP(p.now, d.data)
+	case c.atClient.decrypts(d):
+		c.endpoint.ReceiveRTP(p.now, d.data)
+	default:
+		p.lesson.counts[undecryptable]++
+	}
+}
