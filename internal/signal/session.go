@@ -1,0 +1,166 @@
+package signal
+
+import (
+	"context"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+const (
+	// A complaining client sends 40 messages a second, and after an outage TCP
+	// delivers many seconds of them at once.
+	messagesPerSecond = 100
+	messageBurst      = 1000
+	// Only answers are large, and they come one for each join and leave.
+	bytesPerSecond = 128 << 10
+	byteBurst      = 2 << 20
+	// lastWordsWithin is how long an ended session is still read, for its "leave".
+	lastWordsWithin = 2 * time.Second
+)
+
+// session is one client's WebSocket and media connection.
+type session struct {
+	conn      *websocket.Conn
+	out       *outbox
+	directory Directory
+	client    string // a room.ClientKey, once the token is checked
+	age       time.Duration
+	began     time.Time // when the client's stay did
+	lesson    *lesson
+
+	// The lesson's lock guards the rest.
+	claims    token.Claims
+	media     *shard.Session
+	tracks    media.Tracks
+	state     protocol.State
+	active    bool // it is the owner's, not the standby's
+	connected bool
+	ended     bool
+
+	offers       uint64
+	awaitsAnswer bool
+	offerDue     bool
+
+	switched     uint64
+	complainedOf uint64 // an epoch
+	complainedAt time.Time
+	silent       bool // no packet comes from the client
+	toldUnheard  bool
+
+	sampled   media.PeerStats
+	sampledAt time.Time
+}
+
+func newSession(conn *websocket.Conn, directory Directory, join protocol.Join) *session {
+	return &session{
+		conn: conn, out: &outbox{conn: conn}, directory: directory,
+		client: join.Client, age: join.Age, began: time.Now().Add(-join.Age),
+	}
+}
+
+func (s *session) publishes() bool { return s.tracks.Audio != 0 || s.tracks.Video != 0 }
+
+// serve reads the WebSocket until it closes.
+func (s *session) serve(admitted bool) {
+	defer s.conn.CloseNow() //nolint:errcheck // it is usually closed already
+	messages := rate.NewLimiter(messagesPerSecond, messageBurst)
+	bytes := rate.NewLimiter(bytesPerSecond, byteBurst)
+	for {
+		_, data, err := s.conn.Read(context.Background())
+		if err != nil {
+			break
+		}
+		if !admitted {
+			continue
+		}
+		m, err := protocol.Decode(data)
+		switch {
+		case !messages.Allow() || !bytes.AllowN(time.Now(), len(data)):
+			s.end(protocol.NewError(protocol.CodeBadMessage, "too many messages"))
+		case err != nil:
+			s.end(protocol.NewError(protocol.CodeBadMessage, err.Error()))
+		default:
+			s.handle(m)
+		}
+	}
+	if admitted {
+		s.end(nil)
+	}
+}
+
+func (s *session) end(reason *protocol.Error) {
+	s.lesson.mu.Lock()
+	defer s.lesson.mu.Unlock()
+	s.lesson.end(s, reason)
+}
+
+func (s *session) handle(m protocol.Message) {
+	l := s.lesson
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.ended && m.Type != protocol.TypeLeave && m.Type != protocol.TypeSwitched {
+		return
+	}
+	switch m.Type {
+	case protocol.TypeAnswer:
+		if refusal := l.answer(s, m.ID, m.SDP); refusal != nil {
+			l.end(s, refusal)
+		}
+	case protocol.TypeState:
+		l.setState(s, *m.State)
+	case protocol.TypePing:
+		s.out.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
+	case protocol.TypeComplain:
+		if !s.active && m.Epoch == l.record.Epoch {
+			s.complainedOf, s.complainedAt = m.Epoch, time.Now()
+			s.directory.Complained(l.id)
+		}
+	case protocol.TypeSwitched:
+		l.departed(s, min(m.Epoch, l.record.Epoch))
+	case protocol.TypeLeave:
+		l.departed(s, everyEpoch)
+		l.end(s, nil)
+	default: // from a newer client
+	}
+}
+
+// onEvent takes news from the packet path.
+func (s *session) onEvent(event shard.Event) {
+	l := s.lesson
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch event.Kind {
+	case shard.Connected:
+		s.connected = true
+	case shard.Failed:
+		l.end(s, protocol.NewError(protocol.CodeReconnect, event.Err.Error()))
+	case shard.VideoPaused:
+		s.out.send(protocol.Message{Type: protocol.TypePaused, Member: event.From})
+	case shard.VideoResumed:
+		s.out.send(protocol.Message{Type: protocol.TypeResumed, Member: event.From})
+	}
+}
+
+// reportHearing tells a client when its packets stop arriving, or arrive again.
+// Silence means nothing from one who is muted, or who shows only a still screen.
+func (s *session) reportHearing() {
+	speaks := s.tracks.Audio != 0 && !s.state.AudioMuted
+	films := s.tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
+	unheard := s.silent && (speaks || films)
+	if unheard == s.toldUnheard {
+		return
+	}
+	s.toldUnheard = unheard
+	if unheard {
+		s.out.send(protocol.Message{Type: protocol.TypeUnheard})
+	} else {
+		s.out.send(protocol.Message{Type: protocol.TypeHeard})
+	}
+}
