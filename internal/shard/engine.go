@@ -1,101 +1,173 @@
-// Package shard runs the media core on real sockets.
+// Package shard runs the media core on real sockets. A shard is one thread, one
+// UDP port and the rooms placed on it. Each tick it receives what has arrived,
+// lets every active room send, and flushes; that path takes no lock and allocates
+// nothing. Other goroutines reach a shard only through its mailbox.
 package shard
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
 	"net/netip"
+	"runtime"
+	"sync"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
 )
+
+// socketBuffer holds about 45 ms of a full shard's incoming packets.
+const socketBuffer = 4 << 20
 
 // Engine is the relay's packet path. It, its Rooms and its Sessions are safe for
 // concurrent use. A call returns once it is applied and earlier sends have left.
-type Engine struct{}
+type Engine struct {
+	shards    []*shard
+	identity  *transport.Identity
+	workers   chan struct{} // see transport.HandshakeConfig
+	placement sync.Mutex
+}
 
 // Start binds the ports and starts the shards.
-func Start(config Config) (*Engine, error) { return &Engine{}, nil }
+func Start(config Config) (*Engine, error) {
+	e, err := newEngine(config)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range e.shards {
+		go s.run()
+	}
+	return e, nil
+}
 
-// Close stops the shards.
-func (e *Engine) Close() {}
+func newEngine(config Config) (*Engine, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	identity, err := transport.NewIdentity()
+	if err != nil {
+		return nil, err
+	}
+	// Handshakes may use a quarter of the cores, so a rush of joins leaves the rest to media.
+	e := &Engine{identity: identity, workers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	for i := range config.Shards {
+		s, err := newShard(e, nthPort(config.Listen, i))
+		if err != nil {
+			for _, s := range e.shards {
+				s.release()
+			}
+			return nil, err
+		}
+		for _, addr := range config.Advertise {
+			if addr = nthPort(addr, i); addr.Port() == 0 {
+				addr = netip.AddrPortFrom(addr.Addr(), s.conn.Addr().Port())
+			}
+			s.candidates = append(s.candidates, addr)
+		}
+		e.shards = append(e.shards, s)
+	}
+	for _, setting := range e.shards[0].conn.Clamped() {
+		config.Logger.Warn("the kernel limits the media sockets' buffers, so a busy relay may drop packets",
+			"fix", fmt.Sprintf("sysctl -w %s=%d", setting, socketBuffer))
+	}
+	return e, nil
+}
+
+// complete fills in the defaults and checks the rest.
+func (c *Config) complete() error {
+	if c.Logger == nil {
+		c.Logger = slog.Default()
+	}
+	if c.Shards <= 0 {
+		c.Shards = runtime.GOMAXPROCS(0)
+	}
+	if len(c.Advertise) == 0 {
+		c.Advertise = []netip.AddrPort{c.Listen}
+	}
+	for _, addr := range c.Advertise {
+		if !addr.IsValid() || addr.Addr().IsUnspecified() {
+			return errors.New("media needs an advertised address that clients can reach, not " + addr.Addr().String())
+		}
+	}
+	for _, addr := range append([]netip.AddrPort{c.Listen}, c.Advertise...) {
+		if int(addr.Port())+c.Shards-1 > math.MaxUint16 {
+			return fmt.Errorf("%d media ports do not fit from port %d on", c.Shards, addr.Port())
+		}
+	}
+	return nil
+}
+
+func nthPort(first netip.AddrPort, n int) netip.AddrPort {
+	if first.Port() == 0 {
+		return first
+	}
+	return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(n))
+}
+
+// Close stops the shards and releases their ports. It raises no events.
+func (e *Engine) Close() {
+	for _, s := range e.shards {
+		s.commands.post(func() { s.stopping = true })
+		<-s.stopped
+	}
+}
 
 // Addrs lists every advertised media address of every shard.
-func (e *Engine) Addrs() []netip.AddrPort { return nil }
+func (e *Engine) Addrs() (addrs []netip.AddrPort) {
+	for _, s := range e.shards {
+		addrs = append(addrs, s.candidates...)
+	}
+	return addrs
+}
 
 // Status describes each shard.
-func (e *Engine) Status() []Status { return nil }
+func (e *Engine) Status() []Status {
+	all := make([]Status, len(e.shards))
+	for i, s := range e.shards {
+		all[i] = Status{
+			Addr:     s.conn.Addr(),
+			Overdue:  s.overdue(),
+			Busy:     math.Float64frombits(s.shared.busy.Load()),
+			Rooms:    int(s.shared.rooms.Load()),
+			Sessions: int(s.shared.sessions.Load()),
+			Streams:  int(s.shared.streams.Load()),
+		}
+	}
+	return all
+}
+
+// Overdue is the largest Status.Overdue.
+func (e *Engine) Overdue() (worst time.Duration) {
+	for _, s := range e.shards {
+		worst = max(worst, s.overdue())
+	}
+	return worst
+}
+
+func (s *shard) overdue() time.Duration {
+	now := udp.Now() // first, so that a pause between the two readings is not taken for a stall
+	return max(0, now-time.Duration(s.shared.due.Load()))
+}
 
 // Stats sums the shards' counters. It never waits for a shard.
-func (e *Engine) Stats() Stats { return Stats{} }
+func (e *Engine) Stats() (sum Stats) {
+	for _, s := range e.shards {
+		s.shared.addTo(&sum)
+	}
+	return sum
+}
 
 // OpenRoom puts a room on the least loaded shard.
-func (e *Engine) OpenRoom(config RoomConfig) *Room { return &Room{} }
-
-// Room is one lesson at one epoch.
-type Room struct{}
-
-// Activate makes a standby room carry media.
-func (r *Room) Activate() {}
-
-// SetBudget binds before it returns.
-func (r *Room) SetBudget(b media.Budget) {}
-
-// Close closes the room and its sessions.
-func (r *Room) Close() {}
-
-// OpenSession adds a connection. Close the member's old one first.
-func (r *Room) OpenSession(config SessionConfig) (*Session, error) { return &Session{}, nil }
-
-// Session is one member's connection.
-type Session struct{}
-
-// Offer makes the next offer, with the tracks of those of publishers that have
-// answered and are open. It skips s itself. Wait for the answer before the next.
-func (s *Session) Offer(publishers []*Session) Offer { return Offer{} }
-
-// Answer takes the answer to the last offer and subscribes to its streams.
-func (s *Session) Answer(sdp string) error { return nil }
-
-// Tracks returns what the session publishes, once it has answered.
-func (s *Session) Tracks() (tracks media.Tracks, answered bool) { return }
-
-// Stats returns the peer's state, or false if it carries no media.
-func (s *Session) Stats() (media.PeerStats, bool) { return media.PeerStats{}, false }
-
-// Close ends the session. No packet leaves for it afterwards.
-func (s *Session) Close() {}
-
-// Counter names one thing that a shard counts. String gives a metric label.
-type Counter int
-
-// Some of the counters; range over NumCounters for all.
-const (
-	PacketsIn Counter = iota
-	PacketsOut
-	BytesIn
-	BytesOut
-	KernelDrops
-	ResendsExpired
-	ResendsInGap
-	NumCounters
-)
-
-func (c Counter) String() string { return "" }
-
-// Stats holds counts since Start.
-type Stats struct {
-	Counters [NumCounters]uint64
-	Media    [media.NumCounters]uint64
-	Lateness Histogram
+func (e *Engine) OpenRoom(config RoomConfig) *Room {
+	e.placement.Lock()
+	defer e.placement.Unlock()
+	best := e.shards[0]
+	for _, s := range e.shards {
+		if s.shared.load(config.Standby) < best.shared.load(config.Standby) {
+			best = s
+		}
+	}
+	return newRoom(best, config)
 }
-
-// LatenessBounds are the upper bounds of a Histogram's buckets.
-var LatenessBounds = [...]time.Duration{time.Millisecond}
-
-// Histogram counts how late ticks started. The last bucket has no bound.
-type Histogram struct {
-	Counts [len(LatenessBounds) + 1]uint64 // not cumulative
-	Sum    time.Duration
-}
-
-// Quantile returns the bound of the bucket that holds the quantile.
-func (h Histogram) Quantile(q float64) time.Duration { return 0 }

@@ -73,8 +73,8 @@ func find(sources []source, ssrc uint32) *source {
 
 // OpenRTP decrypts a packet into buffer's memory, which must not overlap it.
 func (r *Receiver) OpenRTP(buffer, packet []byte) ([]byte, error) {
-	size := HeaderSize(packet)
-	if size == 0 || len(packet) < size+wire.TagSize {
+	size, ok := wire.RTPHeaderSize(packet)
+	if !ok || len(packet) < size+wire.TagSize {
 		return nil, ErrMalformed
 	}
 	stream := find(r.streams, binary.BigEndian.Uint32(packet[8:]))

@@ -19,7 +19,6 @@ const (
 	// RTCPOverhead is what protection adds to an RTCP packet: the tag and an index.
 	RTCPOverhead = wire.TagSize + 4
 
-	rtpHeaderSize  = 12
 	rtcpHeaderSize = 8
 	encryptedFlag  = 1 << 31
 
@@ -112,23 +111,4 @@ func (s *Sender) SealRTCP(dst, packet []byte) []byte {
 	dst = append(dst, packet[:rtcpHeaderSize]...)
 	dst = s.rtcp.aead.Seal(dst, nonce, packet[rtcpHeaderSize:], s.associated.set(packet, flagged))
 	return binary.BigEndian.AppendUint32(dst, flagged)
-}
-
-// HeaderSize returns the length of an RTP packet's header with its extensions,
-// which is the part that stays in the clear, or 0 if the packet is too short.
-func HeaderSize(packet []byte) int {
-	if len(packet) < rtpHeaderSize {
-		return 0
-	}
-	size := rtpHeaderSize + 4*int(packet[0]&0x0f)
-	if packet[0]&0x10 != 0 {
-		if len(packet) < size+4 {
-			return 0
-		}
-		size += 4 + 4*int(binary.BigEndian.Uint16(packet[size+2:]))
-	}
-	if size > len(packet) {
-		return 0
-	}
-	return size
 }

@@ -55,12 +55,13 @@ type HandshakeConfig struct {
 type Handshake struct {
 	inbound chan []byte
 	cancel  context.CancelFunc
+	ctx     context.Context
 }
 
 // StartHandshake starts a handshake on a goroutine of its own.
 func StartHandshake(config HandshakeConfig) *Handshake {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &Handshake{inbound: make(chan []byte, handshakeQueue), cancel: cancel}
+	h := &Handshake{inbound: make(chan []byte, handshakeQueue), cancel: cancel, ctx: ctx}
 	go func() {
 		defer cancel()
 		run := handshakeRun{HandshakeConfig: config, inbound: h.inbound}
@@ -83,6 +84,9 @@ func (h *Handshake) Receive(datagram []byte) bool {
 		return false
 	}
 }
+
+// Ended reports whether the handshake has freed itself or been closed.
+func (h *Handshake) Ended() bool { return h.ctx.Err() != nil }
 
 // Close frees the handshake now, and tells the peer nothing. Call it at the
 // peer's first SRTP packet, which shows that it has finished too.

@@ -21,6 +21,7 @@ type SendStats struct {
 	Messages       uint64 // a run of packets sent with GSO is one message
 	Failed         uint64 // refused by the kernel
 	Expired        uint64 // dropped before the system call
+	Stale          uint64 // dropped for the Deadline
 	// InGap counts packets that were in time before the system call and expired
 	// when it returned. They may have left late.
 	InGap uint64
@@ -29,6 +30,10 @@ type SendStats struct {
 // Outbox collects packets for Conn.Send, which keeps their order.
 type Outbox struct {
 	Stats SendStats
+	// Deadline, if not zero, is a time after which no packet is sent.
+	Deadline time.Duration
+	// Dropped, if not nil, is told of each packet without an expiry that is not sent.
+	Dropped func(to netip.AddrPort, size int)
 
 	data    []byte
 	packets []outgoing
@@ -78,6 +83,30 @@ func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }
 // tooLate reports whether something that expires then must not be sent now.
 func tooLate(expires, now time.Duration) bool {
 	return expires != 0 && now+ExpiryMargin > expires
+}
+
+// drop counts a packet that is not sent.
+func (o *Outbox) drop(p outgoing, counter *uint64) {
+	*counter++
+	if p.expires == 0 && o.Dropped != nil {
+		o.Dropped(p.to, p.size)
+	}
+}
+
+// dropLate returns those of packets that may still be sent, in their memory.
+func (o *Outbox) dropLate(packets []outgoing, now time.Duration) []outgoing {
+	kept := packets[:0]
+	for _, p := range packets {
+		switch {
+		case tooLate(p.expires, now):
+			o.drop(p, &o.Stats.Expired)
+		case tooLate(o.Deadline, now):
+			o.drop(p, &o.Stats.Stale)
+		default:
+			kept = append(kept, p)
+		}
+	}
+	return kept
 }
 
 // countSent records packets that a system call, which returned at now, took.

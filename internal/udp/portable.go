@@ -97,10 +97,11 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 // Send empties the Outbox.
 func (c *Conn) Send(o *Outbox) {
 	for i, p := range o.packets {
-		if tooLate(p.expires, o.now()) {
-			o.Stats.Expired++
-		} else if _, err := c.socket.WriteToUDPAddrPort(o.data[p.start:][:p.size], p.to); err != nil {
-			o.Stats.Failed++
+		if len(o.dropLate(o.packets[i:i+1], o.now())) == 0 {
+			continue
+		}
+		if _, err := c.socket.WriteToUDPAddrPort(o.data[p.start:][:p.size], p.to); err != nil {
+			o.drop(p, &o.Stats.Failed)
 		} else {
 			o.Stats.Messages++
 			o.countSent(o.packets[i:i+1], o.now())

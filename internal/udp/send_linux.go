@@ -38,7 +38,7 @@ func (c *Conn) Send(o *Outbox) {
 		count, expires := o.buildMessages(waiting, gso)
 		// Nothing may come between this reading of the clock and the system call.
 		if now := o.now(); tooLate(expires, now) {
-			waiting = o.dropExpired(waiting, now)
+			waiting = o.dropLate(waiting, now)
 			continue
 		}
 		sent, errno := c.transfer(unix.SYS_SENDMMSG, o.system.messages[:count])
@@ -54,7 +54,7 @@ func (c *Conn) Send(o *Outbox) {
 		case o.system.ends[0] > 1:
 			gso = false // some devices and routes refuse it
 		default:
-			o.Stats.Failed++
+			o.drop(waiting[0], &o.Stats.Failed)
 			waiting = waiting[1:]
 		}
 	}
@@ -63,7 +63,7 @@ func (c *Conn) Send(o *Outbox) {
 
 // buildMessages returns the number of messages and the first expiry among them.
 func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int, expires time.Duration) {
-	s := &o.system
+	s, expires := &o.system, o.Deadline
 	for start := 0; start < len(packets); count++ {
 		end := start + 1
 		if gso {
@@ -104,16 +104,4 @@ func runLength(packets []outgoing) int {
 		}
 	}
 	return n
-}
-
-func (o *Outbox) dropExpired(packets []outgoing, now time.Duration) []outgoing {
-	kept := packets[:0]
-	for _, p := range packets {
-		if tooLate(p.expires, now) {
-			o.Stats.Expired++
-		} else {
-			kept = append(kept, p)
-		}
-	}
-	return kept
 }

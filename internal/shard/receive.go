@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// maxWait is how long a packet may have waited in the socket. One that waited
+	// longer sat out a pause: it is too late to play, and its room may have moved.
+	maxWait = 300 * time.Millisecond
+	// addrHold is how long a session keeps an address that it no longer uses.
+	// Until then no other session's check, which could be spoofed, can take it.
+	addrHold = time.Second
+)
+
+// receive empties the socket, but stops after a tick's length so that a flood
+// cannot keep the rooms from sending.
+func (s *shard) receive() {
+	for start, first := udp.Now(), true; ; first = false {
+		batch := s.conn.Receive(s.inbox)
+		now := udp.Now()
+		for i := range batch {
+			s.handle(&batch[i], now)
+		}
+		if udp.Drained(batch) || now-start > media.TickInterval {
+			if !first { // a buffer that overflowed held more than one batch
+				s.stats.Counters[KernelDrops] = s.conn.KernelDrops()
+			}
+			return
+		}
+	}
+}
+
+func (s *shard) handle(p *udp.Packet, now time.Duration) {
+	s.count(PacketsIn)
+	s.stats.Counters[BytesIn] += uint64(len(p.Data))
+	switch kind := transport.Classify(p.Data); {
+	case now-p.Arrival > maxWait:
+		s.count(DroppedStale)
+	case len(p.Data) > udp.MaxDatagram:
+		s.count(DroppedOversized)
+	case kind == transport.Unknown:
+		s.count(DroppedMalformed)
+	case kind == transport.STUN:
+		s.handleCheck(p)
+	default:
+		session := s.byAddr[p.From]
+		switch {
+		case session == nil:
+			s.count(DroppedUnknownSender)
+		case kind == transport.DTLS:
+			session.handleDTLS(p)
+		default:
+			session.handleMedia(p, kind)
+		}
+	}
+}
+
+func (s *shard) handleCheck(p *udp.Packet) {
+	ufrag, ok := s.responder.Parse(p.Data)
+	if !ok {
+		s.count(DroppedMalformed)
+		return
+	}
+	session := s.byUfrag[string(ufrag)]
+	if session == nil {
+		s.count(DroppedUnknownSender)
+		return
+	}
+	reply, nominated := s.responder.Reply(session.ice, p.From)
+	if reply == nil {
+		s.count(DroppedUnauthenticated)
+		return
+	}
+	if !s.claim(p.From, session, p.Arrival) {
+		s.count(DroppedAddressInUse)
+		return
+	}
+	delete(s.byAddr, session.path.Checked(p.Arrival, p.From, nominated))
+	session.noteHeard()
+	s.send(reply, p.From, 0)
+	session.connect()
+}
+
+// claim gives an address to a session, unless another is still using it.
+func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) bool {
+	if holder := s.byAddr[addr]; holder != nil && holder != session {
+		hold := addrHold
+		if holder.peer == nil {
+			hold = transport.ConsentTimeout / 3 // it sends only checks, seconds apart
+		}
+		if holder.path.Current() == addr && now-holder.path.Heard() < hold {
+			return false
+		}
+		holder.path.Forget(addr)
+	}
+	s.byAddr[addr] = session
+	return true
+}
+
+func (s *Session) handleDTLS(p *udp.Packet) {
+	if s.handshake == nil || !s.handshake.Receive(p.Data) {
+		s.shard.count(DroppedDTLS)
+	}
+}
+
+func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
+	if s.peer == nil {
+		s.shard.count(DroppedInactive)
+		return
+	}
+	var packet []byte
+	var err error
+	if kind == transport.RTP {
+		packet, err = s.receiver.OpenRTP(s.shard.plain[:], p.Data)
+	} else {
+		packet, err = s.receiver.OpenRTCP(s.shard.plain[:], p.Data)
+	}
+	if err != nil {
+		s.shard.count(dropReason(err))
+		return
+	}
+	if s.receiver.Newest() && s.path.Follow(p.Arrival, p.From) {
+		s.shard.count(AddressChanges)
+	}
+	s.noteHeard()
+	s.freeHandshake()
+	switch {
+	case len(packet) > wire.MaxPacket:
+		s.shard.count(DroppedOversized)
+	case kind == transport.RTP:
+		s.peer.ReceiveRTP(p.Arrival, packet)
+	default:
+		s.peer.ReceiveRTCP(p.Arrival, packet)
+	}
+}
+
+func dropReason(err error) Counter {
+	switch {
+	case errors.Is(err, srtp.ErrReplayed):
+		return DroppedReplayed
+	case errors.Is(err, srtp.ErrUnknownSSRC):
+		return DroppedUnknownSSRC
+	case errors.Is(err, srtp.ErrUnauthenticated):
+		return DroppedUnauthenticated
+	}
+	return DroppedMalformed
+}

@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// Room is one lesson at one epoch.
+type Room struct {
+	shard *shard
+
+	// mu guards negotiation, here and in the sessions. It is held while commands
+	// are sent, which keeps them in order; the shard's thread never takes it.
+	mu       sync.Mutex
+	members  int
+	standby  bool
+	closed   bool
+	sessions []*Session
+	ssrcs    ssrcRegistry
+	weight   weight // as last added to the shard's
+
+	// The rest belongs to the shard's thread.
+	budget media.Budget
+	media  *media.Room // nil on standby
+	open   []*Session
+	peers  int
+}
+
+func newRoom(s *shard, config RoomConfig) *Room {
+	r := &Room{shard: s, members: config.Members, standby: config.Standby, budget: config.Budget}
+	r.reweigh()
+	s.shared.rooms.Add(1)
+	if !config.Standby {
+		s.commands.post(r.activate)
+	}
+	return r
+}
+
+// weight estimates a room's cost, for placement.
+type weight struct{ active, standby int64 }
+
+// reweigh brings the shard's load up to date. A room of n costs about n streams
+// in and n(n-1) out.
+func (r *Room) reweigh() {
+	var w weight
+	switch n := int64(max(2, r.members, len(r.sessions))); {
+	case r.closed:
+	case r.standby:
+		w.standby = n * n
+	default:
+		w.active = n * n
+	}
+	r.shard.shared.activeWeight.Add(w.active - r.weight.active)
+	r.shard.shared.standbyWeight.Add(w.standby - r.weight.standby)
+	r.weight = w
+}
+
+// Activate makes a standby room carry media, for each session once it is connected.
+func (r *Room) Activate() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.standby && !r.closed {
+		r.standby = false
+		r.reweigh()
+		r.shard.call(r.activate)
+	}
+}
+
+func (r *Room) activate() {
+	r.media = r.shard.core.NewRoom(r.budget)
+	for _, session := range slices.Clone(r.open) {
+		session.join()
+	}
+}
+
+// SetBudget binds before it returns.
+func (r *Room) SetBudget(b media.Budget) {
+	r.shard.call(func() {
+		if r.budget = b; r.media != nil {
+			r.media.SetBudget(b)
+		}
+	})
+}
+
+// Close closes the room and its sessions.
+func (r *Room) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return
+	}
+	for _, session := range r.sessions {
+		session.ended.Store(true)
+	}
+	r.closed, r.sessions = true, nil
+	r.reweigh()
+	r.shard.shared.rooms.Add(-1)
+	r.shard.call(func() {
+		for len(r.open) > 0 {
+			r.open[0].close()
+		}
+		if r.media != nil {
+			r.media.Close()
+			r.media = nil
+		}
+	})
+}
+
+// OpenSession adds a connection. Close the member's old one first.
+func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now()}
+	// Nothing can reach the session before its offer, so this need not wait.
+	if r.closed || !r.shard.commands.post(s.open) {
+		return nil, ErrClosed
+	}
+	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })
+	r.ssrcs.update(r.sessions)
+	r.sessions = append(r.sessions, s)
+	r.reweigh()
+	return s, nil
+}
+
+// addPeers keeps count of the sessions that carry media. Only a room that has
+// some is ticked.
+func (r *Room) addPeers(n int) {
+	s, before := r.shard, r.peers
+	r.peers += n
+	s.shared.streams.Add(int64(r.peers*(r.peers-1) - before*(before-1)))
+	if before == 0 {
+		s.active = append(s.active, r)
+	} else if r.peers == 0 {
+		s.active = remove(s.active, r)
+	}
+}
+
+func remove[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

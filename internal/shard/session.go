@@ -1,0 +1,270 @@
+package shard
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+const (
+	// connectTimeout leaves time for ICE to fall back to TURN, and then for DTLS.
+	connectTimeout = 30 * time.Second
+	// maxHandshakes bounds a shard's unfinished handshakes, of about 60 KB each.
+	// Further sessions wait their turn.
+	maxHandshakes = 256
+	// heardResolution spares most packets an atomic write.
+	heardResolution = 20 * time.Millisecond
+)
+
+// Session is one member's connection.
+type Session struct {
+	// These belong to the shard's thread. They come first, as every packet needs them.
+	shard    *shard
+	peer     *media.Peer // nil until connected in an active room
+	sender   *srtp.Sender
+	receiver *srtp.Receiver
+	path     transport.Path
+
+	handshake *transport.Handshake
+	phase     phase
+	answered  bool // answer and tracks no longer change
+	keys      transport.Keys
+	wanted    []*Session // the publishers in the last answered offer
+
+	heard atomic.Int64 // a time
+	ended atomic.Bool
+
+	room   *Room
+	config SessionConfig
+	ice    transport.Credentials
+	opened time.Duration
+	negotiation
+}
+
+type phase uint8
+
+const (
+	checking phase = iota // until there is both an answer and a proved address
+	handshaking
+	connected
+	closed
+)
+
+// Stats returns the peer's state, or false if it carries no media.
+func (s *Session) Stats() (stats media.PeerStats, ok bool) {
+	s.shard.call(func() {
+		if ok = s.peer != nil; ok {
+			stats = s.peer.Stats()
+		}
+	})
+	return stats, ok
+}
+
+// Silence is the time since the client's last authenticated packet, or since the
+// session was opened. It never waits for the shard.
+func (s *Session) Silence() time.Duration {
+	return max(0, udp.Now()-max(s.opened, time.Duration(s.heard.Load())))
+}
+
+// Close ends the session. No packet leaves for it afterwards.
+func (s *Session) Close() {
+	r := s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.ended.Store(true)
+	s.slots, r.sessions = nil, remove(r.sessions, s)
+	r.ssrcs.update(r.sessions)
+	r.reweigh()
+	s.shard.call(func() {
+		s.close()
+		s.shard.flush() // a handshake's datagram may be waiting
+	})
+}
+
+// The methods below run on the shard's thread.
+
+func (s *Session) open() {
+	s.shard.byUfrag[s.ice.Ufrag] = s
+	s.room.open = append(s.room.open, s)
+	s.shard.shared.sessions.Add(1)
+}
+
+func (s *Session) noteHeard() {
+	if heard := s.path.Heard(); heard-time.Duration(s.heard.Load()) > heardResolution {
+		s.heard.Store(int64(heard))
+	}
+}
+
+// connect starts DTLS once both its conditions hold.
+func (s *Session) connect() {
+	if s.phase == checking && s.answered && s.path.Current().IsValid() {
+		s.phase = handshaking
+		s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
+		s.shard.startHandshakes()
+	}
+}
+
+func (s *shard) startHandshakes() {
+	for len(s.awaitsHandshake) > 0 && s.handshakes < maxHandshakes {
+		session := s.awaitsHandshake[0]
+		s.awaitsHandshake[0], s.awaitsHandshake = nil, s.awaitsHandshake[1:]
+		if session.phase == handshaking {
+			s.handshakes++
+			session.startHandshake()
+		}
+	}
+}
+
+func (s *Session) startHandshake() {
+	commands := &s.shard.commands
+	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
+		Identity: s.shard.engine.identity,
+		Peer:     s.answer.Fingerprint,
+		Relay:    true,
+		Workers:  s.shard.engine.workers,
+		Send:     func(datagram []byte) { commands.post(func() { s.send(datagram, 0) }) },
+		Done:     func(keys transport.Keys, err error) { commands.post(func() { s.handshakeDone(keys, err) }) },
+	})
+}
+
+func (s *Session) handshakeDone(keys transport.Keys, err error) {
+	s.shard.handshakes--
+	s.shard.startHandshakes()
+	switch {
+	case s.phase == closed:
+	case err != nil:
+		s.shard.count(HandshakesFailed)
+		s.fail(err)
+	default:
+		s.shard.count(HandshakesCompleted)
+		s.phase, s.keys = connected, keys
+		s.path.Secure()
+		s.emit(Event{Kind: Connected})
+		s.join()
+	}
+}
+
+func (s *Session) freeHandshake() {
+	if s.handshake != nil {
+		s.handshake.Close()
+		s.handshake = nil
+	}
+}
+
+// join starts a connected session's media, if its room is active. Until then it
+// holds only the master keys.
+func (s *Session) join() {
+	if s.phase != connected || s.room.media == nil {
+		return
+	}
+	config := media.PeerConfig{ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks, Output: output{s}}
+	peer, err := s.room.media.Join(udp.Now(), config)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)
+	s.receiver.TryNextRollover = true
+	for _, ssrc := range []uint32{s.tracks.Audio, s.tracks.Video, s.tracks.VideoRTX} {
+		if ssrc != 0 {
+			s.receiver.Expect(ssrc)
+		}
+	}
+	s.room.addPeers(1)
+	for _, other := range s.room.open {
+		other.subscribe()
+	}
+}
+
+func (s *Session) subscribe() {
+	for _, publisher := range s.wanted {
+		if s.peer != nil && publisher.peer != nil {
+			s.peer.Subscribe(udp.Now(), publisher.peer)
+		}
+	}
+}
+
+func (s *Session) checkTimeouts(now time.Duration) {
+	if s.phase != connected {
+		if now-s.opened > connectTimeout {
+			s.shard.count(ConnectTimeouts)
+			s.fail(ErrConnectTimeout)
+		}
+		return
+	}
+	if s.handshake != nil && s.handshake.Ended() {
+		s.freeHandshake()
+	}
+	if s.path.Expire(now) {
+		s.shard.count(ConsentExpiries)
+		s.fail(ErrConsentExpired)
+	}
+}
+
+func (s *Session) fail(reason error) {
+	if s.phase != closed {
+		s.close()
+		s.emit(Event{Kind: Failed, Err: reason})
+	}
+}
+
+func (s *Session) close() {
+	if s.phase == closed {
+		return
+	}
+	s.phase = closed
+	s.ended.Store(true)
+	s.freeHandshake()
+	if s.peer != nil {
+		s.peer.Leave()
+		s.room.addPeers(-1)
+	}
+	for addr := range s.path.Proved {
+		delete(s.shard.byAddr, addr)
+	}
+	delete(s.shard.byUfrag, s.ice.Ufrag)
+	s.room.open = remove(s.room.open, s)
+	s.shard.shared.sessions.Add(-1)
+	s.peer, s.sender, s.receiver, s.wanted = nil, nil, nil, nil
+	s.path, s.keys = transport.Path{}, transport.Keys{}
+}
+
+func (s *Session) emit(event Event) {
+	if s.config.OnEvent != nil {
+		s.shard.events.post(func() { s.config.OnEvent(event) })
+	}
+}
+
+func (s *Session) send(datagram []byte, expires time.Duration) {
+	if to := s.path.Current(); to.IsValid() {
+		s.shard.send(datagram, to, expires)
+	} else {
+		s.shard.count(SendsWithoutConsent)
+	}
+}
+
+// output is a Session as the media core sees it.
+type output struct{ *Session }
+
+func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
+	o.send(o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index), expires)
+}
+
+func (o output) SendRTCP(packet []byte) {
+	o.send(o.sender.SealRTCP(o.shard.outbox.Buffer(), packet), 0)
+}
+
+func (o output) VideoPaused(from *media.Peer, paused bool) {
+	kind := VideoResumed
+	if paused {
+		kind = VideoPaused
+	}
+	o.emit(Event{Kind: kind, From: from.ID()})
+}
+
+// Desynced leaves the closing until the core has returned.
+func (o output) Desynced() { o.shard.commands.post(func() { o.fail(ErrDesynced) }) }

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+const (
+	// sweepInterval is how often timeouts are checked. They are all far longer.
+	sweepInterval = time.Second
+	// maxHold is how long a packet may sit in the outbox. Only a pause of the
+	// process takes so long, and its receiver may have been removed meanwhile.
+	maxHold = 500 * time.Millisecond
+)
+
+// shard is one thread's state. Only that thread may touch what follows the blank line.
+type shard struct {
+	engine     *Engine
+	candidates []netip.AddrPort
+	commands   mailbox // to the thread
+	events     mailbox // from it
+	newEvents  chan struct{}
+	stopped    chan struct{}
+	shared     shared
+
+	conn      *udp.Conn
+	waiter    *udp.Waiter
+	inbox     *udp.Inbox
+	outbox    *udp.Outbox
+	core      *media.Core
+	active    []*Room
+	byUfrag   map[string]*Session
+	byAddr    map[netip.AddrPort]*Session
+	responder transport.Responder
+	plain     [udp.MaxDatagram]byte // the packet just decrypted
+
+	handshakes      int // running, and not yet done
+	awaitsHandshake []*Session
+
+	nextTick, lastSweep time.Duration
+	slept               time.Duration // since lastSweep
+	stats               Stats
+	stopping            bool
+}
+
+func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
+	conn, err := udp.Listen(addr, socketBuffer)
+	if err != nil {
+		return nil, err
+	}
+	waiter, err := udp.NewWaiter()
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	s := &shard{
+		engine:    e,
+		newEvents: make(chan struct{}, 1),
+		stopped:   make(chan struct{}),
+		conn:      conn,
+		waiter:    waiter,
+		inbox:     udp.NewInbox(),
+		outbox:    udp.NewOutbox(),
+		core:      media.NewCore(rand.Uint64()),
+		byUfrag:   map[string]*Session{},
+		byAddr:    map[netip.AddrPort]*Session{},
+		lastSweep: udp.Now(),
+	}
+	s.shared.due.Store(int64(s.lastSweep))
+	s.commands.wake = waiter.Wake
+	s.events.wake = func() {
+		select {
+		case s.newEvents <- struct{}{}:
+		default:
+		}
+	}
+	return s, nil
+}
+
+func (s *shard) release() {
+	_ = s.conn.Close()
+	_ = s.waiter.Close()
+}
+
+// call runs work on the thread and waits for it, unless the shard has stopped.
+// Commands run between ticks, when no media is waiting to be sent.
+func (s *shard) call(work func()) {
+	done := make(chan struct{})
+	if s.commands.post(func() { work(); close(done) }) {
+		<-done
+	}
+}
+
+func (s *shard) run() {
+	runtime.LockOSThread()
+	go func() {
+		for range s.newEvents {
+			s.events.run()
+		}
+	}()
+	for !s.stopping {
+		s.sleep()
+		s.step()
+	}
+	s.commands.close()
+	s.commands.run()
+	for _, session := range s.byUfrag {
+		session.close()
+	}
+	s.release()
+	close(s.newEvents)
+	close(s.stopped)
+}
+
+// sleep waits for the next tick. With no media to carry there are no ticks, and
+// it waits for a packet instead. A command ends either wait.
+func (s *shard) sleep() {
+	until, wakeOn := s.nextTick, (*udp.Conn)(nil)
+	if len(s.active) == 0 {
+		until, wakeOn = s.lastSweep+sweepInterval, s.conn
+	}
+	s.shared.due.Store(int64(until))
+	if start := udp.Now(); start < until {
+		s.waiter.Wait(until, wakeOn)
+		end := udp.Now()
+		s.slept += end - start
+		s.shared.due.Store(int64(min(until, end)))
+	}
+}
+
+// step does all that is due.
+func (s *shard) step() {
+	idle := len(s.active) == 0
+	s.outbox.Deadline = udp.Now() + maxHold
+	s.commands.run()
+	now := udp.Now()
+	if idle {
+		s.nextTick = now
+	}
+	if now >= s.nextTick {
+		if !idle {
+			s.stats.Lateness.add(now - s.nextTick)
+		}
+		s.nextTick = max(s.nextTick+media.TickInterval, now+media.TickInterval/2)
+		s.tick()
+	}
+	s.flush()
+	if now-s.lastSweep >= sweepInterval {
+		s.sweep(now)
+	}
+	s.publish()
+}
+
+func (s *shard) tick() {
+	s.receive()
+	for _, room := range s.active {
+		now := udp.Now()
+		if now > s.outbox.Deadline-maxHold/2 {
+			s.flush()
+			s.outbox.Deadline = now + maxHold
+		}
+		room.media.Tick(now)
+	}
+}
+
+// send queues a datagram, which is best built in the outbox's own buffer.
+func (s *shard) send(datagram []byte, to netip.AddrPort, expires time.Duration) {
+	if s.outbox.Add(datagram, to, expires); s.outbox.Full() {
+		s.flush()
+	}
+}
+
+func (s *shard) flush() { s.conn.Send(s.outbox) }
+
+func (s *shard) sweep(now time.Duration) {
+	for _, session := range s.byUfrag {
+		session.checkTimeouts(now)
+	}
+	s.stats.Counters[KernelDrops] = s.conn.KernelDrops()
+	s.shared.busy.Store(math.Float64bits(1 - float64(s.slept)/float64(now-s.lastSweep)))
+	s.lastSweep, s.slept = now, 0
+}
+
+func (s *shard) count(c Counter) { s.stats.Counters[c]++ }
