@@ -1,0 +1,129 @@
+package media
+
+import "time"
+
+const (
+	// shortAfter and pauseAfter are the waits at which a link that is too small for
+	// its media first slows the publishers, and then loses a stream.
+	shortAfter = 100 * ms
+	pauseAfter = 250 * ms
+	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
+	resumeMargin = 1.15
+	// shareMargin is the part of a link that publishers are asked to fill.
+	shareMargin = 0.8
+	// maxRepairShare caps the loss that is planned for.
+	maxRepairShare = 0.25
+	// minPause keeps a stream from flickering.
+	minPause = 300 * ms
+)
+
+// allocator is the state of sharing out a link that is too small.
+type allocator struct {
+	short bool
+}
+
+// allocate keeps audio, then the tutor's video, then what else fits.
+func (d *downlink) allocate(now time.Duration) {
+	usable := d.estimator.estimate.times(1 - min(d.loss.share, maxRepairShare))
+	waited := d.longestWait(now)
+	over := d.demand > usable && !d.silence.holding()
+	if over && waited > shortAfter {
+		d.allocator.short = true
+	}
+	if over && waited > pauseAfter {
+		for d.demand > usable && d.pauseOne(now) {
+			d.measureDemand(now)
+		}
+	}
+	next := d.nextToResume()
+	if next != nil {
+		needed := (d.demand + next.stream.demand()) * resumeMargin
+		switch {
+		case now-next.waitingSince < minPause:
+		case usable >= needed && d.estimator.queue() < congestedQueue || d.ledger.reportedAt == 0:
+			next.setPaused(now, false)
+			d.measureDemand(now)
+		default:
+			d.startProbe(now, needed*d.estimator.estimate/usable/probePassed)
+		}
+	}
+	if d.allocator.short {
+		d.allocator.short = d.shareOut(usable*shareMargin) || next != nil
+	}
+}
+
+// longestWait is the age of the oldest video that has not been sent.
+func (d *downlink) longestWait(now time.Duration) time.Duration {
+	var waited time.Duration
+	for _, sub := range d.subscriptions {
+		if sub.stream.video && sub.flowing && sub.next(now) != nil {
+			waited = max(waited, now-sub.next(now).born)
+		}
+	}
+	return waited
+}
+
+func (sub *subscription) fromTutor() bool { return sub.stream.up.peer.config.Tutor }
+
+// pauseOne pauses the video of the student who came last, or else a tutor's.
+func (d *downlink) pauseOne(now time.Duration) bool {
+	var least *subscription
+	for _, sub := range d.subscriptions {
+		if sub.stream.video && !sub.paused && (least == nil || !sub.fromTutor() || least.fromTutor()) {
+			least = sub
+		}
+	}
+	if least != nil {
+		least.setPaused(now, true)
+	}
+	return least != nil
+}
+
+func (d *downlink) nextToResume() (next *subscription) {
+	for _, sub := range d.subscriptions {
+		if sub.paused && (next == nil || sub.fromTutor() && !next.fromTutor()) {
+			next = sub
+		}
+	}
+	return next
+}
+
+func (sub *subscription) setPaused(now time.Duration, paused bool) {
+	sub.paused = paused
+	if paused {
+		sub.stop(now)
+		sub.down.core.count(StreamsPaused)
+	} else if !sub.hasKeyframe(now) {
+		sub.askForKeyframe(now)
+	}
+	sub.down.peer.config.Output.VideoPaused(sub.stream.up.peer, paused)
+}
+
+// shareOut sets what each publisher should send for all to fit, a tutor counting
+// double. It reports whether any share is still below the highest limit.
+func (d *downlink) shareOut(room rate) (short bool) {
+	weight := func(sub *subscription) rate {
+		if sub.fromTutor() {
+			return 2
+		}
+		return 1
+	}
+	var weights rate
+	for _, sub := range d.subscriptions {
+		if sub.stream.video {
+			weights += weight(sub)
+		}
+	}
+	for _, sub := range d.subscriptions {
+		if sub.stream.video {
+			sub.share = room * weight(sub) / weights
+			short = short || sub.share < usualVideo*resumeMargin
+		}
+	}
+	for _, sub := range d.subscriptions {
+		if !short {
+			sub.share = maxPublishLimit
+		}
+	}
+	return short
+}

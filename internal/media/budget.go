@@ -1,0 +1,71 @@
+package media
+
+import (
+	"fmt"
+	"time"
+)
+
+// Budget limits what is resent to each person in a room.
+type Budget struct {
+	// Ratio is how many bytes each byte of media earns for resends.
+	Ratio float64
+	// BurstBytes is the most that can be saved up.
+	BurstBytes int
+	// MaxAge is how long after its arrival a packet may be resent.
+	MaxAge time.Duration
+}
+
+// DefaultBudget is in force until a room is given another. The ratio covers 15%
+// loss in bursts, and the burst a 300 ms outage in a class of eight.
+var DefaultBudget = Budget{Ratio: 0.5, BurstBytes: 512 << 10, MaxAge: 400 * ms}
+
+// The limits of a Budget. History grows with the age, and the others are far
+// above anything that a link could use.
+const (
+	maxRatio      = 4
+	maxBurstBytes = 16 << 20
+	minMaxAge     = 20 * ms
+	maxMaxAge     = 2 * time.Second
+)
+
+// Validate names the field that is out of range, if any.
+func (b Budget) Validate() error {
+	switch {
+	case !(b.Ratio >= 0 && b.Ratio <= maxRatio):
+		return fmt.Errorf("ratio must be from 0 to %d", maxRatio)
+	case b.BurstBytes < 0 || b.BurstBytes > maxBurstBytes:
+		return fmt.Errorf("burst_bytes must be from 0 to %d", maxBurstBytes)
+	case b.MaxAge < minMaxAge || b.MaxAge > maxMaxAge:
+		return fmt.Errorf("max_age must be from %v to %v", minMaxAge, maxMaxAge)
+	}
+	return nil
+}
+
+// tokenScale makes tokens whole numbers, so that rounding can only go down.
+const tokenScale = 1 << 20
+
+// bucket holds one subscriber's tokens. It starts empty.
+type bucket struct {
+	tokens, perByte, depth int64
+}
+
+func (b *bucket) configure(budget Budget) {
+	b.perByte = int64(budget.Ratio * tokenScale)
+	b.depth = int64(budget.BurstBytes) * tokenScale
+	b.tokens = min(b.tokens, b.depth)
+}
+
+func (b *bucket) earn(mediaBytes int) {
+	b.tokens = min(b.tokens+int64(mediaBytes)*b.perByte, b.depth)
+}
+
+// spend takes the tokens for a resend, if that leaves the reserve untouched.
+func (b *bucket) spend(bytes, reserve int) bool {
+	if b.bytes() < bytes+reserve {
+		return false
+	}
+	b.tokens -= int64(bytes) * tokenScale
+	return true
+}
+
+func (b *bucket) bytes() int { return int(b.tokens / tokenScale) }

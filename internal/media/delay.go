@@ -1,0 +1,75 @@
+package media
+
+import "time"
+
+const (
+	// baseSpan is how long the least delay is remembered, at least. Clocks that
+	// drift by 100 parts in a million move 2 ms in that time.
+	baseSpan = 10 * time.Second
+	// queueSpan is how long every packet must have waited before it counts as a
+	// queue: longer than jitter and than the burst of one frame.
+	queueSpan = 25 * ms
+	// busyAbove is the wait that shows a packet to have queued behind the one before.
+	busyAbove = 12 * ms
+	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
+	minBusy    = 40 * ms
+	busyMemory = 160 * ms
+)
+
+// delayMeter compares the gaps between arrivals with the gaps between sends.
+// Their running sum is the queue at the bottleneck, and while there is a queue,
+// the arrivals show the bottleneck's rate.
+type delayMeter struct {
+	queue time.Duration
+
+	base, recent minimum
+	lastArrival  time.Duration
+	busyBytes    int
+	busyTime     time.Duration
+}
+
+// add takes a packet's send time and its arrival on the far clock. follows says
+// that no packet was lost just before it.
+func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
+	delay := arrived - sent
+	waited := delay - m.base.add(sent, delay, baseSpan)
+	m.queue = m.recent.add(sent, waited, queueSpan)
+	switch gap := arrived - m.lastArrival; {
+	case waited < busyAbove:
+		m.busyBytes, m.busyTime = 0, 0
+	case follows && gap >= 0:
+		if m.busyTime > busyMemory {
+			m.busyBytes, m.busyTime = m.busyBytes/2, m.busyTime/2
+		}
+		m.busyBytes += size
+		m.busyTime += gap
+	}
+	m.lastArrival = arrived
+}
+
+// delivered is the rate at which the present queue drains, if it has lasted long enough to tell.
+func (m *delayMeter) delivered() (rate, bool) {
+	if m.busyTime < minBusy {
+		return 0, false
+	}
+	return rateOf(m.busyBytes, m.busyTime), true
+}
+
+// minimum is the least value of the last one to two spans.
+type minimum struct {
+	current, previous time.Duration
+	since             time.Duration
+	started           bool
+}
+
+func (m *minimum) add(now, value, span time.Duration) time.Duration {
+	switch {
+	case !m.started || now-m.since >= 2*span:
+		m.started, m.since, m.previous, m.current = true, now, value, value
+	case now-m.since >= span:
+		m.since, m.previous, m.current = now, m.current, value
+	default:
+		m.current = min(m.current, value)
+	}
+	return min(m.current, m.previous)
+}

@@ -1,0 +1,175 @@
+package media
+
+import (
+	"time"
+)
+
+const (
+	// blindGain is the pace, over the media rate, for a subscriber who reports no arrivals.
+	blindGain = 1.5
+	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
+	tutorLead = 100 * ms
+)
+
+// downlink decides what is sent to one subscriber, and when.
+type downlink struct {
+	dueAt         time.Duration // nothing can be sent sooner
+	peer          *Peer
+	core          *Core
+	subscriptions []*subscription
+
+	pacer     pacer
+	bucket    bucket
+	ledger    ledger
+	silence   silence
+	estimator estimator
+	prober    prober
+	allocator allocator
+	loss      lossMeter
+
+	demand      rate          // of the streams that are not paused
+	chances     int           // see chancesFor
+	waited      time.Duration // by the last new video packet
+	heardAt     time.Duration // the last RTCP of any kind
+	lastArrived bool          // the fate of the last packet reported
+	totals      PeerStats
+}
+
+func (d *downlink) init(p *Peer) {
+	d.peer, d.core = p, p.room.core
+	d.bucket.configure(p.room.budget)
+	d.ledger.rtt, d.ledger.reportGap = initialRTT, usualReportGap
+	d.estimator.init()
+	d.chances = chancesFor(0)
+}
+
+func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
+	for _, sub := range d.subscriptions {
+		if sub.stream.ssrc == ssrc {
+			return sub
+		}
+	}
+	return nil
+}
+
+// reported says whether the subscriber's feedback covers a stream.
+func (d *downlink) reported(sub *subscription) bool {
+	return d.ledger.reportedAt != 0 && (sub.stream.video || !d.peer.config.UnreportedAudio)
+}
+
+// lossy also holds while nothing is known.
+func (d *downlink) lossy() bool { return d.loss.share > lossyAbove || d.ledger.reportedAt == 0 }
+
+// tick sends what the pacer allows, in the order of need. New audio never waits,
+// but goes last, where a short packet can end a run of equal ones for the kernel.
+func (d *downlink) tick(now time.Duration) {
+	if now < d.dueAt {
+		return
+	}
+	d.dueAt = never
+	d.watchSilence(now)
+	d.pacer.refill(now, d.pace(now), TickInterval)
+
+	repairs := d.sendRepairs(now, d.dueRepairs(now), needed)
+	d.forwardVideo(now)
+	d.sendRepairs(now, repairs, spare)
+	d.probe(now)
+	for _, sub := range d.subscriptions {
+		for !sub.stream.video && sub.next(now) != nil {
+			d.forward(now, sub)
+		}
+		d.dueAt = min(d.dueAt, sub.repairAt)
+	}
+}
+
+func (d *downlink) pace(now time.Duration) rate {
+	pace := d.estimator.pace()
+	switch {
+	case d.prober.sending(now):
+		return d.prober.target
+	case d.ledger.reportedAt == 0:
+		return min(pace, max(d.demand*blindGain, minEstimate))
+	case now < d.silence.gentleUntil:
+		return min(pace, max(d.demand*catchUpGain, minEstimate))
+	}
+	return pace
+}
+
+// forwardVideo sends new video, the oldest first.
+func (d *downlink) forwardVideo(now time.Duration) {
+	for {
+		sub, born := d.oldestVideo(now)
+		if sub == nil {
+			return
+		}
+		held := d.silence.holding() && now < d.peer.room.resendDeadline(born)-heldUntil
+		if held || !d.pacer.open() {
+			d.dueAt = now
+			return
+		}
+		d.waited = now - born
+		d.forward(now, sub)
+	}
+}
+
+func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born time.Duration) {
+	best := never
+	for _, sub := range d.subscriptions {
+		if !sub.stream.video || d.silence.dark() {
+			continue
+		}
+		p := sub.next(now)
+		if p == nil {
+			continue
+		}
+		rank := p.born
+		if sub.stream.up.peer.config.Tutor && d.allocator.short {
+			rank -= tutorLead
+		}
+		if rank < best {
+			best, oldest, born = rank, sub, p.born
+		}
+	}
+	return oldest, born
+}
+
+// afterReport acts on a report that brought news.
+func (d *downlink) afterReport(now time.Duration) {
+	if d.estimator.update(now, d.pacer.limited && now > d.silence.gentleUntil, d.demand) {
+		d.core.count(Congestions)
+	}
+	d.pacer.limited = false
+	d.concludeProbe(now)
+	for _, sub := range d.subscriptions {
+		if !sub.inStep() && d.reported(sub) && sub.flowing {
+			if sub.unheard++; sub.unheard > unheardReports {
+				d.peer.desync()
+			}
+		}
+	}
+	if d.silence.holding() {
+		d.dueAt = 0
+	}
+}
+
+func (d *downlink) upkeep(now time.Duration) {
+	d.watchSilence(now)
+	d.ledger.forgetBefore(now - ledgerSpan)
+	d.loss.roll()
+	d.chances = chancesFor(d.loss.share)
+	for _, sub := range d.subscriptions {
+		sub.upkeep(now)
+	}
+	d.measureDemand(now)
+	d.allocate(now)
+}
+
+func (d *downlink) measureDemand(now time.Duration) {
+	d.demand = 0
+	for _, sub := range d.subscriptions {
+		if !sub.paused {
+			d.demand += sub.stream.demand()
+		}
+	}
+	d.estimator.expect(now, d.demand)
+}

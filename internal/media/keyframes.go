@@ -1,0 +1,70 @@
+package media
+
+import "time"
+
+const (
+	// keyframeGap is the least time between keyframes. Chromium ignores a request
+	// that comes sooner.
+	keyframeGap = 300 * ms
+	// Whoever asks, a publisher gets a few requests in a row and then one a second:
+	// each keyframe costs every viewer five frames' worth of bits.
+	keyframeBurst      = 3
+	keyframesPerSecond = 1
+
+	// On a lossy link a request is repeated, about one burst of loss apart. The
+	// publisher takes requests within keyframeGap as one.
+	requestEchoes  = 3
+	requestEchoGap = 40 * ms
+)
+
+// keyframeLimiter is the one way to ask a publisher for a keyframe. It asks
+// until one comes.
+type keyframeLimiter struct {
+	wanted    bool
+	nextAt    time.Duration
+	askedAt   time.Duration
+	echoes    int
+	allowance allowance
+}
+
+func (k *keyframeLimiter) want(now time.Duration) {
+	if !k.wanted {
+		k.wanted, k.nextAt = true, max(k.nextAt, now)
+	}
+}
+
+func (k *keyframeLimiter) arrived(now time.Duration) {
+	k.wanted, k.echoes = false, 0
+	k.nextAt = max(k.askedAt+keyframeGap, now+keyframeGap/2)
+}
+
+func (k *keyframeLimiter) dueAt() time.Duration {
+	if !k.wanted {
+		return never
+	}
+	return k.nextAt
+}
+
+// due reports whether to send a request now.
+func (k *keyframeLimiter) due(now time.Duration, lossy bool, core *Core) bool {
+	switch {
+	case now < k.dueAt():
+		return false
+	case k.echoes > 0:
+		k.echoes--
+	case k.allowance.take(now, 1, keyframesPerSecond, keyframeBurst-1):
+		core.count(KeyframesRequested)
+		k.askedAt = now
+		if lossy {
+			k.echoes = requestEchoes
+		}
+	default:
+		k.nextAt = now + requestEchoGap
+		return false
+	}
+	k.nextAt = k.askedAt + keyframeGap + requestEchoGap
+	if k.echoes > 0 {
+		k.nextAt = now + requestEchoGap
+	}
+	return true
+}

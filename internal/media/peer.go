@@ -1,0 +1,191 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// upkeepInterval is how often a peer does what need not happen on every tick.
+	upkeepInterval = 100 * ms
+
+	// What one peer may send. A browser's keyframes and resends stay well inside.
+	maxPublishRate  = 8 * mbps
+	maxFeedbackRate = 2 * mbps
+	// minCharge makes a flood of tiny packets count for the work that it causes.
+	minCharge = 200
+)
+
+// Tracks are the SSRCs of one publisher. Audio or Video is zero if not published.
+type Tracks struct{ Audio, Video, VideoRTX uint32 }
+
+func (t Tracks) ssrcs() []uint32 { return without([]uint32{t.Audio, t.Video, t.VideoRTX}, 0) }
+
+// Output is one peer's connection. The slices are valid only during the call,
+// which must not call back into the Room.
+type Output interface {
+	// SendRTP encrypts header and payload under the given SRTP index. A resend
+	// has a non-zero expires, after which it must not leave the socket.
+	SendRTP(header, payload []byte, index uint64, expires time.Duration)
+	SendRTCP(packet []byte)
+	// VideoPaused says that a stream stopped, or started again, for lack of bandwidth.
+	VideoPaused(from *Peer, paused bool)
+	// Desynced says that only a new connection can make this peer's media flow again.
+	Desynced()
+}
+
+// PeerConfig describes someone who joins.
+type PeerConfig struct {
+	ID     string
+	Tutor  bool // a tutor's video is the last to be paused
+	Tracks Tracks
+	Output Output
+	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
+	UnreportedAudio bool
+}
+
+// Peer is one person's connection to a Room.
+type Peer struct {
+	room     *Room // nil once it has left
+	upkeepAt time.Duration
+	desynced desyncState
+	config   PeerConfig
+	number   uint64 // the room's count of joins, with this one
+
+	down    downlink
+	up      uplink
+	reports reports
+
+	publishLimit, feedbackLimit allowance
+}
+
+type desyncState uint8
+
+const (
+	inSync desyncState = iota
+	desyncFound
+	desyncReported
+)
+
+func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
+	p := &Peer{room: r, config: config, number: r.joins, upkeepAt: now + r.core.upTo(upkeepInterval)}
+	p.up.init(p)
+	p.down.init(p)
+	return p
+}
+
+// ID is the PeerConfig's.
+func (p *Peer) ID() string { return p.config.ID }
+
+// Leave ends the peer's streams and subscriptions. Later calls on it do nothing.
+func (p *Peer) Leave() {
+	if p.room == nil {
+		return
+	}
+	for _, s := range p.up.streams {
+		for len(s.subscriptions) > 0 {
+			s.subscriptions[0].end()
+		}
+	}
+	for len(p.down.subscriptions) > 0 {
+		p.down.subscriptions[0].end()
+	}
+	p.room.remove(p)
+	p.room = nil
+}
+
+// Subscribe starts forwarding another peer's tracks to p. Repeating it does nothing.
+func (p *Peer) Subscribe(now time.Duration, from *Peer) {
+	if p.room == nil || from.room != p.room || from == p {
+		return
+	}
+	for _, s := range from.up.streams {
+		if !slices.ContainsFunc(s.subscriptions, func(sub *subscription) bool { return sub.down == &p.down }) {
+			p.down.subscribe(now, s)
+		}
+	}
+}
+
+// ReceiveRTP takes a decrypted packet, with the time that it reached the kernel.
+// The packet is copied, and may be overwritten.
+func (p *Peer) ReceiveRTP(arrival time.Duration, packet []byte) {
+	if p.admit(arrival, packet, &p.publishLimit, maxPublishRate) {
+		p.up.receive(arrival, packet)
+	}
+}
+
+// ReceiveRTCP is ReceiveRTP for a compound or reduced-size RTCP packet.
+func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
+	if !p.admit(arrival, compound, &p.feedbackLimit, maxFeedbackRate) {
+		return
+	}
+	p.down.heardAt = arrival
+	for len(compound) > 0 {
+		packet, rest, ok := wire.NextRTCP(compound)
+		if !ok {
+			p.room.core.count(DroppedMalformed)
+			return
+		}
+		compound = rest
+		switch packet.Kind {
+		case wire.KindTransportFeedback:
+			p.down.onFeedback(arrival, packet)
+		case wire.KindNACK:
+			p.down.onNACK(arrival, packet)
+		case wire.KindKeyframeRequest:
+			p.down.onKeyframeRequest(arrival, packet.MediaSSRC())
+		case wire.KindSenderReport:
+			p.onSenderReport(arrival, packet.SenderReport())
+		case wire.KindExtendedReport:
+			p.onExtendedReport(arrival, packet)
+		case wire.KindReceiverReport, wire.KindREMB, wire.KindOther:
+		}
+	}
+}
+
+func (p *Peer) admit(now time.Duration, packet []byte, limit *allowance, most rate) bool {
+	perSecond := most.bytesIn(time.Second)
+	switch {
+	case p.room == nil:
+	case len(packet) > wire.MaxPacket:
+		p.room.core.count(DroppedMalformed)
+	case !limit.take(now, float64(max(len(packet), minCharge)), perSecond, perSecond):
+		p.room.core.count(DroppedOverRate)
+	default:
+		return true
+	}
+	return false
+}
+
+func (p *Peer) tick(now time.Duration) {
+	if now >= p.upkeepAt {
+		p.upkeep(now)
+	}
+	p.down.tick(now)
+	if now >= p.up.dueAt {
+		p.up.sendRequests(now)
+	}
+}
+
+func (p *Peer) upkeep(now time.Duration) {
+	p.upkeepAt = max(p.upkeepAt+upkeepInterval, now)
+	p.up.upkeep(now)
+	p.down.upkeep(now)
+	p.sendReports(now)
+	if p.desynced == desyncFound {
+		p.desynced = desyncReported
+		p.room.core.count(Desyncs)
+		p.config.Output.Desynced()
+	}
+}
+
+func (p *Peer) desync() { p.desynced = max(p.desynced, desyncFound) }
+
+// sendRTCP charges the pacer, but does not wait for it: requests are small and urgent.
+func (p *Peer) sendRTCP(packet []byte) {
+	const srtcpIndexSize = 4
+	p.down.pacer.charge(len(packet) + srtcpIndexSize + wire.TagSize + wire.IPOverhead)
+	p.config.Output.SendRTCP(packet)
+}

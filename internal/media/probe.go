@@ -1,0 +1,91 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// probeLength is long against jitter, and short enough that a probe at twice a
+	// link's rate delays audio by no more than itself.
+	probeLength = 80 * ms
+	// maxProbeGain is how far above the estimate one probe goes.
+	maxProbeGain = 2
+	// probeGap is the least rest after a failed probe. As much again is added at
+	// random, so that subscribers behind one link do not probe together.
+	probeGap = 400 * ms
+	// probePassed is the share of its rate at which a probe must arrive.
+	probePassed = 0.85
+)
+
+// prober tests for room while video is paused, when nothing else would show it.
+type prober struct {
+	target rate
+	endsAt time.Duration // zero if no probe is under way
+	nextAt time.Duration
+
+	// What has been reported of the probe.
+	bytes       int
+	first, last time.Duration // arrivals
+	count       int
+}
+
+func (p *prober) sending(now time.Duration) bool { return now < p.endsAt }
+
+func (d *downlink) startProbe(now time.Duration, wanted rate) {
+	p := &d.prober
+	if p.endsAt != 0 && now > p.endsAt+ledgerSpan {
+		p.endsAt = 0
+	}
+	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.queue() > congestedQueue/2 {
+		return
+	}
+	*p = prober{target: min(wanted, d.estimator.estimate*maxProbeGain), endsAt: now + probeLength}
+	d.dueAt = 0
+}
+
+// probe fills what the pacer has left with padding.
+func (d *downlink) probe(now time.Duration) {
+	if !d.prober.sending(now) {
+		return
+	}
+	d.dueAt = now
+	for _, sub := range d.subscriptions {
+		for sub.stream.video && d.pacer.credit.left > 0 {
+			d.sendPadding(now, sub)
+		}
+	}
+}
+
+func (p *prober) onReported(s *send, arrival wire.Arrival) {
+	if !arrival.Received || s.kind == repeated {
+		return
+	}
+	if p.count++; p.count == 1 {
+		p.first = arrival.At
+	} else {
+		p.bytes += int(s.size)
+	}
+	p.last = arrival.At
+}
+
+// concludeProbe judges a probe once reports have covered all of it.
+func (d *downlink) concludeProbe(now time.Duration) {
+	p, l, e := &d.prober, &d.ledger, &d.estimator
+	if p.endsAt == 0 || p.sending(now) || l.sends.has(l.unreported) && l.sends.at(l.unreported).probe {
+		return
+	}
+	p.endsAt = 0
+	span := p.last - p.first
+	if span < probeLength/2 {
+		return // Too much was lost to tell.
+	}
+	arrived := rateOf(p.bytes, span).times(1 / (1 - min(d.loss.share, policedLoss)))
+	if arrived >= p.target*probePassed && e.queue() < congestedQueue {
+		e.estimate = max(e.estimate, min(p.target, arrived))
+		d.allocate(now)
+		return
+	}
+	p.nextAt = now + probeGap + d.core.upTo(probeGap)
+}

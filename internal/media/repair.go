@@ -1,0 +1,278 @@
+package media
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// blindSpacing is the time between copies that are sent without waiting for word
+	// of the last. Copies much closer than a burst of loss share its fate.
+	blindSpacing = 55 * ms
+	// lastCall is how long before its deadline a packet's last copy is due, so that
+	// the pacer can still fit it in.
+	lastCall = 20 * ms
+	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
+	audioDeadline = 165 * ms
+	// blindReserve is the media whose repair blind copies must leave the tokens for.
+	blindReserve = 150 * ms
+	// downstreamDoubt is the age at which a packet that is still lost is less likely to
+	// be repaired than a keyframe is to be needed.
+	downstreamDoubt = 330 * ms
+)
+
+// urgency orders a downlink's repairs. New video goes between needed and spare.
+type urgency uint8
+
+const (
+	lostAudio urgency = iota
+	lostVideo         // also first sends that the uplink delayed
+	needed            // probably lost, and near its deadline
+	spare             // insurance, if the link has room
+)
+
+// repair is one packet that is due to be sent out of order.
+type repair struct {
+	sub     *subscription
+	seq     int64
+	born    time.Duration
+	urgency urgency
+}
+
+func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
+	sub := d.subscriptionTo(nack.MediaSSRC())
+	if sub == nil {
+		d.core.count(DroppedUnknownStream)
+		return
+	}
+	for seq := range nack.NACKed {
+		if reason, refused := sub.onNACK(now, wire.Extend(sub.stream.packets.end-1, seq)); refused {
+			d.core.count(reason)
+		}
+	}
+}
+
+func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, refused bool) {
+	packets := &sub.stream.packets
+	if seq < packets.first {
+		return RefusedLate, true
+	}
+	record := sub.delivery(seq)
+	if record == nil {
+		return RefusedUnsent, true
+	}
+	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
+	switch record.state {
+	case sent, passed:
+		// Only a gap behind a packet's first, orderly send cannot have crossed it.
+		if crossed := record.copies > 1 || record.overtaken; crossed && now-record.sentAt < sub.down.ledger.rtt {
+			record.lacked = true
+			reason = RefusedDuplicate
+			break
+		}
+		sub.onLost(now, seq, record)
+		return RefusedLate, late
+	case lost, queued:
+		reason = RefusedDuplicate
+	case awaited:
+		reason = RefusedAwaited
+	case delivered:
+		reason = RefusedDelivered
+	case skipped:
+		reason = RefusedUnsent
+	}
+	if late {
+		reason = RefusedLate
+	}
+	return reason, true
+}
+
+// onLost takes word that a packet's last copy did not arrive.
+func (sub *subscription) onLost(now time.Duration, seq int64, record *delivery) {
+	record.state, record.lacked = lost, true
+	born := sub.stream.packets.at(seq).born
+	if now > sub.down.peer.room.resendDeadline(born) {
+		sub.giveUp(now, seq, record)
+		return
+	}
+	if sub.stream.video && now-born > downstreamDoubt && seq > sub.stream.keyframe && sub.down.chances > 2 {
+		sub.askForKeyframe(now)
+	}
+	sub.needRepair(now, seq)
+}
+
+func (sub *subscription) giveUp(now time.Duration, seq int64, record *delivery) {
+	record.state = skipped
+	sub.down.totals.Refusals++
+	sub.breakAt(now, seq)
+}
+
+func (sub *subscription) needRepair(at time.Duration, seq int64) {
+	sub.settled = min(sub.settled, seq)
+	sub.repairAt = min(sub.repairAt, at)
+	sub.down.dueAt = min(sub.down.dueAt, at)
+}
+
+// dueRepairs returns the repairs that are due, the most urgent first.
+func (d *downlink) dueRepairs(now time.Duration) []repair {
+	repairs := d.core.repairs[:0]
+	for _, sub := range d.subscriptions {
+		if now >= sub.repairAt {
+			repairs = sub.appendDue(now, repairs)
+		}
+	}
+	if len(repairs) > 1 {
+		slices.SortStableFunc(repairs, func(a, b repair) int {
+			return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.born, b.born))
+		})
+	}
+	return repairs
+}
+
+// appendDue looks over the unsettled packets, and sets when to look again.
+func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair {
+	s, d := sub.stream, sub.down
+	sub.repairAt = never
+	from := max(sub.settled, sub.deliveries.first, s.packets.first)
+	sub.settled = sub.deliveries.end
+	lostBytes, firstLost, firstDeadline := 0, int64(0), never
+	for seq := from; seq < sub.deliveries.end; seq++ {
+		record := sub.deliveries.at(seq)
+		if record.state == delivered || record.state == skipped || record.state == awaited {
+			continue
+		}
+		p := s.packets.at(seq)
+		deadline := d.peer.room.resendDeadline(p.born)
+		due, how := now, lostAudio
+		if s.video {
+			how = lostVideo
+		}
+		switch {
+		case record.state == queued:
+			if s.bytes(p) == nil {
+				d.core.count(DroppedQueued)
+				sub.giveUp(now, seq, record)
+				continue
+			}
+		case record.state == lost && now > deadline:
+			d.core.count(d.shortOf(int(p.size)))
+			sub.giveUp(now, seq, record)
+			continue
+		case record.state == lost:
+			if lostBytes == 0 {
+				firstLost, firstDeadline = seq, deadline
+			}
+			if lostBytes += int(p.size); s.video && !d.canAfford(lostBytes, deadline-now) && firstDeadline != never {
+				d.core.count(RefusedBudget)
+				sub.giveUp(now, firstLost, sub.deliveries.at(firstLost))
+				lostBytes = 0
+				continue
+			}
+		case now > deadline:
+			continue
+		default:
+			if due, how = sub.blindCopy(now, record, p.born); due > deadline {
+				continue
+			}
+		}
+		sub.settled, sub.repairAt = min(sub.settled, seq), min(sub.repairAt, due)
+		if due <= now && len(repairs) < cap(repairs) {
+			repairs = append(repairs, repair{sub: sub, seq: seq, born: p.born, urgency: how})
+		}
+	}
+	return repairs
+}
+
+// canAfford reports whether the tokens held, and those that media will earn in time, cover bytes.
+func (d *downlink) canAfford(bytes int, within time.Duration) bool {
+	return float64(bytes) <= float64(d.bucket.bytes())+d.peer.room.budget.Ratio*d.demand.bytesIn(within)
+}
+
+// shortOf names the limit that kept a packet of this size from being resent.
+func (d *downlink) shortOf(size int) Counter {
+	if d.bucket.bytes() < linkSize(size) {
+		return RefusedBudget
+	}
+	return RefusedBandwidth
+}
+
+// blindCopy says when to send a packet again if no word of it comes. Waiting for
+// word is cheapest, so the copies that the link's loss calls for are packed
+// against the deadline.
+func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (due time.Duration, how urgency) {
+	d := sub.down
+	deadline, chances := d.peer.room.resendDeadline(born), d.chances
+	earliest := record.sentAt + blindSpacing
+	how = spare
+	switch {
+	case !sub.stream.video:
+		deadline, chances = min(deadline, born+audioDeadline), chances-2
+		if record.state == passed && !record.lacked {
+			chances--
+		}
+		how = needed
+	case record.lacked:
+		how = needed
+	case record.state == passed:
+		chances -= 3 // A NACK would most likely have come by now.
+	default:
+		chances = max(chances-1, 2)
+		if record.copies == 1 {
+			earliest, how = max(earliest, record.sentAt+d.ledger.patience()), needed
+		}
+	}
+	if chances <= 0 || !d.reported(sub) && !record.lacked || d.silence.dark() {
+		return never, how
+	}
+	due = max(earliest, deadline-lastCall-time.Duration(chances-1)*blindSpacing)
+	if max(due, now) > deadline {
+		return never, how
+	}
+	return due, how
+}
+
+// chancesFor is how many tries bring a lost packet's risk below one in a few thousand.
+func chancesFor(loss float64) int {
+	switch {
+	case loss > 0.10:
+		return 4
+	case loss > 0.04:
+		return 3
+	}
+	return 2
+}
+
+// sendRepairs sends from the head of repairs up to the given urgency, and returns the rest.
+func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo urgency) []repair {
+	for ; len(repairs) > 0 && repairs[0].urgency <= upTo && d.pacer.open(); repairs = repairs[1:] {
+		r := repairs[0]
+		switch record := r.sub.delivery(r.seq); {
+		case record == nil:
+		case record.state == queued:
+			d.sendFirst(now, r.sub, r.seq, record)
+		case record.state == lost:
+			d.resend(now, r.sub, r.seq, 0, ResentLost)
+		case record.state == sent || record.state == passed:
+			reserve := min(int(d.demand.bytesIn(blindReserve)), d.peer.room.budget.BurstBytes/2)
+			d.resend(now, r.sub, r.seq, reserve, ResentBlind)
+		}
+	}
+	return repairs
+}
+
+// onKeyframeRequest passes on a subscriber's request, unless a keyframe is on its way.
+func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
+	sub := d.subscriptionTo(ssrc)
+	if sub == nil || !sub.stream.video {
+		d.core.count(DroppedUnknownStream)
+		return
+	}
+	if s := sub.stream; !sub.flowing || s.packets.has(s.keyframe) && s.keyframe > sub.brokenAt {
+		d.core.count(KeyframeRequestsLimited)
+		return
+	}
+	sub.askForKeyframe(now)
+}

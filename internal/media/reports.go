@@ -1,0 +1,123 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// reportInterval is the usual RTCP interval for video.
+	reportInterval = time.Second
+	// limitInterval is how soon a publisher's lowered limit is repeated, in case it was lost.
+	limitInterval = 200 * ms
+	// limitStep is the least fall in a limit that is sent at once.
+	limitStep = 0.97
+)
+
+// reports is the state of the periodic RTCP to one peer: sender reports for lip
+// sync, echoes for its round-trip time, and the limit on what it publishes.
+type reports struct {
+	sentAt time.Duration
+	limit  rate
+	urgent int // reports still to be sent early
+
+	// The peer's last receiver reference time.
+	referenceSSRC uint32
+	referenceNTP  uint64
+	referenceAt   time.Duration
+}
+
+// reception is what a receiver report says of one stream. It counts only what
+// repair failed to bring: told of every loss, a browser would cut its rate on
+// links that are not congested.
+type reception struct {
+	expected, lost         uint32
+	expectedThen, lostThen uint32 // at the last report
+	senderReport           wire.SenderReport
+	senderReportAt         time.Duration
+}
+
+func (p *Peer) onSenderReport(now time.Duration, report wire.SenderReport) {
+	for _, s := range p.up.streams {
+		if s.ssrc == report.SSRC {
+			s.reception.senderReport, s.reception.senderReportAt = report, now
+		}
+	}
+}
+
+func (p *Peer) onExtendedReport(now time.Duration, packet wire.RTCP) {
+	if ntp, ok := packet.ReferenceTime(); ok {
+		p.reports.referenceSSRC, p.reports.referenceNTP, p.reports.referenceAt = packet.Sender(), ntp, now
+	}
+}
+
+func (p *Peer) sendReports(now time.Duration) {
+	r := &p.reports
+	limit := p.up.limit()
+	if limit < r.limit*limitStep {
+		r.urgent, r.sentAt = 3, 0
+	}
+	interval := reportInterval
+	if r.urgent > 0 {
+		interval = limitInterval
+	}
+	if r.sentAt != 0 && now-r.sentAt < interval {
+		return
+	}
+	r.sentAt, r.limit, r.urgent = now, limit, max(0, r.urgent-1)
+
+	blocks := make([]wire.Reception, 0, 2)
+	for _, s := range p.up.streams {
+		if s.packets.end != 0 {
+			blocks = append(blocks, s.report(now))
+		}
+	}
+	packet := wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks)
+	if p.up.video != nil {
+		packet = wire.AppendREMB(packet, wire.RelaySSRC, p.up.video.ssrc, int64(limit))
+	}
+	p.sendRTCP(p.appendSenderReports(now, packet))
+}
+
+// appendSenderReports passes on each publisher's pairing of clock and timestamp,
+// moved forward to now so that the subscriber can also learn the clock's offset.
+func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
+	r := &p.reports
+	for _, sub := range p.down.subscriptions {
+		s := sub.stream
+		if s.reception.senderReportAt == 0 || sub.sentPackets == 0 || len(packet) > wire.MaxPacket-200 {
+			continue
+		}
+		report, held := s.reception.senderReport, max(0, now-s.reception.senderReportAt)
+		report.NTP += wire.NTP(held)
+		report.Timestamp += uint32(int64(held.Seconds() * s.clockRate()))
+		report.Packets, report.Octets = sub.sentPackets, sub.sentOctets
+		packet = wire.AppendSenderReport(packet, report)
+		// Chromium takes an echo only from an SSRC that it receives.
+		if s.video && r.referenceAt != 0 {
+			packet = wire.AppendReferenceEcho(packet, s.ssrc, r.referenceSSRC, wire.NewEcho(r.referenceNTP, max(0, now-r.referenceAt)))
+		}
+	}
+	return packet
+}
+
+func (s *stream) report(now time.Duration) wire.Reception {
+	r := &s.reception
+	block := wire.Reception{SSRC: s.ssrc, TotalLost: r.lost, HighestSeq: uint32(s.packets.end - 1 - firstCycle)}
+	if expected := r.expected - r.expectedThen; expected > 0 {
+		block.FractionLost = uint8(min(255, 256*(r.lost-r.lostThen)/expected))
+	}
+	r.expectedThen, r.lostThen = r.expected, r.lost
+	if r.senderReportAt != 0 {
+		block.Echo = wire.NewEcho(r.senderReport.NTP, max(0, now-r.senderReportAt))
+	}
+	return block
+}
+
+func (s *stream) clockRate() float64 {
+	if s.video {
+		return 90_000
+	}
+	return 48_000
+}

@@ -1,0 +1,180 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// maxGap is the longest run of missing packets that is asked for, as in browsers.
+	maxGap = 1000
+	// hindsight is how long past the age limit a packet's fate is remembered, so that
+	// a late NACK can still tell whether the picture is broken.
+	hindsight = 600 * ms
+	// maxStaleRun is how many too-old packets in a row show that a publisher has
+	// restarted its numbering. Subscribers' SRTP cannot follow that.
+	maxStaleRun = 100
+	// firstCycle keeps extended numbers positive when early packets are reordered.
+	firstCycle = 1 << 16
+)
+
+// stream is one published track. Its sequence numbers are extended to 64 bits.
+type stream struct {
+	up            *uplink
+	video         bool
+	ssrc          uint32
+	packets       window[packet]
+	subscriptions []*subscription
+	meter         meter
+
+	keyframe   int64 // first packet of the newest keyframe; zero if there was none
+	lastMarker int64 // last packet of the newest frame to end
+	staleRun   int
+
+	missing      int   // packets that are still being asked for
+	firstMissing int64 // none of them is before this
+	reception    reception
+}
+
+type packetState uint8
+
+const (
+	missing packetState = iota
+	abandoned
+	held
+)
+
+// packet is what a stream knows of one sequence number.
+type packet struct {
+	// born is the packet's arrival, or the arrival that showed it to be missing.
+	born       time.Duration
+	position   position
+	size       uint16
+	headerSize uint16
+	askedAge   uint16 // of a missing packet: its age in milliseconds when next to be asked for
+	state      packetState
+}
+
+// receive keeps the first copy of each number.
+func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP) {
+	core := s.up.core
+	if s.packets.end == 0 {
+		s.packets.restart(firstCycle + int64(h.Seq))
+	}
+	seq := wire.Extend(s.packets.end-1, h.Seq)
+	switch {
+	case seq >= s.packets.end:
+		s.advanceTo(now, seq)
+	case seq < s.packets.first:
+		core.count(DroppedStale)
+		s.staleRun++
+		return
+	case s.packets.at(seq).state == held:
+		core.count(DroppedDuplicate)
+		return
+	default:
+		s.fill(now, seq)
+	}
+	p := s.packets.at(seq)
+	p.state, p.size, p.headerSize = held, uint16(len(bytes)), uint16(h.HeaderSize)
+	p.position = s.up.peer.room.history.add(now, bytes)
+	s.meter.add(linkSize(len(bytes)))
+	s.staleRun = 0
+	core.count(PacketsReceived)
+	if h.Marker {
+		s.lastMarker = max(s.lastMarker, seq)
+	}
+	if s.video && seq > s.keyframe && wire.StartsKeyframe(h.Payload(bytes)) {
+		s.keyframe = seq
+		s.up.keyframes.arrived(now)
+	}
+	for _, sub := range s.subscriptions {
+		sub.down.dueAt = 0
+	}
+}
+
+// advanceTo makes seq the newest number, and those skipped missing.
+func (s *stream) advanceTo(now time.Duration, seq int64) {
+	skipped := int(seq - s.packets.end)
+	s.up.loss.add(skipped, 1)
+	s.reception.expected += uint32(skipped) + 1
+	if skipped > maxGap {
+		s.up.core.Counters[UplinkUnrepaired] += uint64(skipped + s.missing)
+		s.reception.lost += uint32(skipped + s.missing)
+		s.missing = 0
+		s.packets.restart(seq)
+		s.broke(now, seq-1)
+	} else if skipped > 0 {
+		if s.missing == 0 {
+			s.firstMissing = s.packets.end
+		}
+		s.missing += skipped
+		s.up.dueAt = 0
+	}
+	for s.packets.end <= seq {
+		s.packets.push(packet{born: now})
+	}
+}
+
+func (s *stream) fill(now time.Duration, seq int64) {
+	if s.packets.at(seq).state == missing {
+		s.missing--
+		s.up.core.count(UplinkRepaired)
+	}
+	for _, sub := range s.subscriptions {
+		sub.onLateArrival(now, seq)
+	}
+}
+
+// broke tells the subscriptions that seq will never come.
+func (s *stream) broke(now time.Duration, seq int64) {
+	for _, sub := range s.subscriptions {
+		sub.breakAt(now, seq)
+	}
+}
+
+// bytes returns nil for a packet that is not held, or no longer.
+func (s *stream) bytes(p *packet) []byte {
+	if p.state != held {
+		return nil
+	}
+	return s.up.peer.room.history.read(p.position, int(p.size))
+}
+
+func (s *stream) upkeep(now time.Duration) {
+	s.meter.roll()
+	horizon := now - s.up.peer.room.budget.MaxAge - hindsight
+	for ; s.packets.first < s.packets.end; s.packets.first++ {
+		if p := s.packets.at(s.packets.first); p.born >= horizon || p.state == missing {
+			break
+		}
+	}
+	if s.staleRun > maxStaleRun {
+		s.up.peer.desync()
+	}
+}
+
+// Rates on the link of the service's usual media, which stand in for a stream's
+// own until it has been measured.
+const (
+	usualVideo = 1600 * kbps
+	usualAudio = 90 * kbps
+)
+
+// demand is the rate that forwarding the stream takes.
+func (s *stream) demand() rate {
+	switch {
+	case s.meter.rolled >= meterSpans/2:
+		return s.meter.rate
+	case s.video:
+		return usualVideo
+	}
+	return usualAudio
+}
+
+// linkSize is about what a published packet takes on a subscriber's link.
+func linkSize(plain int) int {
+	const transportSeqSize = 4
+	return plain + transportSeqSize + wire.TagSize + wire.IPOverhead
+}

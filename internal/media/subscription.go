@@ -1,0 +1,266 @@
+package media
+
+import (
+	"time"
+)
+
+const (
+	// freshKeyframe is the age up to which a subscriber starts on a keyframe that
+	// has already come, and needs no other.
+	freshKeyframe = 200 * ms
+
+	// A receiver that has had no packet of a stream takes SRTP's rollover count for
+	// zero, so a stream must not start just before its numbers wrap: if the first
+	// packets were lost, none of the rest would decrypt. Each margin is half a
+	// second of the usual media, and a slower stream waits maxWrapWait at most.
+	videoWrapMargin = 80
+	audioWrapMargin = 25
+	maxWrapWait     = time.Second
+	// keepInStep is the most numbers that a stopped stream skips. A receiver loses
+	// the rollover count after 32,768, so this gives eight tries.
+	keepInStep = 4000
+	// unheardReports is how many reports in a row may miss every packet of a stream
+	// whose rollover count is in doubt: about two seconds.
+	unheardReports = 30
+
+	// One subscriber may cause a few keyframes in a row, and then one in two seconds.
+	subscriberKeyframeBurst      = 4
+	subscriberKeyframesPerSecond = 0.5
+)
+
+// subscription is one stream as one subscriber gets it.
+type subscription struct {
+	down   *downlink
+	stream *stream
+	// deliveries ends at the next packet to be forwarded.
+	deliveries window[delivery]
+	// flowing is false until a place to start, and from a break until the next keyframe.
+	flowing  bool
+	paused   bool // for lack of bandwidth
+	repairAt time.Duration
+	settled  int64 // no delivery before this needs repair
+
+	brokenAt     int64 // the newest packet that the subscriber will never have
+	waitingSince time.Duration
+	keyframes    allowance
+	share        rate // what this subscriber has room for, or maxPublishLimit
+
+	indexBase     int64 // the number whose SRTP index is zero
+	lastSent      int64 // zero before the first
+	lastConfirmed int64 // the newest to arrive under the stream's own SSRC
+	unheard       int
+	rtxIndex      uint64
+
+	sentPackets, sentOctets uint32
+}
+
+type deliveryState uint8
+
+const (
+	skipped   deliveryState = iota // nothing more will be sent
+	awaited                        // missing on the uplink
+	queued                         // arrived out of order, and not yet sent
+	sent                           // no word of the last copy yet
+	passed                         // the report on the last copy was lost
+	lost                           // the last copy did not arrive
+	delivered                      // some copy did
+)
+
+// delivery is what became of one packet for one subscriber.
+type delivery struct {
+	sentAt time.Duration // of the last copy
+	// transportSeq is the last copy's. Audio repeats its first.
+	transportSeq uint16
+	state        deliveryState
+	copies       uint8
+	// lacked says that the subscriber has been seen without the packet.
+	lacked bool
+	// overtaken says that later packets went first, so a NACK may have crossed this one.
+	overtaken bool
+}
+
+func (d *downlink) subscribe(now time.Duration, s *stream) {
+	sub := &subscription{down: d, stream: s, repairAt: never, waitingSince: now, share: maxPublishLimit}
+	s.subscriptions = append(s.subscriptions, sub)
+	d.subscriptions = append(d.subscriptions, sub)
+	d.measureDemand(now)
+	d.dueAt = 0
+	if s.video && !sub.hasKeyframe(now) {
+		sub.askForKeyframe(now)
+	}
+}
+
+func (sub *subscription) end() {
+	sub.stream.subscriptions = without(sub.stream.subscriptions, sub)
+	sub.down.subscriptions = without(sub.down.subscriptions, sub)
+	sub.deliveries = window[delivery]{} // Feedback still to come finds nothing.
+}
+
+// delivery returns the record of a packet, or nil if it is unknown or forgotten.
+func (sub *subscription) delivery(seq int64) *delivery {
+	if !sub.deliveries.has(seq) || !sub.stream.packets.has(seq) {
+		return nil
+	}
+	return sub.deliveries.at(seq)
+}
+
+// next returns the packet to forward next, or nil. It passes over those that the uplink lacks.
+func (sub *subscription) next(now time.Duration) *packet {
+	if !sub.flowing && !sub.start(now) {
+		return nil
+	}
+	s := sub.stream
+	for seq := sub.deliveries.end; seq < s.packets.end; seq++ {
+		if seq < s.packets.first {
+			sub.breakAt(now, s.packets.first-1)
+			return sub.next(now)
+		}
+		switch p := s.packets.at(seq); {
+		case p.state != held:
+			sub.deliveries.push(delivery{state: awaited})
+		case now-p.born > maxQueued || s.bytes(p) == nil:
+			sub.down.core.count(DroppedQueued)
+			sub.deliveries.push(delivery{state: skipped})
+			if s.video {
+				sub.breakAt(now, seq)
+				return sub.next(now)
+			}
+		default:
+			return p
+		}
+	}
+	return nil
+}
+
+// start lets the stream flow if there is a place to start from: a keyframe, or the newest audio.
+func (sub *subscription) start(now time.Duration) bool {
+	s := sub.stream
+	from := s.packets.end - 1
+	switch {
+	case sub.paused:
+		return false
+	case s.video && sub.hasKeyframe(now):
+		from = s.keyframe
+	case s.video || from <= sub.brokenAt || !s.packets.has(from):
+		return false
+	}
+	if sub.lastSent == 0 {
+		if sub.nearWrap(from) && now-sub.waitingSince < maxWrapWait {
+			sub.brokenAt = from
+			return false
+		}
+		sub.indexBase = from &^ 0xffff
+	}
+	sub.flowing = true
+	sub.skipTo(from)
+	return true
+}
+
+func (sub *subscription) nearWrap(seq int64) bool {
+	margin := int64(audioWrapMargin)
+	if sub.stream.video {
+		margin = videoWrapMargin
+	}
+	return seq&0xffff >= 1<<16-margin
+}
+
+func (sub *subscription) hasKeyframe(now time.Duration) bool {
+	s := sub.stream
+	return s.keyframe > sub.brokenAt && s.keyframe >= sub.deliveries.end && s.packets.has(s.keyframe) &&
+		now-s.packets.at(s.keyframe).born < freshKeyframe
+}
+
+// skipTo makes seq the next packet to forward.
+func (sub *subscription) skipTo(seq int64) {
+	if seq-sub.deliveries.end > minWindow {
+		sub.deliveries.restart(seq)
+	}
+	for sub.deliveries.end < seq {
+		sub.deliveries.push(delivery{state: skipped})
+	}
+}
+
+// breakAt takes note that the subscriber will never have seq. That spoils every
+// frame up to the next keyframe, so nothing more is spent on them.
+func (sub *subscription) breakAt(now time.Duration, seq int64) {
+	s := sub.stream
+	if !s.video {
+		if sub.flowing {
+			sub.skipTo(min(seq+1, s.packets.first))
+		}
+		return
+	}
+	if seq <= sub.brokenAt {
+		return
+	}
+	sub.brokenAt = seq
+	if !sub.flowing {
+		return
+	}
+	cured := s.keyframe > seq
+	spoiledUntil := sub.deliveries.end
+	if cured {
+		spoiledUntil = min(spoiledUntil, s.keyframe)
+		sub.brokenAt = s.keyframe - 1
+	}
+	for n := max(seq, sub.deliveries.first); n < spoiledUntil; n++ {
+		sub.deliveries.at(n).state = skipped
+	}
+	sub.down.core.count(ChainsBroken)
+	if cured {
+		sub.skipTo(s.keyframe)
+		return
+	}
+	sub.flowing, sub.waitingSince = false, now
+	sub.askForKeyframe(now)
+}
+
+// stop ends the flow after the packets that have been sent.
+func (sub *subscription) stop(now time.Duration) {
+	sub.flowing, sub.waitingSince = false, now
+}
+
+func (sub *subscription) askForKeyframe(now time.Duration) {
+	up, d := sub.stream.up, sub.down
+	switch {
+	case up.keyframes.wanted || sub.paused || d.silence.dark():
+	case sub.keyframes.take(now, 1, subscriberKeyframesPerSecond, subscriberKeyframeBurst-1):
+		d.totals.KeyframeRequests++
+		up.wantKeyframe(now)
+	default:
+		d.core.count(KeyframeRequestsLimited)
+	}
+}
+
+// onLateArrival queues a packet that the uplink has repaired. It is a first send, and spends no token.
+func (sub *subscription) onLateArrival(now time.Duration, seq int64) {
+	if record := sub.delivery(seq); record != nil && record.state == awaited {
+		record.state, record.overtaken = queued, true
+		sub.needRepair(now, seq)
+	}
+}
+
+func (sub *subscription) upkeep(now time.Duration) {
+	s := sub.stream
+	sub.deliveries.first = min(max(sub.deliveries.first, s.packets.first), sub.deliveries.end)
+	if sub.flowing || !s.video {
+		return
+	}
+	newest := s.packets.end - 1
+	if !sub.hasKeyframe(now) && (sub.lastSent != 0 || !sub.nearWrap(newest) || now-sub.waitingSince > maxWrapWait) {
+		sub.askForKeyframe(now)
+	}
+	if sub.lastSent != 0 && newest-sub.lastSent >= keepInStep && s.packets.has(newest) && s.bytes(s.packets.at(newest)) != nil {
+		sub.skipTo(newest)
+		sub.down.forward(now, sub)
+		sub.deliveries.at(newest).state, sub.brokenAt = skipped, newest
+	}
+}
+
+// inStep reports whether the receiver is sure to have the stream's rollover count right.
+func (sub *subscription) inStep() bool {
+	if sub.lastConfirmed == 0 {
+		return sub.lastSent-sub.indexBase < 1<<16
+	}
+	return sub.lastSent-sub.lastConfirmed < 1<<15
+}

@@ -1,0 +1,155 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// upstreamRepeat is how often a lossy publisher is asked again. A browser
+	// resends once a round trip at most, so asking more often only makes up for
+	// lost NACKs.
+	upstreamRepeat = 20 * ms
+	// maxNACKed keeps one stream's NACK within half a packet.
+	maxNACKed = 128
+	// upstreamDoubt is the age at which a missing packet is less likely to come
+	// than a keyframe is to be needed.
+	upstreamDoubt = 300 * ms
+)
+
+// uplink takes in one publisher's media and repairs it.
+type uplink struct {
+	dueAt        time.Duration // of the next NACK or keyframe request
+	peer         *Peer
+	core         *Core
+	streams      []*stream
+	audio, video *stream // nil if not published
+	keyframes    keyframeLimiter
+	steering     steering
+	loss         lossMeter
+}
+
+func (u *uplink) init(p *Peer) {
+	u.peer, u.core = p, p.room.core
+	u.steering.init()
+	if ssrc := p.config.Tracks.Audio; ssrc != 0 {
+		u.audio = &stream{up: u, ssrc: ssrc}
+		u.streams = append(u.streams, u.audio)
+	}
+	if ssrc := p.config.Tracks.Video; ssrc != 0 {
+		u.video = &stream{up: u, ssrc: ssrc, video: true}
+		u.streams = append(u.streams, u.video)
+	}
+}
+
+func (u *uplink) receive(now time.Duration, bytes []byte) {
+	h, ok := wire.ParseRTP(bytes)
+	var extensions wire.Extensions
+	if ok {
+		extensions, ok = wire.ParseExtensions(bytes[:h.HeaderSize])
+	}
+	if !ok || extensions.HasTransportSeq { // That element is the relay's to add.
+		u.core.count(DroppedMalformed)
+		return
+	}
+	tracks := &u.peer.config.Tracks
+	size := linkSize(len(bytes))
+	switch {
+	case u.video != nil && h.SSRC == tracks.Video && h.PayloadType == wire.PayloadTypeVP8:
+		u.video.receive(now, bytes, h)
+	case u.audio != nil && h.SSRC == tracks.Audio && h.PayloadType == wire.PayloadTypeOpus:
+		newest := u.audio.packets.end
+		u.audio.receive(now, bytes, h)
+		if u.audio.packets.end == newest {
+			return // A plain resend may repeat its first send time.
+		}
+	case u.video != nil && h.SSRC == tracks.VideoRTX && h.PayloadType == wire.PayloadTypeRTX:
+		if original, h, ok := wire.UnwrapRTX(bytes, h, tracks.Video); ok {
+			u.video.receive(now, original, h)
+		}
+	default:
+		u.core.count(DroppedUnknownStream)
+		return
+	}
+	if extensions.HasAbsSendTime {
+		u.steering.onPacket(now, extensions.AbsSendTime, size)
+	}
+}
+
+// sendRequests asks the publisher for missing packets and for a keyframe.
+func (u *uplink) sendRequests(now time.Duration) {
+	u.dueAt = never
+	packet := u.core.rtcp
+	for _, s := range u.streams {
+		if seqs := u.dueNACKs(now, s); len(seqs) > 0 {
+			u.core.Counters[UplinkNACKed] += uint64(len(seqs))
+			packet = wire.AppendNACK(packet, wire.RelaySSRC, s.ssrc, seqs)
+		}
+	}
+	if u.keyframes.due(now, u.peer.down.lossy(), u.core) {
+		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
+	}
+	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
+	if len(packet) > 0 {
+		u.peer.sendRTCP(packet)
+	}
+}
+
+// dueNACKs returns the numbers to ask for now, and gives up those past the age limit.
+func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
+	seqs := u.core.seqs
+	if s.missing == 0 {
+		return seqs
+	}
+	maxAge, rtt := u.peer.room.budget.MaxAge, u.peer.down.ledger.rtt
+	repeat := rtt + upstreamRepeat
+	if u.peer.down.lossy() || u.loss.share > lossyAbove {
+		repeat = upstreamRepeat
+	}
+	from := max(s.firstMissing, s.packets.first)
+	s.missing = 0
+	for seq := from; seq < s.packets.end; seq++ {
+		p := s.packets.at(seq)
+		if p.state != missing {
+			continue
+		}
+		age := now - p.born
+		if age > maxAge+rtt {
+			u.abandon(now, s, seq)
+			continue
+		}
+		if s.missing++; s.missing == 1 {
+			s.firstMissing = seq
+		}
+		if age >= time.Duration(p.askedAge)*ms && age < maxAge && len(seqs) < maxNACKed {
+			seqs = append(seqs, uint16(seq))
+			p.askedAge = uint16((age + repeat) / ms)
+		}
+		if s.video && age > min(upstreamDoubt, maxAge) && seq > s.keyframe && len(s.subscriptions) > 0 {
+			u.wantKeyframe(now)
+		}
+		u.dueAt = min(u.dueAt, p.born+time.Duration(p.askedAge)*ms)
+	}
+	return seqs
+}
+
+func (u *uplink) abandon(now time.Duration, s *stream, seq int64) {
+	s.packets.at(seq).state = abandoned
+	s.reception.lost++
+	u.core.count(UplinkUnrepaired)
+	s.broke(now, seq)
+}
+
+func (u *uplink) wantKeyframe(now time.Duration) {
+	u.keyframes.want(now)
+	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
+}
+
+func (u *uplink) upkeep(now time.Duration) {
+	for _, s := range u.streams {
+		s.upkeep(now)
+	}
+	u.loss.roll()
+	u.steering.update(now, u.loss.recent)
+}
