@@ -59,6 +59,9 @@ func (b *bucket) earn(mediaBytes int) {
 	b.tokens = min(b.tokens+int64(mediaBytes)*b.perByte, b.depth)
 }
 
+// unearn may leave a debt.
+func (b *bucket) unearn(mediaBytes int) { b.tokens -= int64(mediaBytes) * b.perByte }
+
 // spend takes the tokens for a resend, if that leaves the reserve untouched.
 func (b *bucket) spend(bytes, reserve int) bool {
 	if b.bytes() < bytes+reserve {

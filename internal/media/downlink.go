@@ -30,7 +30,7 @@ type downlink struct {
 	demand      rate          // of the streams that are not paused
 	chances     int           // see chancesFor
 	waited      time.Duration // by the last new video packet
-	heardAt     time.Duration // the last RTCP of any kind
+	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
 	totals      PeerStats
 }

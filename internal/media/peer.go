@@ -121,7 +121,7 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 	if !p.admit(arrival, compound, &p.feedbackLimit, maxFeedbackRate) {
 		return
 	}
-	p.down.heardAt = arrival
+	p.down.silence.onHeard(arrival)
 	for len(compound) > 0 {
 		packet, rest, ok := wire.NextRTCP(compound)
 		if !ok {
@@ -144,6 +144,10 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 		}
 	}
 }
+
+// Unsent takes back the tokens of a first send that never left the socket. An
+// Output may call it at any time.
+func (p *Peer) Unsent(udpBytes int) { p.down.bucket.unearn(udpBytes) }
 
 func (p *Peer) admit(now time.Duration, packet []byte, limit *allowance, most rate) bool {
 	perSecond := most.bytesIn(time.Second)
@@ -184,8 +188,9 @@ func (p *Peer) upkeep(now time.Duration) {
 func (p *Peer) desync() { p.desynced = max(p.desynced, desyncFound) }
 
 // sendRTCP charges the pacer, but does not wait for it: requests are small and urgent.
-func (p *Peer) sendRTCP(packet []byte) {
+func (p *Peer) sendRTCP(now time.Duration, packet []byte) {
 	const srtcpIndexSize = 4
+	p.down.sentAt = now
 	p.down.pacer.charge(len(packet) + srtcpIndexSize + wire.TagSize + wire.IPOverhead)
 	p.config.Output.SendRTCP(packet)
 }

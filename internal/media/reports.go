@@ -13,6 +13,8 @@ const (
 	limitInterval = 200 * ms
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
+	// signOfLifeAfter keeps a quiet connection from looking like a dead relay to its client.
+	signOfLifeAfter = upkeepInterval / 2
 )
 
 // reports is the state of the periodic RTCP to one peer: sender reports for lip
@@ -63,6 +65,9 @@ func (p *Peer) sendReports(now time.Duration) {
 		interval = limitInterval
 	}
 	if r.sentAt != 0 && now-r.sentAt < interval {
+		if now-p.down.sentAt > signOfLifeAfter {
+			p.sendRTCP(now, wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, nil))
+		}
 		return
 	}
 	r.sentAt, r.limit, r.urgent = now, limit, max(0, r.urgent-1)
@@ -77,7 +82,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	if p.up.video != nil {
 		packet = wire.AppendREMB(packet, wire.RelaySSRC, p.up.video.ssrc, int64(limit))
 	}
-	p.sendRTCP(p.appendSenderReports(now, packet))
+	p.sendRTCP(now, p.appendSenderReports(now, packet))
 }
 
 // appendSenderReports passes on each publisher's pairing of clock and timestamp,

@@ -11,8 +11,9 @@ const (
 	outageAfter = 130 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
 	darkAfter = 600 * ms
-	// mutedAfter is when a subscriber who is heard, but reports nothing, is taken to have stopped reporting.
-	mutedAfter = 2 * time.Second
+	// mutedAfter is how long a subscriber who is heard again may report nothing, before
+	// the relay goes on without reports.
+	mutedAfter = time.Second
 
 	// heldUntil is how long before its deadline a held packet is sent after all.
 	heldUntil = 75 * ms
@@ -26,7 +27,10 @@ const (
 type silence struct {
 	overdue     time.Duration
 	gentleUntil time.Duration
+	heardAt     time.Duration // the first RTCP of any kind in the present darkness
 }
+
+func (s *silence) onHeard(now time.Duration) { s.heardAt = min(s.heardAt, now) }
 
 func (s *silence) holding() bool { return s.overdue > holdAfter }
 
@@ -40,7 +44,10 @@ func (d *downlink) watchSilence(now time.Duration) {
 		return
 	}
 	s.overdue = d.ledger.overdue(now)
-	if s.overdue > mutedAfter && d.heardAt-d.ledger.reportedAt > mutedAfter && now-d.heardAt > d.ledger.patience() && now-d.heardAt < mutedAfter {
+	if !s.dark() || !wasDark {
+		s.heardAt = never
+	}
+	if now-mutedAfter > s.heardAt {
 		d.ledger.reportedAt, s.overdue = 0, 0
 	}
 	if s.overdue > outageAfter {

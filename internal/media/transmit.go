@@ -38,7 +38,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64, re
 		}
 		d.enter(send{at: stamp, sub: sub, seq: uint16(seq), kind: firstSend}, now, size)
 	}
-	d.transmit(header, payload, uint64(seq-sub.indexBase), 0)
+	d.transmit(now, header, payload, uint64(seq-sub.indexBase), 0)
 	sub.onSent(now, seq, record, p.born)
 }
 
@@ -75,7 +75,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
-	d.transmit(header, payload, index, p.born+d.peer.room.budget.MaxAge)
+	d.transmit(now, header, payload, index, p.born+d.peer.room.budget.MaxAge)
 	sub.onSent(now, seq, record, p.born)
 }
 
@@ -95,7 +95,7 @@ func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	header = wire.AppendTransportSeq(header, uint16(d.ledger.sends.end))
 	d.enter(send{at: now, kind: padding}, now, udpSize(header, paddingPayload[:]))
 	d.core.count(ProbePackets)
-	d.transmit(header, paddingPayload[:], sub.rtxIndex, 0)
+	d.transmit(now, header, paddingPayload[:], sub.rtxIndex, 0)
 	sub.rtxIndex++
 }
 
@@ -120,7 +120,8 @@ func (d *downlink) enter(s send, now time.Duration, udpBytes int) {
 	d.ledger.sends.push(s)
 }
 
-func (d *downlink) transmit(header, payload []byte, index uint64, expires time.Duration) {
+func (d *downlink) transmit(now time.Duration, header, payload []byte, index uint64, expires time.Duration) {
+	d.sentAt = now
 	d.pacer.charge(udpSize(header, payload) + wire.IPOverhead)
 	d.peer.config.Output.SendRTP(header, payload, index, expires)
 }

@@ -92,7 +92,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
 	if len(packet) > 0 {
-		u.peer.sendRTCP(packet)
+		u.peer.sendRTCP(now, packet)
 	}
 }
 
