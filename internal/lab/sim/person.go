@@ -132,6 +132,9 @@ func (p *person) leave() {
 
 // sendUp and sendDown pass on one copy of a duplicated packet, since SRTP drops the other.
 func (p *person) sendUp(d datagram) {
+	if p.tapLoses(p.now, true, d) {
+		return
+	}
 	fate := p.access.Up.Admit(p.now, d.size(), !d.rtcp)
 	switch {
 	case fate.Copies == 0:
@@ -144,11 +147,25 @@ func (p *person) sendUp(d datagram) {
 }
 
 func (p *person) sendDown(d datagram) {
+	if p.tapLoses(p.lesson.now, false, d) {
+		return
+	}
 	if p.access.SharedDown != nil {
 		p.lesson.toShared.down = append(p.lesson.toShared.down, newCrossing(p.access.SharedDown, p.lesson.now, d))
 	} else {
 		p.enterDownlink(p.lesson.now, d)
 	}
+}
+
+func (p *person) tapLoses(now time.Duration, up bool, d datagram) bool {
+	r := p.lesson.run
+	if r.options.Tap == nil || r.options.Tap(Packet{
+		At: now - r.measured.From, Now: now, Person: p.Index, Up: up, RTCP: d.rtcp, Data: d.data, Peer: d.connection.peer,
+	}) {
+		return false
+	}
+	p.lesson.recycle(d)
+	return true
 }
 
 func (p *person) enterDownlink(at time.Duration, d datagram) {

@@ -29,8 +29,21 @@ type Options struct {
 	// OnCore sees each Core before it is used. Every lesson has its own, and
 	// calls come from several goroutines.
 	OnCore func(*media.Core)
+	// Tap sees each packet before any link does, and loses it by returning false.
+	// Calls for different lessons come from different goroutines.
+	Tap func(Packet) bool
 	// Plot records Result.Timeline.
 	Plot bool
+}
+
+// Packet is a plain packet on its way between a person and the relay.
+type Packet struct {
+	At       time.Duration // from the start of the measured time, so negative before it
+	Now      time.Duration // the same moment on the relay's clock
+	Person   int           // a scenario.Person's Index
+	Up, RTCP bool
+	Data     []byte      // valid only during the call
+	Peer     *media.Peer // the relay's end of the connection
 }
 
 // Result is the outcome of a run.
