@@ -1,0 +1,264 @@
+// Package harness runs a cluster of real `brightrelay serve` processes on loopback,
+// and does to them from outside what the world does: kills, pauses, silent cuts,
+// bad disks and a starved CPU. On Linux no process outlives the one that started it.
+//
+// Nodes reach each other through proxies at their advertised addresses, and those
+// make the cuts between nodes. Clients reach the nodes directly, so that nothing
+// stands in the media path: whoever plays the clients obeys Blocked.
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+// Config describes a cluster.
+type Config struct {
+	Binary string // the brightrelay program
+	Nodes  int
+	// Dir is for the keys, disks and logs. If it is empty, a temporary one is used and removed.
+	Dir string
+	// Cores, if any, are the only ones that the nodes run on.
+	Cores []int
+	// Args are added to every node's command line.
+	Args []string
+}
+
+// Cluster is a set of running nodes. Its methods and theirs may be called from any goroutine.
+type Cluster struct {
+	Nodes []*Node
+	Keys  *pki.Keys
+
+	config    Config
+	temporary bool
+	cuts      *cuts
+	ctx       context.Context
+	cancel    context.CancelFunc
+	members   []string // of the store, as name=address
+
+	owners struct {
+		sync.Mutex
+		read  time.Time
+		ports map[socketKey]int
+	}
+}
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Start returns a cluster whose nodes are all ready. The context limits only the wait.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c := &Cluster{config: config, cuts: newCuts()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if err := c.start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.temporary = c.config.Dir == ""; c.temporary {
+		if c.config.Dir, err = os.MkdirTemp("", "brightrelay-"); err != nil {
+			return err
+		}
+	}
+	if c.Keys, err = pki.Generate(filepath.Join(c.config.Dir, "keys")); err != nil {
+		return err
+	}
+	for i := range c.config.Nodes {
+		c.Nodes = append(c.Nodes, &Node{Index: i, Name: fmt.Sprint("n", i), cluster: c})
+	}
+	var ports portPicker
+	for _, n := range c.Nodes {
+		if err := n.prepare(&ports); err != nil {
+			return err
+		}
+	}
+	const usualMembers = 3
+	members := c.Nodes[:1]
+	if len(c.Nodes) >= usualMembers {
+		members = c.Nodes[:usualMembers]
+	}
+	for _, n := range members {
+		n.member, c.members = true, append(c.members, fmt.Sprintf("%s=%s", n.Name, n.store.advertised))
+	}
+	for _, n := range c.Nodes {
+		if err := n.Restart(KeptDisk); err != nil {
+			return err
+		}
+	}
+	return c.AwaitReady(ctx)
+}
+
+// AwaitReady returns once every node is ready, and each knows the others to be alive.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	for _, n := range c.Nodes {
+		if err := n.AwaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Nodes {
+		err := n.await(ctx, func(ctx context.Context) error {
+			relays, err := n.API().Relays(ctx)
+			if alive := slices.DeleteFunc(relays, func(r api.Relay) bool { return !r.Alive }); err == nil && len(alive) < len(c.Nodes) {
+				return fmt.Errorf("it knows %d live relays of %d", len(alive), len(c.Nodes))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close kills the nodes, and waits for them to end.
+func (c *Cluster) Close() {
+	c.cancel()
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	if c.temporary {
+		_ = os.RemoveAll(c.config.Dir) // nothing depends on it
+	}
+}
+
+// URLs lists the nodes' base URLs.
+func (c *Cluster) URLs() []string {
+	urls := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		urls[i] = n.URL
+	}
+	return urls
+}
+
+// Named returns the node with that name, or nil.
+func (c *Cluster) Named(name string) *Node {
+	return c.find(func(n *Node) bool { return n.Name == name })
+}
+
+// At returns the node whose URL has that host and port, or nil.
+func (c *Cluster) At(address string) *Node {
+	return c.find(func(n *Node) bool { return strings.TrimPrefix(n.URL, "http://") == address })
+}
+
+func (c *Cluster) find(match func(*Node) bool) *Node {
+	if i := slices.IndexFunc(c.Nodes, match); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// StoreLeader asks the nodes in turn which of them leads the store, until one can say.
+func (c *Cluster) StoreLeader(ctx context.Context) (*Node, error) {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		relays, _ := c.Nodes[turn%len(c.Nodes)].API().Relays(attempt) // the next node may know
+		cancel()
+		for _, relay := range relays {
+			if n := c.Named(relay.Name); relay.StoreLeader && n != nil && n.Running() {
+				return n, nil
+			}
+		}
+		time.Sleep(pollInterval)
+	}
+	return nil, fmt.Errorf("find the store's leader: %w", ctx.Err())
+}
+
+// Cut silences some routes until heal is called. Cuts may overlap.
+func (c *Cluster) Cut(routes ...Route) (heal func()) {
+	c.cuts.add(routes, 1)
+	return sync.OnceFunc(func() { c.cuts.add(routes, -1) })
+}
+
+// Blocked reports whether a route is cut. It is cheap enough to ask for each packet.
+func (c *Cluster) Blocked(route Route) bool { return c.cuts.blocks(route) }
+
+// Usage sums the nodes' CPU time, and gives the highest of their peak memory.
+func (c *Cluster) Usage() Usage {
+	var total Usage
+	for _, n := range c.Nodes {
+		total = total.plus(n.Usage())
+	}
+	return total
+}
+
+type socketKey struct {
+	network string
+	port    uint16
+}
+
+// ownerOf names the node that has a socket, by way of /proc. Nothing in a
+// connection from one node to another says who dialled it.
+func (c *Cluster) ownerOf(network string, port uint16) int {
+	asked := time.Now()
+	c.owners.Lock()
+	defer c.owners.Unlock()
+	if c.owners.read.Before(asked) { // those who queue here share one reading
+		c.owners.read, c.owners.ports = time.Now(), c.readOwners()
+	}
+	if node, ok := c.owners.ports[socketKey{network, port}]; ok {
+		return node
+	}
+	return Clients
+}
+
+func (c *Cluster) readOwners() map[socketKey]int {
+	nodeOf := map[uint64]int{}
+	for _, n := range c.Nodes {
+		if p := n.current(); p != nil {
+			for _, inode := range p.sockets() {
+				nodeOf[inode] = n.Index
+			}
+		}
+	}
+	ports := map[socketKey]int{}
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return ports
+	}
+	// A table that cannot be read leaves its sockets to Clients.
+	tcp, _ := fs.NetTCP() //nolint:staticcheck // its successor needs netlink
+	udp, _ := fs.NetUDP()
+	for network, table := range map[string]procfs.NetIPSocket{"tcp": procfs.NetIPSocket(tcp), "udp": procfs.NetIPSocket(udp)} {
+		for _, socket := range table {
+			if node, ok := nodeOf[socket.Inode]; ok {
+				ports[socketKey{network, uint16(socket.LocalPort)}] = node
+			}
+		}
+	}
+	return ports
+}
+
+// portPicker finds ports for nodes to listen on. They lie below the range that
+// systems give to outgoing sockets, so they stay free while a node is down.
+type portPicker struct{ taken []uint16 }
+
+func (p *portPicker) pick() (netip.AddrPort, error) {
+	const lowest, span, attempts = 10_000, 22_000, 100
+	for range attempts {
+		address := netip.AddrPortFrom(loopback, lowest+rand.N[uint16](span))
+		if slices.Contains(p.taken, address.Port()) {
+			continue
+		}
+		if tcp, udp, err := listenBoth(address); err == nil {
+			p.taken = append(p.taken, address.Port())
+			return address, errors.Join(tcp.Close(), udp.Close())
+		}
+	}
+	return netip.AddrPort{}, errors.New("no free port on loopback")
+}
