@@ -1,0 +1,204 @@
+// Package gate puts a real browser behind an emulated link, without help from
+// the browser or the relays.
+//
+// The browser signals through the gate, which replaces each relay URL and ICE
+// candidate in what the relays say with a proxy of its own. All of them listen
+// on loopback, and share the one link.
+package gate
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+const (
+	anyLoopbackPort = "127.0.0.1:0"
+	// handshakeTimeout outlasts any client's patience, so a paused node looks silent.
+	handshakeTimeout = time.Minute
+)
+
+var candidate = regexp.MustCompile(`(?m)^(a=candidate:\S+ \d+ udp \d+) (\S+) (\d+)`)
+
+// Gate is one person's link. It is safe for concurrent use.
+type Gate struct {
+	access *link.Access
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	link    scenario.Link
+	streams int               // how many others this person subscribes to
+	fronts  map[string]string // by a node's URL or a media address
+	closers []io.Closer
+}
+
+// New returns a gate whose losses follow from the seed. A link's multiples refer
+// to the default media of however many others are in the lesson at the time.
+func New(l scenario.Link, seed uint64) *Gate {
+	g := &Gate{access: link.NewAccess(link.Config{}, link.Config{}, seed, 0), fronts: map[string]string{}}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.SetLink(l)
+	return g
+}
+
+// SetLink changes the link from the next packet on.
+func (g *Gate) SetLink(l scenario.Link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.link = l
+	g.resolve()
+}
+
+func (g *Gate) resolve() {
+	each := scenario.DefaultMedia.WireBps()
+	g.access.Set(link.Resolve(g.link, each*float64(max(g.streams, 1)), each))
+}
+
+// URLs returns the base URLs to give the browser in place of the nodes' own.
+func (g *Gate) URLs(nodes []string) ([]string, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	urls := make([]string, len(nodes))
+	for i, node := range nodes {
+		var err error
+		if urls[i], err = g.front(node, g.listenSignalling); err != nil {
+			return nil, err
+		}
+	}
+	return urls, nil
+}
+
+// Close ends every connection.
+func (g *Gate) Close() error {
+	g.cancel()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var err error
+	for _, closer := range g.closers {
+		err = errors.Join(err, closer.Close())
+	}
+	g.closers = nil
+	return err
+}
+
+// front returns the proxy for a target, and starts it at first use.
+func (g *Gate) front(target string, listen func(string) (string, error)) (string, error) {
+	err := g.ctx.Err()
+	if err == nil && g.fronts[target] == "" {
+		g.fronts[target], err = listen(target)
+	}
+	return g.fronts[target], err
+}
+
+// listenSignalling gives each node a port of its own: browsers queue their
+// handshakes to one port, so a paused node would hold up the others.
+func (g *Gate) listenSignalling(node string) (string, error) {
+	listener, err := net.Listen("tcp", anyLoopbackPort)
+	if err != nil {
+		return "", err
+	}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.signal(w, r, node) }),
+		ReadHeaderTimeout: handshakeTimeout,
+	}
+	go func() { _ = server.Serve(listener) }() // until Close
+	g.closers = append(g.closers, server)
+	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), link.Through(link.Path{Access: g.access}))
+	if err != nil {
+		return "", err
+	}
+	g.closers = append(g.closers, proxy)
+	return "http://" + proxy.Addr().String(), nil
+}
+
+func (g *Gate) listenMedia(address string) (string, error) {
+	proxy, err := link.ListenUDP(anyLoopbackPort, address, link.Through(link.Path{Access: g.access}))
+	if err != nil {
+		return "", err
+	}
+	g.closers = append(g.closers, proxy)
+	return proxy.Addr().Addr().String() + " " + strconv.Itoa(int(proxy.Addr().Port())), nil
+}
+
+// signal carries one WebSocket until either end closes it.
+func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
+	join, refusal := protocol.ParseJoin(r)
+	if refusal != nil {
+		http.Error(w, refusal.Message, http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), handshakeTimeout)
+	defer cancel()
+	//nolint:bodyclose // the WebSocket owns it
+	relay, _, err := websocket.Dial(ctx, join.URL(node), &websocket.DialOptions{Subprotocols: join.Subprotocols()})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer func() { _ = relay.CloseNow() }()
+	browser, err := websocket.Accept(w, r, &websocket.AcceptOptions{
+		Subprotocols:       []string{protocol.Subprotocol},
+		InsecureSkipVerify: true, // any origin, as on a node
+	})
+	if err != nil {
+		return
+	}
+	defer func() { _ = browser.CloseNow() }()
+	go func() {
+		g.pump(browser, relay, func(*protocol.Message) error { return nil })
+		_ = relay.CloseNow()
+	}()
+	g.pump(relay, browser, g.rewrite)
+}
+
+func (g *Gate) pump(from, to *websocket.Conn, change func(*protocol.Message) error) {
+	from.SetReadLimit(protocol.MaxMessageBytes)
+	for {
+		var message protocol.Message
+		if wsjson.Read(g.ctx, from, &message) != nil || change(&message) != nil || wsjson.Write(g.ctx, to, message) != nil {
+			return
+		}
+	}
+}
+
+// rewrite points a relay's message at the gate's proxies.
+func (g *Gate) rewrite(message *protocol.Message) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var failed error
+	front := func(target string, listen func(string) (string, error)) string {
+		address, err := g.front(target, listen)
+		failed = errors.Join(failed, err)
+		return address
+	}
+	message.ICEServers = nil // TURN would go around the link
+	if route := message.Route; route != nil {
+		route.Owner.URL = front(route.Owner.URL, g.listenSignalling)
+		if route.Standby != nil {
+			route.Standby.URL = front(route.Standby.URL, g.listenSignalling)
+		}
+	}
+	if message.Type == protocol.TypeOffer {
+		g.streams = len(message.Streams)
+		g.resolve()
+		message.SDP = candidate.ReplaceAllStringFunc(message.SDP, func(line string) string {
+			parts := candidate.FindStringSubmatch(line)
+			return parts[1] + " " + front(net.JoinHostPort(parts[2], parts[3]), g.listenMedia)
+		})
+	}
+	return failed
+}
