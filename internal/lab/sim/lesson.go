@@ -37,7 +37,7 @@ type lesson struct {
 	measuring              bool
 	checked                cast.Checked
 
-	toShared sharedTraffic
+	toShared [directions][]crossing // in this round
 	spare    [][]byte
 }
 

@@ -151,7 +151,7 @@ func (p *person) sendDown(d datagram) {
 		return
 	}
 	if p.access.SharedDown != nil {
-		p.lesson.toShared.down = append(p.lesson.toShared.down, newCrossing(p.access.SharedDown, p.lesson.now, d))
+		p.lesson.toShared[downstream] = append(p.lesson.toShared[downstream], newCrossing(p.access.SharedDown, p.lesson.now, d))
 	} else {
 		p.enterDownlink(p.lesson.now, d)
 	}

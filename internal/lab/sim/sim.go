@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/cast"
@@ -129,19 +130,17 @@ func (r *run) play(plans []scenario.Lesson) {
 
 // inParallel calls do for 0 to n-1, on at most the given number of goroutines.
 func inParallel(n, workers int, do func(i int)) {
-	next := make(chan int)
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			do(i)
+		}
+	}
 	var wg sync.WaitGroup
-	for range min(n, workers) {
-		wg.Go(func() {
-			for i := range next {
-				do(i)
-			}
-		})
+	for range min(n, workers) - 1 {
+		wg.Go(work)
 	}
-	for i := range n {
-		next <- i
-	}
-	close(next)
+	work()
 	wg.Wait()
 }
 
