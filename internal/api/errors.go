@@ -18,6 +18,7 @@ const (
 	CodeNotFound     Code = "not_found"
 	CodeMethod       Code = "method_not_allowed"
 	CodeRoomFull     Code = "room_full"
+	CodeRelayAlive   Code = "relay_alive"
 	CodeTooLarge     Code = "too_large"
 	CodeInternal     Code = "internal"
 	CodeClusterFull  Code = "cluster_full"
@@ -33,6 +34,7 @@ var statusOf = map[Code]int{
 	CodeNotFound:     http.StatusNotFound,
 	CodeMethod:       http.StatusMethodNotAllowed,
 	CodeRoomFull:     http.StatusConflict,
+	CodeRelayAlive:   http.StatusConflict,
 	CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	CodeInternal:     http.StatusInternalServerError,
 	CodeClusterFull:  http.StatusServiceUnavailable,
@@ -59,6 +61,7 @@ func (e *Error) Error() string {
 var (
 	ErrClusterFull = &Error{Code: CodeClusterFull, Message: "no relay has capacity for this room"}
 	ErrNoRelay     = &Error{Code: CodeNotFound, Message: "no such relay"}
+	ErrRelayAlive  = &Error{Code: CodeRelayAlive, Message: "the relay is running; stop it first"}
 )
 
 var errPending = &Error{

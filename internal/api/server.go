@@ -3,37 +3,25 @@
 package api
 
 import (
-	"context"
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	_ "embed"
+	"encoding/json"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/token"
 )
 
-// DefaultTokenTTL outlasts a double lesson, since a reconnect needs the token again.
-const DefaultTokenTTL = 6 * time.Hour
+// maxCalls may be in progress on a node. It holds 2,000 calls a second through an election.
+const maxCalls = 4096
 
-// Cluster is what the API needs from the relays.
-type Cluster interface {
-	// Place gives a new room, whose members are set, its Owner and Standby, or
-	// returns ErrClusterFull. It is called again if the write has to be retried.
-	Place(r *room.Room) error
-	// AwaitApplied returns nil once every relay that may carry the room's media
-	// has applied r.Revision or a later one. Any error is answered as "pending".
-	AwaitApplied(ctx context.Context, r room.Room) error
-	// JoinURLs lists where a member of the room can join, the best first.
-	JoinURLs(r room.Room) []string
-	// Relays lists every relay with its load.
-	Relays(ctx context.Context) ([]Relay, error)
-	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
-	Drain(ctx context.Context, relay string, drain bool) error
-	// Stats asks the room's owner for its people's samples. Only the ID of each
-	// Member need be set, and people who never joined may be left out.
-	Stats(ctx context.Context, r room.Room) ([]PersonStats, error)
-}
+//go:embed openapi.yaml
+var openAPI []byte
 
 // Config is what NewHandler needs.
 type Config struct {
@@ -42,7 +30,140 @@ type Config struct {
 	Tokens  *token.Keyring
 	APIKeys []string
 	Log     *slog.Logger
+	// Observe, unless nil, is told of each call. The code of a success is "ok".
+	Observe func(route string, code Code, took time.Duration)
+}
+
+type server struct {
+	Config
+	keyHashes [][sha256.Size]byte
+	calls     chan struct{}
+}
+
+// handler returns the body of a success, which is nil for 204.
+type handler func(*http.Request) (any, error)
+
+// created is a body that is sent with 201.
+type created struct{ body any }
+
+func (s *server) routes() map[string]handler {
+	return map[string]handler{
+		"GET /v1/rooms":                                s.listRooms,
+		"PUT /v1/rooms/{room}":                         s.putRoom,
+		"GET /v1/rooms/{room}":                         s.getRoom,
+		"DELETE /v1/rooms/{room}":                      s.deleteRoom,
+		"PUT /v1/rooms/{room}/members/{member}":        s.putMember,
+		"DELETE /v1/rooms/{room}/members/{member}":     s.removeMember,
+		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,
+		"GET /v1/rooms/{room}/budget":                  s.getBudget,
+		"PATCH /v1/rooms/{room}/budget":                s.setBudget,
+		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
+		"GET /v1/relays":                               s.listRelays,
+		"DELETE /v1/relays/{relay}":                    s.forgetRelay,
+		"PUT /v1/relays/{relay}/drain":                 s.drain,
+		"DELETE /v1/relays/{relay}/drain":              s.drain,
+		"GET /v1/backup":                               s.backup,
+		"POST /v1/restore":                             s.restore,
+	}
 }
 
 // NewHandler returns the handler for every path under /v1/.
-func NewHandler(Config) http.Handler { return http.NotFoundHandler() }
+func NewHandler(c Config) http.Handler {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	s := &server{Config: c, calls: make(chan struct{}, maxCalls)}
+	for _, key := range c.APIKeys {
+		s.keyHashes = append(s.keyHashes, sha256.Sum256([]byte(key)))
+	}
+	mux := http.NewServeMux()
+	methods := map[string][]string{}
+	for route, handle := range s.routes() {
+		mux.Handle(route, s.serve(route, handle))
+		method, path, _ := strings.Cut(route, " ")
+		methods[path] = append(methods[path], method)
+	}
+	for path, allowed := range methods {
+		allow := strings.Join(allowed, ", ")
+		refuse := s.refuse(&Error{Code: CodeMethod, Message: "this path takes " + allow})
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", allow)
+			refuse(w, r)
+		})
+	}
+	mux.Handle("/", s.refuse(&Error{Code: CodeNotFound, Message: "no such path; see /v1/openapi.yaml"}))
+	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI)
+	})
+	return mux
+}
+
+func (s *server) refuse(err *Error) http.HandlerFunc {
+	return s.serve("unknown", func(*http.Request) (any, error) { return nil, err })
+}
+
+func (s *server) serve(route string, handle handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		// Without a deadline, a stalled sender would hold one of maxCalls for good.
+		_ = http.NewResponseController(w).SetReadDeadline(began.Add(requestTimeout))
+		body, err := s.admit(r, handle)
+		status, code := http.StatusOK, Code("ok")
+		if err != nil {
+			failure := asError(err)
+			body, status, code = failure, statusOf[failure.Code], failure.Code
+			if code == CodeInternal {
+				s.Log.Error("API call failed", "route", route, "error", err)
+			}
+		} else if made, ok := body.(created); ok {
+			body, status = made.body, http.StatusCreated
+		}
+		respond(w, status, body)
+		if s.Observe != nil {
+			s.Observe(route, code, time.Since(began))
+		}
+	}
+}
+
+// admit runs the handler if the caller, the node's load and the path allow it.
+func (s *server) admit(r *http.Request, handle handler) (any, error) {
+	if !s.authorized(r) {
+		return nil, &Error{Code: CodeUnauthorized, Message: "send the API key as `Authorization: Bearer KEY`"}
+	}
+	select {
+	case s.calls <- struct{}{}:
+		defer func() { <-s.calls }()
+	default:
+		return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node"}
+	}
+	if err := validatePath(r); err != nil {
+		return nil, err
+	}
+	return handle(r)
+}
+
+func (s *server) authorized(r *http.Request) bool {
+	scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	hash, matches := sha256.Sum256([]byte(strings.TrimSpace(key))), 0
+	for _, known := range s.keyHashes {
+		matches |= subtle.ConstantTimeCompare(hash[:], known[:])
+	}
+	return matches == 1 && strings.EqualFold(scheme, "Bearer")
+}
+
+func respond(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Cache-Control", "no-store")
+	switch status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", "1")
+	}
+	if body == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
+}

@@ -3,22 +3,46 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
+
+// CallTimeout covers an election and a second one after a split vote.
+const CallTimeout = 2500 * time.Millisecond
 
 // The errors of a Store's methods.
 var (
 	ErrNotFound = errors.New("no such room")
 	// ErrUnavailable leaves it unknown whether a write took effect.
 	ErrUnavailable = errors.New("the store has no quorum, or cannot be reached")
+	// ErrCompacted says that a revision is too old to be read.
+	ErrCompacted = errors.New("the store no longer keeps that revision")
+)
+
+// The store's keys. A relay watches its own part of assignedPrefix, which holds
+// copies of its rooms, so its cost does not grow with the cluster.
+const (
+	keyPrefix      = "brightrelay/"
+	roomPrefix     = keyPrefix + "rooms/"    // + room
+	assignedPrefix = keyPrefix + "assigned/" // + relay + "/" + room
+	relayPrefix    = keyPrefix + "relays/"   // + relay
+	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
+	sweepKey       = keyPrefix + "sweep"
 )
 
 // Config says where the store is. Set either Members or External.
@@ -34,95 +58,140 @@ type Config struct {
 	Dir  string
 	Keys *pki.Keys
 
-	// External lists the client URLs of an etcd that is run separately.
-	External    []string
+	// External lists the host:port of each member of an etcd that is run separately.
+	External []string
+	// ExternalTLS is nil for an etcd without TLS.
 	ExternalTLS *tls.Config
 
 	Log *slog.Logger
 }
 
 // Store is safe for concurrent use. No call takes longer than CallTimeout.
-type Store struct{}
+type Store struct {
+	endpoints []*endpoint
+	preferred atomic.Int32 // the endpoint that answered last
+	member    *member.Member
+	log       *slog.Logger
+	counters  counters
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
 
 // Open returns at once, without waiting for a quorum: until there is one, calls
 // return ErrUnavailable. An embedded member catches up in the background.
-func Open(Config) (*Store, error) { return &Store{}, nil }
+func Open(c Config) (*Store, error) {
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop}
+	if err := s.connect(c); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.background.Go(func() { s.keepSweeping(ctx) })
+	return s, nil
+}
+
+func (c Config) validate() error {
+	switch n := len(c.Members); {
+	case len(c.External) > 0 && n > 0:
+		return errors.New("store: give either members or the endpoints of an external etcd, not both")
+	case len(c.External) == 0 && n != 1 && n != 3 && n != 5:
+		return fmt.Errorf("store members: need 1, 3 or 5, not %d", n)
+	}
+	addresses := append(slices.Collect(maps.Values(c.Members)), c.External...)
+	for i, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("store address: need host:port: %w", err)
+		}
+		if slices.Index(addresses, address) != i {
+			return fmt.Errorf("store address: %s is given twice", address)
+		}
+	}
+	return nil
+}
+
+func (s *Store) connect(c Config) error {
+	for _, address := range c.External {
+		if err := s.addEndpoint("", address, c.ExternalTLS); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Members)) {
+		address := c.Members[name]
+		if name == c.Name {
+			address = c.Listener.Addr().String()
+		}
+		if err := s.addEndpoint(name, address, c.Keys.ClientTLS()); err != nil {
+			return err
+		}
+	}
+	s.preferred.Store(int32(s.home(c.Name)))
+	if _, embedded := c.Members[c.Name]; !embedded {
+		if c.Listener != nil {
+			return c.Listener.Close()
+		}
+		return nil
+	}
+	var err error
+	s.member, err = member.Start(member.Config{
+		Name: c.Name, Members: c.Members, Listener: c.Listener, Dir: c.Dir, Keys: c.Keys, Log: s.log,
+	})
+	return err
+}
 
 // Close stops the embedded member, after handing over its leadership.
-func (s *Store) Close() {}
+func (s *Store) Close() {
+	s.stop()
+	s.background.Wait()
+	for _, e := range s.endpoints {
+		_ = e.conn.Close()
+	}
+	if s.member != nil {
+		s.member.Stop()
+	}
+}
 
 // Failed yields an error if the embedded member stops for good. The node should then exit.
-func (s *Store) Failed() <-chan error { return nil }
+func (s *Store) Failed() <-chan error {
+	if s.member == nil {
+		return nil
+	}
+	return s.member.Failed()
+}
 
 // Ready returns nil if the store answers, and this node's member, if any, has caught up.
-func (s *Store) Ready(ctx context.Context) error { return nil }
-
-// Get returns a room, which may be Closed, or ErrNotFound.
-func (s *Store) Get(ctx context.Context, id string) (room.Room, error) { return room.Room{}, nil }
-
-// Change edits a room in place. It runs again, on a fresh copy, whenever another
-// write got in first. An error abandons the write and is returned as it is.
-type Change func(*room.Room) error
-
-// Update changes a room and returns it as stored. If change alters nothing,
-// nothing is written. A missing room gives ErrNotFound.
-func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room, error) {
-	return room.Room{}, nil
+func (s *Store) Ready(ctx context.Context) error {
+	if s.member != nil {
+		if err := s.member.Ready(); err != nil {
+			return err
+		}
+	}
+	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
+	return err
 }
 
-// Result is the outcome for one room of UpdateMany. If change returned an error,
-// Room is the record as it stands.
-type Result struct {
-	Room room.Room
-	Err  error
+// Leader names the node whose embedded member leads, or is empty if none is known.
+func (s *Store) Leader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+	defer cancel()
+	names := make(chan string, len(s.endpoints))
+	for _, e := range s.endpoints {
+		go func() {
+			status, err := pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+			if err == nil && status.Leader == status.Header.MemberId {
+				names <- e.name
+			} else {
+				names <- ""
+			}
+		}()
+	}
+	for range s.endpoints {
+		if name := <-names; name != "" {
+			return name
+		}
+	}
+	return ""
 }
-
-// UpdateMany is Update for many rooms in a few transactions, as a takeover needs.
-// Results are in the order of ids. Calls of change do not overlap.
-func (s *Store) UpdateMany(ctx context.Context, ids []string, change Change) []Result { return nil }
-
-// Delete removes a room's record if it exists and passes the test.
-func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error { return nil }
-
-// Assigned returns the rooms that name a relay as owner, standby or former owner.
-func (s *Store) Assigned(ctx context.Context, relay string) ([]room.Room, error) { return nil, nil }
-
-// Batch is one step of a watch: all that happened up to Revision.
-type Batch[T any] struct {
-	// Reset says that Put is the whole set, and replaces what the watcher holds.
-	// The first batch is a Reset, and so is the first after a long break.
-	Reset    bool
-	Put      []T
-	Gone     []string // IDs that left the set; none of them is in Put
-	Revision int64
-}
-
-// WatchAssigned follows the rooms that name a relay until ctx ends, through any
-// outage. It calls apply from one goroutine, in order of revision.
-func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batch[room.Room])) {}
-
-// Relay is a node's entry in the registry. Every node watches every entry, so
-// it must not be rewritten often.
-type Relay struct {
-	Name     string    `json:"name"`
-	Zone     string    `json:"zone,omitempty"`
-	URL      string    `json:"url"`       // where clients reach it
-	PeerAddr string    `json:"peer_addr"` // where other nodes reach it
-	Capacity int       `json:"capacity"`  // in outgoing video streams
-	Draining bool      `json:"draining,omitempty"`
-	Started  time.Time `json:"started"`
-}
-
-// UpdateRelay changes a relay's entry. If there is none, change gets one with only Name set.
-func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay) error) (Relay, error) {
-	return Relay{}, nil
-}
-
-// DeleteRelay removes a relay's entry, if it has one.
-func (s *Store) DeleteRelay(ctx context.Context, name string) error { return nil }
-
-// Relays returns the registry, by name.
-func (s *Store) Relays(ctx context.Context) ([]Relay, error) { return nil, nil }
-
-// WatchRelays is WatchAssigned for the registry.
-func (s *Store) WatchRelays(ctx context.Context, apply func(Batch[Relay])) {}

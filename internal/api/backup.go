@@ -1,0 +1,81 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// MaxRestoreRooms are written in one round of transactions.
+const MaxRestoreRooms = 500
+
+// maxRestoreBody holds MaxRestoreRooms of the largest records.
+const maxRestoreBody = MaxRestoreRooms * (16 << 10)
+
+var errExists = errors.New("the room exists")
+
+// backup pages through one revision, which the cursor carries.
+func (s *server) backup(r *http.Request) (any, error) {
+	var revision int64
+	at, after, isLater := strings.Cut(r.URL.Query().Get("after"), "/")
+	if at != "" || isLater {
+		if revision, _ = strconv.ParseInt(at, 10, 64); revision < 1 {
+			return nil, invalid("after", "must be the `next` of the page before")
+		}
+	}
+	found, err := s.Store.List(r.Context(), after, MaxPageSize, revision)
+	if errors.Is(err, store.ErrCompacted) {
+		return nil, invalid("after", "the backup took too long; start it again")
+	}
+	var page BackupPage
+	if found.More && err == nil {
+		page.Next = fmt.Sprintf("%d/%s", found.Revision, found.Rooms[len(found.Rooms)-1].ID)
+	}
+	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
+	return page, err
+}
+
+func (s *server) restore(r *http.Request) (any, error) {
+	page, err := readBody[BackupPage](r, maxRestoreBody)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Rooms) > MaxRestoreRooms {
+		return nil, invalid("rooms", "must be at most %d in a call", MaxRestoreRooms)
+	}
+	var ids []string
+	saved := map[string]room.Room{}
+	for i, record := range page.Rooms {
+		if err := record.Validate(); err != nil {
+			return nil, invalid(fmt.Sprintf("rooms[%d]", i), "%v", err)
+		}
+		if _, twice := saved[record.ID]; !twice && !record.Closed {
+			ids, saved[record.ID] = append(ids, record.ID), record
+		}
+	}
+	var result RestoreResult
+	for _, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
+		if record.Revision != 0 {
+			return errExists
+		}
+		*record = saved[record.ID].Restored(time.Now())
+		return nil
+	}) {
+		switch {
+		case outcome.Err == nil:
+			result.Restored++
+		case errors.Is(outcome.Err, errExists):
+			result.Kept++
+		default:
+			return nil, outcome.Err
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"context"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// Cluster is what the API needs from the relays.
+type Cluster interface {
+	// Place gives a new room, whose members are set, its Owner and Standby, or
+	// returns ErrClusterFull. It is called again if the write has to be retried.
+	Place(r *room.Room) error
+	// AwaitApplied returns nil once every relay that may carry the room's media
+	// has applied r.Revision or a later one. Any error is answered as "pending".
+	AwaitApplied(ctx context.Context, r room.Room) error
+	// JoinURLs lists where a member of the room can join, the best first.
+	JoinURLs(r room.Room) []string
+	// Relays lists every relay with its load.
+	Relays(ctx context.Context) ([]Relay, error)
+	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
+	Drain(ctx context.Context, relay string, drain bool) error
+	// Forget declares a relay gone for good, or returns ErrNoRelay or ErrRelayAlive.
+	Forget(ctx context.Context, relay string) error
+	// Stats asks the room's owner for its people's samples. Only the ID of each
+	// Member need be set, and people who never joined may be left out.
+	Stats(ctx context.Context, r room.Room) ([]PersonStats, error)
+}

@@ -1,0 +1,324 @@
+openapi: 3.0.3
+info:
+  title: Brightrelay API
+  version: "1"
+  description: >-
+    Manages rooms, members, budgets and relays. Any node answers. A change is in force
+    once it is answered with 2xx. Every call is safe to repeat, and should be repeated
+    after `pending`, `unavailable`, `busy` or no answer.
+security: [{apiKey: []}]
+paths:
+  /v1/rooms:
+    get:
+      operationId: listRooms
+      summary: List rooms in the order of their IDs
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+      responses:
+        "200":
+          description: A page. It may be short even though `next` is set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    put:
+      operationId: putRoom
+      summary: Create a room, or change the one that exists
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RoomChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Room"}
+        "201": {$ref: "#/components/responses/Room"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getRoom
+      summary: Read a room
+      responses:
+        "200": {$ref: "#/components/responses/Room"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRoom
+      summary: End a lesson and delete its room
+      responses:
+        "204": {description: The room is gone or never existed.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/members/{member}:
+    parameters: [{$ref: "#/components/parameters/room"}, {$ref: "#/components/parameters/member"}]
+    put:
+      operationId: putMember
+      summary: Add a member, or replace their name and role
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Member"}
+        "201": {$ref: "#/components/responses/Member"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeMember
+      summary: End a member's media and void their tokens
+      responses:
+        "204": {description: The room has no such member now.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/members/{member}/token:
+    parameters: [{$ref: "#/components/parameters/room"}, {$ref: "#/components/parameters/member"}]
+    post:
+      operationId: makeToken
+      summary: Make a token with which a member joins
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/budget:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: getBudget
+      summary: Read a room's repair budget
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setBudget
+      summary: Change the values that are named
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BudgetChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/stats:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: lessonStats
+      summary: Read the recent state of each person's link
+      responses:
+        "200":
+          description: Samples from the relay that carries the room now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LessonStats"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/relays:
+    get:
+      operationId: listRelays
+      summary: List the relays and their load
+      responses:
+        "200":
+          description: Every relay, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RelayList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/relays/{relay}:
+    parameters: [{$ref: "#/components/parameters/relay"}]
+    delete:
+      operationId: forgetRelay
+      summary: Declare a stopped relay gone for good
+      responses:
+        "204": {description: No change waits for the relay any more.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/relays/{relay}/drain:
+    parameters: [{$ref: "#/components/parameters/relay"}]
+    put:
+      operationId: drain
+      summary: Start moving a relay's rooms to others
+      responses:
+        "204": {description: Draining has begun. It is done when the relay has no rooms.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: undrain
+      summary: Let a relay take rooms again
+      responses:
+        "204": {description: The relay takes rooms.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: Read all rooms as they were at one instant
+      description: Ask for the last page within 30 s of the first.
+      parameters: [{$ref: "#/components/parameters/after"}]
+      responses:
+        "200":
+          description: A page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Add those of up to 500 saved rooms that do not exist
+      description: A restored room has a higher epoch, and its earlier tokens are void.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
+      responses:
+        "200":
+          description: What was done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer}
+  parameters:
+    room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    member: {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    relay: {name: relay, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    after: {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+  responses:
+    Room:
+      description: The room.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+    Member:
+      description: The member.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
+    Budget:
+      description: The values in force.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Budget"}}}
+    Error:
+      description: The call was refused, or is not in force yet.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
+    Role: {type: string, enum: [tutor, student], default: student}
+    Member:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        name: {type: string, maxLength: 100}
+        role: {$ref: "#/components/schemas/Role"}
+    BudgetChange:
+      type: object
+      additionalProperties: false
+      properties:
+        ratio: {type: number, description: Resent bytes allowed for each byte of media.}
+        burst_bytes: {type: integer, description: The most that can be saved up.}
+        max_age_ms: {type: integer, description: No packet is resent later than this.}
+    Budget:
+      allOf: [{$ref: "#/components/schemas/BudgetChange"}]
+      required: [ratio, burst_bytes, max_age_ms]
+    RoomChange:
+      type: object
+      additionalProperties: false
+      properties:
+        members:
+          description: If given, the whole list. Members who are not in it are removed.
+          type: array
+          maxItems: 8
+          items: {$ref: "#/components/schemas/Member"}
+        budget: {$ref: "#/components/schemas/BudgetChange"}
+    Room:
+      type: object
+      additionalProperties: false
+      required: [id, created, members, budget, owner, standby, epoch]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        created: {type: string, format: date-time}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        budget: {$ref: "#/components/schemas/Budget"}
+        owner: {type: string, description: The relay that carries the room. Empty while it is idle.}
+        standby: {type: string, description: The relay that would take over. May be empty.}
+        epoch: {type: integer, format: int64, description: Rises whenever the owner changes.}
+    RoomPage:
+      type: object
+      additionalProperties: false
+      required: [rooms]
+      properties:
+        rooms: {type: array, items: {$ref: "#/components/schemas/Room"}}
+        next: {type: string, description: Absent on the last page.}
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        ttl_seconds: {type: integer, minimum: 1, maximum: 2592000, default: 21600}
+    Token:
+      type: object
+      additionalProperties: false
+      required: [token, expires, urls]
+      properties:
+        token: {type: string}
+        expires: {type: string, format: date-time}
+        urls: {type: array, items: {type: string}, description: "Relays to join through, the best first."}
+    Relay:
+      type: object
+      additionalProperties: false
+      required: [name, zone, url, alive, draining, store_leader, rooms, standby_rooms, people, streams, capacity]
+      properties:
+        name: {$ref: "#/components/schemas/ID"}
+        zone: {type: string}
+        url: {type: string}
+        alive: {type: boolean}
+        draining: {type: boolean}
+        store_leader: {type: boolean}
+        rooms: {type: integer}
+        standby_rooms: {type: integer}
+        people: {type: integer}
+        streams: {type: integer, description: Outgoing video streams.}
+        capacity: {type: integer, description: In outgoing video streams.}
+    RelayList:
+      type: object
+      additionalProperties: false
+      required: [relays]
+      properties:
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+    LessonStats:
+      type: object
+      additionalProperties: false
+      required: [room, relay, people]
+      properties:
+        room: {$ref: "#/components/schemas/ID"}
+        relay: {type: string}
+        people: {type: array, items: {$ref: "#/components/schemas/PersonStats"}}
+    PersonStats:
+      type: object
+      additionalProperties: false
+      required: [id, name, role, connected, samples]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        connected: {type: boolean}
+        samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: The oldest first.}
+    Sample:
+      description: >-
+        Rates and counts cover the time since the sample before. Fields without
+        `uplink` are of the direction from the relay to the person.
+      type: object
+      additionalProperties: false
+      properties:
+        time: {type: string, format: date-time}
+        estimate_bps: {type: integer}
+        uplink_estimate_bps: {type: integer}
+        media_bps: {type: integer}
+        resent_bps: {type: integer}
+        loss: {type: number}
+        uplink_loss: {type: number}
+        rtt_ms: {type: integer}
+        queue_delay_ms: {type: integer}
+        pacer_delay_ms: {type: integer}
+        token_bytes: {type: integer}
+        resends: {type: integer}
+        refusals: {type: integer}
+        keyframe_requests: {type: integer}
+        paused_streams: {type: integer}
+    BackupPage:
+      type: object
+      additionalProperties: false
+      required: [rooms]
+      properties:
+        rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
+        next: {type: string, description: Absent on the last page.}
+    RestoreResult:
+      type: object
+      additionalProperties: false
+      required: [restored, kept]
+      properties:
+        restored: {type: integer}
+        kept: {type: integer, description: Rooms that exist and were left as they are.}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [invalid, unauthorized, not_found, method_not_allowed, room_full, relay_alive, too_large,
+            internal, cluster_full, busy, unavailable, pending]
+        message: {type: string}
+        field: {type: string, description: "The input that is wrong, such as members[1].role."}

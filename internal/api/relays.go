@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+func (s *server) listRelays(r *http.Request) (any, error) {
+	leader := make(chan string, 1)
+	go func() { leader <- s.Store.Leader(r.Context()) }()
+	relays, err := s.Cluster.Relays(r.Context())
+	list, name := RelayList{Relays: append([]Relay{}, relays...)}, <-leader
+	for i := range list.Relays {
+		list.Relays[i].StoreLeader = list.Relays[i].Name == name
+	}
+	return list, err
+}
+
+func (s *server) drain(r *http.Request) (any, error) {
+	return nil, s.Cluster.Drain(r.Context(), r.PathValue("relay"), r.Method == http.MethodPut)
+}
+
+func (s *server) forgetRelay(r *http.Request) (any, error) {
+	return nil, s.Cluster.Forget(r.Context(), r.PathValue("relay"))
+}
+
+func (s *server) lessonStats(r *http.Request) (any, error) {
+	record, err := s.openRoom(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), store.CallTimeout)
+	defer cancel()
+	known, err := s.Cluster.Stats(ctx, record)
+	if err != nil {
+		return nil, &Error{Code: CodeUnavailable, Message: "the room's relay did not answer: " + err.Error()}
+	}
+	stats := LessonStats{Room: record.ID, Relay: record.Owner, People: []PersonStats{}}
+	for _, m := range roomOf(record).Members {
+		person := PersonStats{Member: m, Samples: []Sample{}}
+		if i := slices.IndexFunc(known, func(p PersonStats) bool { return p.ID == m.ID }); i >= 0 {
+			person.Connected, person.Samples = known[i].Connected, append(person.Samples, known[i].Samples...)
+		}
+		stats.People = append(stats.People, person)
+	}
+	return stats, nil
+}

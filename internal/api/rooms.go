@@ -1,0 +1,283 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+const (
+	// DefaultTokenTTL outlasts a double lesson, since a reconnect needs the token again.
+	DefaultTokenTTL = 6 * time.Hour
+	// MaxTokenTTL lets an application send out next week's links.
+	MaxTokenTTL = 30 * 24 * time.Hour
+	// MaxPageSize keeps a page to a few megabytes.
+	MaxPageSize     = 5000
+	defaultPageSize = 100
+	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
+	applyTimeout = 3 * time.Second
+	// usedPrecision spares the store a write for each repeat of a call that changes nothing.
+	usedPrecision = time.Minute
+)
+
+func (s *server) listRooms(r *http.Request) (any, error) {
+	limit := defaultPageSize
+	if text := r.URL.Query().Get("limit"); text != "" {
+		if limit, _ = strconv.Atoi(text); limit < 1 || limit > MaxPageSize {
+			return nil, invalid("limit", "must be from 1 to %d", MaxPageSize)
+		}
+	}
+	found, err := s.Store.List(r.Context(), r.URL.Query().Get("after"), limit, 0)
+	if err != nil {
+		return nil, err
+	}
+	page := RoomPage{Rooms: make([]Room, 0, len(found.Rooms))}
+	for _, record := range found.Rooms {
+		if !record.Closed {
+			page.Rooms = append(page.Rooms, roomOf(record))
+		}
+	}
+	if found.More {
+		page.Next = found.Rooms[len(found.Rooms)-1].ID
+	}
+	return page, nil
+}
+
+func (s *server) getRoom(r *http.Request) (any, error) {
+	record, err := s.openRoom(r)
+	return roomOf(record), err
+}
+
+func (s *server) getBudget(r *http.Request) (any, error) {
+	record, err := s.openRoom(r)
+	return budgetOf(record.Budget), err
+}
+
+func (s *server) putRoom(r *http.Request) (any, error) {
+	change, err := readBody[RoomChange](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	var isNew bool
+	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+		if isNew = record.Revision == 0 || record.Closed; isNew {
+			record.Reopen(time.Now())
+		}
+		if err := change.apply(record); err != nil {
+			return err
+		}
+		touch(record)
+		if isNew {
+			return s.Cluster.Place(record)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isNew {
+		return created{roomOf(record)}, s.awaitApplied(r.Context(), record)
+	}
+	return roomOf(record), s.awaitApplied(r.Context(), record)
+}
+
+// deleteRoom keeps the record, closed, until its relays have applied that. So a
+// repeat after "pending" still knows whom to wait for.
+func (s *server) deleteRoom(r *http.Request) (any, error) {
+	closed, err := s.update(r, func(record *room.Room) error {
+		record.Close()
+		return nil
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		err = nil
+	}
+	if err != nil || !closed.Closed {
+		return nil, err
+	}
+	// If this fails, the room stays closed until it expires.
+	_ = s.Store.Delete(r.Context(), closed.ID, func(record room.Room) bool {
+		return record.Closed && record.Created.Equal(closed.Created)
+	})
+	return nil, nil
+}
+
+func (s *server) putMember(r *http.Request) (any, error) {
+	m, err := readBody[Member](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	id := r.PathValue("member")
+	if m.ID != "" && m.ID != id {
+		return nil, invalid("id", "differs from the member in the path")
+	}
+	m.ID, m.Role = id, cmp.Or(m.Role, room.Student)
+	var existed bool
+	_, err = s.update(r, func(record *room.Room) error {
+		_, existed = record.Member(id)
+		return record.SetMember(id, m.Name, m.Role)
+	})
+	if existed {
+		return m, err
+	}
+	return created{m}, err
+}
+
+func (s *server) removeMember(r *http.Request) (any, error) {
+	_, err := s.update(r, func(record *room.Room) error {
+		record.RemoveMember(r.PathValue("member"))
+		return nil
+	})
+	return nil, err
+}
+
+func (s *server) setBudget(r *http.Request) (any, error) {
+	change, err := readBody[BudgetChange](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.update(r, func(record *room.Room) error { return change.apply(&record.Budget) })
+	return budgetOf(record.Budget), err
+}
+
+func (s *server) makeToken(r *http.Request) (any, error) {
+	asked, err := readBody[TokenRequest](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	if most := int(MaxTokenTTL.Seconds()); asked.TTLSeconds < 0 || asked.TTLSeconds > most {
+		return nil, invalid("ttl_seconds", "must be from 1 to %d", most)
+	}
+	record, err := s.openRoom(r)
+	if err != nil {
+		return nil, err
+	}
+	m, ok := record.Member(r.PathValue("member"))
+	if !ok {
+		return nil, room.ErrNoMember
+	}
+	ttl := cmp.Or(time.Duration(asked.TTLSeconds)*time.Second, DefaultTokenTTL)
+	expires := time.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
+	signed, err := s.Tokens.Sign(token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: expires})
+	return Token{Token: signed, Expires: expires, URLs: append([]string{}, s.Cluster.JoinURLs(record)...)}, err
+}
+
+// openRoom reads the room that the path names. One that is being deleted is not found.
+func (s *server) openRoom(r *http.Request) (room.Room, error) {
+	record, err := s.Store.Get(r.Context(), r.PathValue("room"))
+	if err == nil && record.Closed {
+		err = store.ErrNotFound
+	}
+	return record, err
+}
+
+// update changes the room that the path names, and waits until that is in force.
+// It waits even if nothing changed, as the call may repeat one that was pending.
+// For the same reason a closed room is "not found" only once its media has ended.
+func (s *server) update(r *http.Request, change store.Change) (room.Room, error) {
+	var wasClosed bool
+	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+		if wasClosed = record.Closed; wasClosed {
+			return nil
+		}
+		touch(record)
+		return change(record)
+	})
+	if err == nil {
+		err = s.awaitApplied(r.Context(), record)
+	}
+	if err == nil && wasClosed {
+		err = store.ErrNotFound
+	}
+	return record, err
+}
+
+func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	if err := s.Cluster.AwaitApplied(ctx, record); err != nil {
+		s.Log.Debug("change is pending", "room", record.ID, "reason", err)
+		return errPending
+	}
+	return nil
+}
+
+// touch puts off the room's expiry.
+func touch(record *room.Room) {
+	if now := time.Now().UTC().Truncate(time.Second); now.Sub(record.Used) > usedPrecision {
+		record.Used = now
+	}
+}
+
+func (c RoomChange) apply(record *room.Room) error {
+	if err := c.Budget.apply(&record.Budget); err != nil {
+		return within("budget", err)
+	}
+	if c.Members == nil {
+		return nil
+	}
+	indexOf := func(id string) int {
+		return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
+	}
+	record.Members = slices.DeleteFunc(record.Members, func(m room.Member) bool { return indexOf(m.ID) < 0 })
+	for i, m := range c.Members {
+		field := fmt.Sprintf("members[%d]", i)
+		if indexOf(m.ID) != i {
+			return invalid(field+".id", "is listed twice")
+		}
+		if err := record.SetMember(m.ID, m.Name, cmp.Or(m.Role, room.Student)); err != nil {
+			return within(field, err)
+		}
+	}
+	return nil
+}
+
+// apply checks each value by itself, in order to name the one that is wrong.
+func (c BudgetChange) apply(b *media.Budget) error {
+	set := func(field string, assign func(*media.Budget)) error {
+		alone := media.DefaultBudget
+		assign(&alone)
+		if err := alone.Validate(); err != nil {
+			return &room.FieldError{Field: field, Problem: err.Error()}
+		}
+		assign(b)
+		return nil
+	}
+	var problems [3]error
+	if c.Ratio != nil {
+		problems[0] = set("ratio", func(b *media.Budget) { b.Ratio = *c.Ratio })
+	}
+	if c.BurstBytes != nil {
+		problems[1] = set("burst_bytes", func(b *media.Budget) { b.BurstBytes = *c.BurstBytes })
+	}
+	if c.MaxAgeMS != nil {
+		ms := min(max(*c.MaxAgeMS, -1), math.MaxInt32) // so that it cannot wrap into range
+		problems[2] = set("max_age_ms", func(b *media.Budget) { b.MaxAge = time.Duration(ms) * time.Millisecond })
+	}
+	return cmp.Or(problems[:]...)
+}
+
+func roomOf(record room.Room) Room {
+	members := make([]Member, len(record.Members))
+	for i, m := range record.Members {
+		members[i] = Member{ID: m.ID, Name: m.Name, Role: m.Role}
+	}
+	return Room{
+		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
+		Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
+	}
+}
+
+func budgetOf(b media.Budget) Budget {
+	return Budget{Ratio: b.Ratio, BurstBytes: b.BurstBytes, MaxAgeMS: int(b.MaxAge.Milliseconds())}
+}

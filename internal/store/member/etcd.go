@@ -1,0 +1,121 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+const (
+	// With these, writes resume about 0.7 s after the leader dies, which leaves a
+	// takeover its time. Halving them risks elections on a busy machine.
+	heartbeat       = 50 * time.Millisecond
+	electionTimeout = 500 * time.Millisecond
+	// quotaBytes is etcd's suggested maximum, and several times what 300,000 rooms need.
+	quotaBytes = 8 << 30
+	// maxStreams is per connection, and so per node. A takeover and a burst of
+	// joins, each hedged, must not queue behind calls that wait for a dead leader.
+	maxStreams = 1 << 16
+	// walFiles of 64 MB each are kept; recovery needs only those since the last snapshot.
+	walFiles = 2
+)
+
+func dataDir(dir string) string { return filepath.Join(dir, "etcd") }
+
+func peerURLs(members map[string]string) (types.URLsMap, error) {
+	urls := map[string]string{}
+	for name, address := range members {
+		urls[name] = "https://" + address
+	}
+	return types.NewURLsMapFromStringMap(urls, ",")
+}
+
+// etcdConfig takes etcd's defaults from its embed package. That package cannot run
+// the member, because it binds ports of its own and only for as long as etcd runs.
+func etcdConfig(c Config, log *zap.Logger) (config.ServerConfig, error) {
+	urls, err := peerURLs(c.Members)
+	defaults := embed.NewConfig()
+	return config.ServerConfig{
+		Name:               c.Name,
+		DataDir:            dataDir(c.Dir),
+		PeerURLs:           urls[c.Name],
+		ClientURLs:         urls[c.Name],
+		InitialPeerURLsMap: urls,
+		// Clusters with different keys get different IDs, even at the same addresses.
+		InitialClusterToken: string(c.Keys.Secret("store cluster ID")),
+		NewCluster:          true, // read only if the directory is empty
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile:      c.Keys.Path(pki.NodeCertFile),
+			KeyFile:       c.Keys.Path(pki.NodeKeyFile),
+			TrustedCAFile: c.Keys.Path(pki.CAFile),
+			ServerName:    pki.NodeName,
+		},
+		TickMs:                     uint(heartbeat.Milliseconds()),
+		ElectionTicks:              int(electionTimeout / heartbeat),
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+		QuotaBackendBytes:          quotaBytes,
+		MaxWALFiles:                walFiles,
+		MaxConcurrentStreams:       maxStreams,
+		BackendFreelistType:        bolt.FreelistMapType,
+		Logger:                     log,
+
+		SnapshotCount:               defaults.SnapshotCount,
+		SnapshotCatchUpEntries:      defaults.SnapshotCatchUpEntries,
+		MaxSnapFiles:                defaults.MaxSnapFiles,
+		MaxTxnOps:                   defaults.MaxTxnOps,
+		MaxRequestBytes:             defaults.MaxRequestBytes,
+		MaxLearners:                 defaults.MaxLearners,
+		StrictReconfigCheck:         defaults.StrictReconfigCheck,
+		AuthToken:                   defaults.AuthToken,
+		BcryptCost:                  defaults.BcryptCost,
+		TokenTTL:                    defaults.AuthTokenTTL,
+		DowngradeCheckTime:          defaults.DowngradeCheckTime,
+		WarningApplyDuration:        defaults.WarningApplyDuration,
+		WarningUnaryRequestDuration: defaults.WarningUnaryRequestDuration,
+		V2Deprecation:               defaults.V2DeprecationEffective(),
+		ServerFeatureGate:           defaults.ServerFeatureGate,
+		Metrics:                     defaults.Metrics,
+	}, err
+}
+
+// newZap passes on etcd's errors. Its warnings are dropped: they come in floods
+// while a peer is away, and quote requests, which hold people's names.
+func newZap(log *slog.Logger) *zap.Logger { return zap.New(slogCore{zapcore.ErrorLevel, log}) }
+
+type slogCore struct {
+	zapcore.LevelEnabler
+	log *slog.Logger
+}
+
+func (c slogCore) With([]zapcore.Field) zapcore.Core { return c }
+func (c slogCore) Sync() error                       { return nil }
+
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if c.Enabled(entry.Level) {
+		return checked.AddCore(entry, c)
+	}
+	return checked
+}
+
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	var attrs []slog.Attr
+	for _, field := range fields {
+		if field.Type == zapcore.ErrorType {
+			attrs = append(attrs, slog.Any("error", field.Interface))
+		}
+	}
+	c.log.LogAttrs(context.Background(), slog.LevelError, "etcd: "+entry.Message, attrs...)
+	return nil
+}

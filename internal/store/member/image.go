@@ -1,0 +1,186 @@
+package member
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+// An image is a member's whole state: its log's identity, snapshot and hard state,
+// the number of entries, the entries, and then the database to the end.
+const (
+	imagePath  = "/brightrelay/v1/image"
+	barrierKey = "brightrelay/barrier"
+	// barrierTimeout is short because a write sent to a dead leader is never answered.
+	barrierTimeout = time.Second
+	// stallTimeout ends a transfer in which the other side has been paused or cut off.
+	stallTimeout = 3 * time.Second
+)
+
+// serveImage sends this member's state. With ?live it first commits a write. The
+// asker has no vote in that, so the write follows every entry that the asker
+// acknowledged before it stopped, and every term in which its vote elected a leader.
+func (m *Member) serveImage(w http.ResponseWriter, r *http.Request) {
+	m.disk.RLock()
+	image, err := m.openImage(r.Context(), r.URL.Query().Has("live"))
+	m.disk.RUnlock()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer image.database.Close() //nolint:errcheck // only read
+	if err := image.send(progressWriter{w}); err != nil {
+		panic(http.ErrAbortHandler) // so that the asker cannot take a part for the whole
+	}
+}
+
+type image struct {
+	log      *raftLog
+	database interface {
+		io.WriterTo
+		io.Closer
+	}
+}
+
+// openImage needs the disk lock. The image stays as it is after that is released.
+func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
+	etcd, dir := m.etcd.Load(), dataDir(m.config.Dir)
+	if etcd == nil {
+		if live {
+			return image{}, errors.New("this member is not running")
+		}
+		log, path, err := readStopped(dir)
+		if err != nil {
+			return image{}, err
+		}
+		data, err := copyOf(path, m.config.Dir)
+		return image{log, data}, err
+	}
+	if live {
+		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+		defer cancel()
+		if _, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
+			return image{}, fmt.Errorf("no quorum: %w", err)
+		}
+	}
+	applied := etcd.AppliedIndex()
+	snapshot := etcd.Backend().Snapshot()
+	log, err := readLog(dir, applied)
+	if err != nil {
+		return image{}, errors.Join(err, snapshot.Close())
+	}
+	return image{log, snapshot}, nil
+}
+
+// copyOf returns a nameless copy of a file that etcd may soon start on.
+func copyOf(path, dir string) (*os.File, error) {
+	original, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer original.Close() //nolint:errcheck // only read
+	file, err := os.CreateTemp(dir, "image")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, original)
+	}
+	if err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (i image) send(w io.Writer) error {
+	buffered := bufio.NewWriterSize(w, 256<<10)
+	messages := []proto.Message{i.log.identity, i.log.start, i.log.state, wrapperspb.Int64(int64(len(i.log.entries)))}
+	for _, entry := range i.log.entries {
+		messages = append(messages, entry)
+	}
+	for _, message := range messages {
+		if _, err := protodelim.MarshalTo(buffered, message); err != nil {
+			return err
+		}
+	}
+	if _, err := i.database.WriteTo(struct{ io.Writer }{buffered}); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+// receiveImage returns an image's log, and copies its database to a writer.
+func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
+	buffered := bufio.NewReaderSize(r, 256<<10)
+	log := &raftLog{identity: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+	count := &wrapperspb.Int64Value{}
+	for _, message := range []proto.Message{log.identity, log.start, log.state, count} {
+		if err := protodelim.UnmarshalFrom(buffered, message); err != nil {
+			return nil, err
+		}
+	}
+	for range count.Value {
+		entry := &raftpb.Entry{}
+		if err := protodelim.UnmarshalFrom(buffered, entry); err != nil {
+			return nil, err
+		}
+		log.entries = append(log.entries, entry)
+	}
+	_, err := buffered.WriteTo(database)
+	return log, err
+}
+
+// call makes a request of another member, and returns the body of a success.
+func (m *Member) call(ctx context.Context, method, name, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+m.config.Members[name]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := m.peers.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+		return nil, errors.Join(fmt.Errorf("%s: %q", name, reason), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// progressWriter fails when the reader stalls. An open snapshot of the database
+// would keep etcd from reusing its pages.
+type progressWriter struct{ w http.ResponseWriter }
+
+func (p progressWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	return p.w.Write(data)
+}
+
+// progressReader puts off a timer for as long as data comes.
+type progressReader struct {
+	r     io.Reader
+	stall *time.Timer
+}
+
+func (p progressReader) Read(data []byte) (int, error) {
+	p.stall.Reset(stallTimeout)
+	defer p.stall.Stop()
+	return p.r.Read(data)
+}

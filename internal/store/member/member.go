@@ -1,0 +1,236 @@
+// Package member runs one embedded etcd member behind a single mutual-TLS port.
+//
+// Raft assumes that a member never forgets what it has acknowledged, and nothing on
+// a disk shows that it is an old copy. So a member of several never trusts its own
+// disk: before etcd starts, it takes a state that is known to hold every
+// acknowledged write (recover.go). Its identity and the membership stay as they
+// are, so a crash at any point of this leaves nothing to undo.
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+// Config describes one member.
+type Config struct {
+	Name     string
+	Members  map[string]string // name to advertised host:port
+	Listener net.Listener
+	Dir      string
+	Keys     *pki.Keys
+	Log      *slog.Logger
+}
+
+// Member is an etcd member that is catching up or running.
+type Member struct {
+	config Config
+	zap    *zap.Logger
+	peers  *http.Client
+	server *http.Server
+	lock   *fileutil.LockedFile
+
+	// disk is held for reading while the files are read, and for writing while
+	// they are replaced and etcd starts on them.
+	disk     sync.RWMutex
+	stopped  func() diskState // the disk as it was found, which lasts until etcd starts
+	etcd     atomic.Pointer[running]
+	notReady atomic.Pointer[error]
+
+	stop   context.CancelFunc
+	done   chan struct{}
+	failed chan error
+}
+
+// running is a started etcd and its handlers.
+type running struct {
+	*etcdserver.EtcdServer
+	raft    http.Handler
+	clients *grpc.Server
+}
+
+// Start returns at once. The member answers its peers from now on, and clients
+// once it has caught up.
+func Start(c Config) (*Member, error) {
+	lock, err := lockDir(c.Dir)
+	if err != nil {
+		return nil, errors.Join(err, c.Listener.Close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	m := &Member{
+		config: c, zap: newZap(c.Log), lock: lock,
+		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Keys.ClientTLS(), DisableKeepAlives: true}},
+		stop:  stop, done: make(chan struct{}), failed: make(chan error, 1),
+	}
+	m.stopped = sync.OnceValue(m.inspectDisk)
+	m.setNotReady(errors.New("starting"))
+	m.server = &http.Server{
+		Handler:           m.routes(),
+		ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute},
+	}
+	security := c.Keys.ServerTLS()
+	security.NextProtos = []string{"h2", "http/1.1"}
+	go m.server.Serve(tls.NewListener(c.Listener, security)) //nolint:errcheck // ends with Stop
+	go func() {
+		defer close(m.done)
+		if err := m.run(ctx); ctx.Err() == nil {
+			m.setNotReady(err)
+			m.failed <- fmt.Errorf("store member: %w", err)
+		}
+	}()
+	return m, nil
+}
+
+func lockDir(dir string) (*fileutil.LockedFile, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_WRONLY, 0o600)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil, fmt.Errorf("%s is in use by a running node", dir)
+	}
+	return lock, err
+}
+
+// run returns only when ctx ends or the member fails.
+func (m *Member) run(ctx context.Context) error {
+	began := time.Now()
+	if err := m.recoverAndStart(ctx); err != nil {
+		return err
+	}
+	m.setNotReady(errors.New("waiting for a leader"))
+	etcd := m.etcd.Load()
+	for ready := etcd.ReadyNotify(); ; ready = nil {
+		select {
+		case <-ready:
+			m.notReady.Store(nil)
+			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond))
+		case <-etcd.StopNotify():
+			return errors.New("etcd stopped")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// startEtcd needs the disk lock.
+func (m *Member) startEtcd() error {
+	config, err := etcdConfig(m.config, m.zap)
+	if err != nil {
+		return err
+	}
+	server, err := etcdserver.NewServer(config)
+	if err != nil {
+		return err
+	}
+	server.Start()
+	m.etcd.Store(&running{server, etcdhttp.NewPeerHandler(m.zap, server), v3rpc.Server(server, nil, nil)})
+	return nil
+}
+
+func (m *Member) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+statusPath, m.serveStatus)
+	mux.HandleFunc("POST "+imagePath, m.serveImage)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		etcd := m.etcd.Load()
+		isClient := strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+		switch {
+		case etcd != nil && !isClient:
+			etcd.raft.ServeHTTP(w, r)
+		case etcd != nil && m.Ready() == nil && etcd.Lead() != 0:
+			etcd.clients.ServeHTTP(w, r)
+		case isClient:
+			http.Error(w, "this member has no leader", http.StatusServiceUnavailable)
+		default:
+			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
+		}
+	})
+	return mux
+}
+
+// Ready returns nil once the member has caught up, and until then what it waits for.
+func (m *Member) Ready() error {
+	if reason := m.notReady.Load(); reason != nil {
+		return *reason
+	}
+	return nil
+}
+
+func (m *Member) setNotReady(reason error) {
+	err := fmt.Errorf("store member is not ready: %w", reason)
+	m.notReady.Store(&err)
+}
+
+// State is what a member knows of itself.
+type State struct {
+	Leading, HasLeader bool
+	Bytes, QuotaBytes  int64
+}
+
+// State asks no other member.
+func (m *Member) State() State {
+	state := State{QuotaBytes: quotaBytes}
+	if etcd := m.etcd.Load(); etcd != nil {
+		state.Leading, state.HasLeader = etcd.Leader() == etcd.MemberID(), etcd.Lead() != 0
+		state.Bytes = etcd.Backend().Size()
+	}
+	return state
+}
+
+// Failed yields an error if the member stops by itself.
+func (m *Member) Failed() <-chan error { return m.failed }
+
+// Stop hands over the leadership, if the member has it, and stops.
+func (m *Member) Stop() {
+	m.stop()
+	<-m.done
+	m.setNotReady(errors.New("stopped"))
+	etcd := m.etcd.Load()
+	if etcd != nil {
+		handOver(etcd.EtcdServer)
+	}
+	_ = m.server.Close()
+	m.disk.Lock() // waits for an image that is being sent
+	defer m.disk.Unlock()
+	if etcd != nil {
+		etcd.clients.Stop()
+		m.etcd.Store(nil)
+		etcd.HardStop()
+	}
+	_ = m.lock.Close()
+}
+
+// handOver spares the others an election. It tries each in turn, since one may be
+// catching up itself.
+func handOver(etcd *etcdserver.EtcdServer) {
+	for _, other := range etcd.Cluster().Members() {
+		if self := etcd.MemberID(); other.ID != self && etcd.Leader() == self {
+			ctx, cancel := context.WithTimeout(context.Background(), electionTimeout+heartbeat)
+			_ = etcd.MoveLeader(ctx, uint64(self), uint64(other.ID))
+			cancel()
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	surveyPause = 50 * time.Millisecond
+	// waitLogInterval repeats the reason for a wait, which may need an operator.
+	waitLogInterval = 5 * time.Second
+)
+
+// errMisconfigured marks a failure that no waiting will mend.
+var errMisconfigured = errors.New("the store's members differ from those that it was created with")
+
+// recoverAndStart starts etcd once its directory holds every acknowledged write.
+func (m *Member) recoverAndStart(ctx context.Context) error {
+	if err := m.finishReplacing(); err != nil {
+		return err
+	}
+	if len(m.config.Members) == 1 {
+		return m.startAlone()
+	}
+	logged := time.Now()
+	for {
+		d, err := decide(m.config.Name, m.names(), m.survey(ctx))
+		if err == nil && d.donor != "" {
+			err = m.stage(ctx, d)
+		}
+		if err == nil {
+			return m.startFrom(d)
+		}
+		if errors.Is(err, errMisconfigured) {
+			return err
+		}
+		m.setNotReady(err)
+		if time.Since(logged) > waitLogInterval {
+			m.config.Log.Warn("store member is waiting", "reason", err)
+			logged = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(surveyPause + rand.N(surveyPause)):
+		}
+	}
+}
+
+// startAlone has only its own disk to go by. It refuses that of a larger cluster,
+// with which it could never reach a quorum.
+func (m *Member) startAlone() error {
+	m.disk.Lock()
+	defer m.disk.Unlock()
+	if m.stopped().Damaged {
+		return errors.New("the disk is damaged: empty it and restore a backup")
+	}
+	if db, err := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); err == nil && len(db.members) > 1 {
+		return fmt.Errorf("%w: it had %d", errMisconfigured, len(db.members))
+	}
+	return m.startEtcd()
+}
+
+func (m *Member) startFrom(d decision) error {
+	m.disk.Lock()
+	defer m.disk.Unlock()
+	if d.donor == "" {
+		m.config.Log.Info("creating a new store")
+		if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
+			return err
+		}
+		return m.startEtcd()
+	}
+	m.config.Log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
+	if err := errors.Join(os.Rename(m.stagingDir(), m.stagedDir()), syncDirs(m.config.Dir)); err != nil {
+		return err
+	}
+	if err := m.finishReplacing(); err != nil {
+		return err
+	}
+	return m.startEtcd()
+}
+
+// A new state is built in stagingDir, and counts once it is renamed to stagedDir.
+func (m *Member) stagingDir() string { return filepath.Join(m.config.Dir, "staging") }
+func (m *Member) stagedDir() string  { return filepath.Join(m.config.Dir, "staged") }
+
+// finishReplacing moves a staged state into place. It is safe to interrupt.
+func (m *Member) finishReplacing() error {
+	if _, err := os.Stat(m.stagedDir()); err != nil {
+		return nil //nolint:nilerr // nothing is staged
+	}
+	if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(m.stagedDir(), dataDir(m.config.Dir)), syncDirs(m.config.Dir))
+}
+
+// stage builds this member's next directory from the donor's state.
+func (m *Member) stage(ctx context.Context, d decision) error {
+	dir := m.stagingDir()
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(datadir.ToSnapDir(dir), 0o700)); err != nil {
+		return err
+	}
+	log, err := m.download(ctx, d, datadir.ToBackendFileName(dir))
+	if err != nil {
+		return fmt.Errorf("copying the state of %s: %w", d.donor, err)
+	}
+	db, err := readDatabase(datadir.ToBackendFileName(dir))
+	if err != nil {
+		return err
+	}
+	if err := log.covers(db); err != nil {
+		return err
+	}
+	id, err := m.ownID(db)
+	if err != nil {
+		return err
+	}
+	log.identity = &pb.Metadata{NodeID: &id, ClusterID: log.identity.ClusterID}
+	// A vote for itself stands in for whichever vote it has forgotten. After a cold
+	// start the term is a new one, which unseats a leader that remembers too much.
+	log.state = &raftpb.HardState{
+		Term:   new(max(d.term, log.diskState().Term)),
+		Vote:   &id,
+		Commit: new(max(log.state.GetCommit(), db.applied)),
+	}
+	if err := log.write(dir); err != nil {
+		return err
+	}
+	return syncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
+}
+
+func (m *Member) download(ctx context.Context, d decision, database string) (*raftLog, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	path, patience := imagePath, time.Minute // a stopped donor checks and copies its disk first
+	if d.live {
+		path, patience = imagePath+"?live", barrierTimeout+stallTimeout
+	}
+	stall := time.AfterFunc(patience, cancel)
+	defer stall.Stop()
+	body, err := m.call(ctx, http.MethodPost, d.donor, path)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close() //nolint:errcheck // only read
+	file, err := os.OpenFile(database, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	log, err := receiveImage(progressReader{body, stall}, file)
+	return log, errors.Join(err, file.Sync(), file.Close())
+}
+
+// ownID finds this member among a database's, and checks that they are those configured.
+func (m *Member) ownID(db database) (uint64, error) {
+	if len(db.members) < len(m.config.Members) && db.applied <= uint64(len(db.members)) {
+		return 0, errors.New("the new store is still adding its members")
+	}
+	var found []string
+	var id uint64
+	matches := len(db.members) == len(m.config.Members)
+	for _, member := range db.members {
+		found = append(found, fmt.Sprintf("%s=%s", member.Name, member.PeerURLs))
+		matches = matches && m.isConfigured(member)
+		if member.Name == m.config.Name {
+			id = uint64(member.ID)
+		}
+	}
+	if !matches {
+		return 0, fmt.Errorf("%w: %v", errMisconfigured, found)
+	}
+	return id, nil
+}
+
+func (m *Member) isConfigured(member membership.Member) bool {
+	return slices.Equal(member.PeerURLs, []string{"https://" + m.config.Members[member.Name]})
+}
+
+func syncDirs(dirs ...string) error {
+	for _, dir := range dirs {
+		file, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

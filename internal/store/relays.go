@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// Relay is a node's entry in the registry. Every node watches every entry, so
+// it must not be rewritten often.
+type Relay struct {
+	Name     string    `json:"name"`
+	Zone     string    `json:"zone,omitempty"`
+	URL      string    `json:"url"`       // where clients reach it
+	PeerAddr string    `json:"peer_addr"` // where other nodes reach it
+	Capacity int       `json:"capacity"`  // in outgoing video streams
+	Draining bool      `json:"draining,omitempty"`
+	Started  time.Time `json:"started"`
+}
+
+const relayVersion = 1
+
+type storedRelay struct {
+	Version int `json:"v"`
+	Relay
+}
+
+// UpdateRelay changes a relay's entry. If there is none, change gets one with only Name set.
+func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay) error) (Relay, error) {
+	if err := room.ValidateID("relay", name); err != nil {
+		return Relay{}, err
+	}
+	var relay Relay
+	key := relayPrefix + name
+	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) (_ []*pb.RequestOp, err error) {
+		relay = Relay{Name: name}
+		if current[0] != nil {
+			if relay, err = decodeRelay(current[0]); err != nil {
+				return nil, err
+			}
+		}
+		if err := change(&relay); err != nil {
+			return nil, err
+		}
+		value, err := json.Marshal(storedRelay{relayVersion, relay})
+		if err != nil || bytes.Equal(value, current[0].GetValue()) {
+			return nil, err
+		}
+		return []*pb.RequestOp{putOp(key, value)}, nil
+	})
+	return relay, err
+}
+
+// DeleteRelay removes a relay's entry, if it has one.
+func (s *Store) DeleteRelay(ctx context.Context, name string) error {
+	key := relayPrefix + name
+	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, nil
+		}
+		return []*pb.RequestOp{deleteOp(key)}, nil
+	})
+	return err
+}
+
+// Relays returns the registry, by name.
+func (s *Store) Relays(ctx context.Context) ([]Relay, error) {
+	return readAll(ctx, s, relayPrefix, decodeRelay)
+}
+
+// WatchRelays is WatchAssigned for the registry.
+func (s *Store) WatchRelays(ctx context.Context, apply func(Batch[Relay])) {
+	watch(ctx, s, relayPrefix, decodeRelay, apply)
+}
+
+func decodeRelay(kv *mvccpb.KeyValue) (Relay, error) {
+	var stored storedRelay
+	if err := json.Unmarshal(kv.Value, &stored); err != nil {
+		return Relay{}, fmt.Errorf("store: %s: %w", kv.Key, err)
+	}
+	if stored.Version != relayVersion {
+		return Relay{}, fmt.Errorf("store: %s has version %d, and this program reads version %d",
+			kv.Key, stored.Version, relayVersion)
+	}
+	return stored.Relay, nil
+}

@@ -1,0 +1,37 @@
+package store
+
+import "sync/atomic"
+
+type counters struct {
+	hedges, conflicts, unavailable, resets atomic.Uint64
+}
+
+// Stats counts what has happened since Open, and describes the embedded member.
+type Stats struct {
+	Hedges      uint64 // calls sent again because a member refused or was slow
+	Conflicts   uint64 // writes planned again because another got in first
+	Unavailable uint64 // calls that gave up
+	WatchResets uint64 // full reads made by watches
+
+	Embedded          bool
+	CaughtUp, Leading bool
+	HasLeader         bool
+	Bytes, QuotaBytes int64
+}
+
+// Stats asks no other node.
+func (s *Store) Stats() Stats {
+	stats := Stats{
+		Hedges:      s.counters.hedges.Load(),
+		Conflicts:   s.counters.conflicts.Load(),
+		Unavailable: s.counters.unavailable.Load(),
+		WatchResets: s.counters.resets.Load(),
+	}
+	if s.member != nil {
+		state := s.member.State()
+		stats.Embedded, stats.CaughtUp = true, s.member.Ready() == nil
+		stats.Leading, stats.HasLeader = state.Leading, state.HasLeader
+		stats.Bytes, stats.QuotaBytes = state.Bytes, state.QuotaBytes
+	}
+	return stats
+}

@@ -1,0 +1,115 @@
+// Package storetest runs stores inside a test's process.
+package storetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// readyTimeout is generous, for a busy machine under the race detector.
+const readyTimeout = time.Minute
+
+// New returns a store of one member that is ready.
+func New(t testing.TB) *store.Store { return NewCluster(t, 1).Stores[0] }
+
+// Cluster is a store whose members are named n0, n1 and so on.
+type Cluster struct {
+	Stores  []*store.Store // nil while stopped
+	Keys    *pki.Keys
+	Members map[string]string
+
+	t     testing.TB
+	dir   string
+	ports []*port
+}
+
+// NewCluster starts the members and waits until all are ready.
+func NewCluster(t testing.TB, size int) *Cluster {
+	t.Helper()
+	c := &Cluster{Stores: make([]*store.Store, size), Members: map[string]string{}, t: t, dir: t.TempDir()}
+	var err error
+	if c.Keys, err = pki.Generate(filepath.Join(c.dir, "keys")); err != nil {
+		t.Fatal(err)
+	}
+	for i := range size {
+		c.ports = append(c.ports, newPort(t))
+		c.Members[name(i)] = c.ports[i].Addr().String()
+	}
+	t.Cleanup(func() {
+		for i := range size {
+			c.Stop(i)
+		}
+	})
+	for i := range size {
+		c.Start(i)
+	}
+	c.AwaitReady()
+	return c
+}
+
+func name(i int) string { return fmt.Sprint("n", i) }
+
+// Dir is a member's data directory.
+func (c *Cluster) Dir(i int) string { return filepath.Join(c.dir, name(i)) }
+
+// Start starts a stopped member, and does not wait for it.
+func (c *Cluster) Start(i int) {
+	c.t.Helper()
+	c.Stores[i] = c.open(name(i), c.ports[i].lend(), c.Dir(i))
+}
+
+// Client returns a store that embeds no member.
+func (c *Cluster) Client() *store.Store {
+	s := c.open("client", nil, "")
+	c.t.Cleanup(s.Close)
+	return s
+}
+
+func (c *Cluster) open(name string, listener net.Listener, dir string) *store.Store {
+	s, err := store.Open(store.Config{
+		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys,
+		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return s
+}
+
+// Stop stops a member, if it runs.
+func (c *Cluster) Stop(i int) {
+	if c.Stores[i] != nil {
+		c.Stores[i].Close()
+		c.Stores[i] = nil
+	}
+}
+
+// AwaitReady waits for every member that is not stopped.
+func (c *Cluster) AwaitReady() {
+	c.t.Helper()
+	for _, s := range c.Stores {
+		if s != nil {
+			AwaitReady(c.t, s)
+		}
+	}
+}
+
+// AwaitReady fails the test unless the store gets ready.
+func AwaitReady(t testing.TB, s *store.Store) {
+	t.Helper()
+	deadline := time.Now().Add(readyTimeout)
+	for err := s.Ready(context.Background()); err != nil; err = s.Ready(context.Background()) {
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

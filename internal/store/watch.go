@@ -1,0 +1,178 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	rewatchPause = 100 * time.Millisecond
+	// progressInterval keeps a quiet watch's revision ahead of compaction, so
+	// that it can resume after a break without reading everything again.
+	progressInterval = sweepInterval / 3
+)
+
+// Batch is one step of a watch: all that happened up to Revision.
+type Batch[T any] struct {
+	// Reset says that Put is the whole set, and replaces what the watcher holds.
+	// The first batch is a Reset, and so is the first after a long break.
+	Reset    bool
+	Put      []T
+	Gone     []string // IDs that left the set; none of them is in Put
+	Revision int64
+}
+
+// watch follows a prefix on a majority of the members at once. A paused member is
+// silent and nothing more, but any majority includes one that is in the quorum.
+func watch[T any](ctx context.Context, s *Store, prefix string, decode decoder[T], apply func(Batch[T])) {
+	for ; ctx.Err() == nil; sleep(ctx, rewatchPause) {
+		snapshot, err := s.readPrefix(ctx, prefix)
+		if err != nil {
+			continue
+		}
+		s.counters.resets.Add(1)
+		w := &watcher[T]{store: s, prefix: prefix, decode: decode, apply: apply}
+		events := make([]*mvccpb.Event, len(snapshot.Kvs))
+		for i, kv := range snapshot.Kvs {
+			events[i] = &mvccpb.Event{Kv: kv}
+		}
+		w.deliver(Batch[T]{Reset: true, Revision: snapshot.Header.Revision}, events)
+		w.follow(ctx)
+	}
+}
+
+type watcher[T any] struct {
+	store  *Store
+	prefix string
+	decode decoder[T]
+	apply  func(Batch[T])
+	seen   atomic.Int64 // everything up to this revision has been applied
+}
+
+// follow returns when ctx ends, or when the store has dropped history that is needed.
+func (w *watcher[T]) follow(ctx context.Context) {
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses := make(chan *pb.WatchResponse)
+	endpoints, first := w.store.endpoints, int(w.store.preferred.Load())
+	for i := range len(endpoints)/2 + 1 {
+		streams.Go(func() {
+			for ; ctx.Err() == nil; sleep(ctx, rewatchPause) {
+				_ = w.stream(ctx, endpoints[(first+i)%len(endpoints)], responses) // any failure is retried
+			}
+		})
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case response := <-responses:
+			if response.CompactRevision > w.seen.Load()+1 {
+				return
+			}
+			w.receive(response)
+		}
+	}
+}
+
+// stream passes on one member's responses, which have no gaps, until it fails.
+func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *pb.WatchResponse) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(e.conn).Watch(
+		metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+	if err != nil {
+		return err
+	}
+	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(w.prefix), RangeEnd: prefixEnd(w.prefix), StartRevision: w.seen.Load() + 1,
+	}}})
+	if err != nil {
+		return err
+	}
+	if e.name != "" { // older external etcds may report progress ahead of their events
+		go askForProgress(ctx, stream)
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case responses <- response:
+		case <-ctx.Done():
+		}
+		if response.Canceled {
+			return errors.New(response.CancelReason)
+		}
+	}
+}
+
+func askForProgress(ctx context.Context, stream pb.Watch_WatchClient) {
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	for sleep(ctx, progressInterval) && stream.Send(request) == nil {
+	}
+}
+
+// receive applies what no other stream has brought yet.
+func (w *watcher[T]) receive(response *pb.WatchResponse) {
+	if response.Created || response.Canceled {
+		return
+	}
+	seen, events := w.seen.Load(), response.Events
+	if len(events) == 0 {
+		w.seen.Store(max(seen, response.Header.Revision))
+		return
+	}
+	for len(events) > 0 && events[0].Kv.ModRevision <= seen {
+		events = events[1:]
+	}
+	if len(events) > 0 {
+		w.deliver(Batch[T]{Revision: events[len(events)-1].Kv.ModRevision}, events)
+	}
+}
+
+// deliver applies the last event of each key. A record that cannot be read is
+// gone, so that a relay never goes on serving the one before it.
+func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
+	last := make(map[string]*mvccpb.Event, len(events))
+	for _, event := range events {
+		last[string(event.Kv.Key)] = event
+	}
+	for _, event := range events {
+		if last[string(event.Kv.Key)] != event {
+			continue
+		}
+		if event.Type == mvccpb.Event_PUT {
+			value, err := w.decode(event.Kv)
+			if err == nil {
+				batch.Put = append(batch.Put, value)
+				continue
+			}
+			w.store.log.Error("unreadable record", "error", err)
+		}
+		batch.Gone = append(batch.Gone, string(event.Kv.Key[len(w.prefix):]))
+	}
+	w.apply(batch)
+	w.seen.Store(batch.Revision)
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
