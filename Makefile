@@ -1,0 +1,57 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+# Each tool with its own go.mod keeps its dependencies out of the product's.
+MODULES := . $(patsubst %/go.mod,%,$(wildcard tools/*/go.mod))
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
+# CI sets this to -race.
+TESTFLAGS ?=
+
+.PHONY: build test test-go test-web browsers lint lint-go lint-web cross release clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/brightrelay ./cmd/brightrelay
+
+test: test-go test-web
+
+test-go:
+	set -e; for module in $(MODULES); do go -C $$module test $(TESTFLAGS) ./...; done
+
+test-web: browsers web/node_modules
+	cd web && npm test
+
+browsers:
+	@tools/install-browsers
+
+web/node_modules: web/package-lock.json
+	@command -v npm >/dev/null || { echo "Install Node.js 20 or later, with npm." >&2; exit 1; }
+	cd web && npm ci --no-audit --no-fund
+	touch $@
+
+lint: lint-go lint-web
+
+lint-go: $(GOLANGCI_LINT)
+	set -e; for module in $(MODULES); do (cd $$module; $(GOLANGCI_LINT) run ./...); done
+
+lint-web: web/node_modules
+	cd web && npm run check
+
+$(GOLANGCI_LINT):
+	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+cross:
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/brightrelay
+
+release: $(PLATFORMS:%=dist/brightrelay-$(VERSION)-%.tar.gz)
+
+.PHONY: always
+dist/brightrelay-$(VERSION)-%.tar.gz: always
+	rm -rf $(@:.tar.gz=) && mkdir -p $(@:.tar.gz=)
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
+		go build -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/brightrelay ./cmd/brightrelay
+	cp -R README.md docs deploy $(@:.tar.gz=)
+	tar -C dist -czf $@ $(notdir $(@:.tar.gz=))
+	rm -rf $(@:.tar.gz=)
+
+clean:
+	rm -rf bin dist web/node_modules
