@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+func TestStandbyCarriesMediaOnlyOnceActivated(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(true)
+	a, b := r.pair(room)
+	a.speak()
+	r.until("the drop", func() bool { return r.counted(DroppedInactive) == 1 })
+	if _, carries := a.session.Stats(); carries || r.engine.Status()[0].Streams != 0 {
+		t.Error("a standby carries media")
+	}
+	room.Activate()
+	r.hears(b, a)
+	r.hears(a, b)
+	if status := r.engine.Status()[0]; status.Streams != 2 || status.Sessions != 2 || status.Rooms != 1 {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestNothingLeavesForAClosedSession(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	a.speak()
+	b.session.Close()
+	for len(b.conn.Receive(r.inbox)) > 0 {
+		continue
+	}
+	for range 20 {
+		a.speak()
+		b.send(b.check())
+		time.Sleep(2 * time.Millisecond)
+	}
+	r.until("the checks", func() bool { return r.counted(DroppedUnknownSender) == 20 })
+	if got := b.conn.Receive(r.inbox); len(got) > 0 {
+		t.Errorf("%d packets came", len(got))
+	}
+}
+
+func TestBadPacketsAreCountedAndDisturbNobody(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	stranger := r.socket()
+	for _, c := range []struct {
+		want Counter
+		send func()
+	}{
+		{DroppedMalformed, func() { a.send([]byte("\xffjunk")) }},
+		{DroppedMalformed, func() { a.send([]byte{0x8f, 96, 0}) }},
+		{DroppedMalformed, func() { a.send(a.check()[:30]) }},
+		{DroppedUnknownSender, func() { a.sendFrom(stranger, a.audio(speech)) }},
+		{DroppedUnauthenticated, func() { a.send(append(a.audio(speech), 0)) }},
+		{DroppedUnauthenticated, func() {
+			_, check := transport.NewCheck(a.answer.ICE, transport.Credentials{Ufrag: a.offer.ICE.Ufrag, Password: "wrong"})
+			a.sendFrom(stranger, check)
+		}},
+		{DroppedReplayed, func() {
+			packet := bytes.Clone(a.audio(speech))
+			a.send(packet)
+			a.send(packet)
+		}},
+		{DroppedUnknownSSRC, func() { a.send(a.seal(wire.RTP{SSRC: b.answer.Tracks.Audio}, 1, speech)) }},
+		{DroppedOversized, func() { a.send(a.audio(make([]byte, wire.MaxPacket))) }},
+		{DroppedOversized, func() {
+			conn := must(net.Dial("udp", a.offer.Candidates[0].String()))
+			defer conn.Close()
+			must(conn.Write(make([]byte, 9000)))
+		}},
+		{DroppedDTLS, func() { a.send([]byte{21, 254, 253}) }},
+		{DroppedAddressInUse, func() { b.sendFrom(a.conn, b.check()) }},
+	} {
+		before := r.counted(c.want)
+		a.speak()
+		c.send()
+		r.until(c.want.String(), func() bool { return r.counted(c.want) > before })
+		r.hears(b, a)
+		r.hears(a, b)
+	}
+	if got := stranger.Receive(r.inbox); len(got) > 0 {
+		t.Error("a stranger got an answer")
+	}
+}
+
+func TestMediaFollowsANewAddressButNotARecording(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	recording := [][]byte{b.check(), bytes.Clone(b.audio(speech))}
+	recorder := r.socket()
+	for _, conn := range []*udp.Conn{b.conn, recorder} {
+		for _, datagram := range recording {
+			b.sendFrom(conn, datagram)
+		}
+		r.hears(b, a)
+	}
+	r.until("the replay", func() bool { return r.counted(DroppedReplayed) == 1 })
+	r.hears(b, a)
+	for _, p := range recorder.Receive(r.inbox) {
+		if transport.Classify(p.Data) != transport.STUN {
+			t.Fatal("the recorder was sent media")
+		}
+	}
+
+	b.conn = r.socket()
+	b.send(b.check())
+	r.hears(a, b)
+	r.hears(b, a)
+	if got := r.counted(AddressChanges); got != 1 {
+		t.Errorf("%d changes of address", got)
+	}
+}
+
+func TestPacketsThatWaitedThroughAPauseAreDropped(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.engine.shards[0].call(func() {
+		for range 5 {
+			a.speak()
+		}
+		time.Sleep(maxWait + 50*time.Millisecond)
+		if r.engine.Overdue() < maxWait {
+			t.Error("the stall does not show")
+		}
+	})
+	r.until("the drops", func() bool { return r.counted(DroppedStale) >= 5 })
+	if b.audioReceived != 0 || r.engine.Stats().Lateness.Sum < maxWait {
+		t.Errorf("%d packets were forwarded; lateness %v", b.audioReceived, r.engine.Stats().Lateness)
+	}
+	r.hears(b, a)
+}
+
+func TestWrongCertificateFailsTheSession(t *testing.T) {
+	r := newRig(t, 1)
+	c := r.open(r.room(false), "c")
+	c.answer.Fingerprint = must(transport.NewIdentity()).Fingerprint
+	if err := c.negotiate(); err != nil {
+		t.Fatal(err)
+	}
+	if event := c.attempt(); event.Kind != Failed || !errors.Is(event.Err, transport.ErrFingerprint) {
+		t.Errorf("%+v", event)
+	}
+}
+
+func TestSilentSessionsTimeOutAndLeaveNothingBehind(t *testing.T) {
+	r := newRig(t, 1)
+	room, s := r.room(false), r.engine.shards[0]
+	a, b := r.pair(room)
+	absent := r.open(room, "absent")
+	s.call(func() {
+		s.sweep(udp.Now() + time.Minute)
+		if left := len(s.byAddr) + len(s.byUfrag) + len(s.active) + len(room.open); left != 0 {
+			t.Errorf("%d entries are left", left)
+		}
+	})
+	for c, want := range map[*client]error{a: ErrConsentExpired, b: ErrConsentExpired, absent: ErrConnectTimeout} {
+		if event := <-c.events; event.Kind != Failed || !errors.Is(event.Err, want) {
+			t.Errorf("%+v, want %v", event, want)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type outcome struct {
+	keys Keys
+	err  error
+}
+
+// side is one end of a handshake in memory.
+type side struct {
+	identity  *Identity
+	handshake atomic.Pointer[Handshake]
+	done      chan outcome
+	sent      atomic.Int64
+}
+
+func newSide(t testing.TB) *side {
+	identity, err := NewIdentity()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &side{identity: identity, done: make(chan outcome, 1)}
+}
+
+func (s *side) start(t testing.TB, relay bool, peer *side, expected Fingerprint, lose func() bool) {
+	h := StartHandshake(HandshakeConfig{
+		Identity: s.identity, Peer: expected, Relay: relay, Workers: make(chan struct{}, 1),
+		Send: func(datagram []byte) {
+			s.sent.Add(1)
+			if h := peer.handshake.Load(); h != nil && !lose() {
+				h.Receive(datagram)
+			}
+		},
+		Done: func(keys Keys, err error) { s.done <- outcome{keys, err} },
+	})
+	s.handshake.Store(h)
+	t.Cleanup(h.Close)
+}
+
+func never() bool { return false }
+
+func TestHandshakeAgreesOnKeysThroughLoss(t *testing.T) {
+	var pairs [][2]*side
+	for seed := range uint64(20) {
+		lossy := func(stream uint64) func() bool {
+			random := rand.New(rand.NewPCG(seed, stream))
+			return func() bool { return random.Float64() < 0.3 }
+		}
+		relay, client := newSide(t), newSide(t)
+		client.start(t, false, relay, relay.identity.Fingerprint, lossy(0))
+		relay.start(t, true, client, client.identity.Fingerprint, lossy(1))
+		pairs = append(pairs, [2]*side{relay, client})
+	}
+	for _, pair := range pairs {
+		relay, client := <-pair[0].done, <-pair[1].done
+		if relay.err != nil || client.err != nil {
+			t.Fatal(relay.err, client.err)
+		}
+		if relay.keys.Send != client.keys.Receive || relay.keys.Receive != client.keys.Send || relay.keys.Send == relay.keys.Receive {
+			t.Error("the keys do not match")
+		}
+	}
+}
+
+func TestCopiesDoNotFeedOnEachOther(t *testing.T) {
+	relay, client := newSide(t), newSide(t)
+	start := time.Now()
+	client.start(t, false, relay, relay.identity.Fingerprint, never)
+	relay.start(t, true, client, client.identity.Fingerprint, never)
+	<-client.done
+	time.Sleep(3 * retransmitInterval)
+	flights := 2 + int64(time.Since(start)/retransmitInterval)
+	if r, c := relay.sent.Load(), client.sent.Load(); r+c > 3*relayCopies*flights {
+		t.Errorf("the relay sent %d datagrams and the client %d", r, c)
+	}
+}
+
+func TestWrongCertificateIsRefusedByEitherSide(t *testing.T) {
+	for _, relayChecks := range []bool{true, false} {
+		checker, other := newSide(t), newSide(t)
+		other.start(t, !relayChecks, checker, checker.identity.Fingerprint, never)
+		checker.start(t, relayChecks, other, newSide(t).identity.Fingerprint, never)
+		if got := <-checker.done; !errors.Is(got.err, ErrFingerprint) {
+			t.Errorf("relay checks %v: %v", relayChecks, got.err)
+		}
+	}
+}
+
+func TestStrayDatagramsDoNotEndAHandshake(t *testing.T) {
+	relay, client := newSide(t), newSide(t)
+	relay.start(t, true, client, client.identity.Fingerprint, never)
+	for _, junk := range [][]byte{{22, 0}, {23, 254, 253, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 9}, {47, 1, 2, 3}} {
+		relay.handshake.Load().Receive(junk)
+	}
+	client.start(t, false, relay, relay.identity.Fingerprint, never)
+	if got := <-relay.done; got.err != nil {
+		t.Error(got.err)
+	}
+}
+
+func TestClosedHandshakeReportsAnError(t *testing.T) {
+	relay, absent := newSide(t), newSide(t)
+	relay.start(t, true, absent, absent.identity.Fingerprint, never)
+	relay.handshake.Load().Close()
+	if got := <-relay.done; got.err == nil || !relay.handshake.Load().Ended() {
+		t.Error("it succeeded or goes on")
+	}
+}

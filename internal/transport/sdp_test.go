@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"net/netip"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+var (
+	sampleOffer = &Offer{
+		Version: 3, ICE: Credentials{"relay", "password"}, Fingerprint: "sha-256 AB:CD",
+		Candidates: []netip.AddrPort{addr(4000), netip.MustParseAddrPort("127.0.0.1:4000")},
+		Slots: []Slot{
+			{StreamID: "ana", Tracks: media.Tracks{Audio: 11, Video: 12, VideoRTX: 13}},
+			{},
+			{StreamID: "ben", Tracks: media.Tracks{Audio: 4294967295}},
+		},
+	}
+	sampleAnswer = &Answer{
+		ICE: Credentials{"client", "secret"}, Fingerprint: "sha-256 01:EF",
+		Tracks: media.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
+	}
+)
+
+func TestOfferSurvivesWritingAndReading(t *testing.T) {
+	if got, err := ParseOffer(sampleOffer.Marshal()); err != nil || !reflect.DeepEqual(got, sampleOffer) {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestAnswersAsClientsWriteThem(t *testing.T) {
+	for name, edit := range map[string]*strings.Replacer{
+		"unchanged":        strings.NewReplacer(),
+		"bare line feeds":  strings.NewReplacer("\r\n", "\n"),
+		"other case":       strings.NewReplacer("sha-256 01:EF", "SHA-256 01:ef"),
+		"RTX listed first": strings.NewReplacer("ssrc:22", "ssrc:23", "ssrc:23", "ssrc:22"),
+	} {
+		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), 3); err != nil || *got != *sampleAnswer {
+			t.Errorf("%s: %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestBadAnswerIsRefusedWithItsCause(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"v=0", "hello", "SDP answer"},
+		{"setup:passive", "setup:active", "a=setup:passive"},
+		{"sha-256", "sha-1", "fingerprint"},
+		{"a=ice-pwd", "a=other", "ice-pwd"},
+		{"m=audio", "m=video", "m-line 0 is not audio"},
+		{"SAVPF 96 97", "SAVPF 100", "payload type 96"},
+		{"ssrc:21", "ssrc:4294967296", "bad SSRC"},
+		{"a=ssrc:21", "a=other:21", "needs one a=ssrc"},
+		{"a=ssrc:23", "a=ssrc:24", "simulcast"},
+	} {
+		_, err := ParseAnswer(strings.Replace(sampleAnswer.Marshal(sampleOffer), c.old, c.new, 1), 3)
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: %v", c.new, err)
+		}
+	}
+	if _, err := ParseAnswer(sampleAnswer.Marshal(sampleOffer), 2); err == nil {
+		t.Error("an answer to another offer was accepted")
+	}
+}
+
+func FuzzSDP(f *testing.F) {
+	f.Add(sampleOffer.Marshal())
+	f.Add(sampleAnswer.Marshal(&Offer{}))
+	f.Fuzz(func(t *testing.T, text string) {
+		_, _ = ParseOffer(text)
+		if answer, err := ParseAnswer(text, 0); err == nil && answer.Tracks.VideoRTX != 0 && answer.Tracks.Video == 0 {
+			t.Errorf("RTX without video: %+v", answer)
+		}
+	})
+}
