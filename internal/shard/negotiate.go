@@ -51,6 +51,9 @@ func (s *Session) Offer(publishers []*Session) Offer {
 // assignSlots keeps each publisher in its slot. A freed slot stays empty for one
 // offer, so that the client sees the old tracks end before new ones start.
 func (n *negotiation) assignSlots(publishers []*Session) {
+	if n.slots == nil {
+		n.slots = []*Session{nil} // so that even a lone client's answer shows how it subscribes
+	}
 	for _, p := range publishers {
 		if slices.Contains(n.slots, p) {
 			continue

@@ -161,8 +161,10 @@ func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
 	}
-	config := media.PeerConfig{ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks, Output: output{s}}
-	peer, err := s.room.media.Join(udp.Now(), config)
+	peer, err := s.room.media.Join(udp.Now(), media.PeerConfig{
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks,
+		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio,
+	})
 	if err != nil {
 		s.fail(err)
 		return
@@ -242,8 +244,19 @@ func (s *Session) emit(event Event) {
 func (s *Session) send(datagram []byte, expires time.Duration) {
 	if to := s.path.Current(); to.IsValid() {
 		s.shard.send(datagram, to, expires)
-	} else {
-		s.shard.count(SendsWithoutConsent)
+		return
+	}
+	s.shard.count(SendsWithoutConsent)
+	if expires == 0 {
+		s.unsent(len(datagram))
+	}
+}
+
+// unsent keeps a packet that never left from earning tokens. Treating every
+// packet but a resend as media errs on the safe side.
+func (s *Session) unsent(size int) {
+	if s != nil && s.peer != nil {
+		s.peer.Unsent(size)
 	}
 }
 

@@ -74,6 +74,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		lastSweep: udp.Now(),
 	}
 	s.shared.due.Store(int64(s.lastSweep))
+	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].unsent(size) }
 	s.commands.wake = waiter.Wake
 	s.events.wake = func() {
 		select {

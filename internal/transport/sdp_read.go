@@ -69,7 +69,13 @@ func parseAnswer(text string, slots int) (*Answer, error) {
 		return nil, errors.New("need a=setup:passive, because the relay starts DTLS")
 	}
 	tracks, err := parseTracks(d.MediaDescriptions[0], d.MediaDescriptions[1])
-	return &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Tracks: tracks}, err
+	answer := &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Tracks: tracks}
+	if slots > 0 {
+		answer.UnreportedAudio = !slices.ContainsFunc(values(d.MediaDescriptions[2], "extmap"), func(extension string) bool {
+			return strings.HasSuffix(extension, transportSeqURI)
+		})
+	}
+	return answer, err
 }
 
 // description is what offers and answers have in common.
@@ -161,6 +167,8 @@ func parseSources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uin
 	switch {
 	case err != nil:
 		return 0, 0, err
+	case len(sources) == 0 && !has("msid"):
+		return 0, 0, nil // pion answers sendonly even when it has no track
 	case len(sources) == 1:
 		return sources[0], 0, nil
 	case len(sources) == 2 && grouped:

@@ -44,6 +44,13 @@ func TestAnswersAsClientsWriteThem(t *testing.T) {
 	}
 }
 
+func TestAnswerMayDeclineTransportNumbersOnAudio(t *testing.T) {
+	text := strings.Replace(sampleAnswer.Marshal(sampleOffer), transportSeqURI, "urn:other", 1)
+	if got, err := ParseAnswer(text, 3); err != nil || !got.UnreportedAudio {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
 func TestBadAnswerIsRefusedWithItsCause(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"v=0", "hello", "SDP answer"},

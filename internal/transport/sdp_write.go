@@ -37,6 +37,9 @@ type Answer struct {
 	ICE         Credentials
 	Fingerprint Fingerprint
 	Tracks      media.Tracks // what the client publishes
+	// UnreportedAudio says that a parsed answer's first Slot declines
+	// transport-wide numbers on audio.
+	UnreportedAudio bool
 }
 
 const (

@@ -1,0 +1,87 @@
+//go:build linux
+
+package shard
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// exchange is video and audio from one client, and feedback and NACKs from
+// another, all without allocating.
+type exchange struct {
+	from, to   *client
+	videoIndex uint64
+	frame      [1000]byte
+	rtcp       [udp.MaxDatagram]byte
+	report     wire.ArrivalReport
+	lastSeq    [1]uint16
+	resends    int
+}
+
+func (x *exchange) onRTP(h wire.RTP, packet []byte) {
+	extensions, _ := wire.ParseExtensions(packet[:h.HeaderSize])
+	if len(x.report.Arrivals) == 0 {
+		x.report.Base = extensions.TransportSeq
+	}
+	x.report.Arrivals = append(x.report.Arrivals, udp.Now())
+	if h.PayloadType == wire.PayloadTypeVP8 {
+		x.lastSeq[0] = h.Seq
+	} else if h.PayloadType == wire.PayloadTypeRTX && h.PaddingSize == 0 {
+		x.resends++
+	}
+}
+
+func (x *exchange) round(s *shard) {
+	x.videoIndex++
+	x.frame[0] = 0x10 // each packet is a whole keyframe
+	tracks := x.from.answer.Tracks
+	h := wire.RTP{Marker: true, PayloadType: wire.PayloadTypeVP8, SSRC: tracks.Video, Timestamp: uint32(450 * x.videoIndex)}
+	x.from.send(x.from.seal(h, x.videoIndex, x.frame[:]))
+	x.from.speak()
+	x.to.poll()
+	if x.videoIndex%10 == 0 && len(x.report.Arrivals) > 0 {
+		packet := wire.AppendNACK(x.rtcp[:0], 1, tracks.Video, x.lastSeq[:])
+		packet, _ = wire.AppendArrivalReport(packet, x.report)
+		x.report.Count++
+		x.report.Arrivals = x.report.Arrivals[:0]
+		x.to.send(x.to.sender.SealRTCP(x.to.rig.outbox.Buffer(), packet))
+	}
+	udp.SleepUntil(udp.Now() + media.TickInterval)
+	s.tick()
+	s.flush()
+	s.publish()
+}
+
+func TestPacketPathDoesNotAllocate(t *testing.T) {
+	r := newRig(t, 1)
+	x := &exchange{report: wire.ArrivalReport{Arrivals: make([]time.Duration, 0, 1000)}}
+	x.from, x.to = r.pair(r.room(false))
+	x.to.onRTP = x.onRTP
+	x.from.handshake.Close()
+	x.to.handshake.Close()
+
+	// The core's windows grow to their working size at first, and again after a
+	// stall, and the count covers the whole process. So one clean stretch decides.
+	s := r.engine.shards[0]
+	s.call(func() {
+		var before, after runtime.MemStats
+		for deadline := udp.Now() + patience; udp.Now() < deadline; {
+			resends, audio := x.resends, x.to.audioReceived
+			runtime.ReadMemStats(&before)
+			for range 100 {
+				x.round(s)
+			}
+			runtime.ReadMemStats(&after)
+			if after.Mallocs == before.Mallocs && x.resends > resends && x.to.audioReceived > audio+50 {
+				return
+			}
+		}
+		t.Errorf("%d allocations in 100 ticks; %d resends in all", after.Mallocs-before.Mallocs, x.resends)
+	})
+}
