@@ -20,7 +20,7 @@ type exchange struct {
 	frame      [1000]byte
 	rtcp       [udp.MaxDatagram]byte
 	report     wire.ArrivalReport
-	lastSeq    [1]uint16
+	lost       [1]uint16
 	resends    int
 }
 
@@ -29,24 +29,25 @@ func (x *exchange) onRTP(h wire.RTP, packet []byte) {
 	if len(x.report.Arrivals) == 0 {
 		x.report.Base = extensions.TransportSeq
 	}
-	x.report.Arrivals = append(x.report.Arrivals, udp.Now())
-	if h.PayloadType == wire.PayloadTypeVP8 {
-		x.lastSeq[0] = h.Seq
+	arrival := udp.Now()
+	if h.PayloadType == wire.PayloadTypeVP8 && h.Seq%20 == 2 {
+		x.lost[0], arrival = h.Seq, 0
 	} else if h.PayloadType == wire.PayloadTypeRTX && h.PaddingSize == 0 {
 		x.resends++
 	}
+	x.report.Arrivals = append(x.report.Arrivals, arrival)
 }
 
 func (x *exchange) round(s *shard) {
 	x.videoIndex++
-	x.frame[0] = 0x10 // each packet is a whole keyframe
+	x.frame[0], x.frame[1] = 0x10, byte(min(1, x.videoIndex%100)) // a whole frame, now and then a keyframe
 	tracks := x.from.answer.Tracks
 	h := wire.RTP{Marker: true, PayloadType: wire.PayloadTypeVP8, SSRC: tracks.Video, Timestamp: uint32(450 * x.videoIndex)}
 	x.from.send(x.from.seal(h, x.videoIndex, x.frame[:]))
 	x.from.speak()
 	x.to.poll()
 	if x.videoIndex%10 == 0 && len(x.report.Arrivals) > 0 {
-		packet := wire.AppendNACK(x.rtcp[:0], 1, tracks.Video, x.lastSeq[:])
+		packet := wire.AppendNACK(x.rtcp[:0], 1, tracks.Video, x.lost[:])
 		packet, _ = wire.AppendArrivalReport(packet, x.report)
 		x.report.Count++
 		x.report.Arrivals = x.report.Arrivals[:0]

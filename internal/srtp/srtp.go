@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// KeySize and SaltSize are the parts of a MasterKey.
-	KeySize, SaltSize = 16, 12
+	// KeySize is that of AES-128.
+	KeySize = 16
+	// SaltSize is that of a GCM nonce.
+	SaltSize = 12
 	// RTCPOverhead is what protection adds to an RTCP packet: the tag and an index.
 	RTCPOverhead = wire.TagSize + 4
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pion "github.com/pion/srtp/v3"
@@ -42,7 +43,7 @@ func TestRTPMatchesPionAcrossRollovers(t *testing.T) {
 	theirs, receiver := reference(), newReceiver()
 	for index := uint64(65000); index < 300000; index += 101 {
 		header, payload := plainRTP(index)
-		plain := append(header, payload...)
+		plain := slices.Concat(header, payload)
 		want := must(theirs.EncryptRTP(nil, plain, nil))
 		if !bytes.Equal(sealed(index), want) {
 			t.Fatalf("index %d is sealed differently", index)
