@@ -47,8 +47,9 @@ type Core struct {
 	// Without is for tests. Nothing in a running relay sets it.
 	Without Defence
 
-	random *rand.Rand
-	pages  pagePool
+	random       *rand.Rand
+	pages        pagePool
+	overflowedAt time.Duration
 
 	// Scratch space, valid within one call.
 	header   []byte
@@ -71,6 +72,10 @@ func NewCore(seed uint64) *Core {
 		repairs: make([]repair, 0, maxReported),
 	}
 }
+
+// Overflowed says that packets which had reached the kernel by the given time
+// were dropped unseen. Their age has begun, though only a later packet shows them missing.
+func (c *Core) Overflowed(until time.Duration) { c.overflowedAt = max(c.overflowedAt, until) }
 
 func (c *Core) count(what Counter) { c.Counters[what]++ }
 

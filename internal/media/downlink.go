@@ -27,8 +27,10 @@ type downlink struct {
 	allocator allocator
 	loss      lossMeter
 
-	demand      rate          // of the streams that are not paused
-	chances     int           // see chancesFor
+	demand      rate // of the streams that are not paused
+	odds        odds
+	lostBacklog int
+	backlog     time.Duration
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
@@ -40,7 +42,7 @@ func (d *downlink) init(p *Peer) {
 	d.bucket.configure(p.room.budget)
 	d.ledger.rtt, d.ledger.reportGap = initialRTT, usualReportGap
 	d.estimator.init()
-	d.chances = chancesFor(0)
+	d.weighOdds()
 }
 
 func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
@@ -70,6 +72,7 @@ func (d *downlink) tick(now time.Duration) {
 	d.watchSilence(now)
 	d.pacer.refill(now, d.pace(now), TickInterval)
 
+	d.weighBacklog(now)
 	repairs := d.sendRepairs(now, d.dueRepairs(now), needed)
 	d.forwardVideo(now)
 	d.sendRepairs(now, repairs, spare)
@@ -156,7 +159,7 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
 	d.ledger.forgetBefore(now - ledgerSpan)
 	d.loss.roll()
-	d.chances = chancesFor(d.loss.share)
+	d.weighOdds()
 	for _, sub := range d.subscriptions {
 		sub.upkeep(now)
 	}

@@ -32,6 +32,7 @@ type send struct {
 	seq  uint16
 	size uint16 // on the link
 	kind sendKind
+	copy copySet
 	// rushed says that it left close behind others; see policing.
 	rushed  bool
 	probe   bool
@@ -137,31 +138,33 @@ func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, foll
 		return
 	}
 	d.loss.add(1, 0)
-	if seq, record := s.lastCopy(n); record != nil {
-		s.sub.onLost(now, seq, record)
+	if seq, record := s.open(); record != nil {
+		s.sub.onCopyLost(now, seq, record, s.copy)
 	}
 }
 
 // onPassed takes a send whose report was lost.
 func (d *downlink) onPassed(now time.Duration, n int64) {
 	s := d.ledger.sends.at(n)
-	switch seq, record := s.lastCopy(n); {
+	switch seq, record := s.open(); {
 	case record == nil:
-	case s.sub.lastConfirmed == 0 && s.kind == firstSend:
+	case s.sub.lastConfirmed == 0 && s.copy == firstCopy:
 		// No NACK can name a packet before the first to arrive.
-		s.sub.onLost(now, seq, record)
+		s.sub.onCopyLost(now, seq, record, s.copy)
 	default:
-		record.state = passed
+		record.flying &^= s.copy
+		record.unknown |= s.copy
+		s.sub.needRepair(now, seq)
 	}
 }
 
-// lastCopy returns the packet's record if this send, number n, is its newest copy and still open.
-func (s *send) lastCopy(n int64) (int64, *delivery) {
-	if s.sub == nil || s.kind == repeated {
+// open returns the packet's record if this copy's fate is still open.
+func (s *send) open() (int64, *delivery) {
+	if s.sub == nil {
 		return 0, nil
 	}
 	seq := wire.Extend(s.sub.deliveries.end-1, s.seq)
-	if record := s.sub.delivery(seq); record != nil && record.state == sent && record.transportSeq == uint16(n) {
+	if record := s.sub.delivery(seq); record != nil && record.state == sent && record.flying&s.copy != 0 {
 		return seq, record
 	}
 	return 0, nil
@@ -176,7 +179,7 @@ func (s *send) confirm() {
 	if s.kind != wrappedResend {
 		sub.lastConfirmed, sub.unheard = max(sub.lastConfirmed, seq), 0
 	}
-	if record := sub.delivery(seq); record != nil && record.copies > 0 {
+	if record := sub.delivery(seq); record != nil && record.last != 0 {
 		record.state = delivered
 	}
 }

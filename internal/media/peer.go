@@ -10,12 +10,13 @@ import (
 const (
 	// upkeepInterval is how often a peer does what need not happen on every tick.
 	upkeepInterval = 100 * ms
+	// signOfLifeAfter keeps a quiet connection from looking like a dead relay to a
+	// client that checks every 100 ms.
+	signOfLifeAfter = 90 * ms
 
 	// What one peer may send. A browser's keyframes and resends stay well inside.
 	maxPublishRate  = 8 * mbps
 	maxFeedbackRate = 2 * mbps
-	// minCharge makes a flood of tiny packets count for the work that it causes.
-	minCharge = 200
 )
 
 // Tracks are the SSRCs of one publisher. Audio or Video is zero if not published.
@@ -58,7 +59,7 @@ type Peer struct {
 	up      uplink
 	reports reports
 
-	publishLimit, feedbackLimit allowance
+	feedbackLimit allowance
 }
 
 type desyncState uint8
@@ -111,14 +112,18 @@ func (p *Peer) Subscribe(now time.Duration, from *Peer) {
 // ReceiveRTP takes a decrypted packet, with the time that it reached the kernel.
 // The packet is copied, and may be overwritten.
 func (p *Peer) ReceiveRTP(arrival time.Duration, packet []byte) {
-	if p.admit(arrival, packet, &p.publishLimit, maxPublishRate) {
+	if p.room != nil {
 		p.up.receive(arrival, packet)
 	}
 }
 
 // ReceiveRTCP is ReceiveRTP for a compound or reduced-size RTCP packet.
 func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
-	if !p.admit(arrival, compound, &p.feedbackLimit, maxFeedbackRate) {
+	if p.room == nil {
+		return
+	}
+	if !p.feedbackLimit.admit(arrival, len(compound), maxFeedbackRate) {
+		p.room.core.count(DroppedOverRate)
 		return
 	}
 	p.down.silence.onHeard(arrival)
@@ -149,20 +154,6 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 // Output may call it at any time.
 func (p *Peer) Unsent(udpBytes int) { p.down.bucket.unearn(udpBytes) }
 
-func (p *Peer) admit(now time.Duration, packet []byte, limit *allowance, most rate) bool {
-	perSecond := most.bytesIn(time.Second)
-	switch {
-	case p.room == nil:
-	case len(packet) > wire.MaxPacket:
-		p.room.core.count(DroppedMalformed)
-	case !limit.take(now, float64(max(len(packet), minCharge)), perSecond, perSecond):
-		p.room.core.count(DroppedOverRate)
-	default:
-		return true
-	}
-	return false
-}
-
 func (p *Peer) tick(now time.Duration) {
 	if now >= p.upkeepAt {
 		p.upkeep(now)
@@ -170,6 +161,9 @@ func (p *Peer) tick(now time.Duration) {
 	p.down.tick(now)
 	if now >= p.up.dueAt {
 		p.up.sendRequests(now)
+	}
+	if now-p.down.sentAt > signOfLifeAfter {
+		p.sendRTCP(now, wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, nil))
 	}
 }
 

@@ -68,3 +68,11 @@ func (a *allowance) take(now time.Duration, amount, perSecond, most float64) boo
 	a.left -= amount
 	return true
 }
+
+// admit reports whether a packet fits under a rate, taken over a second.
+func (a *allowance) admit(now time.Duration, bytes int, most rate) bool {
+	// A flood of tiny packets counts for the work that it causes.
+	const minCharge = 200
+	perSecond := most.bytesIn(time.Second)
+	return a.take(now, float64(max(bytes, minCharge)), perSecond, perSecond)
+}

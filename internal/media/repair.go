@@ -9,19 +9,10 @@ import (
 )
 
 const (
-	// blindSpacing is the time between copies that are sent without waiting for word
-	// of the last. Copies much closer than a burst of loss share its fate.
-	blindSpacing = 55 * ms
-	// lastCall is how long before its deadline a packet's last copy is due, so that
-	// the pacer can still fit it in.
-	lastCall = 20 * ms
-	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
-	audioDeadline = 165 * ms
-	// blindReserve is the media whose repair blind copies must leave the tokens for.
-	blindReserve = 150 * ms
 	// downstreamDoubt is the age at which a packet that is still lost is less likely to
 	// be repaired than a keyframe is to be needed.
 	downstreamDoubt = 330 * ms
+	crowdedDoubt    = 450 * ms
 )
 
 // urgency orders a downlink's repairs. New video goes between needed and spare.
@@ -29,8 +20,7 @@ type urgency uint8
 
 const (
 	lostAudio urgency = iota
-	lostVideo         // also first sends that the uplink delayed
-	needed            // probably lost, and near its deadline
+	needed            // lost, delayed on the uplink, or at a high risk
 	spare             // insurance, if the link has room
 )
 
@@ -66,15 +56,13 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	}
 	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
 	switch record.state {
-	case sent, passed:
-		// Only a gap behind a packet's first, orderly send cannot have crossed it.
-		if crossed := record.copies > 1 || record.overtaken; crossed && now-record.sentAt < sub.down.ledger.rtt {
-			record.lacked = true
-			reason = RefusedDuplicate
-			break
+	case sent:
+		if record.ruleOut(record.nacked(now, sub.down.ledger.rtt)) {
+			sub.onLost(now, seq, record)
+			return RefusedLate, late
 		}
-		sub.onLost(now, seq, record)
-		return RefusedLate, late
+		sub.needRepair(now, seq)
+		reason = RefusedDuplicate
 	case lost, queued:
 		reason = RefusedDuplicate
 	case awaited:
@@ -90,15 +78,23 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	return reason, true
 }
 
-// onLost takes word that a packet's last copy did not arrive.
+func (sub *subscription) onCopyLost(now time.Duration, seq int64, record *delivery, copy copySet) {
+	if record.ruleOut(copy) {
+		sub.onLost(now, seq, record)
+	} else {
+		sub.needRepair(now, seq)
+	}
+}
+
+// onLost takes word that no copy of a packet arrived.
 func (sub *subscription) onLost(now time.Duration, seq int64, record *delivery) {
-	record.state, record.lacked = lost, true
+	record.state = lost
 	born := sub.stream.packets.at(seq).born
 	if now > sub.down.peer.room.resendDeadline(born) {
 		sub.giveUp(now, seq, record)
 		return
 	}
-	if sub.stream.video && now-born > downstreamDoubt && seq > sub.stream.keyframe && sub.down.chances > 2 {
+	if sub.stream.video && now-born > downstreamDoubt && seq > sub.stream.keyframe {
 		sub.askForKeyframe(now)
 	}
 	sub.needRepair(now, seq)
@@ -119,6 +115,7 @@ func (sub *subscription) needRepair(at time.Duration, seq int64) {
 // dueRepairs returns the repairs that are due, the most urgent first.
 func (d *downlink) dueRepairs(now time.Duration) []repair {
 	repairs := d.core.repairs[:0]
+	d.lostBacklog = 0
 	for _, sub := range d.subscriptions {
 		if now >= sub.repairAt {
 			repairs = sub.appendDue(now, repairs)
@@ -148,7 +145,7 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 		deadline := d.peer.room.resendDeadline(p.born)
 		due, how := now, lostAudio
 		if s.video {
-			how = lostVideo
+			how = needed
 		}
 		switch {
 		case record.state == queued:
@@ -162,6 +159,12 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 			sub.giveUp(now, seq, record)
 			continue
 		case record.state == lost:
+			if s.video {
+				d.lostBacklog++
+				if now-p.born+time.Duration(float64(d.backlog)*backlogDoubt) > crowdedDoubt && seq > s.keyframe {
+					sub.askForKeyframe(now)
+				}
+			}
 			if lostBytes == 0 {
 				firstLost, firstDeadline = seq, deadline
 			}
@@ -199,52 +202,6 @@ func (d *downlink) shortOf(size int) Counter {
 	return RefusedBandwidth
 }
 
-// blindCopy says when to send a packet again if no word of it comes. Waiting for
-// word is cheapest, so the copies that the link's loss calls for are packed
-// against the deadline.
-func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (due time.Duration, how urgency) {
-	d := sub.down
-	deadline, chances := d.peer.room.resendDeadline(born), d.chances
-	earliest := record.sentAt + blindSpacing
-	how = spare
-	switch {
-	case !sub.stream.video:
-		deadline, chances = min(deadline, born+audioDeadline), chances-2
-		if record.state == passed && !record.lacked {
-			chances--
-		}
-		how = needed
-	case record.lacked:
-		how = needed
-	case record.state == passed:
-		chances -= 3 // A NACK would most likely have come by now.
-	default:
-		chances = max(chances-1, 2)
-		if record.copies == 1 {
-			earliest, how = max(earliest, record.sentAt+d.ledger.patience()), needed
-		}
-	}
-	if chances <= 0 || !d.reported(sub) && !record.lacked || d.silence.dark() {
-		return never, how
-	}
-	due = max(earliest, deadline-lastCall-time.Duration(chances-1)*blindSpacing)
-	if max(due, now) > deadline {
-		return never, how
-	}
-	return due, how
-}
-
-// chancesFor is how many tries bring a lost packet's risk below one in a few thousand.
-func chancesFor(loss float64) int {
-	switch {
-	case loss > 0.10:
-		return 4
-	case loss > 0.04:
-		return 3
-	}
-	return 2
-}
-
 // sendRepairs sends from the head of repairs up to the given urgency, and returns the rest.
 func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo urgency) []repair {
 	for ; len(repairs) > 0 && repairs[0].urgency <= upTo && d.pacer.open(); repairs = repairs[1:] {
@@ -255,7 +212,7 @@ func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo urgency
 			d.sendFirst(now, r.sub, r.seq, record)
 		case record.state == lost:
 			d.resend(now, r.sub, r.seq, 0, ResentLost)
-		case record.state == sent || record.state == passed:
+		case record.state == sent:
 			reserve := min(int(d.demand.bytesIn(blindReserve)), d.peer.room.budget.BurstBytes/2)
 			d.resend(now, r.sub, r.seq, reserve, ResentBlind)
 		}

@@ -13,8 +13,6 @@ const (
 	limitInterval = 200 * ms
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
-	// signOfLifeAfter keeps a quiet connection from looking like a dead relay to its client.
-	signOfLifeAfter = upkeepInterval / 2
 )
 
 // reports is the state of the periodic RTCP to one peer: sender reports for lip
@@ -65,9 +63,6 @@ func (p *Peer) sendReports(now time.Duration) {
 		interval = limitInterval
 	}
 	if r.sentAt != 0 && now-r.sentAt < interval {
-		if now-p.down.sentAt > signOfLifeAfter {
-			p.sendRTCP(now, wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, nil))
-		}
 		return
 	}
 	r.sentAt, r.limit, r.urgent = now, limit, max(0, r.urgent-1)

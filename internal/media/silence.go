@@ -8,7 +8,8 @@ const (
 	holdAfter = 60 * ms
 	// outageAfter is how overdue it is when the cause may be an outage that many
 	// share. Each must then catch up gently, or together they swamp the link.
-	outageAfter = 130 * ms
+	outageAfter   = 120 * ms
+	outagePerLoss = 900 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
 	darkAfter = 600 * ms
 	// mutedAfter is how long a subscriber who is heard again may report nothing, before
@@ -50,11 +51,14 @@ func (d *downlink) watchSilence(now time.Duration) {
 	if now-mutedAfter > s.heardAt {
 		d.ledger.reportedAt, s.overdue = 0, 0
 	}
-	if s.overdue > outageAfter {
+	if s.overdue > outageAfter+time.Duration(float64(outagePerLoss)*min(d.loss.share, 0.15)) {
 		if now > s.gentleUntil {
 			d.core.count(Outages)
 		}
 		s.gentleUntil = now + catchUpFor
+	}
+	if s.gentleUntil-now < catchUpFor-300*ms && d.backlog < 20*ms && d.estimator.queue() < congestedQueue/2 {
+		s.gentleUntil = 0
 	}
 	if s.dark() == wasDark {
 		return

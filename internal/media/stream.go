@@ -31,6 +31,7 @@ type stream struct {
 	keyframe   int64 // first packet of the newest keyframe; zero if there was none
 	lastMarker int64 // last packet of the newest frame to end
 	staleRun   int
+	advancedAt time.Duration // arrival of the newest number
 
 	missing      int   // packets that are still being asked for
 	firstMissing int64 // none of them is before this
@@ -56,8 +57,9 @@ type packet struct {
 	state      packetState
 }
 
-// receive keeps the first copy of each number.
-func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP) {
+// receive keeps the first copy of each number. A packet that is not to be kept
+// still starts its number's age.
+func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep bool) {
 	core := s.up.core
 	if s.packets.end == 0 {
 		s.packets.restart(firstCycle + int64(h.Seq))
@@ -73,10 +75,15 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP) {
 	case s.packets.at(seq).state == held:
 		core.count(DroppedDuplicate)
 		return
-	default:
+	case keep:
 		s.fill(now, seq)
 	}
 	p := s.packets.at(seq)
+	if !keep {
+		core.count(DroppedOverRate)
+		s.abandon(now, seq)
+		return
+	}
 	p.state, p.size, p.headerSize = held, uint16(len(bytes)), uint16(h.HeaderSize)
 	p.position = s.up.peer.room.history.add(now, bytes)
 	s.meter.add(linkSize(len(bytes)))
@@ -112,9 +119,15 @@ func (s *stream) advanceTo(now time.Duration, seq int64) {
 		s.missing += skipped
 		s.up.dueAt = 0
 	}
-	for s.packets.end <= seq {
-		s.packets.push(packet{born: now})
+	born := now
+	if s.advancedAt != 0 && s.advancedAt <= s.up.core.overflowedAt {
+		born = s.advancedAt // The relay itself may have dropped them, at any time since.
 	}
+	for s.packets.end < seq {
+		s.packets.push(packet{born: born})
+	}
+	s.packets.push(packet{born: now})
+	s.advancedAt = now
 }
 
 func (s *stream) fill(now time.Duration, seq int64) {
@@ -125,6 +138,13 @@ func (s *stream) fill(now time.Duration, seq int64) {
 	for _, sub := range s.subscriptions {
 		sub.onLateArrival(now, seq)
 	}
+}
+
+// abandon stops asking for a packet.
+func (s *stream) abandon(now time.Duration, seq int64) {
+	s.packets.at(seq).state = abandoned
+	s.reception.lost++
+	s.broke(now, seq)
 }
 
 // broke tells the subscriptions that seq will never come.

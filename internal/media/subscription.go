@@ -54,31 +54,6 @@ type subscription struct {
 	sentPackets, sentOctets uint32
 }
 
-type deliveryState uint8
-
-const (
-	skipped   deliveryState = iota // nothing more will be sent
-	awaited                        // missing on the uplink
-	queued                         // arrived out of order, and not yet sent
-	sent                           // no word of the last copy yet
-	passed                         // the report on the last copy was lost
-	lost                           // the last copy did not arrive
-	delivered                      // some copy did
-)
-
-// delivery is what became of one packet for one subscriber.
-type delivery struct {
-	sentAt time.Duration // of the last copy
-	// transportSeq is the last copy's. Audio repeats its first.
-	transportSeq uint16
-	state        deliveryState
-	copies       uint8
-	// lacked says that the subscriber has been seen without the packet.
-	lacked bool
-	// overtaken says that later packets went first, so a NACK may have crossed this one.
-	overtaken bool
-}
-
 func (d *downlink) subscribe(now time.Duration, s *stream) {
 	sub := &subscription{down: d, stream: s, repairAt: never, waitingSince: now, share: maxPublishLimit}
 	s.subscriptions = append(s.subscriptions, sub)

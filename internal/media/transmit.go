@@ -36,7 +36,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64, re
 		if d.core.Without&SocketStamps != 0 {
 			stamp = p.born
 		}
-		d.enter(send{at: stamp, sub: sub, seq: uint16(seq), kind: firstSend}, now, size)
+		d.enter(send{at: stamp, sub: sub, seq: uint16(seq), kind: firstSend, copy: firstCopy}, now, size)
 	}
 	d.transmit(now, header, payload, uint64(seq-sub.indexBase), 0)
 	sub.onSent(now, seq, record, p.born)
@@ -67,11 +67,10 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		sub.rtxIndex++
 		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.Tracks.VideoRTX)
 		payload = append(binary.BigEndian.AppendUint16(d.core.payload, uint16(seq)), payload...)
-		d.enter(send{at: now, sub: sub, seq: uint16(seq), kind: wrappedResend}, now, size)
+		d.enter(send{at: now, sub: sub, seq: uint16(seq), kind: wrappedResend, copy: record.nextCopy()}, now, size)
 	} else if n := wire.Extend(d.ledger.sends.end-1, transportSeq); d.numbers(sub) && d.ledger.sends.has(n) {
 		d.ledger.sends.at(n).kind = repeated
 	}
-	record.transportSeq = transportSeq
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
@@ -80,8 +79,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 }
 
 func (sub *subscription) onSent(now time.Duration, seq int64, record *delivery, born time.Duration) {
-	record.state, record.sentAt = sent, now
-	record.copies = min(record.copies, 254) + 1
+	record.onSent(now)
 	due, _ := sub.blindCopy(now, record, born)
 	sub.needRepair(due, seq)
 }

@@ -28,6 +28,7 @@ type uplink struct {
 	keyframes    keyframeLimiter
 	steering     steering
 	loss         lossMeter
+	rateLimit    allowance
 }
 
 func (u *uplink) init(p *Peer) {
@@ -49,24 +50,24 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	if ok {
 		extensions, ok = wire.ParseExtensions(bytes[:h.HeaderSize])
 	}
-	if !ok || extensions.HasTransportSeq { // That element is the relay's to add.
+	if !ok || len(bytes) > wire.MaxPacket || extensions.HasTransportSeq { // That element is the relay's to add.
 		u.core.count(DroppedMalformed)
 		return
 	}
 	tracks := &u.peer.config.Tracks
-	size := linkSize(len(bytes))
+	size, keep := linkSize(len(bytes)), u.rateLimit.admit(now, len(bytes), maxPublishRate)
 	switch {
 	case u.video != nil && h.SSRC == tracks.Video && h.PayloadType == wire.PayloadTypeVP8:
-		u.video.receive(now, bytes, h)
+		u.video.receive(now, bytes, h, keep)
 	case u.audio != nil && h.SSRC == tracks.Audio && h.PayloadType == wire.PayloadTypeOpus:
 		newest := u.audio.packets.end
-		u.audio.receive(now, bytes, h)
+		u.audio.receive(now, bytes, h, keep)
 		if u.audio.packets.end == newest {
 			return // A plain resend may repeat its first send time.
 		}
 	case u.video != nil && h.SSRC == tracks.VideoRTX && h.PayloadType == wire.PayloadTypeRTX:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, tracks.Video); ok {
-			u.video.receive(now, original, h)
+			u.video.receive(now, original, h, keep)
 		}
 	default:
 		u.core.count(DroppedUnknownStream)
@@ -116,7 +117,8 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 		}
 		age := now - p.born
 		if age > maxAge+rtt {
-			u.abandon(now, s, seq)
+			u.core.count(UplinkUnrepaired)
+			s.abandon(now, seq)
 			continue
 		}
 		if s.missing++; s.missing == 1 {
@@ -132,13 +134,6 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 		u.dueAt = min(u.dueAt, p.born+time.Duration(p.askedAge)*ms)
 	}
 	return seqs
-}
-
-func (u *uplink) abandon(now time.Duration, s *stream, seq int64) {
-	s.packets.at(seq).state = abandoned
-	s.reception.lost++
-	u.core.count(UplinkUnrepaired)
-	s.broke(now, seq)
 }
 
 func (u *uplink) wantKeyframe(now time.Duration) {
