@@ -186,7 +186,7 @@ func (e *Endpoint) runTimers(now time.Duration) {
 
 // following keeps a timer's phase, and skips the beats that were missed.
 func following(due, now, interval time.Duration) time.Duration {
-	return due + ((now-due)/interval+1)*interval
+	return now + interval - (now-due)%interval
 }
 
 func (e *Endpoint) within(d time.Duration) time.Duration {

@@ -13,9 +13,8 @@ const (
 	// estimateHeadroom stops the estimate where it no longer changes anything.
 	estimateHeadroom = 2
 
-	// The encoder gives up the share that resends take, up to this much.
-	mostResendShare = 0.5
-	shareInterval   = time.Second
+	// videoShare is how much of a limit goes to the video's payload. Resends come on top.
+	videoShare = 0.89
 )
 
 // rateControl finds the encoder's target. REMB caps the estimate without
@@ -26,13 +25,10 @@ type rateControl struct {
 	remb     float64 // zero for no limit
 	loss     float64
 
-	allowed float64 // for video and its resends
+	allowed float64 // which sets the pace
 	target  int
 
-	sentBytes, resentBytes int
-	resendShare            float64
-
-	updated, decreased, shareDue time.Duration
+	updated, decreased time.Duration
 }
 
 func (r *rateControl) init(bps int) {
@@ -52,16 +48,12 @@ func (r *rateControl) update(now time.Duration) {
 		r.estimate = min(estimateHeadroom*r.full, r.estimate*(1+growthPerSecond*(now-r.updated).Seconds()))
 	}
 	r.updated = now
-	if now >= r.shareDue {
-		r.resendShare = min(mostResendShare, float64(r.resentBytes)/float64(max(1, r.sentBytes+r.resentBytes)))
-		r.sentBytes, r.resentBytes, r.shareDue = 0, 0, now+shareInterval
-	}
 	limit := r.estimate
 	if r.remb > 0 {
 		limit = max(leastBps, min(limit, r.remb))
 	}
 	r.allowed = min(limit, r.full)
-	r.target = int(min(limit*(1-r.resendShare), r.full))
+	r.target = int(min(limit*videoShare, r.full))
 }
 
 // reportInterval is how often a video sender reports: once for each 360 kbit.

@@ -102,10 +102,12 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 	p.MissedAt = s.requests.arrived(n)
 	if !p.Resent {
 		// Chromium sees no gap behind a packet that came as RTX.
-		e.requestGap(now, s, n)
+		e.noteGap(now, s, n)
 	}
 	if s.video {
 		e.assemble(now, s, n, p)
+	} else {
+		e.requestAudio(now, s)
 	}
 	if len(p.Payload) > 0 {
 		s.deliver(now, p)

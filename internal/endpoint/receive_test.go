@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,22 @@ func TestGapIsAskedForAtOnceThenEachRoundTripUntilFilled(t *testing.T) {
 	}
 	if p := r.delivered[2]; !p.Resent || p.MissedAt != noticed || !bytes.Equal(p.Bytes, videoPacket(0, true, deltaStart)) {
 		t.Errorf("repair delivered as %+v", p)
+	}
+}
+
+// Chromium 156 asks at these times, with the same round trip.
+func TestAudioIsAskedForEachRoundTripAndAHalfForASecond(t *testing.T) {
+	r := newRig(t, endpoint.Config{})
+	r.learnRTT(100 * ms)
+	for seq := range uint16(100) {
+		if seq != 1 {
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{SSRC: other.Audio, Seq: seq}), middle...))
+		}
+		r.wait(20 * ms)
+	}
+	want := []time.Duration{1040 * ms, 1200 * ms, 1360 * ms, 1520 * ms, 1680 * ms, 1840 * ms}
+	if times := r.nackTimes(1); !slices.Equal(times, want) {
+		t.Errorf("asked at %v", times)
 	}
 }
 

@@ -33,6 +33,7 @@ type requests struct {
 	newest      int64     // gaps below it have been noticed
 	missing     []missing // in rising order
 	keyframeDue time.Duration
+	listDue     time.Duration // when all missing audio may be asked for again
 
 	spamDue time.Duration
 	recent  []int64 // for Quirks.NACKEverything: newest as of the last few ticks
@@ -75,8 +76,8 @@ func (r *requests) decoded(now time.Duration, last int64) {
 	}
 }
 
-// requestGap asks at once for the packets that n shows to be missing.
-func (e *Endpoint) requestGap(now time.Duration, s *incoming, n int64) {
+// noteGap lists the packets that n shows to be missing, and asks at once for video.
+func (e *Endpoint) noteGap(now time.Duration, s *incoming, n int64) {
 	r := &s.requests
 	first := r.newest + 1
 	r.newest = max(r.newest, n)
@@ -90,14 +91,14 @@ func (e *Endpoint) requestGap(now time.Duration, s *incoming, n int64) {
 		}
 		return
 	}
-	e.seqs = e.seqs[:0]
 	for m := max(first, s.needed); m < n; m++ {
 		if s.mark(m) == 0 {
-			r.missing = append(r.missing, missing{n: m, noticed: now, asked: now, tries: 1})
-			e.seqs = append(e.seqs, uint16(m))
+			r.missing = append(r.missing, missing{n: m, noticed: now})
 		}
 	}
-	e.request(now, s.ssrc, e.seqs)
+	if s.video {
+		e.requestMissing(now, s, func(m *missing) bool { return m.tries == 0 })
+	}
 }
 
 func (e *Endpoint) repeatRequests(now time.Duration) {
@@ -105,29 +106,43 @@ func (e *Endpoint) repeatRequests(now time.Duration) {
 		if s.highest == 0 {
 			continue
 		}
-		e.repeatNACKs(now, s)
 		if s.video {
+			e.repeatVideoNACKs(now, s)
 			e.checkStall(now, s)
 		}
 		e.pester(now, s)
 	}
 }
 
-func (e *Endpoint) repeatNACKs(now time.Duration, s *incoming) {
-	rtt := cmp.Or(e.stats.RTT, defaultRTT)
-	kept := s.requests.missing[:0]
+// requestAudio runs at each arrival, since audio has no timer. It asks for all that
+// is missing once in a round trip and a half, and in between only for a new gap.
+func (e *Endpoint) requestAudio(now time.Duration, s *incoming) {
+	r, rtt := &s.requests, cmp.Or(e.stats.RTT, defaultRTT)
+	r.missing = slices.DeleteFunc(r.missing, func(m missing) bool { return now-m.noticed+rtt > audioPatience })
+	if len(r.missing) == 0 {
+		return
+	}
+	all := now >= r.listDue
+	if all {
+		r.listDue = now + rtt*3/2 + resendMargin
+	}
+	e.requestMissing(now, s, func(m *missing) bool { return all || m.tries == 0 })
+}
+
+func (e *Endpoint) repeatVideoNACKs(now time.Duration, s *incoming) {
+	r, rtt := &s.requests, cmp.Or(e.stats.RTT, defaultRTT)
+	r.missing = slices.DeleteFunc(r.missing, func(m missing) bool { return m.tries >= mostTries || m.n <= s.highest-window })
+	e.requestMissing(now, s, func(m *missing) bool { return now-m.asked >= rtt })
+}
+
+func (e *Endpoint) requestMissing(now time.Duration, s *incoming, due func(*missing) bool) {
 	e.seqs = e.seqs[:0]
-	for _, m := range s.requests.missing {
-		if m.tries >= mostTries || m.n <= s.highest-window || !s.video && now-m.noticed+rtt > audioPatience {
-			continue
-		}
-		if now-m.asked >= rtt {
+	for i := range s.requests.missing {
+		if m := &s.requests.missing[i]; due(m) {
 			m.asked, m.tries = now, m.tries+1
 			e.seqs = append(e.seqs, uint16(m.n))
 		}
-		kept = append(kept, m)
 	}
-	s.requests.missing = kept
 	e.request(now, s.ssrc, e.seqs)
 }
 

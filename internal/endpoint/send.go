@@ -172,9 +172,6 @@ func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {
 	o.octets += uint32(len(p.payload))
 	e.stats.PacketsSent++
 	e.sendPlain(o, n)
-	if o == &e.video {
-		e.rate.sentBytes += len(p.payload)
-	}
 	return len(p.payload)
 }
 
@@ -231,7 +228,6 @@ func (e *Endpoint) resendVideo(now time.Duration, n int64) (size int) {
 	p := e.video.packet(n)
 	p.queued, p.resentAt = false, now
 	e.stats.PacketsResent++
-	e.rate.resentBytes += len(p.payload)
 	if rtx := e.config.Tracks.VideoRTX; rtx == 0 {
 		e.sendPlain(&e.video, n)
 	} else {

@@ -100,7 +100,7 @@ func TestKeyframeRequestsReachTheEncoder(t *testing.T) {
 
 func TestOnlyAnAdaptingPublisherFollowsREMB(t *testing.T) {
 	adapting, fixed := newRig(t, endpoint.Config{Adapts: true}), newRig(t, endpoint.Config{})
-	for _, step := range []struct{ remb, want int }{{512_000, 512_000}, {4_096_000, 1_500_000}} {
+	for _, step := range []struct{ remb, want int }{{1_000_000, 890_000}, {4_096_000, 1_500_000}} {
 		for _, r := range []*rig{adapting, fixed} {
 			r.tell(&rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: float32(step.remb), SSRCs: []uint32{own.Video}})
 		}

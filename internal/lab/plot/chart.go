@@ -72,7 +72,7 @@ func draw(s *scenario.Scenario, title string, height, least float64, curves []cu
 		c.Y = append(c.Y, tick{y(float64(i) * valueStep), label(float64(i) * valueStep)})
 	}
 	timeStep := time.Duration(roundUp(float64(s.Warmup+s.Duration) / timeTicks))
-	for at := -s.Warmup / timeStep * timeStep; at <= s.Duration; at += timeStep {
+	for at := -s.Warmup.Truncate(timeStep); at <= s.Duration; at += timeStep {
 		c.X = append(c.X, tick{x(at), label(at.Seconds()) + " s"})
 	}
 	c.Bands = append(c.Bands, band{0, x(0), "warmup", "warm-up"})

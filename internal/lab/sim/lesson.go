@@ -161,7 +161,7 @@ func (l *lesson) measure(on bool) {
 
 func (l *lesson) sample() {
 	timeline := l.run.timeline
-	l.sampleDue += ((l.now-l.sampleDue)/timeline.Step() + 1) * timeline.Step()
+	l.sampleDue += (l.now - l.sampleDue).Truncate(timeline.Step()) + timeline.Step()
 	for _, p := range l.people {
 		if p.connection != nil {
 			timeline.Track(p.Person).Sample(l.now, l.run.measured.From, p.connection.peer.Stats())

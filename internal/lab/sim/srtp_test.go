@@ -42,7 +42,8 @@ func TestIndexReusedWithAnotherHeaderIsNoticed(t *testing.T) {
 		return wire.AppendTransportSeq(wire.AppendRTPHeader(nil, wire.RTP{SSRC: 7, Seq: 1}), transportSeq)
 	}
 	var n nonces
-	if n.reused(header(1), 1) || n.reused(header(1), 1) || !n.reused(header(2), 1) || n.reused(header(2), 1+1<<16) {
+	n.reused(header(1), 1)
+	if n.reused(header(1), 1) || !n.reused(header(2), 1) || n.reused(header(2), 1+1<<16) {
 		t.Error("wrong judgement")
 	}
 }
