@@ -44,7 +44,7 @@ func newLesson() *lesson {
 		script: map[time.Duration]func(time.Duration){}, inFlight: map[time.Duration][]endpoint.Packet{},
 	}
 	l.tutor = l.room.Add(standin.Config{Media: media, Tutor: true, Seed: 1})
-	l.student = l.room.Add(standin.Config{Media: media, Seed: 2})
+	l.student = l.room.Add(standin.Config{Media: media, Seed: 2, RecordDelivery: true})
 	l.room.Measure(measured)
 	l.tutor.Join(start)
 	l.student.Join(start)
@@ -205,4 +205,26 @@ func TestFairnessIsJainsIndex(t *testing.T) {
 	if tally.Fairness() != 0.75 {
 		t.Errorf("fairness %v", tally.Fairness())
 	}
+}
+
+func TestRateFloorIsTheWorstSecondAfterATime(t *testing.T) {
+	l := newLesson()
+	l.delayBetween(5*time.Second, 6*time.Second, lost)
+	l.delayBetween(10*time.Second, 10*time.Second+500*ms, lost)
+	l.play()
+	if floor := standin.RateFloor([]*standin.Person{l.student}, 7*time.Second); floor < 0.4 || floor > 0.55 {
+		t.Errorf("floor %v", floor)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add([]byte{0x5a, 0xd1, 0, 0, 0, 0, 0}, true)
+	f.Fuzz(func(t *testing.T, payload []byte, video bool) {
+		l := newLesson()
+		l.tutor.Tick(2 * time.Second)
+		l.student.Receive(2*time.Second, &endpoint.Packet{Payload: payload, Video: video})
+		if frames := l.room.Finish(3 * time.Second).All().Frames; frames.Bad > frames.All {
+			t.Errorf("%+v", frames)
+		}
+	})
 }
