@@ -6,6 +6,13 @@ import "github.com/alecthomas/kong"
 // commands has one field for each subcommand, which lives in a file of its name.
 type commands struct {
 	Sim simCommand `cmd:"" help:"Play a scenario in virtual time."`
+
+	Keys    keysCommand    `cmd:"" help:"Make a cluster's keys and certificates."`
+	Rooms   roomsCommand   `cmd:"" help:"Manage rooms."`
+	Members membersCommand `cmd:"" help:"Manage a room's members."`
+	Relays  relaysCommand  `cmd:"" help:"List and drain relays."`
+	Backup  backupCommand  `cmd:"" help:"Save all rooms to a file."`
+	Restore restoreCommand `cmd:"" help:"Add the rooms of a backup that do not exist."`
 }
 
 func main() {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
@@ -248,7 +249,8 @@ func (c BudgetChange) apply(b *media.Budget) error {
 		alone := media.DefaultBudget
 		assign(&alone)
 		if err := alone.Validate(); err != nil {
-			return &room.FieldError{Field: field, Problem: err.Error()}
+			_, problem, _ := strings.Cut(err.Error(), " ") // after the core's own name for the field
+			return &room.FieldError{Field: field, Problem: problem}
 		}
 		assign(b)
 		return nil

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 const (
@@ -59,6 +60,17 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 	}
 	rooms, err := decodeAll(response.Kvs, decodeRoom)
 	return Page{Rooms: rooms, More: response.More, Revision: revision}, err
+}
+
+// Salvage returns the rooms on the disk of one stopped member, for when the quorum
+// is lost for good. They may lack the last acknowledged changes.
+func Salvage(ctx context.Context, dir string) ([]room.Room, error) {
+	response, err := member.Salvage(ctx, dir, &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
+	if err != nil {
+		return nil, err
+	}
+	rooms, err := decodeAll(response.Kvs, decodeRoom)
+	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), err
 }
 
 // Assigned returns the rooms that name a relay as owner, standby or former owner.

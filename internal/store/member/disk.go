@@ -49,7 +49,7 @@ func readLog(dir string, upTo uint64) (*raftLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close() //nolint:errcheck // only read
+	defer reader.Close()
 	var identity []byte
 	if identity, log.state, log.entries, err = reader.ReadAll(); err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func readDatabase(path string) (db database, err error) {
 	if err != nil {
 		return db, err
 	}
-	defer file.Close() //nolint:errcheck // only read
+	defer file.Close()
 	err = file.View(func(tx *bolt.Tx) error {
 		return tx.ForEach(func(bucket []byte, b *bolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error { return db.note(bucket, key, value) })

@@ -7,14 +7,11 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-
-	"github.com/brightbay/brightrelay/internal/pki"
 )
 
 const (
@@ -43,24 +40,16 @@ func peerURLs(members map[string]string) (types.URLsMap, error) {
 
 // etcdConfig takes etcd's defaults from its embed package. That package cannot run
 // the member, because it binds ports of its own and only for as long as etcd runs.
-func etcdConfig(c Config, log *zap.Logger) (config.ServerConfig, error) {
-	urls, err := peerURLs(c.Members)
+func etcdConfig(name string, members map[string]string, dir string, log *zap.Logger) (config.ServerConfig, error) {
+	urls, err := peerURLs(members)
 	defaults := embed.NewConfig()
 	return config.ServerConfig{
-		Name:               c.Name,
-		DataDir:            dataDir(c.Dir),
-		PeerURLs:           urls[c.Name],
-		ClientURLs:         urls[c.Name],
-		InitialPeerURLsMap: urls,
-		// Clusters with different keys get different IDs, even at the same addresses.
-		InitialClusterToken: string(c.Keys.Secret("store cluster ID")),
-		NewCluster:          true, // read only if the directory is empty
-		PeerTLSInfo: transport.TLSInfo{
-			CertFile:      c.Keys.Path(pki.NodeCertFile),
-			KeyFile:       c.Keys.Path(pki.NodeKeyFile),
-			TrustedCAFile: c.Keys.Path(pki.CAFile),
-			ServerName:    pki.NodeName,
-		},
+		Name:                       name,
+		DataDir:                    dataDir(dir),
+		PeerURLs:                   urls[name],
+		ClientURLs:                 urls[name],
+		InitialPeerURLsMap:         urls,
+		NewCluster:                 true, // read only if the directory is empty
 		TickMs:                     uint(heartbeat.Milliseconds()),
 		ElectionTicks:              int(electionTimeout / heartbeat),
 		InitialElectionTickAdvance: true,

@@ -3,11 +3,13 @@ package member
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -40,7 +42,7 @@ func (m *Member) serveImage(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	defer image.database.Close() //nolint:errcheck // only read
+	defer image.database.Close()
 	if err := image.send(progressWriter{w}); err != nil {
 		panic(http.ErrAbortHandler) // so that the asker cannot take a part for the whole
 	}
@@ -65,7 +67,10 @@ func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
 		if err != nil {
 			return image{}, err
 		}
-		data, err := copyOf(path, m.config.Dir)
+		// A nameless copy, since etcd may start on the file while it is being sent.
+		name := filepath.Join(m.config.Dir, "image-"+rand.Text())
+		defer os.Remove(name)
+		data, err := copyFile(path, name)
 		return image{log, data}, err
 	}
 	if live {
@@ -82,29 +87,6 @@ func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
 		return image{}, errors.Join(err, snapshot.Close())
 	}
 	return image{log, snapshot}, nil
-}
-
-// copyOf returns a nameless copy of a file that etcd may soon start on.
-func copyOf(path, dir string) (*os.File, error) {
-	original, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer original.Close() //nolint:errcheck // only read
-	file, err := os.CreateTemp(dir, "image")
-	if err != nil {
-		return nil, err
-	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = io.Copy(file, original)
-	}
-	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 func (i image) send(w io.Writer) error {

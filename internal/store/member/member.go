@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
@@ -137,10 +138,19 @@ func (m *Member) run(ctx context.Context) error {
 
 // startEtcd needs the disk lock.
 func (m *Member) startEtcd() error {
-	config, err := etcdConfig(m.config, m.zap)
+	config, err := etcdConfig(m.config.Name, m.config.Members, m.config.Dir, m.zap)
 	if err != nil {
 		return err
 	}
+	keys := m.config.Keys
+	config.PeerTLSInfo = transport.TLSInfo{
+		CertFile:      keys.Path(pki.NodeCertFile),
+		KeyFile:       keys.Path(pki.NodeKeyFile),
+		TrustedCAFile: keys.Path(pki.CAFile),
+		ServerName:    pki.NodeName,
+	}
+	// Clusters with different keys get different IDs, even at the same addresses.
+	config.InitialClusterToken = string(keys.Secret("store cluster ID"))
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return err

@@ -156,7 +156,7 @@ func (m *Member) download(ctx context.Context, d decision, database string) (*ra
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close() //nolint:errcheck // only read
+	defer body.Close()
 	file, err := os.OpenFile(database, os.O_CREATE|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err

@@ -140,7 +140,7 @@ func (m *Member) askStatus(ctx context.Context, name string) (status, error) {
 	if err != nil {
 		return status{}, err
 	}
-	defer body.Close() //nolint:errcheck // only read
+	defer body.Close()
 	var s status
 	err = json.NewDecoder(body).Decode(&s)
 	return s, err

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+// adminCallTimeout is twice the longest that a node takes to answer.
+const adminCallTimeout = 12 * time.Second
+
+// admin holds the flags of every command that calls a running cluster.
+type admin struct {
+	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7880" help:"Any node."`
+	Keys   string        `env:"BRIGHTRELAY_KEYS" type:"path" placeholder:"DIR" help:"Take the API key and an authority to trust from this key directory."`
+	APIKey string        `env:"BRIGHTRELAY_API_KEY" placeholder:"KEY" help:"The API key, in place of --keys."`
+	Wait   time.Duration `default:"10s" help:"Keep repeating a call that is pending or unavailable for this long."`
+	JSON   bool          `help:"Print the answer, or the error, as JSON."`
+
+	client *api.Client
+}
+
+func (a *admin) connect() error {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return err
+	}
+	key := a.APIKey
+	if a.Keys != "" {
+		if authority, err := os.ReadFile(filepath.Join(a.Keys, pki.CAFile)); err == nil {
+			roots.AppendCertsFromPEM(authority)
+		}
+	}
+	if key == "" && a.Keys == "" {
+		return errors.New("give --keys DIR or --api-key, or set BRIGHTRELAY_KEYS or BRIGHTRELAY_API_KEY")
+	}
+	if key == "" {
+		keys, err := pki.ReadSecrets(filepath.Join(a.Keys, pki.APIKeyFile))
+		if err != nil {
+			return err
+		}
+		key = keys[0]
+	}
+	a.client = &api.Client{URL: a.URL, Key: key, HTTP: &http.Client{
+		Timeout:   adminCallTimeout,
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}},
+	}}
+	return nil
+}
+
+// ask makes a call, and repeats it while the node says to. A node that cannot be
+// reached is reported at once, since the likeliest cause is a wrong --url.
+func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (answer T, err error) {
+	if a.client == nil {
+		if err := a.connect(); err != nil {
+			return answer, err
+		}
+	}
+	patience, cancel := context.WithTimeout(context.Background(), a.Wait)
+	defer cancel()
+	refusal := api.Retry(patience, func() error {
+		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" {
+			return nil
+		}
+		return err
+	})
+	if refusal != nil && a.JSON {
+		return answer, errors.Join(refusal, json.NewEncoder(os.Stdout).Encode(refusal))
+	}
+	return answer, err
+}
+
+// askAndShow is ask, and then show.
+func askAndShow[T any](a *admin, call func(context.Context, *api.Client) (T, error), table func(io.Writer, T)) error {
+	answer, err := ask(a, call)
+	if err != nil {
+		return err
+	}
+	return show(a, answer, table)
+}
+
+// order is askAndShow for a call that has no answer.
+func order(a *admin, call func(context.Context, *api.Client) error, done string) error {
+	return askAndShow(a,
+		func(ctx context.Context, c *api.Client) (struct{}, error) { return struct{}{}, call(ctx, c) },
+		func(w io.Writer, _ struct{}) { fmt.Fprintln(w, done) })
+}
+
+// show prints a value as JSON, or as a table whose columns are split by tabs.
+func show[T any](a *admin, value T, table func(io.Writer, T)) error {
+	if a.JSON {
+		return json.NewEncoder(os.Stdout).Encode(value)
+	}
+	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table(w, value)
+	return w.Flush()
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const backupVersion = 1
+
+// backupFile is one JSON value, so a file that was cut short does not parse.
+type backupFile struct {
+	Version int         `json:"brightrelay_backup"`
+	Taken   time.Time   `json:"taken"`
+	Rooms   []room.Room `json:"rooms"`
+}
+
+type backupCommand struct {
+	Admin    admin  `embed:""`
+	File     string `arg:"" type:"path" help:"The file to write. An earlier one is replaced only by a complete backup."`
+	FromDisk string `type:"path" placeholder:"DIR" help:"Read a stopped node's --data-dir, for when the store's quorum is lost for good."`
+}
+
+func (c *backupCommand) Run() error {
+	backup := backupFile{Version: backupVersion, Taken: time.Now().UTC()}
+	var err error
+	if backup.Rooms, err = c.read(); err != nil {
+		return err
+	}
+	if err := backup.write(c.File); err != nil {
+		return err
+	}
+	return show(&c.Admin, map[string]int{"saved": len(backup.Rooms)}, func(w io.Writer, _ map[string]int) {
+		fmt.Fprintf(w, "saved %d rooms to %s\n", len(backup.Rooms), c.File)
+	})
+}
+
+func (c *backupCommand) read() ([]room.Room, error) {
+	if c.FromDisk != "" {
+		return store.Salvage(context.Background(), filepath.Join(c.FromDisk, "store"))
+	}
+	var all api.BackupPage
+	for more := true; more; more = all.Next != "" {
+		page, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.BackupPage, error) {
+			return client.Backup(ctx, all.Next)
+		})
+		if err != nil {
+			return nil, err
+		}
+		all.Rooms, all.Next = append(all.Rooms, page.Rooms...), page.Next
+	}
+	return all.Rooms, nil
+}
+
+// write leaves a file that only its owner can read, since it holds children's names.
+func (b backupFile) write(path string) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(json.NewEncoder(file).Encode(b), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

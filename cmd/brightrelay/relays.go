@@ -1,0 +1,73 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/brightbay/brightrelay/internal/api"
+)
+
+type relaysCommand struct {
+	Admin admin `embed:""`
+
+	List    relaysList    `cmd:"" help:"List the relays and their load."`
+	Drain   relaysDrain   `cmd:"" help:"Start moving a relay's rooms to others."`
+	Undrain relaysUndrain `cmd:"" help:"Let a relay take rooms again."`
+	Forget  relaysForget  `cmd:"" help:"Declare a stopped relay gone for good."`
+}
+
+type relayArg struct {
+	Relay string `arg:"" help:"The relay's name."`
+}
+
+type relaysList struct{}
+
+func (relaysList) Run(parent *relaysCommand) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.RelayList, error) {
+		relays, err := c.Relays(ctx)
+		return api.RelayList{Relays: relays}, err
+	}, printRelays)
+}
+
+type relaysDrain struct{ relayArg }
+
+func (r relaysDrain) Run(parent *relaysCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		return c.Drain(ctx, r.Relay, true)
+	}, r.Relay+" is draining; `relays list` shows the rooms that it has left")
+}
+
+type relaysUndrain struct{ relayArg }
+
+func (r relaysUndrain) Run(parent *relaysCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		return c.Drain(ctx, r.Relay, false)
+	}, r.Relay+" takes rooms")
+}
+
+type relaysForget struct{ relayArg }
+
+func (r relaysForget) Run(parent *relaysCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		return c.ForgetRelay(ctx, r.Relay)
+	}, r.Relay+" is forgotten")
+}
+
+func printRelays(w io.Writer, list api.RelayList) {
+	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tURL")
+	for _, r := range list.Relays {
+		state := "up"
+		if !r.Alive {
+			state = "down"
+		} else if r.Draining {
+			state = "draining"
+		}
+		if r.StoreLeader {
+			state += ", store leader"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%s\n",
+			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.URL)
+	}
+}

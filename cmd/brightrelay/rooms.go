@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+)
+
+type roomsCommand struct {
+	Admin admin `embed:""`
+
+	List   roomsList   `cmd:"" help:"List all rooms."`
+	Show   roomsShow   `cmd:"" help:"Show a room and its members."`
+	Create roomsCreate `cmd:"" help:"Create a room, unless it exists."`
+	Delete roomsDelete `cmd:"" help:"End a lesson and delete its room."`
+	Budget roomsBudget `cmd:"" help:"Change a room's repair budget, and show the values in force."`
+	Stats  roomsStats  `cmd:"" help:"Show how each person's link is doing."`
+}
+
+type roomArg struct {
+	Room string `arg:"" help:"The room's ID."`
+}
+
+type budgetFlags struct {
+	Ratio      *float64       `help:"Resent bytes allowed for each byte of media."`
+	BurstBytes *int           `help:"The most that can be saved up."`
+	MaxAge     *time.Duration `help:"No packet is resent later than this, such as 400ms."`
+}
+
+func (f budgetFlags) Validate() error {
+	if f.MaxAge != nil && *f.MaxAge%time.Millisecond != 0 {
+		return errors.New("--max-age must be whole milliseconds")
+	}
+	return nil
+}
+
+func (f budgetFlags) change() api.BudgetChange {
+	change := api.BudgetChange{Ratio: f.Ratio, BurstBytes: f.BurstBytes}
+	if f.MaxAge != nil {
+		change.MaxAgeMS = new(int(f.MaxAge.Milliseconds()))
+	}
+	return change
+}
+
+type roomsList struct{}
+
+func (roomsList) Run(parent *roomsCommand) error {
+	all := api.RoomPage{Rooms: []api.Room{}}
+	for more := true; more; more = all.Next != "" {
+		page, err := ask(&parent.Admin, func(ctx context.Context, c *api.Client) (api.RoomPage, error) {
+			return c.Rooms(ctx, all.Next, api.MaxPageSize)
+		})
+		if err != nil {
+			return err
+		}
+		all.Rooms, all.Next = append(all.Rooms, page.Rooms...), page.Next
+	}
+	return show(&parent.Admin, all, func(w io.Writer, all api.RoomPage) { printRooms(w, all.Rooms...) })
+}
+
+type roomsShow struct{ roomArg }
+
+func (r roomsShow) Run(parent *roomsCommand) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
+		return c.Room(ctx, r.Room)
+	}, printRoom)
+}
+
+type roomsCreate struct {
+	roomArg
+	budgetFlags
+}
+
+func (r roomsCreate) Run(parent *roomsCommand) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
+		return c.PutRoom(ctx, r.Room, api.RoomChange{Budget: r.change()})
+	}, printRoom)
+}
+
+type roomsDelete struct{ roomArg }
+
+func (r roomsDelete) Run(parent *roomsCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		return c.DeleteRoom(ctx, r.Room)
+	}, r.Room+" is deleted")
+}
+
+type roomsBudget struct {
+	roomArg
+	budgetFlags
+}
+
+func (r roomsBudget) Run(parent *roomsCommand) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Budget, error) {
+		return c.SetBudget(ctx, r.Room, r.change())
+	}, func(w io.Writer, b api.Budget) { fmt.Fprintf(w, "%s\n%s\n", budgetHeading, budgetCells(b)) })
+}
+
+type roomsStats struct{ roomArg }
+
+func (r roomsStats) Run(parent *roomsCommand) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.LessonStats, error) {
+		return c.Stats(ctx, r.Room)
+	}, printStats)
+}
+
+const budgetHeading = "RATIO\tBURST BYTES\tMAX AGE"
+
+func budgetCells(b api.Budget) string {
+	return fmt.Sprintf("%g\t%d\t%dms", b.Ratio, b.BurstBytes, b.MaxAgeMS)
+}
+
+func printRooms(w io.Writer, rooms ...api.Room) {
+	fmt.Fprintln(w, "ROOM\tMEMBERS\tOWNER\tSTANDBY\tEPOCH\t"+budgetHeading)
+	for _, r := range rooms {
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%d\t%s\n",
+			r.ID, len(r.Members), cmp.Or(r.Owner, "-"), cmp.Or(r.Standby, "-"), r.Epoch, budgetCells(r.Budget))
+	}
+}
+
+func printRoom(w io.Writer, r api.Room) {
+	printRooms(w, r)
+	if len(r.Members) > 0 {
+		fmt.Fprintln(w)
+		printMembers(w, r.Members...)
+	}
+}
+
+// printStats shows each person's latest link state, and their counts over all samples.
+func printStats(w io.Writer, stats api.LessonStats) {
+	fmt.Fprintln(w, "MEMBER\tCONNECTED\tESTIMATE\tLOSS DOWN\tLOSS UP\tRTT\tRESENDS\tREFUSALS\tPAUSED STREAMS")
+	for _, person := range stats.People {
+		var last api.Sample
+		var resends, refusals int
+		for _, last = range person.Samples {
+			resends, refusals = resends+last.Resends, refusals+last.Refusals
+		}
+		fmt.Fprintf(w, "%s\t%t\t%d kbit/s\t%.1f%%\t%.1f%%\t%dms\t%d\t%d\t%d\n", person.ID, person.Connected,
+			last.EstimateBps/1000, 100*last.Loss, 100*last.UplinkLoss, last.RTTMS, resends, refusals, last.PausedStreams)
+	}
+}

@@ -1,0 +1,148 @@
+package metrics
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/turn"
+)
+
+// Sources are read at each scrape.
+type Sources struct {
+	Engine *shard.Engine
+	Store  func() store.Stats
+	Load   func() api.Relay
+	// Cluster and Signal return counts since the start, under a fixed set of names.
+	Cluster, Signal func() map[string]uint64
+	// TURN is nil on a node without it.
+	TURN func() turn.Stats
+}
+
+type collector struct{ Sources }
+
+// Describe sends nothing, which tells the registry that the metrics are made as they are read.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
+	out := sink(ch)
+	out.engine(c.Engine.Stats())
+	out.shards(c.Engine.Status())
+	out.store(c.Store())
+	out.load(c.Load())
+	for event, n := range c.Cluster() {
+		out.counter("cluster_events_total", "Takeovers, drains and other events between relays.", n, "event", event)
+	}
+	for event, n := range c.Signal() {
+		out.counter("signal_events_total", "Joins, refusals and other events in signalling.", n, "event", event)
+	}
+	if c.TURN != nil {
+		out.turn(c.TURN())
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+// send takes no label, or the name and value of one.
+func (s sink) send(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	names, values := label[:len(label)/2], label[len(label)/2:]
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, names, nil), kind, value, values...)
+}
+
+func (s sink) counter(name, help string, value uint64, label ...string) {
+	s.send(prometheus.CounterValue, name, help, float64(value), label...)
+}
+
+func (s sink) gauge(name, help string, value float64, label ...string) {
+	s.send(prometheus.GaugeValue, name, help, value, label...)
+}
+
+func (s sink) flag(name, help string, on bool) {
+	if on {
+		s.gauge(name, help, 1)
+	} else {
+		s.gauge(name, help, 0)
+	}
+}
+
+// families gather the engine's counters that share a prefix, under a label for the rest.
+var families = []struct{ prefix, name, help string }{
+	{"refused_", "nacks_refused_total", "NACKed packets that were not resent."},
+	{"resent_", "packets_resent_total", "Packets resent to subscribers."},
+	{"dropped_", "%s_packets_dropped_total", "Packets dropped by the relay."},
+}
+
+// engineCounter reports a counter of the socket or media layer, in its family or by itself.
+func (s sink) engineCounter(layer, name string, value uint64) {
+	for _, family := range families {
+		if reason, ok := strings.CutPrefix(name, family.prefix); ok {
+			s.counter(strings.Replace(family.name, "%s", layer, 1), family.help, value, "reason", reason)
+			return
+		}
+	}
+	s.counter(layer+"_"+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", value)
+}
+
+func (s sink) engine(stats shard.Stats) {
+	for counter := range shard.NumCounters {
+		s.engineCounter("socket", counter.String(), stats.Counters[counter])
+	}
+	for counter := range media.NumCounters {
+		s.engineCounter("media", counter.String(), stats.Media[counter])
+	}
+	var ticks uint64
+	buckets := map[float64]uint64{}
+	for i, n := range stats.Lateness.Counts {
+		if ticks += n; i < len(shard.LatenessBounds) {
+			buckets[shard.LatenessBounds[i].Seconds()] = ticks
+		}
+	}
+	desc := prometheus.NewDesc(prefix+"shard_lateness_seconds", "How late the shards' ticks began.", nil, nil)
+	s <- prometheus.MustNewConstHistogram(desc, ticks, stats.Lateness.Sum.Seconds(), buckets)
+}
+
+func (s sink) shards(shards []shard.Status) {
+	for i, status := range shards {
+		index := strconv.Itoa(i)
+		s.gauge("shard_busy_ratio", "Share of the last second in which a shard was working.", status.Busy, "shard", index)
+		s.gauge("shard_streams", "Outgoing video streams on a shard.", float64(status.Streams), "shard", index)
+		s.gauge("shard_sessions", "Connections on a shard, standbys included.", float64(status.Sessions), "shard", index)
+	}
+}
+
+func (s sink) load(relay api.Relay) {
+	s.gauge("rooms", "Rooms on this relay.", float64(relay.Rooms), "role", "owner")
+	s.gauge("rooms", "Rooms on this relay.", float64(relay.StandbyRooms), "role", "standby")
+	s.gauge("people", "People whose media this relay carries.", float64(relay.People))
+	s.gauge("streams", "Outgoing video streams that count against the capacity.", float64(relay.Streams))
+	s.gauge("capacity_streams", "Outgoing video streams that this relay may carry.", float64(relay.Capacity))
+	s.flag("draining", "Whether this relay is giving up its rooms.", relay.Draining)
+}
+
+func (s sink) store(stats store.Stats) {
+	s.counter("store_hedges_total", "Store calls sent again because a member refused or was slow.", stats.Hedges)
+	s.counter("store_conflicts_total", "Writes planned again because another got in first.", stats.Conflicts)
+	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
+	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
+	if !stats.Embedded {
+		return
+	}
+	s.flag("store_caught_up", "Whether this node's store member has caught up since it started.", stats.CaughtUp)
+	s.flag("store_has_leader", "Whether this node's store member is in a quorum.", stats.HasLeader)
+	s.flag("store_leading", "Whether this node's store member leads.", stats.Leading)
+	s.gauge("store_size_bytes", "Size of the store's database.", float64(stats.Bytes))
+	s.gauge("store_quota_bytes", "Size at which the store refuses writes.", float64(stats.QuotaBytes))
+}
+
+func (s sink) turn(stats turn.Stats) {
+	const name, help = "turn_refused_total", "What the TURN server refused."
+	s.gauge("turn_allocations", "Connections that go through TURN.", float64(stats.Allocations))
+	s.counter(name, help, stats.RefusedConnections, "what", "connection")
+	s.counter(name, help, stats.RefusedAllocations, "what", "allocation")
+	s.counter(name, help, stats.RefusedPackets, "what", "packet")
+}
