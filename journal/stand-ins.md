@@ -1,0 +1,50 @@
+# How closely the stand-ins follow Chromium
+
+## The problem
+
+The relay is tuned against stand-ins, so whatever they do better than a browser is a gain that no student
+gets. The first version followed the scenario format's short description and what was known of libwebrtc's
+source. Three points were guesses, so they were measured.
+
+The measurement: Chromium 156, headless, publishing a 720p canvas (capped at 1,500 kbit/s) and fake audio to
+a pion peer on loopback, which echoed both back. The SDP had abs-send-time, NACK, PLI, REMB and
+`rtx-time=400`, and no transport-wide feedback. One run had no added delay; one had a 100 ms round trip.
+
+## What was measured
+
+| | first version | Chromium | now |
+| --- | --- | --- | --- |
+| Repeats of an audio NACK, 100 ms round trip | every 100 to 120 ms | every 160 ms, six times | as Chromium (4a2cd22) |
+| Repeats of a video NACK | every 100 to 120 ms | every 110 to 125 ms | unchanged |
+| Keyframe request after a stall | 1.2 s | 1.18 s, then every 1.2 s | unchanged |
+| Encoder target under a REMB of 600 and 1,000 kbit/s | 600, 1,000 | 529, 894 at first; down to 422 and 804 while it corrects an overshoot | 89% (4a2cd22) |
+| The same with a fifth of the packets resent | a sixth lower | unchanged | unchanged (4a2cd22) |
+| REMB raised from 600 to 4,000 | full rate at once | target at once; bytes within 1.5 s | target and bytes at once |
+| A frame's packets | evenly, at 2.5 times the rate | all within 1 ms, a keyframe of 15 too | evenly |
+
+Two guesses were wrong. Chromium does not take resends out of the encoder's rate here. And it has no timer
+for audio: on an arrival it sends its whole list if one and a half round trips and 5 ms have passed. The
+expectation that a publisher climbs by 8% a second after a REMB was wrong as well. REMB only caps an estimate
+that stays high, and the slow climb follows reported loss alone.
+
+The slower audio NACKs cost little, because the relay mostly resends from feedback. `sim lossy --seeds 4` at
+a6a4563, with and without the change, gave late audio of 3.54% and 3.58% on `mobile15_down`, and 0.23% and
+0.27% on `wifi8_down` (without it first).
+
+Pacing stays even because the scenario format defines it so, and the figures of other relays were taken that
+way. It is the largest difference that remains, and only the browser tests cover it.
+
+Chromium stamps an audio resend with a new send time, under the same SRTP index. With GCM that leaks the
+authentication key, and this stack is also the public Go client's. So it repeats the first bytes exactly.
+
+## Scoring
+
+- **Frames are scored 4 s after they were sent,** from a small ring. Keeping every frame to the end is
+  simpler, but at 80 records a second for each of 4,500 streams, an hour's soak would hold over 10 GB.
+- **A stream's first second is free, until its first picture.** Counting from the join makes every joiner's
+  handshake late frames: 300 ms is 1.5% of a 20 s stay, which would bury bounds of 0.05%. Counting only from
+  the first picture would forgive a stream that never starts. The wait shows in `join_p99_ms`.
+- **A decoder does not survive a change of connection.** Otherwise a failover that resumed in mid-chain would
+  score as perfect, though a browser would show nothing.
+- **`frozen` is pessimistic.** It is taken where frames become decodable. A browser takes it after a jitter
+  buffer, which grows on a lossy link and hides repairs.
