@@ -110,8 +110,8 @@ func New(config Config, network Network) (*Client, error) {
 }
 
 // Poll does the client's work and makes its callbacks, without blocking. Call it
-// every few milliseconds, from one goroutine at a time, or by the time it returns.
-// It is only for a client that New made.
+// from one goroutine at a time: by the time that it returns, after a Flow has
+// received, and when work is Pending. It is only for a client that New made.
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	c.now = now
 	c.mail.deliver()
@@ -131,6 +131,9 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	}
 	return next
 }
+
+// Pending reports whether another goroutine has left work for Poll.
+func (c *Client) Pending() bool { return c.mail.waiting.Load() || c.outgoing.waiting.Load() }
 
 func (c *Client) pollUntilDone() {
 	timer := time.NewTimer(0)

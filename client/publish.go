@@ -84,6 +84,7 @@ func (o *outgoing) setOpen(open bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.open, o.packets, o.payloads = open, o.packets[:0], o.payloads[:0]
+	o.waiting.Store(false)
 	o.payloader.EnablePictureID = true
 }
 

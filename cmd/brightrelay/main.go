@@ -5,7 +5,8 @@ import "github.com/alecthomas/kong"
 
 // commands has one field for each subcommand, which lives in a file of its name.
 type commands struct {
-	Sim simCommand `cmd:"" help:"Play a scenario in virtual time."`
+	Bench benchCommand `cmd:"" help:"Play a scenario against real relays, and check the promises."`
+	Sim   simCommand   `cmd:"" help:"Play a scenario in virtual time."`
 
 	Keys    keysCommand    `cmd:"" help:"Make a cluster's keys and certificates."`
 	Rooms   roomsCommand   `cmd:"" help:"Manage rooms."`

@@ -205,6 +205,9 @@ type socketKey struct {
 // ownerOf names the node that has a socket, by way of /proc. Nothing in a
 // connection from one node to another says who dialled it.
 func (c *Cluster) ownerOf(network string, port uint16) int {
+	if n := c.find(func(n *Node) bool { return network == "udp" && n.peer.listen.Port() == port }); n != nil {
+		return n.Index
+	}
 	asked := time.Now()
 	c.owners.Lock()
 	defer c.owners.Unlock()

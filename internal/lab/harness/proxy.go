@@ -65,7 +65,7 @@ func (p *proxy) forwardStream(ctx context.Context, front *net.TCPConn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = front.Close() })
 
-	source := p.lazyOwner("tcp", front.RemoteAddr().(*net.TCPAddr).AddrPort())
+	source := p.findOwner("tcp", front.RemoteAddr().(*net.TCPAddr).AddrPort())
 	await := func() error {
 		if !p.cuts.any() {
 			return nil
@@ -100,9 +100,11 @@ func copyStream(to, from net.Conn, await func() error) {
 	}
 }
 
-// lazyOwner puts off the search for a socket's owner, which is slow, until a cut needs it.
-func (p *proxy) lazyOwner(network string, address netip.AddrPort) func() int {
-	return sync.OnceValue(func() int { return p.owner(network, address.Port()) })
+// findOwner starts the search for a socket's owner. That is slow, so only a cut waits for it.
+func (p *proxy) findOwner(network string, address netip.AddrPort) func() int {
+	owner := sync.OnceValue(func() int { return p.owner(network, address.Port()) })
+	go owner()
+	return owner
 }
 
 // datagramFlow is one sender's way through the proxy, as in a NAT.
@@ -129,7 +131,7 @@ func (p *proxy) forwardDatagrams() {
 			if flow.back, err = net.ListenUDP("udp", &net.UDPAddr{IP: p.backend.Addr().AsSlice()}); err != nil {
 				continue
 			}
-			flow.source = p.lazyOwner("udp", from)
+			flow.source = p.findOwner("udp", from)
 			flows[from] = flow
 			go p.returnDatagrams(flow, from)
 		}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/bench"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+type benchCommand struct {
+	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
+	Seed     *uint64 `help:"Use this seed, not the file's."`
+	JSON     string  `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
+	HTML     string  `type:"path" placeholder:"FILE" xor:"plot" help:"Write a page of plots over time."`
+	Threads  int     `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
+	Cold     bool    `help:"Keep no standby sessions, to measure the cold path."`
+
+	RelayCores coreList `group:"Own relays" placeholder:"0-3,8" help:"Hold the relays to these cores."`
+	RelayArg   []string `group:"Own relays" placeholder:"--FLAG=VALUE" sep:"none" help:"Pass a flag to every relay."`
+	Profile    string   `group:"Own relays" type:"existingdir" placeholder:"DIR" help:"Save each relay's CPU and heap profile there."`
+	Keep       string   `group:"Own relays" type:"path" placeholder:"DIR" help:"Keep the relays' logs and disks in this new directory."`
+
+	Cluster    []string      `group:"A running cluster" placeholder:"URL" and:"cluster" help:"Load these nodes, and start none."`
+	APIKeyFile string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" and:"cluster" help:"The cluster's API key."`
+	CA         string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" help:"Trust this authority for https."`
+	Part       int           `group:"A running cluster" help:"Which part of the rooms this machine plays, from 0."`
+	Parts      int           `group:"A running cluster" default:"1" help:"How many machines share the rooms."`
+	StartAt    time.Time     `group:"A running cluster" placeholder:"RFC3339" help:"When the measured time starts, on every machine."`
+	Transit    time.Duration `group:"A running cluster" default:"10ms" help:"The longest round trip to a relay, which the age check allows for."`
+	SavePart   string        `group:"A running cluster" type:"path" placeholder:"FILE" help:"Save the raw result, for --merge."`
+	Merge      []string      `group:"A running cluster" placeholder:"FILE" xor:"plot" help:"Play nothing, and judge these saved parts together."`
+}
+
+func (c *benchCommand) Validate() error {
+	switch {
+	case c.Threads < 0:
+		return errors.New("--threads must not be negative")
+	case c.Parts < 1 || c.Part < 0 || c.Part >= c.Parts:
+		return errors.New("--part must be from 0 to one less than --parts")
+	case c.Parts > 1 && (len(c.Cluster) == 0 || c.StartAt.IsZero()):
+		return errors.New("--parts needs --cluster and --start-at")
+	}
+	return nil
+}
+
+func (c *benchCommand) Run() error {
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		exitWith(report.ExitBadScenario, err)
+	}
+	if c.Seed != nil {
+		s.Seed = *c.Seed
+	}
+	result, err := c.play(s)
+	if err != nil {
+		exitWith(report.ExitInconclusive, err)
+	}
+	err = result.Report.Print(os.Stdout)
+	if c.JSON != "" {
+		err = errors.Join(err, result.Report.WriteJSON(c.JSON))
+	}
+	if c.HTML != "" {
+		err = errors.Join(err, result.Timeline.WriteHTML(c.HTML, result.Report))
+	}
+	if c.SavePart != "" {
+		err = errors.Join(err, result.Part.Save(c.SavePart))
+	}
+	if err == nil {
+		os.Exit(result.Report.Verdict.ExitCode())
+	}
+	return err
+}
+
+func exitWith(code int, err error) {
+	fmt.Fprintln(os.Stderr, "brightrelay:", err)
+	os.Exit(code)
+}
+
+func (c *benchCommand) play(s *scenario.Scenario) (*bench.Result, error) {
+	if len(c.Merge) > 0 {
+		return bench.Merge(s, c.Merge)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	attach, err := c.attach()
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return bench.Run(ctx, s, bench.Options{
+		Cluster: harness.Config{Binary: self, Dir: c.Keep, Cores: c.RelayCores, Args: c.RelayArg}, Attach: attach,
+		Threads: c.Threads, Progress: os.Stderr, Plot: c.HTML != "", ProfileDir: c.Profile, Cold: c.Cold,
+	})
+}
+
+// attach returns nil unless a running cluster is named.
+func (c *benchCommand) attach() (*bench.Attach, error) {
+	if len(c.Cluster) == 0 {
+		return nil, nil
+	}
+	keys, err := pki.ReadSecrets(c.APIKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	attach := &bench.Attach{URLs: c.Cluster, APIKey: keys[0], Part: c.Part, Parts: c.Parts, StartAt: c.StartAt, Transit: c.Transit}
+	if c.CA != "" {
+		attach.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+		attach.TLS.RootCAs, err = pki.ReadAuthority(c.CA)
+	}
+	return attach, err
+}
+
+// coreList is a list of cores as taskset writes it.
+type coreList []int
+
+func (l *coreList) UnmarshalText(text []byte) error {
+	const coreBits = 10 // Linux's default set has 1,024
+	for span := range strings.SplitSeq(string(text), ",") {
+		from, to, isRange := strings.Cut(span, "-")
+		if !isRange {
+			to = from
+		}
+		first, fromErr := strconv.ParseUint(from, 10, coreBits)
+		last, toErr := strconv.ParseUint(to, 10, coreBits)
+		if fromErr != nil || toErr != nil || last < first {
+			return fmt.Errorf("%q is not a core or a range of cores", span)
+		}
+		for core := first; core <= last; core++ {
+			*l = append(*l, int(core))
+		}
+	}
+	return nil
+}

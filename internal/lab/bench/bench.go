@@ -1,0 +1,216 @@
+// Package bench plays a scenario against real relay processes, over real sockets,
+// and judges it from the clients' side.
+//
+// Each person is a client.Client behind an emulated link. A room and its people
+// belong to one worker, a thread that polls on a timer, so nothing on the packet
+// path is locked but a shared link. Every packet passes a tap at the relay's end
+// of the link, which decrypts it for the promise checker.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/lab/plot"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+)
+
+const (
+	// joinPatience is how long the warm-up waits for the last person. Whoever is
+	// later than that has frames counted as late.
+	joinPatience = 15 * time.Second
+	// settlePatience is how long a change may stay pending after the measured time.
+	settlePatience = 10 * time.Second
+)
+
+// Options says where and how a scenario is played.
+type Options struct {
+	// Cluster describes the nodes to start, but for their number.
+	Cluster harness.Config
+	// Attach, if set, names a running cluster to use instead.
+	Attach *Attach
+
+	Threads  int       // that play the people; zero picks a number by the load
+	Progress io.Writer // may be nil
+	Plot     bool
+	// ProfileDir, if set, gets a CPU and a heap profile of each relay.
+	ProfileDir string
+	// Cold keeps no standby sessions, so that every failover takes the cold path.
+	Cold bool
+}
+
+// run is one playing of a scenario.
+type run struct {
+	scenario *scenario.Scenario
+	options  Options
+	network  *link.Network
+	relays   *relays
+	timeline *plot.Timeline // nil unless it is asked for
+
+	workers []*worker
+	lessons []*lesson
+	people  map[int]*person // by scenario.Person.Index
+
+	measuredFrom atomic.Int64 // a time.Duration; zero until it is known
+	joined       atomic.Int64 // people who have had media at least once
+	packets      atomic.Int64 // from the relays
+
+	background sync.WaitGroup // the events, and what watches the relays
+	changes    sync.WaitGroup // API calls that await their acknowledgement
+	log        runLog
+}
+
+// Run plays a scenario. An error means that it could not be played at all.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
+	if err := options.Attach.check(s); err != nil {
+		return nil, err
+	}
+	r := &run{scenario: s, options: options, network: link.NewNetwork(s), people: map[int]*person{}}
+	r.options.Progress = cmp.Or(options.Progress, io.Discard)
+	if options.Plot {
+		r.timeline = plot.New(s, r.network)
+	}
+	var err error
+	if r.relays, err = r.startRelays(ctx); err != nil {
+		return nil, err
+	}
+	defer r.relays.close()
+	defer r.stopWorkers()
+	if err := r.cast(); err != nil {
+		return nil, err
+	}
+	defer r.deleteRooms(ctx)
+	if err := r.createRooms(ctx); err != nil {
+		return nil, err
+	}
+	return r.play(ctx)
+}
+
+func (r *run) play(ctx context.Context) (*Result, error) {
+	playing, stop := context.WithCancel(ctx)
+	defer r.background.Wait()
+	defer stop()
+	r.background.Go(func() { r.showProgress(playing) })
+
+	start, err := r.warmUp(playing)
+	if err != nil {
+		return nil, err
+	}
+	end := start + r.scenario.Duration
+	r.background.Go(func() { r.admit(playing, start, true) })
+	r.background.Go(func() { r.playEvents(playing, start) })
+	r.background.Go(func() { r.watchRecords(playing) })
+	if r.timeline != nil {
+		r.background.Go(func() { r.samplePlots(playing, start) })
+	}
+	cost, err := r.measureRelays(playing, start, end)
+	if err != nil {
+		return nil, err
+	}
+	if !sleepUntil(playing, end+standin.Deadline) {
+		return nil, playing.Err()
+	}
+	r.eachWorker((*worker).finish)
+
+	settling, cancel := context.WithTimeout(playing, settlePatience)
+	defer cancel()
+	r.awaitChanges(settling)
+	r.auditRecords(playing)
+	stop()
+	r.background.Wait()
+	return r.result(start, cost), ctx.Err()
+}
+
+// warmUp lets in the rooms that have no `start`, and returns when the measured time begins.
+func (r *run) warmUp(ctx context.Context) (time.Duration, error) {
+	r.admit(ctx, client.Now(), false)
+	early := 0
+	for _, l := range r.lessons {
+		if !l.Rooms.Late {
+			early += len(l.people)
+		}
+	}
+	const every = 10 * time.Millisecond
+	for giveUp := client.Now() + joinPatience; int(r.joined.Load()) < early && client.Now() < giveUp; {
+		if !sleepUntil(ctx, client.Now()+every) {
+			return 0, ctx.Err()
+		}
+	}
+	start := client.Now() + r.scenario.Warmup
+	if attach := r.options.Attach; attach != nil && !attach.StartAt.IsZero() {
+		if short := start - (client.Now() + time.Until(attach.StartAt)); short > 0 {
+			return 0, fmt.Errorf("the start time is %v too early for the joins and the warm-up", short.Round(time.Millisecond))
+		}
+		start = client.Now() + time.Until(attach.StartAt)
+	}
+	r.network.Begin(start)
+	r.eachWorker(func(w *worker) { w.measure(standin.Span{From: start, To: start + r.scenario.Duration}) })
+	r.measuredFrom.Store(int64(start))
+	return start, nil
+}
+
+// admit starts the early or the late lessons, each at its time.
+func (r *run) admit(ctx context.Context, origin time.Duration, late bool) {
+	lessons := slices.DeleteFunc(slices.Clone(r.lessons), func(l *lesson) bool { return l.Rooms.Late != late })
+	slices.SortStableFunc(lessons, func(a, b *lesson) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
+	for _, l := range lessons {
+		if late && l.JoinAt >= r.scenario.Duration || !sleepUntil(ctx, origin+l.JoinAt) {
+			return
+		}
+		l.worker.post(l.join)
+	}
+}
+
+// sleepUntil reports whether the time came before ctx ended.
+func sleepUntil(ctx context.Context, t time.Duration) bool {
+	timer := time.NewTimer(t - client.Now())
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// runLog collects what goroutines other than the workers find.
+type runLog struct {
+	mu       sync.Mutex
+	notes    []string
+	troubles []string        // each of which keeps the run from being judged
+	acks     []time.Duration // how long each change to a running room took
+}
+
+func (l *runLog) note(format string, args ...any) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notes = append(l.notes, fmt.Sprintf(format, args...))
+}
+
+// trouble records that the scenario was not played as written.
+func (l *runLog) trouble(err error) {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.troubles, err.Error()) {
+		l.troubles = append(l.troubles, err.Error())
+	}
+}
+
+func (l *runLog) acknowledged(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.acks = append(l.acks, took)
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// leg is one media connection of a person: from their client, over their link,
+// past the tap, to a socket. It is the client's Path.
+type leg struct {
+	person *person
+	tag    uint64 // its place in person.legs
+	flow   *client.Flow
+	relay  netip.AddrPort
+	node   *harness.Node // nil if the cluster is not this run's own
+	socket *socket
+	tap    tap
+	closed bool
+}
+
+// DialContext makes the person a client.Network whose signalling crosses their link.
+func (p *person) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	relays := p.lesson.worker.run.relays
+	node := relays.at(address)
+	return link.Shape(conn, link.Path{
+		Access: p.access, Clock: client.Now,
+		Cut: func() (up, down bool) { return relays.deaf(node), relays.mute(node) },
+	}), nil
+}
+
+// Open is the other half of a client.Network.
+func (p *person) Open(relay netip.AddrPort, flow *client.Flow) (client.Path, error) {
+	w := p.lesson.worker
+	l := &leg{person: p, tag: uint64(len(p.legs)), flow: flow, relay: relay, node: w.run.relays.named(flow.Relay())}
+	l.tap = tap{person: p, keys: flow.Keys, opened: w.sockets.opened}
+	if err := w.sockets.bind(l); err != nil {
+		w.run.log.trouble(fmt.Errorf("the load generator has no socket: %w", err))
+		return nil, err
+	}
+	p.checked.Tracks(flow.Tracks())
+	p.legs = append(p.legs, l)
+	return l, nil
+}
+
+func (l *leg) Send(datagram []byte) {
+	p := l.person
+	p.up.Send(p.lesson.worker.now, link.Packet{Data: datagram, Tag: l.tag, Published: transport.Classify(datagram) == transport.RTP})
+}
+
+func (l *leg) Close() {
+	l.closed = true
+	w := l.person.lesson.worker
+	w.sockets.retire(w.now, binding{l.socket, l.relay})
+}
+
+// rebind changes the leg's source port. What the relay still sends to the old one is lost.
+func (l *leg) rebind() error {
+	w, old := l.person.lesson.worker, l.socket
+	if err := w.sockets.bind(l); err != nil {
+		return err
+	}
+	w.sockets.retire(w.now, binding{old, l.relay})
+	return nil
+}
+
+// fromRelay takes a datagram as it leaves the relay. The tap sees even those that go no further.
+func (l *leg) fromRelay(at time.Duration, datagram []byte, to *socket) {
+	p := l.person
+	l.tap.fromRelay(at, datagram)
+	if l.closed || to != l.socket || p.lesson.worker.run.relays.mute(l.node) {
+		return
+	}
+	p.down.Send(at, link.Packet{Data: datagram, Tag: l.tag})
+	p.due = min(p.due, p.down.Next())
+}
+
+func (l *leg) toRelay(datagram []byte) {
+	if w := l.person.lesson.worker; !w.run.relays.deaf(l.node) {
+		w.sockets.send(l, datagram)
+	}
+}

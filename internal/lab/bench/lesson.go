@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/check"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+// lesson is one room. It belongs to its worker, but for its record.
+type lesson struct {
+	*cast.Lesson
+	worker *worker
+	id     string // in the API
+	people []*person
+	record record
+
+	checker  *check.Room
+	promises report.Promises // those that the checker does not judge
+	bytes    [2]cast.Checked // at each end of the measured time
+
+	owner string // as its people last saw
+	epoch uint64
+	moves int
+}
+
+func newLesson(w *worker, plan *cast.Lesson) *lesson {
+	r := w.run
+	l := &lesson{Lesson: plan, worker: w, id: fmt.Sprint(r.relays.roomPrefix, plan.Index)}
+	for seat, planned := range plan.People {
+		p := &person{
+			lesson: l, seat: seat, member: fmt.Sprint("p", seat), standin: plan.Standins[seat], access: r.network.Access(planned),
+		}
+		p.epochs = make([]seenStream, len(plan.People))
+		l.people, r.people[planned.Index] = append(l.people, p), p
+	}
+	if r.timeline != nil {
+		l.Room.OnFrame = func(viewer *standin.Person, sent time.Duration, late bool) {
+			r.timeline.Track(l.People[slices.Index(l.Standins, viewer)]).Frame(sent-w.measured.From, late)
+		}
+	}
+	return l
+}
+
+// created starts the checker on the budget that the API says is in force.
+func (l *lesson) created(budget media.Budget) {
+	l.checker = check.NewRoom(l.Name, check.Budget(budget))
+	for _, p := range l.people {
+		p.checked = l.checker.Member(p.member)
+	}
+}
+
+func (l *lesson) join() {
+	for _, p := range l.people {
+		if !p.left {
+			p.join(l.worker.now)
+		}
+	}
+}
+
+func (l *lesson) named(member string) *person {
+	for _, p := range l.people {
+		if p.member == member {
+			return p
+		}
+	}
+	return nil
+}
+
+func (l *lesson) servedBy(relay string, epoch uint64) {
+	if epoch <= l.epoch {
+		return
+	}
+	if l.epoch != 0 && l.worker.now >= l.worker.measured.From {
+		l.moves++
+	}
+	l.owner, l.epoch = relay, epoch
+}
+
+// streams is how many video streams the lesson's relay should be sending now.
+func (l *lesson) streams() int {
+	present := 0
+	for _, p := range l.people {
+		if p.speaker != nil && !p.left {
+			present++
+		}
+	}
+	return present * (present - 1)
+}
+
+func (l *lesson) countBytes(end int) {
+	for _, p := range l.people {
+		sent, resent := p.checked.Bytes()
+		l.bytes[end].MediaBytes += sent
+		l.bytes[end].ResentBytes += resent
+	}
+}
+
+// score judges the lesson, once it is over.
+func (l *lesson) score() *cast.Score {
+	score := l.Finish(l.worker.ended, cast.Checked{
+		Promises:    l.checker.Promises(),
+		MediaBytes:  l.bytes[1].MediaBytes - l.bytes[0].MediaBytes,
+		ResentBytes: l.bytes[1].ResentBytes - l.bytes[0].ResentBytes,
+	})
+	for _, p := range l.people {
+		p.judgeResumes(&l.promises.Resume)
+		p.judgeMembership(&l.promises.Durable)
+	}
+	score.Promises.Add(l.promises)
+	score.Promises.Durable.Add(l.record.findings())
+	return score
+}

@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/lab/check"
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// person joins a stand-in to a client, and the client to an emulated link.
+type person struct {
+	lesson  *lesson
+	seat    int
+	member  string
+	token   string
+	urls    []string
+	standin *standin.Person
+	checked *check.Member
+
+	due      time.Duration
+	clients  []*client.Client // two only while a second connection replaces the first
+	speaker  *client.Client   // the one that has the stand-in
+	access   *link.Access
+	down, up *link.Pipe
+	legs     []*leg
+	packet   endpoint.Packet
+
+	leaveAt   time.Duration
+	left      bool
+	refusal   error         // with which a relay ended the stay
+	lastMedia time.Duration // when a relay last sent any
+	removal   removal
+	resumption
+}
+
+func (p *person) String() string { return fmt.Sprintf("room %s, %s", p.lesson.Name, p.member) }
+
+func (p *person) join(now time.Duration) {
+	l := p.lesson
+	p.down, p.up = p.access.NewPipes()
+	p.leaveAt = standin.Never
+	if l.Rooms.Stay > 0 {
+		p.leaveAt = now + l.Rooms.Stay
+	}
+	p.standin.Join(now)
+	p.connect()
+	l.worker.present = append(l.worker.present, p)
+}
+
+// connect starts a client on the person's token.
+func (p *person) connect() {
+	var c *client.Client
+	run := p.lesson.worker.run
+	like := p.lesson.Endpoint(p.seat)
+	config := client.Config{
+		URLs: p.urls, Token: p.token, TLS: run.options.Attach.tls(),
+		Audio: true, Video: true, VideoBitrate: like.VideoBps,
+		Testing: client.Testing{
+			Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks,
+			NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == "liar",
+		},
+		OnRelay:  func(relay string, epoch uint64) { p.connected(c, relay, epoch) },
+		OnStatus: func(status client.Status) { p.changed(c, status) },
+		OnPacket: func(packet *client.Packet) {
+			if c == p.speaker {
+				p.receive(packet)
+			}
+		},
+		OnKeyframeNeeded: func() {
+			// The stand-in starts each connection with one, and nobody asked for that.
+			if now := p.lesson.worker.now; c == p.speaker && now != p.connectedAt {
+				p.standin.RequestKeyframe(now)
+			}
+		},
+		OnVideoPaused: func(member string, paused bool) {
+			if from := p.lesson.named(member); from != nil && from != p {
+				p.standin.VideoPaused(p.lesson.worker.now, from.standin, paused)
+			}
+		},
+	}
+	if like.Adapts {
+		config.OnBitrate = p.standin.SetTarget
+	}
+	c, err := client.New(config, p)
+	if err != nil {
+		run.log.trouble(err)
+		return
+	}
+	p.clients, p.due = append(p.clients, c), 0
+}
+
+func (p *person) connected(c *client.Client, relay string, epoch uint64) {
+	if p.speaker == nil {
+		p.lesson.worker.run.joined.Add(1)
+	}
+	p.speaker = c
+	p.lesson.servedBy(relay, epoch)
+	p.resumed(relay, epoch)
+	if !p.left {
+		p.standin.Connect(sink{c})
+	}
+}
+
+func (p *person) changed(c *client.Client, status client.Status) {
+	if status != client.Closed {
+		return
+	}
+	refusal, refused := errors.AsType[*client.Error](c.Err())
+	replaced := refused && refusal.Code == client.CodeReplaced && c != p.clients[len(p.clients)-1]
+	if refused && !replaced {
+		p.refusal = refusal
+	}
+}
+
+func (p *person) receive(packet *client.Packet) {
+	p.played(packet)
+	p.packet = endpoint.Packet{
+		RTP:   wire.RTP{SSRC: packet.SSRC, Seq: packet.Seq, Timestamp: packet.Timestamp, Marker: packet.Marker},
+		Bytes: packet.RTP, Payload: packet.Payload, Video: packet.Video, Resent: packet.Resent, MissedAt: packet.MissedAt,
+	}
+	p.standin.Receive(packet.Arrival, &p.packet)
+}
+
+// sink gives a stand-in's media to a client. Its payloads always fit.
+type sink struct{ client *client.Client }
+
+func (s sink) WriteVideo(_ time.Duration, timestamp uint32, marker bool, payload []byte) {
+	_ = s.client.WriteVideoPacket(timestamp, marker, payload)
+}
+
+func (s sink) WriteAudio(_ time.Duration, timestamp uint32, level uint8, payload []byte) {
+	_ = s.client.WriteAudio(timestamp, level, payload)
+}
+
+// step moves whatever is due, and reports whether the person still needs steps.
+func (p *person) step(now time.Duration) bool {
+	if now < p.due && !slices.ContainsFunc(p.clients, (*client.Client).Pending) {
+		return true
+	}
+	if now >= p.leaveAt {
+		p.leave()
+	}
+	for packet, ok := p.down.Receive(now); ok; packet, ok = p.down.Receive(now) {
+		p.legs[packet.Tag].flow.Receive(packet.Due, packet.Data)
+	}
+	p.due = min(p.leaveAt, p.standin.Tick(now))
+	for _, c := range p.clients {
+		p.due = min(p.due, c.Poll(now))
+	}
+	p.clients = slices.DeleteFunc(p.clients, func(c *client.Client) bool { return c.Status() == client.Closed })
+	for packet, ok := p.up.Receive(now); ok; packet, ok = p.up.Receive(now) {
+		p.legs[packet.Tag].toRelay(packet.Data)
+	}
+	p.lesson.worker.sockets.flush()
+	p.due = min(p.due, p.up.Next(), p.down.Next())
+	if !p.left || len(p.clients) > 0 || p.up.Next() != link.Never {
+		return true
+	}
+	p.down, p.up = nil, nil // their buffers are most of a person's memory
+	return false
+}
+
+// fallSilent ends the person's part in the score, and leaves their client connected.
+func (p *person) fallSilent() {
+	if !p.left && p.down != nil {
+		p.noteSilence()
+	}
+	p.left = true
+	p.standin.Leave(p.lesson.worker.now)
+}
+
+func (p *person) leave() {
+	p.fallSilent()
+	p.leaveAt = standin.Never
+	for _, c := range p.clients {
+		c.Leave()
+	}
+}
+
+func (p *person) rebind() {
+	for _, l := range p.legs {
+		if !l.closed {
+			p.lesson.worker.run.log.trouble(l.rebind())
+		}
+	}
+}
+
+func (p *person) connectAgain() {
+	if len(p.clients) > 0 && !p.left {
+		p.connect()
+	}
+}

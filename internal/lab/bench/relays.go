@@ -1,0 +1,194 @@
+package bench
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+)
+
+const (
+	startTimeout = time.Minute
+	// attemptTimeout is a little more than a node waits before it answers "pending".
+	attemptTimeout = 3 * time.Second
+)
+
+// Attach describes a cluster that is already running, and this machine's part in loading it.
+type Attach struct {
+	URLs   []string
+	APIKey string
+	TLS    *tls.Config
+	// This machine plays the rooms whose number leaves Part when divided by Parts.
+	Part, Parts int
+	// StartAt, if set, is when the measured time starts on every machine.
+	StartAt time.Time
+	// Transit is the longest round trip to a relay. The taps are not at the relays
+	// then, so the checks of a packet's age and of a removal allow this much more.
+	Transit time.Duration
+}
+
+func (a *Attach) check(s *scenario.Scenario) error {
+	if a == nil {
+		return nil
+	}
+	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind.OnRelay() }) {
+		return errors.New("bench cannot break a cluster that it did not start: take the events on relays out of the file, " +
+			"and make the faults yourself while it runs")
+	}
+	if a.Parts > 1 && len(s.Shared) > 0 {
+		return errors.New("a shared link cannot be emulated across machines")
+	}
+	return nil
+}
+
+func (a *Attach) plays(l scenario.Lesson) bool { return a == nil || l.Index%max(1, a.Parts) == a.Part }
+
+func (a *Attach) transit() time.Duration {
+	if a == nil {
+		return 0
+	}
+	return a.Transit
+}
+
+func (a *Attach) tls() *tls.Config {
+	if a == nil {
+		return nil
+	}
+	return a.TLS
+}
+
+// relays is the cluster under test.
+type relays struct {
+	own        *harness.Cluster // nil if it was already running
+	apis       []*api.Client    // one for each node
+	http       *http.Client
+	turn       atomic.Uint64
+	roomPrefix string
+}
+
+func (r *run) startRelays(ctx context.Context) (*relays, error) {
+	attach := r.options.Attach
+	cluster := &relays{
+		http:       &http.Client{Transport: &http.Transport{TLSClientConfig: attach.tls(), MaxIdleConnsPerHost: apiCallers}},
+		roomPrefix: "bench-",
+	}
+	if attach != nil {
+		const unique = 8 // random characters keep runs on one cluster apart
+		cluster.roomPrefix += strings.ToLower(rand.Text()[:unique]) + "-"
+		cluster.connect(attach.URLs, attach.APIKey)
+		return cluster, nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	config := r.options.Cluster
+	config.Nodes, config.Args = r.scenario.Relays, append(r.relayArgs(), config.Args...)
+	r.say("starting %d relay(s)", config.Nodes)
+	var err error
+	if cluster.own, err = harness.Start(ctx, config); err != nil {
+		return nil, err
+	}
+	cluster.connect(cluster.own.URLs(), cluster.own.Keys.APIKeys[0])
+	if slices.ContainsFunc(r.scenario.Events, func(e scenario.Event) bool { return e.Disk == scenario.DiskOld }) {
+		for _, node := range cluster.own.Nodes {
+			err = errors.Join(err, node.SaveDisk(), cluster.own.AwaitReady(ctx))
+		}
+	}
+	if err != nil {
+		cluster.close()
+		return nil, fmt.Errorf("copy the disks: %w", err)
+	}
+	return cluster, nil
+}
+
+// relayArgs leaves the relays on their defaults, but for a capacity that admits the scenario.
+func (r *run) relayArgs() []string {
+	streams := 0
+	for _, l := range r.scenario.Lessons() {
+		streams += len(l.People) * (len(l.People) - 1)
+	}
+	const defaultCapacity = 4500
+	var args []string
+	if streams > defaultCapacity {
+		args = append(args, fmt.Sprint("--capacity=", streams))
+	}
+	if r.options.ProfileDir != "" {
+		args = append(args, "--pprof")
+	}
+	return args
+}
+
+func (r *relays) connect(urls []string, key string) {
+	for _, url := range urls {
+		r.apis = append(r.apis, &api.Client{URL: url, Key: key, HTTP: r.http})
+	}
+}
+
+func (r *relays) close() {
+	r.http.CloseIdleConnections()
+	if r.own != nil {
+		r.own.Close()
+	}
+}
+
+func (r *relays) named(name string) *harness.Node {
+	if r.own == nil {
+		return nil
+	}
+	return r.own.Named(name)
+}
+
+func (r *relays) at(address string) *harness.Node {
+	if r.own == nil {
+		return nil
+	}
+	return r.own.At(address)
+}
+
+// deaf reports whether a cut keeps clients' packets from the node.
+func (r *relays) deaf(n *harness.Node) bool {
+	return n != nil && r.own.Blocked(harness.Route{From: harness.Clients, To: n.Index})
+}
+
+// mute reports whether a cut keeps the node's packets from clients.
+func (r *relays) mute(n *harness.Node) bool {
+	return n != nil && r.own.Blocked(harness.Route{From: n.Index, To: harness.Clients})
+}
+
+// next takes the nodes in turn. The application is a client too, so it skips those cut off from them.
+func (r *relays) next() *api.Client {
+	for tries := 1; ; tries++ {
+		i := int(r.turn.Add(1) % uint64(len(r.apis)))
+		if r.own == nil || tries == len(r.apis) || !r.deaf(r.own.Nodes[i]) && !r.mute(r.own.Nodes[i]) {
+			return r.apis[i]
+		}
+	}
+}
+
+// tell makes an API call at one node after another, until it is acknowledged or refused.
+func tell(ctx context.Context, r *relays, call func(context.Context, *api.Client) error) error {
+	return api.Retry(ctx, func() error {
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		return call(attempt, r.next())
+	})
+}
+
+// ask is tell for a call with an answer.
+func ask[T any](ctx context.Context, r *relays, call func(context.Context, *api.Client) (T, error)) (answer T, err error) {
+	err = tell(ctx, r, func(ctx context.Context, c *api.Client) (err error) {
+		answer, err = call(ctx, c)
+		return err
+	})
+	return answer, err
+}

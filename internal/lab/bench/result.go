@@ -1,0 +1,216 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/plot"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+)
+
+// partVersion changes with any change to what a Part's fields mean.
+const partVersion = 1
+
+// Result is a judged run.
+type Result struct {
+	Report   *report.Report
+	Timeline *plot.Timeline // nil unless Options.Plot was set
+	Part     *Part
+}
+
+// Part is the raw result of one machine's rooms. Percentiles cannot be merged, so
+// machines hand over these and not their reports.
+type Part struct {
+	Version     int
+	Scenario    string
+	Seed        uint64
+	Part, Parts int
+
+	Score       cast.Score
+	Cost        Cost
+	Moves       int
+	Acks        []time.Duration
+	Lag         lagHistogram
+	SocketDrops uint64
+
+	Notes, Troubles, Crashes []string
+}
+
+// lagHistogram counts a worker's ticks by how many milliseconds after its time each was done.
+type lagHistogram []uint64
+
+func (h *lagHistogram) add(lag time.Duration) {
+	const longest = 10 * time.Second
+	h.count(int(min(lag, longest)/time.Millisecond), 1)
+}
+
+func (h *lagHistogram) count(ms int, n uint64) {
+	for len(*h) <= ms {
+		*h = append(*h, 0)
+	}
+	(*h)[ms] += n
+}
+
+func (h lagHistogram) p99() (ms int) {
+	var all, below uint64
+	for _, n := range h {
+		all += n
+	}
+	for ms < len(h) && 100*below < 99*all {
+		below += h[ms]
+		ms++
+	}
+	return ms
+}
+
+// merge keeps the worse of the two, so that one thread that fell behind cannot hide among many.
+func (h *lagHistogram) merge(other lagHistogram) {
+	if other.p99() > h.p99() {
+		*h = other
+	}
+}
+
+func (r *run) result(start time.Duration, cost Cost) *Result {
+	part := &Part{
+		Version: partVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed, Parts: 1,
+		Cost: cost, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
+	}
+	if attach := r.options.Attach; attach != nil {
+		part.Part, part.Parts = attach.Part, max(1, attach.Parts)
+	} else {
+		for _, node := range r.relays.own.Nodes {
+			if err := node.Crash(); err != nil {
+				part.Crashes = append(part.Crashes, err.Error())
+			}
+		}
+	}
+	var mu sync.Mutex
+	refusals := map[string]int{}
+	r.eachWorker(func(w *worker) {
+		mu.Lock()
+		defer mu.Unlock()
+		part.Lag.merge(w.lag)
+		part.SocketDrops += w.sockets.drops()
+		for _, l := range w.lessons {
+			part.Score.Merge(l.score())
+			part.Moves += l.moves
+			for _, p := range l.people {
+				if p.refusal != nil && !p.removal.asked {
+					refusals[p.refusal.Error()]++
+				}
+			}
+		}
+	})
+	for _, refusal := range slices.Sorted(maps.Keys(refusals)) {
+		part.Notes = append(part.Notes, fmt.Sprintf("%d people were turned away with %q.", refusals[refusal], refusal))
+	}
+	judged := part.figures(r.scenario)
+	part.Score.FillLinks(judged, r.network, start)
+	part.judge(judged, r.scenario)
+	return &Result{Report: judged, Timeline: r.timeline, Part: part}
+}
+
+func (p *Part) figures(s *scenario.Scenario) *report.Report {
+	r := &report.Report{Scenario: s.Name, Seed: p.Seed, Mode: "bench", DurationS: s.Duration.Seconds()}
+	p.Score.Fill(r)
+	var watched time.Duration
+	for _, group := range p.Score.Rooms {
+		watched += group.All().Watched
+	}
+	streams := watched.Seconds() / s.Duration.Seconds()
+	r.Relay = report.Relay{
+		VideoStreams: int(streams + 0.5), Cores: p.Cost.CPUSeconds / s.Duration.Seconds(), RSSMB: p.Cost.PeakRSS / 1e6,
+		LateNacks: uint64(p.Cost.LateNacks), RoomsMoved: p.Moves,
+	}
+	if r.Relay.Cores > 0 {
+		r.Relay.StreamsPerCore = streams / r.Relay.Cores
+	}
+	r.Harness = report.Harness{LagP99MS: float64(p.Lag.p99()), SocketDrops: p.SocketDrops}
+	r.Notes = slices.Concat(p.Crashes, p.Troubles, p.Notes)
+	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
+		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }
+		r.Notes = append(r.Notes, fmt.Sprintf("%d API changes were acknowledged after %v (median), %v (p99) and %v (longest).",
+			len(acks), at(50), at(99), at(100)))
+	}
+	return r
+}
+
+func (p *Part) judge(r *report.Report, s *scenario.Scenario) {
+	r.Judge(s.Expect)
+	switch {
+	case len(p.Crashes) > 0:
+		r.Verdict = report.Fail
+	case len(p.Troubles) > 0 && r.Verdict == report.Pass:
+		r.Verdict = report.Inconclusive
+	}
+}
+
+// Save writes the part for Merge.
+func (p *Part) Save(path string) error {
+	data, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// Merge judges a scenario from the saved parts of all the machines that played it.
+func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
+	all := &Part{Version: partVersion, Scenario: s.Name, Seed: s.Seed, Parts: 1}
+	seen := map[int]bool{}
+	for _, path := range paths {
+		part, err := loadPart(path)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		case part.Scenario != s.Name || part.Seed != s.Seed:
+			return nil, fmt.Errorf("%s is of %q with seed %d, not of %q with seed %d", path, part.Scenario, part.Seed, s.Name, s.Seed)
+		case part.Parts != len(paths):
+			return nil, fmt.Errorf("%s is one of %d parts, and %d are given", path, part.Parts, len(paths))
+		case seen[part.Part]:
+			return nil, fmt.Errorf("%s: part %d is given twice", path, part.Part)
+		}
+		seen[part.Part] = true
+		all.add(part)
+	}
+	judged := all.figures(s)
+	all.judge(judged, s)
+	return &Result{Report: judged, Part: all}, nil
+}
+
+func loadPart(path string) (*Part, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	part := &Part{}
+	if err := json.Unmarshal(data, part); err != nil {
+		return nil, err
+	}
+	if part.Version != partVersion || slices.Contains(slices.Collect(maps.Values(part.Score.Rooms)), nil) {
+		return nil, errors.New("this version of bench did not save it with --save-part")
+	}
+	return part, nil
+}
+
+func (p *Part) add(other *Part) {
+	p.Score.Merge(&other.Score)
+	if other.Part == 0 {
+		p.Cost = other.Cost
+	}
+	p.Moves += other.Moves
+	p.Acks = append(p.Acks, other.Acks...)
+	p.Lag.merge(other.Lag)
+	p.SocketDrops += other.SocketDrops
+	p.Notes = append(p.Notes, other.Notes...)
+	p.Troubles = append(p.Troubles, other.Troubles...)
+	p.Crashes = append(p.Crashes, other.Crashes...)
+}

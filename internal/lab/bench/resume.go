@@ -1,0 +1,138 @@
+package bench
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// startPackets is how long a stream's start is watched. It is far above any
+// reordering, and far below the wrap of a sequence number.
+const startPackets = 1000
+
+// streamStart finds the lowest-numbered packet of a video stream on one leg.
+type streamStart struct {
+	ssrc     uint32
+	packets  int
+	lowest   uint16
+	keyframe bool
+}
+
+func (s *streamStart) add(seq uint16, payload []byte) {
+	if s.packets == 0 || s.packets < startPackets && int16(seq-s.lowest) < 0 {
+		s.lowest, s.keyframe = seq, wire.StartsKeyframe(payload)
+	}
+	s.packets++
+}
+
+// resumption is what a person keeps for the promise to resume.
+type resumption struct {
+	leg         *leg // that media last flowed on
+	epoch       uint64
+	connectedAt time.Duration
+	faults      int
+	faultEpoch  uint64            // the epoch that the last fault hit
+	published   map[uint32]uint64 // the epoch in which each SSRC was this person's
+	epochs      []seenStream      // by publisher's seat
+	stale       int               // packets played after those of a later epoch
+}
+
+// seenStream is the newest epoch of a publisher's that a person has played.
+type seenStream struct {
+	audio, video uint32 // SSRCs known to be of that epoch
+	epoch        uint64
+}
+
+// fault notes that the relay which carries the person's room has begun to fail.
+func (p *person) fault(at time.Duration) {
+	if p.leg != nil && !p.left {
+		p.standin.Fault(at)
+		p.faults, p.faultEpoch = p.faults+1, p.epoch
+	}
+}
+
+// resumed notes that media flows on a new connection. A move that no event
+// explains counts as a fault too, from the old relay's last packet: that is how
+// faults in someone else's cluster, and takeovers that cascade, are timed.
+func (p *person) resumed(relay string, epoch uint64) {
+	if p.leg != nil && epoch > p.epoch && p.faultEpoch != p.epoch {
+		p.fault(p.lastSignOfLife())
+	}
+	p.epoch, p.connectedAt = epoch, p.lesson.worker.now
+	for _, l := range slices.Backward(p.legs) {
+		if !l.closed && l.flow.Relay() == relay {
+			p.leg = l
+			break
+		}
+	}
+	if p.published == nil {
+		p.published = map[uint32]uint64{}
+	}
+	audio, video, _ := p.leg.flow.Tracks()
+	p.published[audio], p.published[video] = epoch, epoch
+}
+
+func (p *person) lastSignOfLife() time.Duration { return max(p.leg.tap.lastHeard, p.connectedAt) }
+
+// noteSilence catches a relay that stopped for good, with no event to say so.
+func (p *person) noteSilence() {
+	if p.leg != nil && p.faultEpoch != p.epoch && p.lesson.worker.now-p.lastSignOfLife() > standin.ResumeLimit {
+		p.fault(p.lastSignOfLife())
+	}
+}
+
+// played counts a packet that came through an earlier relay than one played before it.
+func (p *person) played(packet *client.Packet) {
+	from := p.lesson.named(packet.Member)
+	if from == nil {
+		return
+	}
+	seen := &p.epochs[from.seat]
+	if packet.SSRC == seen.audio || packet.SSRC == seen.video {
+		return
+	}
+	switch epoch := from.published[packet.SSRC]; {
+	case epoch < seen.epoch:
+		p.stale++
+		return
+	case epoch > seen.epoch:
+		*seen = seenStream{epoch: epoch}
+	}
+	if packet.Video {
+		seen.video = packet.SSRC
+	} else {
+		seen.audio = packet.SSRC
+	}
+}
+
+// judgeResumes is valid once the room has finished.
+func (p *person) judgeResumes(promise *report.Promise) {
+	if p.faults == 0 {
+		return
+	}
+	promise.Exercised = true
+	promise.Checked += uint64(p.faults)
+	origin := p.lesson.worker.measured.From
+	for _, resume := range p.standin.Resumes() {
+		at := (resume.Fault - origin).Round(time.Millisecond)
+		if resume.Never {
+			promise.Violate("%s never resumed after the fault at %v", p, at)
+		} else if resume.Took > standin.ResumeLimit {
+			promise.Violate("%s resumed %v after the fault at %v", p, resume.Took.Round(time.Millisecond), at)
+		}
+	}
+	for _, l := range p.legs {
+		for _, start := range l.tap.starts {
+			if promise.Checked++; !start.keyframe {
+				promise.Violate("%s: SSRC %d starts at number %d, which does not start a keyframe", p, start.ssrc, start.lowest)
+			}
+		}
+	}
+	if promise.Checked++; p.stale > 0 {
+		promise.Violate("%s played %d packets of an old relay after those of a new one", p, p.stale)
+	}
+}

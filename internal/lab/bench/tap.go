@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/check"
+	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// maxEarly is more than a relay sends to someone who has yet to report any arrival.
+const maxEarly = 1 << 14
+
+// tap sits at the relay's end of a leg, and shows the checker each RTP packet.
+type tap struct {
+	person   *person
+	keys     func() (transport.Keys, bool)
+	opened   []byte
+	down, up *srtp.Receiver
+	// The relay has its keys first. What it sends meanwhile still earns, so it waits here.
+	early []udp.Packet
+
+	lastHeard time.Duration
+	starts    []streamStart
+}
+
+func (t *tap) secured() bool {
+	if t.down != nil {
+		return true
+	}
+	keys, ok := t.keys()
+	if !ok {
+		return false
+	}
+	t.down, t.up = srtp.NewReceiver(keys.Receive), srtp.NewReceiver(keys.Send)
+	t.down.TryNextRollover, t.up.TryNextRollover = true, true
+	for _, packet := range t.early {
+		t.inspect(packet.Arrival, packet.Data)
+	}
+	t.early = nil
+	return true
+}
+
+// open decrypts any SSRC, and a repeated packet too.
+func (t *tap) open(receiver *srtp.Receiver, datagram []byte) ([]byte, bool) {
+	plain, err := receiver.OpenRTP(t.opened, datagram)
+	if errors.Is(err, srtp.ErrUnknownSSRC) {
+		receiver.Expect(binary.BigEndian.Uint32(datagram[8:]))
+		plain, err = receiver.OpenRTP(t.opened, datagram)
+	}
+	return plain, err == nil || errors.Is(err, srtp.ErrReplayed)
+}
+
+func (t *tap) toRelay(at time.Duration, datagram []byte) {
+	if transport.Classify(datagram) != transport.RTP || !t.secured() {
+		return
+	}
+	if plain, ok := t.open(t.up, datagram); ok {
+		t.person.checked.Arrived(at+t.person.lesson.worker.run.options.Attach.transit(), plain)
+	}
+}
+
+func (t *tap) fromRelay(at time.Duration, datagram []byte) {
+	kind := transport.Classify(datagram)
+	if kind == transport.RTP || kind == transport.RTCP {
+		t.lastHeard = at
+	}
+	switch {
+	case kind != transport.RTP:
+	case t.secured():
+		t.inspect(at, datagram)
+	case len(t.early) < maxEarly:
+		t.early = append(t.early, udp.Packet{Data: bytes.Clone(datagram), Arrival: at})
+	}
+}
+
+func (t *tap) inspect(at time.Duration, datagram []byte) {
+	p := t.person
+	plain, ok := t.open(t.down, datagram)
+	if !ok {
+		p.lesson.promises.Identical.Checked++
+		p.lesson.promises.Identical.Violate("%s, at %v: a packet does not decrypt", p, at)
+		return
+	}
+	kind := p.checked.Sent(at, plain, len(datagram))
+	if kind != check.Probe {
+		p.lastMedia = max(p.lastMedia, at)
+	}
+	if kind == check.FirstSend {
+		t.noteStart(plain)
+	}
+}
+
+// noteStart follows where each video stream begins on this leg.
+func (t *tap) noteStart(plain []byte) {
+	h, ok := wire.ParseRTP(plain)
+	if !ok || h.PayloadType != wire.PayloadTypeVP8 {
+		return
+	}
+	i := slices.IndexFunc(t.starts, func(s streamStart) bool { return s.ssrc == h.SSRC })
+	if i < 0 {
+		i, t.starts = len(t.starts), append(t.starts, streamStart{ssrc: h.SSRC})
+	}
+	t.starts[i].add(h.Seq, h.Payload(plain))
+}
