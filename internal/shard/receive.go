@@ -24,16 +24,20 @@ const (
 // receive empties the socket, but stops after a tick's length so that a flood
 // cannot keep the rooms from sending.
 func (s *shard) receive() {
-	for start, first := udp.Now(), true; ; first = false {
+	for start := udp.Now(); ; {
 		batch := s.conn.Receive(s.inbox)
-		now := udp.Now()
+		if len(batch) == 0 {
+			return
+		}
+		drops, now := s.conn.KernelDrops(), udp.Now()
+		if drops != s.stats.Counters[KernelDrops] {
+			s.stats.Counters[KernelDrops] = drops
+			s.core.Overflowed(now)
+		}
 		for i := range batch {
 			s.handle(&batch[i], now)
 		}
 		if udp.Drained(batch) || now-start > media.TickInterval {
-			if !first { // a buffer that overflowed held more than one batch
-				s.stats.Counters[KernelDrops] = s.conn.KernelDrops()
-			}
 			return
 		}
 	}
@@ -45,6 +49,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	switch kind := transport.Classify(p.Data); {
 	case now-p.Arrival > maxWait:
 		s.count(DroppedStale)
+		s.core.Overflowed(p.Arrival)
 	case len(p.Data) > udp.MaxDatagram:
 		s.count(DroppedOversized)
 	case kind == transport.Unknown:

@@ -184,7 +184,6 @@ func (s *shard) sweep(now time.Duration) {
 	for _, session := range s.byUfrag {
 		session.checkTimeouts(now)
 	}
-	s.stats.Counters[KernelDrops] = s.conn.KernelDrops()
 	s.shared.busy.Store(math.Float64bits(1 - float64(s.slept)/float64(now-s.lastSweep)))
 	s.lastSweep, s.slept = now, 0
 }
