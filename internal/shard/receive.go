@@ -90,8 +90,11 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		return
 	}
 	delete(s.byAddr, session.path.Checked(p.Arrival, p.From, nominated))
+	if p.From == session.path.Current() && (nominated || !session.local.IsValid()) {
+		session.local = p.Local
+	}
 	session.noteHeard()
-	s.send(reply, p.From, 0)
+	s.send(reply, p.Local, p.From, 0)
 	session.connect()
 }
 
@@ -133,8 +136,11 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 		s.shard.count(dropReason(err))
 		return
 	}
-	if s.receiver.Newest() && s.path.Follow(p.Arrival, p.From) {
-		s.shard.count(AddressChanges)
+	if s.receiver.Newest() {
+		if s.path.Follow(p.Arrival, p.From) {
+			s.shard.count(AddressChanges)
+		}
+		s.local = p.Local
 	}
 	s.noteHeard()
 	s.freeHandshake()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ type Session struct {
 	sender   *srtp.Sender
 	receiver *srtp.Receiver
 	path     transport.Path
+	local    netip.Addr // the relay's end of the path; see udp.Packet
 
 	handshake *transport.Handshake
 	phase     phase
@@ -243,7 +245,7 @@ func (s *Session) emit(event Event) {
 
 func (s *Session) send(datagram []byte, expires time.Duration) {
 	if to := s.path.Current(); to.IsValid() {
-		s.shard.send(datagram, to, expires)
+		s.shard.send(datagram, s.local, to, expires)
 		return
 	}
 	s.shard.count(SendsWithoutConsent)

@@ -172,8 +172,8 @@ func (s *shard) tick() {
 }
 
 // send queues a datagram, which is best built in the outbox's own buffer.
-func (s *shard) send(datagram []byte, to netip.AddrPort, expires time.Duration) {
-	if s.outbox.Add(datagram, to, expires); s.outbox.Full() {
+func (s *shard) send(datagram []byte, local netip.Addr, to netip.AddrPort, expires time.Duration) {
+	if s.outbox.AddFrom(datagram, local, to, expires); s.outbox.Full() {
 		s.flush()
 	}
 }

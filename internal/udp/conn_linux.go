@@ -52,13 +52,20 @@ func (c *Conn) bind() error {
 		return err
 	}
 	var local unix.Sockaddr
+	level, localAddrOption := unix.IPPROTO_IP, unix.IP_PKTINFO
 	if c.ipv6 {
 		if err := unix.SetsockoptInt(c.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
 			return err
 		}
+		level, localAddrOption = unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
 		local = &unix.SockaddrInet6{Addr: c.addr.Addr().As16(), Port: int(c.addr.Port())}
 	} else {
 		local = &unix.SockaddrInet4{Addr: c.addr.Addr().As4(), Port: int(c.addr.Port())}
+	}
+	if c.addr.Addr().IsUnspecified() {
+		if err := unix.SetsockoptInt(c.fd, level, localAddrOption, 1); err != nil {
+			return err
+		}
 	}
 	if err := unix.Bind(c.fd, local); err != nil {
 		return err
@@ -153,4 +160,39 @@ func (m *message) point(vector *unix.Iovec, data []byte, addr *socketAddr) {
 	vector.Base = &data[0]
 	vector.SetLen(len(data))
 	m.Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(addr)), Namelen: unix.SizeofSockaddrInet6, Iov: vector, Iovlen: 1}
+}
+
+// localControl is an IP_PKTINFO or IPV6_PKTINFO control message.
+type localControl struct {
+	unix.Cmsghdr
+	info unix.Inet6Pktinfo
+}
+
+func (c *localControl) ipv4() *unix.Inet4Pktinfo {
+	return (*unix.Inet4Pktinfo)(unsafe.Pointer(&c.info))
+}
+
+// get returns no address if the kernel wrote no message.
+func (c *localControl) get() netip.Addr {
+	switch c.Type {
+	case unix.IP_PKTINFO:
+		return netip.AddrFrom4(c.ipv4().Addr)
+	case unix.IPV6_PKTINFO:
+		return netip.AddrFrom16(c.info.Addr).Unmap()
+	}
+	return netip.Addr{}
+}
+
+// set returns the space that the message takes.
+func (c *localControl) set(addr netip.Addr) int {
+	size := unix.SizeofInet6Pktinfo
+	if addr.Is4() {
+		c.Level, c.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo
+		*c.ipv4() = unix.Inet4Pktinfo{Spec_dst: addr.As4()}
+	} else {
+		c.Level, c.Type = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO
+		c.info = unix.Inet6Pktinfo{Addr: addr.As16()}
+	}
+	c.SetLen(unix.CmsgLen(size))
+	return unix.CmsgSpace(size)
 }

@@ -25,6 +25,27 @@ func TestEqualPacketsForOneAddressShareAMessage(t *testing.T) {
 	}
 }
 
+func TestReplyComesFromTheAddressThatWasAsked(t *testing.T) {
+	for _, c := range []struct{ bound, client, asked string }{
+		{"0.0.0.0", "127.0.0.1", "127.0.0.9"}, {"::", "127.0.0.1", "127.0.0.9"}, {"::", "::1", "::1"},
+	} {
+		relay, client, out := listen(t, c.bound), listen(t, c.client), NewOutbox()
+		asked := netip.AddrPortFrom(netip.MustParseAddr(c.asked), relay.Addr().Port())
+		out.Add([]byte{1}, asked, 0)
+		client.Send(out)
+		request := receive(t, relay, 1)[0]
+		for _, size := range []int{1, 5, 5} {
+			out.AddFrom(make([]byte, size), request.Local, request.From, 0)
+		}
+		relay.Send(out)
+		for _, reply := range receive(t, client, 3) {
+			if reply.From != asked || request.Local != asked.Addr() {
+				t.Errorf("%+v: request to %v, reply from %v", c, request.Local, reply.From)
+			}
+		}
+	}
+}
+
 func TestArrivalIsTheKernelsNotTheReaders(t *testing.T) {
 	conn, out := listen(t, "127.0.0.1"), NewOutbox()
 	// The kernel turns stamping on a moment after the first socket asks for it.

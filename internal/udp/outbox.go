@@ -43,6 +43,7 @@ type Outbox struct {
 
 type outgoing struct {
 	to          netip.AddrPort
+	local       netip.Addr
 	start, size int
 	expires     time.Duration
 }
@@ -66,6 +67,12 @@ func (o *Outbox) Buffer() []byte {
 
 // Add queues a packet. If expires is not zero, it is not sent after that time.
 func (o *Outbox) Add(packet []byte, to netip.AddrPort, expires time.Duration) {
+	o.AddFrom(packet, netip.Addr{}, to, expires)
+}
+
+// AddFrom is Add with a Packet's Local address as the source. On a host with
+// several, the kernel might choose one that the receiver does not know.
+func (o *Outbox) AddFrom(packet []byte, local netip.Addr, to netip.AddrPort, expires time.Duration) {
 	if len(packet) == 0 || len(packet) > MaxDatagram {
 		o.Stats.Failed++
 		return
@@ -75,7 +82,7 @@ func (o *Outbox) Add(packet []byte, to netip.AddrPort, expires time.Duration) {
 	if &o.data[start] != &packet[0] {
 		copy(o.data[start:], packet)
 	}
-	o.packets = append(o.packets, outgoing{to: to, start: start, size: len(packet), expires: expires})
+	o.packets = append(o.packets, outgoing{to: to, local: local, start: start, size: len(packet), expires: expires})
 }
 
 func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }

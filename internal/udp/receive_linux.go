@@ -11,26 +11,29 @@ type inboxSystem struct {
 	messages [inboxSize]message
 	vectors  [inboxSize]unix.Iovec
 	addrs    [inboxSize]socketAddr
-	stamps   [inboxSize]timestampControl
+	controls [inboxSize]receiveControl
 }
 
-type timestampControl struct {
-	unix.Cmsghdr
-	time unix.Timespec
+// receiveControl holds a datagram's control messages, in the kernel's order.
+type receiveControl struct {
+	_     unix.Cmsghdr
+	time  unix.Timespec
+	local localControl
 }
 
 func (in *Inbox) prepare() {
 	for i := range inboxSize {
 		in.system.messages[i].point(&in.system.vectors[i], in.buffers[i][:], &in.system.addrs[i])
-		in.system.messages[i].Control = (*byte)(unsafe.Pointer(&in.system.stamps[i]))
+		in.system.messages[i].Control = (*byte)(unsafe.Pointer(&in.system.controls[i]))
 		in.rearm(i)
 	}
 }
 
-// rearm restores the lengths that the kernel overwrites.
+// rearm restores what the kernel overwrites.
 func (in *Inbox) rearm(i int) {
 	in.system.messages[i].Namelen = unix.SizeofSockaddrInet6
-	in.system.messages[i].SetControllen(int(unsafe.Sizeof(timestampControl{})))
+	in.system.messages[i].SetControllen(int(unsafe.Sizeof(receiveControl{})))
+	in.system.controls[i].local.Type = 0
 }
 
 // Receive returns the next batch of waiting datagrams, which may be empty.
@@ -41,7 +44,8 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 		in.packets[i] = Packet{
 			Data:    in.buffers[i][:in.system.messages[i].size],
 			From:    in.system.addrs[i].get(),
-			Arrival: c.clock.arrival(time.Duration(in.system.stamps[i].time.Nano()), clocks),
+			Local:   in.system.controls[i].local.get(),
+			Arrival: c.clock.arrival(time.Duration(in.system.controls[i].time.Nano()), clocks),
 		}
 		in.rearm(i)
 	}

@@ -18,13 +18,17 @@ type outboxSystem struct {
 	messages [outboxSize]message
 	vectors  [outboxSize]unix.Iovec
 	addrs    [outboxSize]socketAddr
-	segments [outboxSize]segmentControl
+	controls [outboxSize]sendControl
 	ends     [outboxSize]int // where each message's packets end
 }
 
-type segmentControl struct {
-	unix.Cmsghdr
-	size uint16
+// sendControl holds a message's control messages. Either or both may be used.
+type sendControl struct {
+	segment struct {
+		unix.Cmsghdr
+		size uint16
+	}
+	local localControl
 }
 
 // Send empties the Outbox. Neighbouring packets of one size for one address
@@ -72,9 +76,7 @@ func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int, expires
 		first, last := &packets[start], &packets[end-1]
 		s.addrs[count].set(first.to)
 		s.messages[count].point(&s.vectors[count], o.data[first.start:last.start+last.size], &s.addrs[count])
-		if first != last {
-			s.messages[count].segment(&s.segments[count], first.size)
-		}
+		s.messages[count].attach(&s.controls[count], first, first != last)
 		s.ends[count], start = end, end
 	}
 	for i := range packets {
@@ -85,21 +87,30 @@ func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int, expires
 	return count, expires
 }
 
-// segment has the kernel cut the message into packets of the given size.
-func (m *message) segment(control *segmentControl, size int) {
-	*control = segmentControl{Cmsghdr: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size: uint16(size)}
-	control.SetLen(unix.CmsgLen(2))
-	m.Control = (*byte)(unsafe.Pointer(control))
-	m.SetControllen(int(unsafe.Sizeof(*control)))
+// attach names the source address, if there is one, and for a run has the kernel
+// cut the message into packets the size of the first.
+func (m *message) attach(control *sendControl, first *outgoing, run bool) {
+	start, size := unsafe.Pointer(&control.local), 0
+	if first.local.IsValid() {
+		size = control.local.set(first.local)
+	}
+	if run {
+		segment := &control.segment
+		segment.Level, segment.Type, segment.size = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(first.size)
+		segment.SetLen(unix.CmsgLen(2))
+		start, size = unsafe.Pointer(segment), size+unix.CmsgSpace(2)
+	}
+	m.Control = (*byte)(start)
+	m.SetControllen(size)
 }
 
 // runLength counts the leading packets that fit one GSO message.
 func runLength(packets []outgoing) int {
 	first, n := &packets[0], 1
 	for ; n < min(len(packets), maxSegments); n++ {
-		// The test of start also ends a run after a shorter or a dropped packet.
-		next := &packets[n]
-		if next.to != first.to || next.size > first.size || next.start != first.start+n*first.size || packets[n-1].size != first.size {
+		last, next := &packets[n-1], &packets[n]
+		adjoins := last.size == first.size && next.start == last.start+last.size
+		if !adjoins || next.size > first.size || next.to != first.to || next.local != first.local {
 			break
 		}
 	}

@@ -27,8 +27,10 @@ func Time(t time.Duration) time.Time { return origin.Add(t) }
 type Packet struct {
 	// Data is valid until the Inbox is used again. An oversized datagram is cut
 	// to one byte more than MaxDatagram.
-	Data    []byte
-	From    netip.AddrPort
+	Data []byte
+	From netip.AddrPort
+	// Local is the address that it was sent to, if the socket is bound to all.
+	Local   netip.Addr
 	Arrival time.Duration // when it reached the kernel
 }
 
