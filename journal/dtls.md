@@ -1,0 +1,33 @@
+# DTLS: the relay as client, and nothing kept
+
+**Problem.** A cold connection on a link with 15% loss must fit in the 3 s of the resume promise.
+Before any code, Chromium was timed from the switch to its first decoded frame, at 15% loss each way
+and a 70 ms round trip, 100 tries each. "Tuned" is a 100 ms retransmission timer without back-off,
+and three copies of each handshake datagram.
+
+| The relay is | Median | Worst | Over 3 s |
+| --- | --- | --- | --- |
+| DTLS 1.2 server, default timers | 1.0–1.3 s | 10.2 s | 19 |
+| 1.2 server, tuned | 0.8 s | 3.8 s | 4 |
+| 1.3 server, tuned | 0.8–0.9 s | 5.2 s | 2 |
+| 1.2 client, tuned | 0.9 s | 2.98 s | 0 |
+| **1.3 client, tuned** | 0.6–0.7 s | 1.8 s | 0 |
+
+The client owns the timer that restarts a stalled handshake, and a browser's cannot be tuned. So the
+offer says `a=setup:active`, and the relay offers 1.3 and 1.2 (stock pion has only 1.2). It offers
+no post-quantum key share, which would spread a flight over two datagrams that must both arrive.
+
+**Keeping the connection or not.** A live pion connection costs three goroutines and 33 KB, which is
+63 MB on a full relay, and as much again for its standbys. The early advice was to keep it, since
+nothing else can answer a retransmission. But that is needed only until the peer has finished, and
+its first SRTP packet proves so. The state is freed then, or after 10 s on a standby, which is sent
+no media. What is lost: a browser's `close_notify` goes unread. Its WebSocket closing says the same.
+
+**A wrong guess.** We expected a 1.3 client to report success once its last flight is acknowledged.
+pion reports it on sending that flight, and repeats the flight only while the connection is kept.
+Freeing it at "done" would have stranded every client that lost that one flight. Media starts at
+"done" all the same: waiting for the acknowledgement would add a round trip to every join.
+
+**Off the packet path.** A handshake is about a millisecond of CPU, a fifth of a tick. Each has its
+own goroutine, at most a quarter of the cores compute them at once, and a shard has at most 256
+unfinished. Further ones queue.
