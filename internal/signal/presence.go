@@ -30,8 +30,9 @@ type Presence struct {
 	Ready []string
 	// LeftBelow gives, for a client, the epoch below which no relay holds its media any more.
 	LeftBelow map[string]uint64
-	// Complaining lists the members who say now that the owner has failed them.
+	// Complaining lists the members who say now that the owner of Epoch has failed them.
 	Complaining []string
+	Epoch       uint64
 }
 
 // departure is a client's word that it publishes to no epoch below one.
@@ -53,7 +54,7 @@ func Membership(record room.Room, claims token.Claims) (room.Member, *protocol.E
 }
 
 func (l *lesson) presence() Presence {
-	var p Presence
+	p := Presence{Epoch: l.record.Epoch}
 	for s := range l.expected {
 		p.Clients = append(p.Clients, s.client)
 	}

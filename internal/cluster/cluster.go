@@ -1,0 +1,167 @@
+// Package cluster decides which relay carries each room, and at which epoch. There
+// is no master: each node pings a bounded set of peers, and acts on the rooms
+// that name it by compare-and-swap in the store.
+//
+// The rules are pure (detector.go, ring.go, placement.go, rules.go). The other
+// files connect them to the store, the peers and the signalling hub.
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// writeWithin spans an election in the store. What fails is tried again.
+const writeWithin = 3 * time.Second
+
+// Config is what a Cluster needs.
+type Config struct {
+	// Self is this node's entry in the registry, without Started.
+	Self   store.Relay
+	Store  *store.Store
+	Hub    *signal.Hub
+	Shards func() []shard.Status
+	Keys   *pki.Keys
+	// Heartbeats and Calls are the peer port's two sockets. Run closes them.
+	Heartbeats *net.UDPConn
+	Calls      net.Listener
+	// RoomExpiry is how long an unused room is kept.
+	RoomExpiry time.Duration
+	Log        *slog.Logger
+}
+
+// Cluster is one node's part in the cluster. It is safe for concurrent use.
+type Cluster struct {
+	config   Config
+	name     string
+	origin   time.Time
+	sealer   sealer
+	peerHTTP *http.Client
+	// joined is closed once the node is registered and knows its rooms.
+	joined chan struct{}
+	// takeoverDue wakes the takeover loop.
+	takeoverDue chan struct{}
+
+	// mu is taken under a lesson's lock, so the hub is never called with it held.
+	mu         sync.Mutex
+	detector   *detector
+	ring       *ring
+	addrs      map[string]netip.AddrPort
+	sampled    int // the place on the ring that was last pinged for its load
+	placer     *placer
+	rooms      *holdings
+	complaints map[string]bool // rooms
+	stopping   bool
+	storeSeen  time.Duration
+	limit      int
+	counters   map[string]uint64
+}
+
+// New returns a Cluster that does nothing until Run.
+func New(config Config) *Cluster {
+	config.Self.Started = time.Now().UTC()
+	c := &Cluster{
+		config: config, name: config.Self.Name, origin: time.Now().Add(-time.Hour),
+		sealer:   sealer{config.Keys.Secret("heartbeats")},
+		peerHTTP: newPeerClient(config.Keys),
+		joined:   make(chan struct{}), takeoverDue: make(chan struct{}, 1),
+		ring: newRing(nil), addrs: map[string]netip.AddrPort{}, placer: newPlacer(), rooms: newHoldings(config.Self.Name),
+		complaints: map[string]bool{}, limit: config.Self.Capacity, counters: map[string]uint64{},
+	}
+	c.detector, c.storeSeen = newDetector(c.now()), c.now()
+	return c
+}
+
+// Run takes part in the cluster until ctx ends, or another process takes this node's name.
+func (c *Cluster) Run(parent context.Context) error {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.serveCalls(ctx) })
+	tasks.Go(func() { c.receiveHeartbeats(ctx) })
+
+	registryKnown := make(chan struct{})
+	tasks.Go(func() { c.followRegistry(ctx, sync.OnceFunc(func() { close(registryKnown) }), fail) })
+	if wait(ctx, registryKnown) {
+		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(c.joined) })) })
+		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
+		tasks.Go(func() { every(ctx, probeStoreEvery, c.probeStore) })
+	}
+	if wait(ctx, c.joined) {
+		c.config.Log.Info("joined the cluster")
+		tasks.Go(func() { c.runTakeovers(ctx) })
+		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
+		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
+		tasks.Go(func() { c.expireRooms(ctx) })
+	}
+	tasks.Wait()
+	c.peerHTTP.CloseIdleConnections()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// Counters returns counts since the start, under a fixed set of names.
+func (c *Cluster) Counters() map[string]uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.counters)
+}
+
+func (c *Cluster) count(name string, n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counters[name] += uint64(n)
+}
+
+func (c *Cluster) now() time.Duration { return time.Since(c.origin) }
+
+func (c *Cluster) hasJoined() bool {
+	select {
+	case <-c.joined:
+		return true
+	default:
+		return false
+	}
+}
+
+// wait reports whether the channel yielded before ctx ended.
+func wait[T any](ctx context.Context, channel <-chan T) bool {
+	select {
+	case <-channel:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// every runs do at once, and then at each interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ok := true; ok; ok = wait(ctx, ticker.C) {
+		do(ctx)
+	}
+}
+
+// until polls, at first as fast as a peer can answer, and reports whether done came true.
+func until(ctx context.Context, done func() bool) bool {
+	for pause := time.Millisecond; !done(); pause = min(2*pause, pingEvery/4) {
+		if !wait(ctx, time.After(pause)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,188 @@
+package cluster
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const (
+	heartbeatVersion = 1
+	// stalePong bounds how long a delayed or replayed pong counts as life.
+	stalePong = time.Second
+	// samplesPerTick peers beyond the neighbours are pinged, in turn, for their
+	// load. So a node that gets all the API calls still fills the whole cluster.
+	samplesPerTick = 2
+
+	probeStoreEvery = 400 * time.Millisecond
+	// promptStore is far above a healthy read, and below an election.
+	promptStore = 400 * time.Millisecond
+)
+
+// heartbeat is a ping, or with a Report a pong. A pong repeats its ping's Run
+// and Sent, which proves it fresh without any shared clock.
+type heartbeat struct {
+	Version   int           `json:"v"`
+	From      string        `json:"from"`
+	To        string        `json:"to"`
+	Run       int64         `json:"run"`
+	Sent      time.Duration `json:"sent"`
+	About     []string      `json:"about,omitempty"`
+	Report    *report       `json:"report,omitempty"`
+	Testimony testimony     `json:"testimony,omitzero"`
+}
+
+// sealer authenticates heartbeats with the cluster's secret.
+type sealer struct{ key []byte }
+
+func (s sealer) tag(body []byte) []byte {
+	mac := hmac.New(sha256.New, s.key)
+	mac.Write(body)
+	return mac.Sum(nil)
+}
+
+func (s sealer) seal(h heartbeat) []byte {
+	h.Version = heartbeatVersion
+	body, _ := json.Marshal(h) // a heartbeat has only plain fields
+	return append(s.tag(body), body...)
+}
+
+func (s sealer) open(packet []byte) (h heartbeat, ok bool) {
+	if len(packet) < sha256.Size || !hmac.Equal(packet[:sha256.Size], s.tag(packet[sha256.Size:])) {
+		return h, false
+	}
+	return h, json.Unmarshal(packet[sha256.Size:], &h) == nil && h.Version == heartbeatVersion
+}
+
+func (c *Cluster) send(h heartbeat, to netip.AddrPort) {
+	h.From = c.name
+	if _, err := c.config.Heartbeats.WriteToUDPAddrPort(c.sealer.seal(h), to); err != nil {
+		c.count("heartbeats_unsent", 1)
+	}
+}
+
+func (c *Cluster) ping(names, about []string) {
+	for _, name := range names {
+		c.mu.Lock()
+		addr, known := c.addrs[name]
+		c.mu.Unlock()
+		if known {
+			c.send(heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), About: about}, addr)
+		}
+	}
+}
+
+func (c *Cluster) sendPings(context.Context) {
+	c.mu.Lock()
+	now := c.now()
+	neighbours := c.ring.neighboursOf(c.name)
+	for _, name := range slices.Concat(neighbours.otherZone, neighbours.sameZone) {
+		c.detector.watch(now, name)
+	}
+	for name := range c.rooms.partners {
+		c.detector.judge(now, name)
+	}
+	for range min(samplesPerTick, len(c.ring.relays)) {
+		c.sampled++
+		if name := c.ring.relays[(c.ring.index[c.name]+c.sampled)%len(c.ring.relays)].Name; name != c.name {
+			c.detector.watch(now, name)
+		}
+	}
+	stall, _ := c.shardLoad()
+	names, about := c.detector.tick(now, stall)
+	c.limit = admissionLimit(c.config.Self.Capacity, len(c.ring.standbys(c.name, c.accepts)))
+	c.mu.Unlock()
+
+	c.ping(names, about)
+	c.wakeTakeovers()
+}
+
+// probe makes sure that the peers are being pinged, starting now.
+func (c *Cluster) probe(names ...string) {
+	c.mu.Lock()
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return name == "" || name == c.name || !c.detector.judge(c.now(), name)
+	})
+	c.mu.Unlock()
+	c.ping(names, nil)
+}
+
+func (c *Cluster) receiveHeartbeats(ctx context.Context) {
+	context.AfterFunc(ctx, func() { _ = c.config.Heartbeats.Close() })
+	packet := make([]byte, 64<<10)
+	for {
+		n, from, err := c.config.Heartbeats.ReadFromUDPAddrPort(packet)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		switch h, ok := c.sealer.open(packet[:max(n, 0)]); {
+		case !ok || h.To != c.name:
+			c.count("heartbeats_rejected", 1)
+		case h.Report != nil:
+			c.onPong(h)
+		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
+			c.mu.Lock()
+			about := slices.DeleteFunc(h.About, func(name string) bool { return name == c.name })
+			pong := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: new(c.report()), Testimony: c.detector.testify(c.now(), about)}
+			c.mu.Unlock()
+			c.send(pong, from)
+		}
+	}
+}
+
+func (c *Cluster) onPong(h heartbeat) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	if h.Run != c.origin.UnixNano() || now-h.Sent > stalePong {
+		c.counters["heartbeats_stale"]++
+		return
+	}
+	c.detector.pong(now, h.From, *h.Report, h.Testimony)
+	if len(h.Testimony.Silent) > 0 {
+		c.wakeTakeovers()
+	}
+}
+
+// report describes this node. It needs mu held.
+func (c *Cluster) report() report {
+	r := report{
+		Storeless: c.now() - c.storeSeen, Draining: c.draining(),
+		Reserved: c.rooms.reserved, Limit: c.limit, Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys,
+	}
+	r.Stall, r.Streams = c.shardLoad()
+	_, r.People = c.config.Hub.Sessions()
+	return r
+}
+
+func (c *Cluster) shardLoad() (stall time.Duration, streams int) {
+	for _, status := range c.config.Shards() {
+		stall, streams = max(stall, status.Overdue), streams+status.Streams
+	}
+	return stall, streams
+}
+
+// probeStore makes a linearizable read, which only a quorum can answer.
+func (c *Cluster) probeStore(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	began := c.now()
+	_, err := c.config.Store.Get(ctx, "probe")
+	answered := err == nil || errors.Is(err, store.ErrNotFound)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	c.detector.storeProbed(now, answered && now-began < promptStore)
+	if answered {
+		c.storeSeen = now
+	}
+}

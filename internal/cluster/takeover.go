@@ -1,0 +1,191 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// drainPerRound spreads a drain's keyframes over time. A round is at least
+	// each ping, so a standby takes 500 rooms a second.
+	drainPerRound = 50
+	// drainWaitsFor is how long a drain waits for a room's clients to connect to
+	// the standby. Those that have not by then reconnect cold.
+	drainWaitsFor = 3 * time.Second
+)
+
+// cause is why a standby takes a room. It names a counter.
+type cause string
+
+const (
+	ownerDead      cause = "dead"
+	ownerStoreless cause = "storeless"
+	ownerDraining  cause = "drain"
+	complaint      cause = "complaint"
+)
+
+// Complained implements signal.Directory.
+func (c *Cluster) Complained(roomID string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.complaints[roomID] {
+		c.complaints[roomID] = true
+		c.wakeTakeovers()
+	}
+}
+
+func (c *Cluster) wakeTakeovers() {
+	select {
+	case c.takeoverDue <- struct{}{}:
+	default:
+	}
+}
+
+// runTakeovers takes, one batch at a time, the rooms whose owners have failed them.
+func (c *Cluster) runTakeovers(ctx context.Context) {
+	drainSeen := map[string]time.Duration{} // when each room was first found waiting to be drained
+	for wait(ctx, c.takeoverDue) {
+		causes := c.roomsToTake(drainSeen)
+		var ids []string
+		for id := range causes {
+			ids = append(ids, id)
+		}
+		epochs := map[string]uint64{}
+		records := c.write(ctx, ids, func(r *room.Room) {
+			delete(epochs, r.ID)
+			if c.take(r, causes[r.ID]) {
+				epochs[r.ID] = r.Epoch
+			}
+		})
+		taken := map[cause]int{}
+		for _, r := range records {
+			if r.Owner == c.name && r.Epoch == epochs[r.ID] {
+				taken[causes[r.ID]]++
+			}
+		}
+		for why, rooms := range taken {
+			c.count("takeovers_"+string(why), rooms)
+			c.config.Log.Info("took over rooms", "rooms", rooms, "cause", why)
+		}
+	}
+}
+
+// roomsToTake looks through the rooms that this relay stands by for.
+func (c *Cluster) roomsToTake(drainSeen map[string]time.Duration) map[string]cause {
+	failing, complaints := c.troubledRooms()
+	causes := map[string]cause{}
+	drained := 0
+	for _, r := range failing {
+		switch {
+		case r.cause != ownerDraining:
+			causes[r.ID] = r.cause
+		case drained < drainPerRound && c.readyToDrain(r.Room, drainSeen):
+			causes[r.ID] = r.cause
+			drained++
+		}
+	}
+	if len(failing) == 0 {
+		clear(drainSeen)
+	}
+	for _, r := range complaints {
+		if causes[r.ID] != "" {
+			continue
+		}
+		if heed(new(r.Clone()), c.config.Hub.Presence(r.ID).Complaining, time.Now()) {
+			causes[r.ID] = complaint
+		} else {
+			c.count("complaints_ignored", 1)
+		}
+	}
+	return causes
+}
+
+type failingRoom struct {
+	room.Room
+	cause cause
+}
+
+// troubledRooms returns the rooms whose owner is failing, and those with a new complaint.
+func (c *Cluster) troubledRooms() (failing []failingRoom, complaints []room.Room) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id := range c.complaints {
+		if r := c.rooms.held[id]; r.Standby == c.name {
+			complaints = append(complaints, r.Room)
+		}
+	}
+	clear(c.complaints)
+
+	causes := map[string]cause{}
+	for partner := range c.rooms.partners {
+		if why := c.failure(partner); why != "" {
+			causes[partner] = why
+		}
+	}
+	if len(causes) == 0 {
+		return nil, complaints
+	}
+	// A drain can wait, so unlike a death it never takes this relay past its capacity.
+	space := c.config.Self.Capacity - c.rooms.running
+	for _, r := range c.rooms.held {
+		why := causes[r.Owner]
+		if r.Standby != c.name || why == "" {
+			continue
+		}
+		if why == ownerDraining && len(r.Clients) > 0 {
+			if cost(r.Room) > space {
+				continue
+			}
+			space -= cost(r.Room)
+		}
+		failing = append(failing, failingRoom{r.Room, why})
+	}
+	return failing, complaints
+}
+
+// failure says why a peer should lose its rooms to this relay, if it should. It needs mu held.
+func (c *Cluster) failure(owner string) cause {
+	now := c.now()
+	r, isAlive := c.detector.reportOf(now, owner)
+	switch {
+	case c.detector.verdict(now, owner) == dead:
+		return ownerDead
+	case !isAlive || c.draining():
+		return ""
+	case r.Draining:
+		return ownerDraining
+	case min(r.Storeless, c.detector.storeSteadyFor()) > storelessAfter:
+		return ownerStoreless
+	}
+	return ""
+}
+
+func (c *Cluster) readyToDrain(r room.Room, drainSeen map[string]time.Duration) bool {
+	if _, seen := drainSeen[r.ID]; !seen {
+		drainSeen[r.ID] = c.now()
+	}
+	ready := c.config.Hub.Presence(r.ID).Ready
+	missing := slices.ContainsFunc(r.Clients, func(client string) bool { return !slices.Contains(ready, client) })
+	return !missing || c.now()-drainSeen[r.ID] > drainWaitsFor
+}
+
+// take makes this relay a room's owner, if the cause still holds. It is checked
+// again here because the store may have kept the write waiting through a whole cut.
+func (c *Cluster) take(r *room.Room, why cause) bool {
+	if r.Standby != c.name {
+		return false
+	}
+	c.mu.Lock()
+	holds := why == complaint || c.failure(r.Owner) == why
+	c.mu.Unlock()
+	presence := c.config.Hub.Presence(r.ID)
+	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, time.Now())) {
+		return false
+	}
+	r.MoveTo(c.name)
+	r.Clients = presence.Clients
+	return true
+}

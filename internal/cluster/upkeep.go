@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const (
+	upkeepEvery = 250 * time.Millisecond
+	// standbysPerRound bounds the handshakes that new standbys cause: 200 rooms a second.
+	standbysPerRound = 50
+	// settleFor keeps those handshakes away from the moment when everyone resumes.
+	settleFor = time.Second
+	// replaceStandbyAfter is unhurried, since a silent standby harms nobody yet.
+	replaceStandbyAfter = 1500 * time.Millisecond
+
+	// The sweep for expired rooms reads a page a second while it runs.
+	sweepPage      = 1000
+	sweepPageEvery = time.Second
+)
+
+// upkeep brings the records of this relay's rooms into line with what it sees.
+func (c *Cluster) upkeep(ctx context.Context) {
+	c.mu.Lock()
+	rooms := slices.Collect(maps.Values(c.rooms.held))
+	standbys := c.ring.standbys(c.name, c.accepts)
+	c.mu.Unlock()
+
+	var changed, closed []string
+	applied := map[string]uint64{}
+	needsStandby := map[string]bool{}
+	tend := func(r *room.Room) bool {
+		didChange := c.tend(r, applied[r.ID])
+		if needsStandby[r.ID] && c.wantsStandby(*r, standbys) {
+			r.Standby, didChange = pickStandby(r.ID, standbys), true
+		}
+		return didChange
+	}
+	for _, r := range rooms {
+		if r.Owner != c.name && len(r.Former) == 0 {
+			continue
+		}
+		if r.Closed && silent(r.Room) {
+			closed = append(closed, r.ID)
+			continue
+		}
+		applied[r.ID] = r.Epoch
+		if len(needsStandby) < standbysPerRound && c.now()-r.since > settleFor && c.wantsStandby(r.Room, standbys) {
+			needsStandby[r.ID] = true
+		}
+		if tend(new(r.Clone())) {
+			changed = append(changed, r.ID)
+		}
+	}
+	c.write(ctx, changed, func(r *room.Room) { tend(r) })
+	c.deleteExpired(ctx, closed)
+}
+
+// tend edits a record, given the epoch that is in force here, and reports whether it did.
+func (c *Cluster) tend(r *room.Room, applied uint64) bool {
+	changed := dropFormer(r, c.name, applied)
+	if r.Owner != c.name || r.Epoch != applied {
+		return changed
+	}
+	now := time.Now()
+	changed = dropDeparted(r, c.config.Hub.Presence(r.ID), now) || changed
+	if len(r.Clients) == 0 && unusedFor(*r, now) > releaseAfter {
+		r.MoveTo("")
+		return true
+	}
+	return changed
+}
+
+// wantsStandby reports whether an owned room should get one of the candidates, or none.
+func (c *Cluster) wantsStandby(r room.Room, candidates []string) bool {
+	if r.Owner != c.name {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	standby, isAlive := c.detector.reportOf(c.now(), r.Standby)
+	if standby.Draining {
+		return true
+	}
+	useless := r.Standby == "" || c.detector.silence(c.now(), r.Standby) > replaceStandbyAfter ||
+		isAlive && min(standby.Storeless, c.detector.storeSteadyFor()) > storelessAfter
+	return useless && len(candidates) > 0
+}
+
+func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	inParallel(ids, func(id string) {
+		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return expired(r, time.Now(), c.config.RoomExpiry) })
+		if err != nil {
+			c.count("writes_failed", 1)
+		}
+	})
+}
+
+// expireRooms deletes the rooms that nobody has used for RoomExpiry. No relay
+// watches those, so one node pages through the store now and then.
+func (c *Cluster) expireRooms(ctx context.Context) {
+	// A tenth of the expiry is precise enough.
+	every(ctx, min(c.config.RoomExpiry/10, time.Minute), func(ctx context.Context) {
+		if !c.sweeps(ctx) {
+			return
+		}
+		for after := ""; ; {
+			page, err := c.config.Store.List(ctx, store.Query{After: after, Limit: sweepPage})
+			var ids []string
+			for _, r := range page.Rooms {
+				if after = r.ID; expired(r, time.Now(), c.config.RoomExpiry) {
+					ids = append(ids, r.ID)
+				}
+			}
+			c.deleteExpired(ctx, ids)
+			if err != nil || !page.More || !wait(ctx, time.After(sweepPageEvery)) {
+				return
+			}
+		}
+	})
+}
+
+// sweeps reports whether this is the first relay on the ring that answers.
+// Two nodes that both think so only repeat each other's work.
+func (c *Cluster) sweeps(ctx context.Context) bool {
+	c.mu.Lock()
+	relays := c.ring.relays
+	c.mu.Unlock()
+	for _, relay := range relays {
+		if relay.Name == c.name {
+			return true
+		}
+		if len(c.reports(ctx, relay.Name)) > 0 {
+			break
+		}
+	}
+	return false
+}
