@@ -21,16 +21,19 @@ import (
 // checkAgainAfter is how often a pending change looks for a takeover, and calls a relay again.
 const checkAgainAfter = 100 * time.Millisecond
 
-// call is the body of a request to another node: apply this record, and maybe
-// return its statistics. To guards against an address that has changed hands.
+// call is the body of a request to another node.
 type call struct {
-	To       string    `json:"to"`
-	Room     room.Room `json:"room"`
-	Revision int64     `json:"revision"`
-	Stats    bool      `json:"stats,omitempty"`
+	// To guards against an address that has changed hands.
+	To string `json:"to"`
+	// Room, if set, is applied before the reply, which has its statistics if Stats is set.
+	Room     *room.Room `json:"room,omitempty"`
+	Revision int64      `json:"revision,omitempty"`
+	Stats    bool       `json:"stats,omitempty"`
+	// Unheard lists, by room, the members whose packets do not reach the caller.
+	Unheard map[string][]string `json:"unheard,omitempty"`
 }
 
-const callPath = "/peer/v1/apply"
+const callPath = "/peer/v1/call"
 
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
@@ -62,8 +65,15 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 }
 
 func (c *Cluster) answer(request call) []api.PersonStats {
-	request.Room.Revision = request.Revision
-	c.apply(request.Room)
+	for id, members := range request.Unheard {
+		c.config.Hub.TellUnheard(id, members)
+	}
+	if request.Room == nil {
+		return nil
+	}
+	r := *request.Room
+	r.Revision = request.Revision
+	c.apply(r)
 	if !request.Stats {
 		return nil
 	}
@@ -71,7 +81,6 @@ func (c *Cluster) answer(request call) []api.PersonStats {
 }
 
 func (c *Cluster) call(ctx context.Context, request call) (people []api.PersonStats, err error) {
-	request.Revision = request.Room.Revision
 	if request.To == c.name {
 		return c.answer(request), nil
 	}
@@ -111,7 +120,7 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 	for _, relay := range waiting {
 		go func() {
 			for ok := true; ok; ok = wait(ctx, time.After(checkAgainAfter)) {
-				if _, err := c.call(ctx, call{To: relay, Room: r}); err == nil {
+				if _, err := c.call(ctx, call{To: relay, Room: &r, Revision: r.Revision}); err == nil {
 					confirmed <- relay
 					return
 				}
@@ -140,9 +149,33 @@ func (c *Cluster) Stats(ctx context.Context, r room.Room) ([]api.PersonStats, er
 	if r.Owner == "" {
 		return nil, nil
 	}
-	people, err := c.call(ctx, call{To: r.Owner, Room: r, Stats: true})
+	people, err := c.call(ctx, call{To: r.Owner, Room: &r, Revision: r.Revision, Stats: true})
 	if err != nil {
 		return nil, &api.Error{Code: api.CodeUnavailable, Message: "the room's relay, " + r.Owner + ", does not answer"}
 	}
 	return people, nil
+}
+
+// reportUnheard tells standbys which clients this relay does not hear. It cannot
+// tell the clients itself: where their packets are lost, so are TCP's acknowledgements.
+func (c *Cluster) reportUnheard(ctx context.Context) {
+	unheard := c.config.Hub.Unheard()
+	byStandby := map[string]map[string][]string{}
+	c.mu.Lock()
+	for id, members := range unheard {
+		if standby := c.rooms.held[id].Standby; c.detector.verdict(c.now(), standby) == alive {
+			if byStandby[standby] == nil {
+				byStandby[standby] = map[string][]string{}
+			}
+			byStandby[standby][id] = members
+		}
+	}
+	c.mu.Unlock()
+	for standby, rooms := range byStandby {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, deadAfter)
+			defer cancel()
+			_, _ = c.call(ctx, call{To: standby, Unheard: rooms}) // the next round repeats it
+		}()
+	}
 }

@@ -101,6 +101,7 @@ func (c *Cluster) Run(parent context.Context) error {
 	if wait(ctx, c.joined) {
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
+		tasks.Go(func() { every(ctx, signal.UnheardEvery, c.reportUnheard) })
 		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 		tasks.Go(func() { c.expireRooms(ctx) })

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/store"
 )
 
 const (
@@ -112,7 +111,7 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 			return
 		}
 		for after := ""; ; {
-			page, err := c.config.Store.List(ctx, store.Query{After: after, Limit: sweepPage})
+			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
 			var ids []string
 			for _, r := range page.Rooms {
 				if after = r.ID; expired(r, time.Now(), c.config.RoomExpiry) {

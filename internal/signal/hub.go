@@ -34,17 +34,17 @@ type Hub struct {
 	connections atomic.Int64 // open WebSockets
 	admitting   atomic.Int64 // of those, the ones that wait for the store
 	sessions    atomic.Int64
-	people      atomic.Int64 // sessions that carry media
 
 	// mu is never held while a lesson's lock is taken.
 	mu       sync.Mutex
 	lessons  map[string]*lesson
+	active   map[*session]struct{} // those that carry media
 	counters map[string]uint64
 }
 
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
-	return &Hub{config: config, lessons: map[string]*lesson{}, counters: map[string]uint64{}}
+	return &Hub{config: config, lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: map[string]uint64{}}
 }
 
 // Apply makes a room's sessions and media follow its record, unless a later one
@@ -65,7 +65,11 @@ func (h *Hub) Presence(roomID string) (p Presence) {
 }
 
 // Sessions counts the sessions, and those of them that carry media.
-func (h *Hub) Sessions() (all, people int) { return int(h.sessions.Load()), int(h.people.Load()) }
+func (h *Hub) Sessions() (all, people int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int(h.sessions.Load()), len(h.active)
+}
 
 // Counters returns counts since the start, under a fixed set of names.
 func (h *Hub) Counters() map[string]uint64 {
@@ -81,6 +85,16 @@ func (h *Hub) Close() {
 	h.mu.Unlock()
 	for _, id := range ids {
 		h.with(id, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
+	}
+}
+
+func (h *Hub) setActive(s *session, active bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if active {
+		h.active[s] = struct{}{}
+	} else {
+		delete(h.active, s)
 	}
 }
 

@@ -232,7 +232,7 @@ func (l *lesson) sessionOf(member string) *session {
 func (l *lesson) countAsPerson(s *session) {
 	s.active = true
 	s.sampledAt = time.Now()
-	l.hub.people.Add(1)
+	l.hub.setActive(s, true)
 }
 
 // end closes a session, and tells the others. The reason may be nil.
@@ -263,9 +263,7 @@ func (l *lesson) close(s *session, reason *protocol.Error) {
 	s.out.finish(reason, lastWordsWithin)
 	l.lastBusy = time.Now()
 	l.hub.sessions.Add(-1)
-	if s.active {
-		l.hub.people.Add(-1)
-	}
+	l.hub.setActive(s, false)
 	if reason != nil {
 		l.hub.count("ended_" + string(reason.Code))
 		l.hub.config.Log.Debug("session ended", "room", l.id, "reason", reason)

@@ -118,7 +118,6 @@ func (l *lesson) setState(s *session, state protocol.State) {
 		return
 	}
 	s.state = state
-	s.reportHearing()
 	if !l.rosterDue {
 		l.rosterDue = true
 		l.after(rosterEvery, func() {

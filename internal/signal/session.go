@@ -34,6 +34,8 @@ type session struct {
 	age       time.Duration
 	began     time.Time // when the client's stay did
 	lesson    *lesson
+	// streak is for Hub.Unheard alone: how many polls in a row found a fresh packet.
+	streak int
 
 	// The lesson's lock guards the rest.
 	claims    token.Claims
@@ -51,8 +53,7 @@ type session struct {
 	switched     uint64
 	complainedOf uint64 // an epoch
 	complainedAt time.Time
-	silent       bool // no packet comes from the client
-	toldUnheard  bool
+	unheardAt    time.Time // when the owner last said so; zero once the client knows better
 
 	sampled   media.PeerStats
 	sampledAt time.Time
@@ -145,22 +146,5 @@ func (s *session) onEvent(event shard.Event) {
 		s.out.send(protocol.Message{Type: protocol.TypePaused, Member: event.From})
 	case shard.VideoResumed:
 		s.out.send(protocol.Message{Type: protocol.TypeResumed, Member: event.From})
-	}
-}
-
-// reportHearing tells a client when its packets stop arriving, or arrive again.
-// Silence means nothing from one who is muted, or who shows only a still screen.
-func (s *session) reportHearing() {
-	speaks := s.tracks.Audio != 0 && !s.state.AudioMuted
-	films := s.tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
-	unheard := s.silent && (speaks || films)
-	if unheard == s.toldUnheard {
-		return
-	}
-	s.toldUnheard = unheard
-	if unheard {
-		s.out.send(protocol.Message{Type: protocol.TypeUnheard})
-	} else {
-		s.out.send(protocol.Message{Type: protocol.TypeHeard})
 	}
 }

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/brightbay/brightrelay/internal/dev"
+)
+
+type devCommand struct {
+	Port uint16 `default:"7400" help:"The loopback port of the link. 0 takes a free one."`
+	Link string `placeholder:"NAME" help:"Put each browser behind an emulated link: clean, wifi2, wifi8 or mobile15."`
+	JSON bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
+}
+
+func (c *devCommand) Run() error {
+	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link}, func(info dev.Info) {
+		if c.JSON {
+			_ = json.NewEncoder(os.Stdout).Encode(info)
+			return
+		}
+		fmt.Printf("Open this link in two to eight tabs:\n\n  %s\n\n", info.Link)
+		fmt.Printf("Operator's page  %s/operator\nAPI              %s\nAPI key          %s\nLogs and keys    %s\n\n", info.API, info.API, info.APIKey, info.Dir)
+		for _, node := range info.Nodes {
+			fmt.Printf("Node %s  %s  pid %d\n", node.ID, node.URL, node.PID)
+		}
+		fmt.Println("\nKill a node to see its lesson move; it starts again after 5 s. Ctrl-C stops everything.")
+	})
+}

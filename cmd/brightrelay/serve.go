@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/brightbay/brightrelay/internal/node"
+)
+
+type serveCommand struct {
+	node.Settings `envprefix:"BRIGHTRELAY_"`
+}
+
+func (c *serveCommand) Run() error { return node.Run(untilSignal(), c.Settings) }
+
+// untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process at once.
+func untilSignal() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}

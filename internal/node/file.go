@@ -1,0 +1,101 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// BeforeResolve is kong's hook. It adds the settings of the --config file, below
+// those of the command line and the environment.
+func (s *Settings) BeforeResolve(ctx *kong.Context) error {
+	flags := map[string]*kong.Flag{}
+	for _, flag := range ctx.Selected().Flags {
+		flags[flag.Name] = flag
+	}
+	path, _ := ctx.FlagValue(flags["config"]).(string)
+	if path == "" {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return wrong("config", "%w", err)
+	}
+	values, err := parseSettings(data)
+	if err != nil {
+		return wrong("config", "%s: %w", path, err)
+	}
+	for key := range values {
+		if flags[key] == nil || key == "config" {
+			return wrong("config", "%s: there is no setting %q", path, key)
+		}
+	}
+	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		value, inFile := values[flag.Name]
+		if !inFile || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+			return nil, nil
+		}
+		return value, nil
+	}))
+	return nil
+}
+
+// parseSettings returns each value as it would stand on the command line. It
+// takes the encodings, line endings and tabs that editors leave.
+func parseSettings(data []byte) (map[string]string, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
+	}
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\t", "  ", "\u00a0", " ").Replace(string(decoded))
+	var parsed map[string]setting
+	if err := yaml.Unmarshal([]byte(text), &parsed); err != nil {
+		return nil, err
+	}
+	values := map[string]string{}
+	for key, value := range parsed {
+		if value != "" {
+			values[strings.ReplaceAll(key, "_", "-")] = string(value)
+		}
+	}
+	return values, nil
+}
+
+// setting is a YAML value as text. A list or a map is joined with commas.
+type setting string
+
+func (s *setting) UnmarshalYAML(node ast.Node) error {
+	var parts []string
+	add := func(prefix string, item ast.Node) error {
+		var text setting
+		err := text.UnmarshalYAML(item)
+		parts = append(parts, prefix+string(text))
+		return err
+	}
+	var err error
+	switch node := node.(type) {
+	case *ast.NullNode:
+	case *ast.SequenceNode:
+		for _, item := range node.Values {
+			err = cmp.Or(err, add("", item))
+		}
+	case *ast.MappingNode:
+		for _, pair := range node.Values {
+			err = cmp.Or(err, add(pair.Key.GetToken().Value+"=", pair.Value))
+		}
+	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
+		parts = append(parts, node.GetToken().Value) // as written: the name 010 is not the number 8
+	default:
+		err = fmt.Errorf("line %d: write a plain value or a list", node.GetToken().Position.Line)
+	}
+	*s = setting(strings.Join(parts, ","))
+	return err
+}

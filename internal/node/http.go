@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/web"
+)
+
+const (
+	// requestWithin covers a TLS handshake and a request on a bad mobile link.
+	requestWithin = 15 * time.Second
+	idleFor       = time.Minute
+	// maxHeaderBytes has room for a token and a browser's cookies.
+	maxHeaderBytes = 32 << 10
+	// spareConnections stay open to the API, and to refuse joins, when the WebSockets are at their limit.
+	spareConnections = 4000
+	readyWithin      = time.Second
+)
+
+func (n *node) serveHTTP(sockets *sockets) {
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	mux.Handle("GET "+protocol.Path, n.hub.Handler(n.cluster))
+	mux.Handle("/v1/", api.NewHandler(api.Config{
+		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, APIKeys: n.keys.APIKeys, Log: n.log,
+	}))
+	mux.HandleFunc("GET /healthz", n.health)
+	mux.HandleFunc("GET /readyz", n.readiness)
+	if n.Pprof {
+		mux.Handle("/debug/pprof/", n.forAPIKey(pprof.Index))
+		mux.Handle("/debug/pprof/profile", n.forAPIKey(pprof.Profile))
+		mux.Handle("/debug/pprof/trace", n.forAPIKey(pprof.Trace))
+	}
+	metricsMux := mux
+	if sockets.metrics != nil {
+		metricsMux = http.NewServeMux()
+		n.serve(sockets.metrics, metricsMux)
+	}
+	metricsMux.Handle("GET /metrics", n.metrics())
+
+	listener := netutil.LimitListener(sockets.http, n.MaxConnections+spareConnections)
+	if n.https {
+		listener = tls.NewListener(listener, sockets.tls)
+	}
+	n.serve(listener, mux)
+}
+
+func (n *node) serve(listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler: handler, ReadTimeout: requestWithin, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
+		// These are about strangers' connections, which could flood the log.
+		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.fail(fmt.Errorf("serve HTTP: %w", err))
+		}
+	}()
+	n.atEnd(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			_ = server.Close()
+		}
+	})
+}
+
+// health fails only when a restart would help. A relay without its store still carries calls.
+func (n *node) health(w http.ResponseWriter, _ *http.Request) {
+	const stuckAfter = 5 * time.Second
+	if n.engine.Overdue() > stuckAfter {
+		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(w, "ok")
+}
+
+func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), readyWithin)
+	defer cancel()
+	if err := n.cluster.Ready(ctx); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	n.health(w, r)
+}
+
+func (n *node) forAPIKey(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		given := []byte(r.Header.Get("Authorization"))
+		if slices.ContainsFunc(n.keys.APIKeys, func(key string) bool { return subtle.ConstantTimeCompare(given, []byte("Bearer "+key)) == 1 }) {
+			next(w, r)
+		} else {
+			http.Error(w, "this needs the API key", http.StatusUnauthorized)
+		}
+	}
+}

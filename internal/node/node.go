@@ -1,0 +1,200 @@
+// Package node puts one relay together from its settings, and runs it.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/turn"
+)
+
+// lastMessagesWithin lets the last routes and errors reach their clients before the process ends.
+const lastMessagesWithin = 100 * time.Millisecond
+
+type node struct {
+	*plan
+	log  *slog.Logger
+	keys *pki.Keys
+
+	engine  *shard.Engine
+	turn    *turn.Server // may be nil
+	store   *store.Store
+	hub     *signal.Hub
+	cluster *cluster.Cluster
+
+	failed   chan error
+	cleanups []func() // run last to first
+}
+
+// Run serves until ctx ends, then drains and stops. It returns early with an
+// error if a setting is wrong or a part fails for good.
+func Run(ctx context.Context, settings Settings) error {
+	p, err := newPlan(ctx, settings)
+	if err != nil {
+		return err
+	}
+	n := &node{plan: p, log: newLogger(settings), failed: make(chan error, 1)}
+	defer func() {
+		for _, cleanup := range slices.Backward(n.cleanups) {
+			cleanup()
+		}
+	}()
+	if err := n.start(); err != nil {
+		return err
+	}
+	n.log.Info("started", "url", n.URL, "media", n.engine.Addrs(), "capacity", n.Capacity)
+
+	select {
+	case err := <-n.failed:
+		return err
+	case err := <-n.store.Failed():
+		return fmt.Errorf("the store's member stopped: %w", err)
+	case <-ctx.Done():
+	}
+	n.log.Info("draining")
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.DrainTimeout)
+	defer cancel()
+	n.cluster.Leave(drain)
+	left, _ := n.hub.Sessions()
+	n.log.Info("stopping", "sessions_left", left)
+	return nil
+}
+
+func newLogger(s Settings) *slog.Logger {
+	options := &slog.HandlerOptions{Level: s.LogLevel}
+	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
+	if s.LogFormat == "text" {
+		handler = slog.NewTextHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", s.Name)
+}
+
+func (n *node) start() (err error) {
+	if n.keys, err = pki.Load(n.Keys); err != nil {
+		return wrong("keys", "%w", err)
+	}
+	// The store starts only once nothing else can refuse to, since a member that
+	// starts must rejoin.
+	sockets, err := n.listenAll()
+	if err != nil {
+		return err
+	}
+	if n.engine, err = shard.Start(shard.Config{Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, Logger: n.log}); err != nil {
+		return fmt.Errorf("--media-listen and --media-port: %w", err)
+	}
+	n.atEnd(n.engine.Close)
+	if err := n.startTURN(sockets); err != nil {
+		return err
+	}
+	if err := n.openStore(sockets.store); err != nil {
+		return err
+	}
+	n.hub = signal.NewHub(signal.Config{
+		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, ICEServers: n.iceServers,
+		MaxConnections: n.MaxConnections, Log: n.log,
+	})
+	n.startCluster(sockets)
+	n.atEnd(func() {
+		n.hub.Close()
+		time.Sleep(lastMessagesWithin)
+	})
+	n.serveHTTP(sockets)
+	return nil
+}
+
+func (n *node) atEnd(cleanup func()) { n.cleanups = append(n.cleanups, cleanup) }
+
+func (n *node) fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
+
+func (n *node) openStore(listener net.Listener) (err error) {
+	config := store.Config{
+		Name: n.Name, Members: n.members, Listener: listener, Dir: n.DataDir, Keys: n.keys,
+		External: n.StoreEndpoints, Log: n.log,
+	}
+	if len(n.members) == 0 && listener != nil {
+		config.Members = map[string]string{n.Name: n.advertised("", listener)}
+	}
+	if n.StoreCA != "" {
+		if config.ExternalTLS, err = n.externalStoreTLS(); err != nil {
+			return err
+		}
+	}
+	if n.store, err = store.Open(config); err != nil {
+		return fmt.Errorf("the store (--data-dir, --store-members): %w", err)
+	}
+	n.atEnd(n.store.Close)
+	return nil
+}
+
+func (n *node) startCluster(sockets *sockets) {
+	n.cluster = cluster.New(cluster.Config{
+		Self: store.Relay{
+			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
+			PeerAddr: n.advertised(n.PeerAdvertise, sockets.calls),
+		},
+		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys,
+		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		if err := n.cluster.Run(ctx); err != nil {
+			n.fail(err)
+		}
+	}()
+	n.atEnd(func() {
+		cancel()
+		<-stopped
+	})
+}
+
+func (n *node) startTURN(sockets *sockets) (err error) {
+	if sockets.turn == nil && sockets.turnTLS == nil {
+		return nil
+	}
+	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls}
+	if config.TCP != nil {
+		config.TCPAddress = n.public(n.TURNAdvertise, config.TCP)
+	}
+	if config.TLS != nil {
+		config.TLSAddress = n.public(n.TURNTLSAdvertise, config.TLS)
+	}
+	shards := n.engine.Status()
+	for i, advertised := range n.engine.Addrs() {
+		local := shards[i/len(n.mediaAdvertise)].Addr
+		if local.Addr().IsUnspecified() {
+			local = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())
+		}
+		config.Media = append(config.Media, turn.MediaPort{Advertised: advertised, Local: local})
+	}
+	if n.turn, err = turn.Start(config); err != nil {
+		return wrong("turn-listen", "%w", err)
+	}
+	n.atEnd(func() { _ = n.turn.Close() })
+	return nil
+}
+
+func (n *node) iceServers(user string) []protocol.ICEServer {
+	if n.turn == nil {
+		return nil
+	}
+	return []protocol.ICEServer{protocol.ICEServer(n.turn.Credentials(user))}
+}
