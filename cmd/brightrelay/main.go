@@ -5,6 +5,8 @@ import "github.com/alecthomas/kong"
 
 // commands has one field for each subcommand, which lives in a file of its name.
 type commands struct {
+	Dev   devCommand   `cmd:"" help:"Start a throwaway cluster on loopback, and print a link to a lesson."`
+	Serve serveCommand `cmd:"" help:"Run one node of a cluster."`
 	Bench benchCommand `cmd:"" help:"Play a scenario against real relays, and check the promises."`
 	Sim   simCommand   `cmd:"" help:"Play a scenario in virtual time."`
 

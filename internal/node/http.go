@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/web"
 )
@@ -36,7 +37,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("/", web.Handler())
 	mux.Handle("GET "+protocol.Path, n.hub.Handler(n.cluster))
 	mux.Handle("/v1/", api.NewHandler(api.Config{
-		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, APIKeys: n.keys.APIKeys, Log: n.log,
+		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, APIKeys: n.keys.APIKeys, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /healthz", n.health)
 	mux.HandleFunc("GET /readyz", n.readiness)
@@ -50,7 +51,13 @@ func (n *node) serveHTTP(sockets *sockets) {
 		metricsMux = http.NewServeMux()
 		n.serve(sockets.metrics, metricsMux)
 	}
-	metricsMux.Handle("GET /metrics", n.metrics())
+	sources := metrics.Sources{
+		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
+	}
+	if n.turn != nil {
+		sources.TURN = n.turn.Stats
+	}
+	metricsMux.Handle("GET /metrics", n.metrics.Handler(sources))
 
 	listener := netutil.LimitListener(sockets.http, n.MaxConnections+spareConnections)
 	if n.https {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -25,8 +26,9 @@ const lastMessagesWithin = 100 * time.Millisecond
 
 type node struct {
 	*plan
-	log  *slog.Logger
-	keys *pki.Keys
+	log     *slog.Logger
+	keys    *pki.Keys
+	metrics *metrics.Metrics
 
 	engine  *shard.Engine
 	turn    *turn.Server // may be nil
@@ -45,7 +47,7 @@ func Run(ctx context.Context, settings Settings) error {
 	if err != nil {
 		return err
 	}
-	n := &node{plan: p, log: newLogger(settings), failed: make(chan error, 1)}
+	n := &node{plan: p, log: newLogger(settings), metrics: metrics.New(), failed: make(chan error, 1)}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
 			cleanup()
@@ -103,7 +105,7 @@ func (n *node) start() (err error) {
 	}
 	n.hub = signal.NewHub(signal.Config{
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, ICEServers: n.iceServers,
-		MaxConnections: n.MaxConnections, Log: n.log,
+		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
 	})
 	n.startCluster(sockets)
 	n.atEnd(func() {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -22,7 +23,9 @@ type Config struct {
 	Engine *shard.Engine
 	Tokens *token.Keyring
 	// ICEServers, unless nil, returns the TURN servers for one member.
-	ICEServers     func(user string) []protocol.ICEServer
+	ICEServers func(user string) []protocol.ICEServer
+	// ObserveLink takes each periodic sample of a link.
+	ObserveLink    func(media.PeerStats)
 	MaxConnections int
 	Log            *slog.Logger
 }

@@ -40,6 +40,7 @@ func (l *lesson) sample(s *session) {
 	if !ok {
 		return
 	}
+	l.hub.config.ObserveLink(stats)
 	now, last := time.Now(), s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
 	member := s.claims.Member
