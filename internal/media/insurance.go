@@ -11,7 +11,7 @@ import (
 const (
 	// blindSpacing is the time between such copies. Any much closer than a burst of
 	// loss share one fate.
-	blindSpacing = 55 * ms
+	blindSpacing = 65 * ms
 	// lastCall is how long before its deadline a packet's last copy is due, so that
 	// the pacer can still fit it in.
 	lastCall = 20 * ms
@@ -30,7 +30,7 @@ const (
 	blindReserve = 150 * ms
 
 	// silentRisk is how often overdue feedback means that the packets were lost, and not the report.
-	silentRisk = 0.4
+	silentRisk = 0.8
 	// leastLoss is assumed of a link that has shown less.
 	leastLoss = 0.02
 	// neededRisk is the risk at which a copy goes ahead of new video.
@@ -69,7 +69,7 @@ func (d *downlink) weighBacklog(now time.Duration) {
 
 const (
 	crowdingTime  = 40 * ms
-	planSpacing   = 55 * ms
+	planSpacing   = 80 * ms
 	backlogDoubt  = 1.0
 	audioCrowding = 0.3
 )
@@ -125,8 +125,8 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 }
 
 const (
-	unknownFactor = 1.0
-	silentRepeat  = 0.25
+	unknownFactor = 0.4
+	silentRepeat  = 0.15
 )
 
 func (o odds) chanceOfLosing(copies int) float64 {

@@ -122,7 +122,22 @@ func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
 	l.unreported, d.lastArrived = end, follows
 	if newest != 0 {
 		l.onReport(now, newest, whole)
+		d.inferTailLoss(now)
 		d.afterReport(now)
+	}
+}
+
+const tailMargin = 15 * ms
+
+// inferTailLoss takes the packets that a report would have covered, had they
+// arrived. A receiver cannot name them until the burst of loss is over.
+func (d *downlink) inferTailLoss(now time.Duration) {
+	l := &d.ledger
+	for n := l.unreported; l.sends.has(n) && l.sends.at(n).at < now-l.rtt-tailMargin-d.estimator.delay.queue; n++ {
+		s := l.sends.at(n)
+		if seq, record := s.open(); record != nil && now < d.peer.room.resendDeadline(s.sub.stream.packets.at(seq).born) {
+			s.sub.onCopyLost(now, seq, record, s.copy)
+		}
 	}
 }
 

@@ -5,7 +5,7 @@ import "time"
 const (
 	// holdAfter is how overdue feedback is when new video is held back. One lost
 	// report does not come to that.
-	holdAfter = 60 * ms
+	holdAfter = 250 * ms
 	// outageAfter is how overdue it is when the cause may be an outage that many
 	// share. Each must then catch up gently, or together they swamp the link.
 	outageAfter   = 120 * ms
