@@ -17,7 +17,7 @@ type Budget struct {
 
 // DefaultBudget is in force until a room is given another. The ratio covers 15%
 // loss in bursts, and the burst a 300 ms outage in a class of eight.
-var DefaultBudget = Budget{Ratio: 0.5, BurstBytes: 512 << 10, MaxAge: 400 * ms}
+var DefaultBudget = Budget{Ratio: 0.6, BurstBytes: 512 << 10, MaxAge: 400 * ms}
 
 // The limits of a Budget. History grows with the age, and the others are far
 // above anything that a link could use.

@@ -14,6 +14,7 @@ const (
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
 	minBusy    = 40 * ms
 	busyMemory = 160 * ms
+	busyJitter = 5 * ms
 )
 
 // delayMeter compares the gaps between arrivals with the gaps between sends.
@@ -52,7 +53,7 @@ func (m *delayMeter) delivered() (rate, bool) {
 	if m.busyTime < minBusy {
 		return 0, false
 	}
-	return rateOf(m.busyBytes, m.busyTime), true
+	return rateOf(m.busyBytes, m.busyTime-busyJitter), true
 }
 
 // minimum is the least value of the last one to two spans.

@@ -29,8 +29,6 @@ type downlink struct {
 
 	demand      rate // of the streams that are not paused
 	odds        odds
-	lostBacklog int
-	backlog     time.Duration
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
@@ -72,10 +70,7 @@ func (d *downlink) tick(now time.Duration) {
 	d.watchSilence(now)
 	d.pacer.refill(now, d.pace(now), TickInterval)
 
-	d.weighBacklog(now)
-	repairs := d.sendRepairs(now, d.dueRepairs(now), needed)
-	d.forwardVideo(now)
-	d.sendRepairs(now, repairs, spare)
+	d.sendVideo(now)
 	d.probe(now)
 	for _, sub := range d.subscriptions {
 		for !sub.stream.video && sub.next(now) != nil {
@@ -93,26 +88,29 @@ func (d *downlink) pace(now time.Duration) rate {
 	case d.ledger.reportedAt == 0:
 		return min(pace, max(d.demand*blindGain, minEstimate))
 	case now < d.silence.gentleUntil:
-		return min(pace, max(d.demand*catchUpGain, minEstimate))
+		return min(pace, max(d.demand.times(catchUpGain*(1+repairPerLoss*min(d.loss.share, 0.2))), minEstimate))
 	}
 	return pace
 }
 
-// forwardVideo sends new video, the oldest first.
-func (d *downlink) forwardVideo(now time.Duration) {
+// sendVideo sends repairs and new video, by rank.
+func (d *downlink) sendVideo(now time.Duration) {
+	repairs := d.dueRepairs(now)
 	for {
 		sub, born := d.oldestVideo(now)
 		if sub == nil {
-			return
+			break
 		}
+		repairs = d.sendRepairs(now, repairs, born)
 		held := d.silence.holding() && now < d.peer.room.resendDeadline(born)-heldUntil
 		if held || !d.pacer.open() {
 			d.dueAt = now
-			return
+			break
 		}
 		d.waited = now - born
 		d.forward(now, sub)
 	}
+	d.sendRepairs(now, repairs, never)
 }
 
 func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born time.Duration) {

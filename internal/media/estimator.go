@@ -17,7 +17,7 @@ const (
 	limitMemory = 10 * time.Second
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
-	congestedQueue = 25 * ms
+	congestedQueue = 22 * ms
 	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
 	drainTime = 300 * ms
 	maxDrain  = 0.3
@@ -28,6 +28,7 @@ const (
 	// Growth a second: slow just after a limit was met, and fast once that is old news.
 	slowGrowth = 0.03
 	fastGrowth = 1.0
+	idleGrowth = 0.01
 	growthRamp = 8 * time.Second
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 40 * kbps
@@ -99,7 +100,11 @@ func (e *estimator) update(now time.Duration, tested bool, demand rate) (began b
 		e.queuedAt = 0
 		if tested && e.queue() < congestedQueue/2 && e.estimate < demand*maxGain {
 			ripe := min(1, float64(now-e.limitedAt)/float64(growthRamp))
-			e.estimate += (e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth).times(elapsed)
+			growth := e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
+			if e.estimate > demand*startGain && now-e.limitedAt < 30*time.Second {
+				growth = e.estimate.times(idleGrowth)
+			}
+			e.estimate += growth.times(elapsed)
 		}
 	}
 	e.updatedAt, e.lastQueue = now, e.delay.queue

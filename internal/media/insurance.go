@@ -14,83 +14,68 @@ const (
 	blindSpacing = 65 * ms
 	// lastCall is how long before its deadline a packet's last copy is due, so that
 	// the pacer can still fit it in.
-	lastCall = 20 * ms
+	lastCall = 15 * ms
 	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
 	audioDeadline = 165 * ms
 
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.001
-	acceptedAudioRisk = 0.03
+	acceptedAudioRisk = 0.045
 	// plentiful is the media whose repair a bucket must hold for that. As it empties,
 	// the accepted risk rises up to scarcity times.
 	plentiful = 1000 * ms
-	scarcity  = 100
+	scarcity  = 150
 	// blindReserve is the media whose repair insurance never touches.
 	blindReserve = 150 * ms
 
 	// silentRisk is how often overdue feedback means that the packets were lost, and not the report.
-	silentRisk = 0.8
+	silentRisk = 0.75
 	// leastLoss is assumed of a link that has shown less.
 	leastLoss = 0.02
-	// neededRisk is the risk at which a copy goes ahead of new video.
-	neededRisk = 0.02
-	// maxChances bounds the copies on a link that loses nearly everything.
-	maxChances = 5
 )
 
 // odds are what a downlink's insurance goes by.
 type odds struct {
-	loss     float64
-	price    float64 // of tokens, from 1 to scarcity
-	crowding float64
+	loss  float64
+	price float64 // of tokens, from 1 to scarcity
 }
 
 func (d *downlink) weighOdds() {
 	plenty := min(d.demand.bytesIn(plentiful), float64(d.peer.room.budget.BurstBytes))
 	d.odds = odds{
-		loss:     max(d.loss.share, leastLoss),
-		price:    math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1))),
-		crowding: 1,
+		loss:  max(d.loss.share, leastLoss),
+		price: math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1))),
 	}
-}
-
-// weighBacklog makes insurance dearer while packets that are surely needed wait.
-func (d *downlink) weighBacklog(now time.Duration) {
-	packets := d.lostBacklog
-	for _, sub := range d.subscriptions {
-		if sub.stream.video && sub.flowing {
-			packets += int(sub.stream.packets.end - sub.deliveries.end)
-		}
-	}
-	d.backlog = time.Duration(float64(packets*1150*8e9) / float64(d.pacer.rate))
-	d.odds.crowding = math.Exp(float64(d.backlog) / float64(crowdingTime))
 }
 
 const (
-	crowdingTime  = 40 * ms
-	planSpacing   = 80 * ms
-	backlogDoubt  = 1.0
-	audioCrowding = 0.3
+	planTime      = 52 * ms
+	rankTime      = 50 * ms
+	blindHandicap = 90 * ms
+	leastSpacing  = 15 * ms
+	audioLead     = 130 * ms
+	unknownFactor = 0.07
+	silentRepeat  = 0.12
+	repeatLoss    = 1.3
 )
 
-// blindCopy says when to send a packet again if no word of it comes. Waiting for
-// word is cheapest, so the copies that its risk calls for are packed against its deadline.
-func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (time.Duration, urgency) {
+// blindCopy says when to send a packet again if no word of it comes, and the risk that it is missing then.
+func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
 	d := sub.down
 	if !d.reported(sub) || d.silence.dark() {
-		return never, spare
+		return never, 0
 	}
 	deadline, accepted := d.peer.room.resendDeadline(born), acceptedVideoRisk*d.odds.price
 	if !sub.stream.video {
 		deadline, accepted = min(deadline, born+audioDeadline), acceptedAudioRisk*math.Sqrt(d.odds.price)
 	}
+	spaced := max(record.sentAt+leastSpacing, min(record.sentAt+blindSpacing, deadline-lastCall))
 	when := func(risk float64, earliest time.Duration) time.Duration {
-		due := never
-		for chances := time.Duration(0); risk > accepted && chances < maxChances; chances++ {
-			due = max(earliest, deadline-lastCall-chances*planSpacing)
-			risk *= d.odds.loss
+		if risk <= accepted {
+			return never
 		}
+		due := max(earliest, deadline-lastCall-time.Duration(float64(planTime)*math.Log(risk/accepted)))
 		if max(due, now) > deadline {
 			return never
 		}
@@ -103,36 +88,30 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 		doubt *= d.odds.loss * unknownFactor
 	}
 	flying := bits.OnesCount8(uint8(record.flying))
-	risk := doubt * d.odds.chanceOfLosing(flying)
-	due := when(risk, record.sentAt+blindSpacing)
-	if sub.stream.video && record.flying == firstCopy {
-		due = never // Or a long round trip would have every packet sent twice.
+	risk = doubt * d.odds.chanceOfLosing(flying)
+	due = never
+	if !sub.stream.video || record.flying != firstCopy || record.overtaken || record.sentAt-born > lateFirst {
+		due = when(risk, spaced)
 	}
 	if flying > 0 && (sub.stream.video || record.flying == firstCopy) {
 		silent := doubt * silentRisk * math.Pow(silentRepeat, float64(flying-1))
 		silentFrom := record.sentAt + d.ledger.patience()
 		if flying > 1 && d.silence.overdue > 0 {
-			silentFrom = record.sentAt + blindSpacing
+			silentFrom = spaced
 		}
 		if later := when(silent, silentFrom); later <= max(due, now) {
 			due, risk = later, silent
 		}
 	}
-	if risk > neededRisk*d.odds.crowding || !sub.stream.video && risk > accepted*math.Pow(d.odds.crowding, audioCrowding) {
-		return due, needed
-	}
-	return due, spare
+	return due, risk
 }
 
-const (
-	unknownFactor = 0.4
-	silentRepeat  = 0.15
-)
+const lateFirst = 140 * ms
 
 func (o odds) chanceOfLosing(copies int) float64 {
 	chance := 1.0
 	for range copies {
-		chance *= o.loss
+		chance *= o.loss * repeatLoss
 	}
 	return chance
 }

@@ -13,7 +13,7 @@ const (
 	initialRTT        = 100 * ms
 	usualReportGap    = 62 * ms
 	maxReportGap      = 250 * ms
-	reportJitterSlack = 20 * ms
+	reportJitterSlack = 14 * ms
 )
 
 // ledger remembers recent sends by their transport-wide number.
@@ -127,13 +127,13 @@ func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
 	}
 }
 
-const tailMargin = 15 * ms
+const tailMargin = 18 * ms
 
 // inferTailLoss takes the packets that a report would have covered, had they
 // arrived. A receiver cannot name them until the burst of loss is over.
 func (d *downlink) inferTailLoss(now time.Duration) {
 	l := &d.ledger
-	for n := l.unreported; l.sends.has(n) && l.sends.at(n).at < now-l.rtt-tailMargin-d.estimator.delay.queue; n++ {
+	for n := l.unreported; l.sends.has(n) && l.sends.at(n).at < now-l.rtt-tailMargin+20*ms-d.estimator.delay.queue; n++ {
 		s := l.sends.at(n)
 		if seq, record := s.open(); record != nil && now < d.peer.room.resendDeadline(s.sub.stream.packets.at(seq).born) {
 			s.sub.onCopyLost(now, seq, record, s.copy)

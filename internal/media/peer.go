@@ -53,6 +53,7 @@ type Peer struct {
 	upkeepAt time.Duration
 	desynced desyncState
 	config   PeerConfig
+	joinedAt time.Duration
 	number   uint64 // the room's count of joins, with this one
 
 	down    downlink
@@ -71,7 +72,7 @@ const (
 )
 
 func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
-	p := &Peer{room: r, config: config, number: r.joins, upkeepAt: now + r.core.upTo(upkeepInterval)}
+	p := &Peer{room: r, config: config, joinedAt: now, number: r.joins, upkeepAt: now + r.core.upTo(upkeepInterval)}
 	p.up.init(p)
 	p.down.init(p)
 	return p

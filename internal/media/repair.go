@@ -2,6 +2,7 @@ package media
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,25 +12,15 @@ import (
 const (
 	// downstreamDoubt is the age at which a packet that is still lost is less likely to
 	// be repaired than a keyframe is to be needed.
-	downstreamDoubt = 330 * ms
-	crowdedDoubt    = 450 * ms
-)
-
-// urgency orders a downlink's repairs. New video goes between needed and spare.
-type urgency uint8
-
-const (
-	lostAudio urgency = iota
-	needed            // lost, delayed on the uplink, or at a high risk
-	spare             // insurance, if the link has room
+	downstreamDoubt = 280 * ms
+	doubtTime       = 60 * ms
 )
 
 // repair is one packet that is due to be sent out of order.
 type repair struct {
-	sub     *subscription
-	seq     int64
-	born    time.Duration
-	urgency urgency
+	sub  *subscription
+	seq  int64
+	rank time.Duration
 }
 
 func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
@@ -115,7 +106,6 @@ func (sub *subscription) needRepair(at time.Duration, seq int64) {
 // dueRepairs returns the repairs that are due, the most urgent first.
 func (d *downlink) dueRepairs(now time.Duration) []repair {
 	repairs := d.core.repairs[:0]
-	d.lostBacklog = 0
 	for _, sub := range d.subscriptions {
 		if now >= sub.repairAt {
 			repairs = sub.appendDue(now, repairs)
@@ -123,7 +113,7 @@ func (d *downlink) dueRepairs(now time.Duration) []repair {
 	}
 	if len(repairs) > 1 {
 		slices.SortStableFunc(repairs, func(a, b repair) int {
-			return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.born, b.born))
+			return cmp.Compare(a.rank, b.rank)
 		})
 	}
 	return repairs
@@ -143,9 +133,9 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 		}
 		p := s.packets.at(seq)
 		deadline := d.peer.room.resendDeadline(p.born)
-		due, how := now, lostAudio
-		if s.video {
-			how = needed
+		due, rank := now, p.born
+		if !s.video {
+			rank -= audioLead
 		}
 		switch {
 		case record.state == queued:
@@ -159,12 +149,6 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 			sub.giveUp(now, seq, record)
 			continue
 		case record.state == lost:
-			if s.video {
-				d.lostBacklog++
-				if now-p.born+time.Duration(float64(d.backlog)*backlogDoubt) > crowdedDoubt && seq > s.keyframe {
-					sub.askForKeyframe(now)
-				}
-			}
 			if lostBytes == 0 {
 				firstLost, firstDeadline = seq, deadline
 			}
@@ -177,13 +161,18 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 		case now > deadline:
 			continue
 		default:
-			if due, how = sub.blindCopy(now, record, p.born); due > deadline {
+			var risk float64
+			if due, risk = sub.blindCopy(now, record, p.born); due > deadline {
 				continue
 			}
+			if s.video && seq > s.keyframe && due <= now && now-p.born > downstreamDoubt-time.Duration(float64(doubtTime)*math.Log(risk)) {
+				sub.askForKeyframe(now)
+			}
+			rank += blindHandicap - time.Duration(float64(rankTime)*math.Log(risk))
 		}
 		sub.settled, sub.repairAt = min(sub.settled, seq), min(sub.repairAt, due)
 		if due <= now && len(repairs) < cap(repairs) {
-			repairs = append(repairs, repair{sub: sub, seq: seq, born: p.born, urgency: how})
+			repairs = append(repairs, repair{sub: sub, seq: seq, rank: rank})
 		}
 	}
 	return repairs
@@ -203,8 +192,8 @@ func (d *downlink) shortOf(size int) Counter {
 }
 
 // sendRepairs sends from the head of repairs up to the given urgency, and returns the rest.
-func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo urgency) []repair {
-	for ; len(repairs) > 0 && repairs[0].urgency <= upTo && d.pacer.open(); repairs = repairs[1:] {
+func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo time.Duration) []repair {
+	for ; len(repairs) > 0 && repairs[0].rank <= upTo && d.pacer.open(); repairs = repairs[1:] {
 		r := repairs[0]
 		switch record := r.sub.delivery(r.seq); {
 		case record == nil:

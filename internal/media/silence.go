@@ -19,7 +19,8 @@ const (
 	// heldUntil is how long before its deadline a held packet is sent after all.
 	heldUntil = 75 * ms
 	// catchUpGain is the pace after an outage, over the media rate.
-	catchUpGain = 1.25
+	catchUpGain   = 1.2
+	repairPerLoss = 3.0
 	// catchUpFor covers the time that this pace needs to clear a full queue.
 	catchUpFor = 1500 * ms
 )
@@ -57,7 +58,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 		}
 		s.gentleUntil = now + catchUpFor
 	}
-	if s.gentleUntil-now < catchUpFor-300*ms && d.backlog < 20*ms && d.estimator.queue() < congestedQueue/2 {
+	if s.gentleUntil-now < catchUpFor-300*ms && d.longestWait(now) < 20*ms && d.estimator.queue() < congestedQueue/2 {
 		s.gentleUntil = 0
 	}
 	if s.dark() == wasDark {

@@ -7,7 +7,7 @@ import (
 const (
 	// freshKeyframe is the age up to which a subscriber starts on a keyframe that
 	// has already come, and needs no other.
-	freshKeyframe = 200 * ms
+	freshKeyframe = 300 * ms
 
 	// A receiver that has had no packet of a stream takes SRTP's rollover count for
 	// zero, so a stream must not start just before its numbers wrap: if the first
@@ -116,7 +116,7 @@ func (sub *subscription) start(now time.Duration) bool {
 		return false
 	case s.video && sub.hasKeyframe(now):
 		from = s.keyframe
-	case s.video || from <= sub.brokenAt || !s.packets.has(from):
+	case s.video || from <= sub.brokenAt || !sub.mayStartAt(now, from):
 		return false
 	}
 	if sub.lastSent == 0 {
@@ -141,8 +141,14 @@ func (sub *subscription) nearWrap(seq int64) bool {
 
 func (sub *subscription) hasKeyframe(now time.Duration) bool {
 	s := sub.stream
-	return s.keyframe > sub.brokenAt && s.keyframe >= sub.deliveries.end && s.packets.has(s.keyframe) &&
-		now-s.packets.at(s.keyframe).born < freshKeyframe
+	return s.keyframe > sub.brokenAt && s.keyframe >= sub.deliveries.end && sub.mayStartAt(now, s.keyframe)
+}
+
+// mayStartAt rules out a packet from before the peer joined: the same person's
+// last connection may have had it, which would make this copy a resend.
+func (sub *subscription) mayStartAt(now time.Duration, seq int64) bool {
+	packets := &sub.stream.packets
+	return packets.has(seq) && packets.at(seq).born > max(now-freshKeyframe, sub.down.peer.joinedAt)
 }
 
 // skipTo makes seq the next packet to forward.

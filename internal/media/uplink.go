@@ -10,7 +10,7 @@ const (
 	// upstreamRepeat is how often a lossy publisher is asked again. A browser
 	// resends once a round trip at most, so asking more often only makes up for
 	// lost NACKs.
-	upstreamRepeat = 20 * ms
+	upstreamRepeat = 10 * ms
 	// maxNACKed keeps one stream's NACK within half a packet.
 	maxNACKed = 128
 	// upstreamDoubt is the age at which a missing packet is less likely to come
@@ -21,6 +21,7 @@ const (
 // uplink takes in one publisher's media and repairs it.
 type uplink struct {
 	dueAt        time.Duration // of the next NACK or keyframe request
+	heardAt      time.Duration
 	peer         *Peer
 	core         *Core
 	streams      []*stream
@@ -53,6 +54,9 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	if !ok || len(bytes) > wire.MaxPacket || extensions.HasTransportSeq { // That element is the relay's to add.
 		u.core.count(DroppedMalformed)
 		return
+	}
+	if u.heardAt = now; u.loss.share >= tailLoss {
+		u.dueAt = min(u.dueAt, now+quietAfter)
 	}
 	tracks := &u.peer.config.Tracks
 	size, keep := linkSize(len(bytes)), u.rateLimit.admit(now, len(bytes), maxPublishRate)
@@ -88,6 +92,10 @@ func (u *uplink) sendRequests(now time.Duration) {
 			packet = wire.AppendNACK(packet, wire.RelaySSRC, s.ssrc, seqs)
 		}
 	}
+	if seqs := u.overdueTail(now); len(seqs) > 0 {
+		u.core.Counters[UplinkNACKed] += uint64(len(seqs))
+		packet = wire.AppendNACK(packet, wire.RelaySSRC, u.video.ssrc, seqs)
+	}
 	if u.keyframes.due(now, u.peer.down.lossy(), u.core) {
 		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
 	}
@@ -95,6 +103,32 @@ func (u *uplink) sendRequests(now time.Duration) {
 	if len(packet) > 0 {
 		u.peer.sendRTCP(now, packet)
 	}
+}
+
+const (
+	quietAfter = 26 * ms
+	quietUntil = 200 * ms
+	tailLead   = 5 * ms
+	tailLoss   = 0.04
+)
+
+// overdueTail returns the video numbers that would have come by now, when a lossy
+// uplink has gone quiet. Waiting for the gap would add the burst's length to the repair.
+func (u *uplink) overdueTail(now time.Duration) []uint16 {
+	seqs, s, quiet := u.core.seqs, u.video, now-u.heardAt
+	if s == nil || u.loss.share < tailLoss || quiet > quietUntil {
+		return seqs
+	}
+	if quiet < quietAfter {
+		u.dueAt = min(u.dueAt, u.heardAt+quietAfter)
+		return seqs
+	}
+	const usualPacket = 1100
+	for i := range min(int64(s.meter.rate.bytesIn(quiet+tailLead)/usualPacket), maxNACKed) {
+		seqs = append(seqs, uint16(s.packets.end+i))
+	}
+	u.dueAt = min(u.dueAt, now+upstreamRepeat)
+	return seqs
 }
 
 // dueNACKs returns the numbers to ask for now, and gives up those past the age limit.
