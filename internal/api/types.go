@@ -21,7 +21,7 @@ type Room struct {
 type Member struct {
 	ID   string    `json:"id"`
 	Name string    `json:"name"`
-	Role room.Role `json:"role"`
+	Role room.Role `json:"role,omitempty"`
 }
 
 // Budget holds the limits on repair that are in force.

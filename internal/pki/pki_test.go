@@ -1,0 +1,93 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+func generate(t *testing.T, hosts ...string) *Keys {
+	keys, err := Generate(t.TempDir(), hosts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func TestOnlyTheClustersNodesGetThroughMutualTLS(t *testing.T) {
+	ours, theirs := generate(t, "relay.example"), generate(t)
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = ours.ServerTLS()
+	server.StartTLS()
+	defer server.Close()
+	https, err := tls.LoadX509KeyPair(ours.Path(ServerCertFile), ours.Path(ServerKeyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, certificates := range map[string][]tls.Certificate{
+		"a node": {ours.node}, "another cluster": {theirs.node}, "the HTTPS certificate": {https}, "none": nil,
+	} {
+		config := ours.ClientTLS()
+		config.Certificates = certificates
+		response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get(server.URL)
+		if err == nil {
+			response.Body.Close()
+		}
+		if (err == nil) != (name == "a node") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestKeysAreNeverOverwritten(t *testing.T) {
+	keys := generate(t)
+	if _, err := Generate(keys.Dir); err == nil {
+		t.Error("a second Generate succeeded")
+	}
+	if again, err := Load(keys.Dir); err != nil || !bytes.Equal(again.Secret("a"), keys.Secret("a")) {
+		t.Errorf("the keys changed: %v", err)
+	}
+}
+
+func TestNodesOneRotationApartAcceptEachOthersTokens(t *testing.T) {
+	generations := []*Keys{generate(t)}
+	for range 2 {
+		if err := RotateTokenKey(generations[0].Dir); err != nil {
+			t.Fatal(err)
+		}
+		keys, err := Load(generations[0].Dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		generations = append(generations, keys)
+	}
+	for i, signer := range generations {
+		text, _ := signer.Tokens.Sign(token.Claims{Expires: time.Now().Add(time.Hour)})
+		for j, checker := range generations {
+			if _, err := checker.Tokens.Verify(text, time.Now()); (err == nil) != (max(i-j, j-i) <= 1) {
+				t.Errorf("signed by generation %d, checked by %d: %v", i, j, err)
+			}
+		}
+	}
+}
+
+func TestKeyFilesAsEditorsSaveThem(t *testing.T) {
+	keys := generate(t)
+	key := strings.Repeat("k", token.MinKeyLength)
+	for text, problem := range map[string]string{"\ufeff" + key + "\r\n\r\n": "", "\n": "empty", "password\n": "shorter"} {
+		if err := os.WriteFile(keys.Path(APIKeyFile), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		loaded, err := Load(keys.Dir)
+		if problem == "" && (err != nil || loaded.APIKeys[0] != key) || problem != "" && (err == nil || !strings.Contains(err.Error(), problem)) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package store
+
+import "context"
+
+// Sweep does at once what takes two sweep intervals.
+func (s *Store) Sweep(ctx context.Context) (err error) {
+	mark := int64(-1)
+	for i := 0; i < 3 && err == nil; i++ {
+		mark, err = s.sweep(ctx, mark)
+	}
+	return err
+}
+
+// Receipts counts those that are kept.
+func (s *Store) Receipts(ctx context.Context) (int, error) {
+	response, err := s.readPrefix(ctx, receiptPrefix)
+	return len(response.GetKvs()), err
+}

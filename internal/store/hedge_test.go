@@ -1,0 +1,186 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+// front stands between a client and a member, so that a test can meddle.
+type front struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+	member *grpc.ClientConn
+	// afterWrite runs once a write has succeeded. Its error replaces the answer.
+	afterWrite func(*pb.TxnRequest) error
+	// refuseWatches is closed to let watches through. Nil lets them through too.
+	refuseWatches chan struct{}
+}
+
+func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return pb.NewKVClient(f.member).Range(ctx, request)
+}
+
+func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	response, err := pb.NewKVClient(f.member).Txn(ctx, request)
+	if err == nil && response.Succeeded && len(request.Compare) > 1 && f.afterWrite != nil {
+		err = f.afterWrite(request)
+	}
+	return response, err
+}
+
+func (f *front) Watch(client pb.Watch_WatchServer) error {
+	if f.refuseWatches != nil {
+		select {
+		case <-f.refuseWatches:
+		default:
+			return status.Error(codes.Unavailable, "refused")
+		}
+	}
+	member, err := pb.NewWatchClient(f.member).Watch(client.Context())
+	if err != nil {
+		return err
+	}
+	request, err := client.Recv()
+	if err != nil {
+		return err
+	}
+	for err = member.Send(request); err == nil; {
+		var response *pb.WatchResponse
+		if response, err = member.Recv(); err == nil {
+			err = client.Send(response)
+		}
+	}
+	return err
+}
+
+func listen(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// serve returns the front's address.
+func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
+	var err error
+	f.member, err = grpc.NewClient(c.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(c.Keys.ClientTLS())))
+	must(t, err)
+	listener, server := listen(t), grpc.NewServer()
+	pb.RegisterKVServer(server, f)
+	pb.RegisterWatchServer(server, f)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Stop(); f.member.Close() })
+	return listener.Addr().String()
+}
+
+// silent returns an address that accepts and never answers, like a paused member.
+func silent(t *testing.T) string {
+	listener := listen(t)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() { _, _ = io.Copy(io.Discard, conn); conn.Close() }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func external(t *testing.T, addresses ...string) *store.Store {
+	s, err := store.Open(store.Config{External: addresses})
+	must(t, err)
+	t.Cleanup(s.Close)
+	return s
+}
+
+func TestAWriteWhoseAnswerIsLostIsNotMadeAgainOverALaterOne(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	put(t, c.Stores[0], "room", "", "")
+	var lost atomic.Bool
+	f := &front{afterWrite: func(*pb.TxnRequest) error {
+		if lost.Swap(true) {
+			return nil
+		}
+		_, err := c.Stores[0].Update(t.Context(), "room", func(r *room.Room) error { r.RemoveMember("pupil"); return nil })
+		return errors.Join(err, errors.New("the answer is lost"))
+	}}
+	s := external(t, f.serve(t, c))
+	added, err := s.Update(t.Context(), "room", func(r *room.Room) error { return r.SetMember("pupil", "", room.Student) })
+	must(t, err)
+	// The removal may still be on its way, if a hedged copy was answered first.
+	after := patiently(t, func() (room.Room, error) {
+		r, err := c.Stores[0].Get(t.Context(), "room")
+		if err == nil && r.Revision == added.Revision {
+			err = store.ErrUnavailable
+		}
+		return r, err
+	})
+	if len(added.Members) != 1 || len(after.Members) != 0 {
+		t.Errorf("the call returned %+v, and the store holds %+v", added, after)
+	}
+}
+
+func TestAStrayCopyOfACreationDoesNotReviveADeletedRoom(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	writes := make(chan *pb.TxnRequest, 16)
+	f := &front{afterWrite: func(request *pb.TxnRequest) error { writes <- request; return nil }}
+	put(t, external(t, f.serve(t, c)), "room", "", "")
+	stray := <-writes
+	must(t, c.Stores[0].Delete(t.Context(), "room", func(room.Room) bool { return true }))
+	for _, when := range []string{"before", "after"} {
+		if response, err := f.Txn(t.Context(), stray); err != nil || response.Succeeded {
+			t.Errorf("%s its receipt was swept: %v, %v", when, response, err)
+		}
+		must(t, c.Stores[0].Sweep(t.Context()))
+	}
+}
+
+func TestAPausedMemberStopsNoCallOrWatch(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	for position := range 3 {
+		addresses := []string{(&front{}).serve(t, c), (&front{}).serve(t, c)}
+		s := external(t, slices.Insert(addresses, position, silent(t))...)
+		name := string(rune('a' + position))
+		m := watchRelay(t, s, name)
+		m.await(t)
+		m.await(t, put(t, s, name, name, ""))
+	}
+}
+
+func TestSweepingDropsHistoryAndABrokenWatchStartsOver(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	direct := c.Stores[0]
+	f := &front{refuseWatches: make(chan struct{})}
+	gone := put(t, direct, "gone", "relay", "")
+	m := watchRelay(t, external(t, f.serve(t, c)), "relay")
+	m.await(t, gone)
+	put(t, direct, "gone", "other", "")
+	kept := put(t, direct, "kept", "relay", "")
+	must(t, direct.Sweep(t.Context()))
+	close(f.refuseWatches)
+	m.await(t, kept)
+
+	if _, err := direct.List(t.Context(), "", 10, gone.Revision); !errors.Is(err, store.ErrCompacted) {
+		t.Errorf("reading an old revision: %v", err)
+	}
+	if n, err := direct.Receipts(t.Context()); n != 0 || err != nil {
+		t.Errorf("%d receipts are left, %v", n, err)
+	}
+}
