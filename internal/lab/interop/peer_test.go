@@ -62,7 +62,7 @@ var candidateAddress = regexp.MustCompile(`127\.0\.0\.1 (\d+) typ host`)
 // link. It returns when the session ends.
 func attend(ctx context.Context, pc *webrtc.PeerConnection, url, token string, path link.Path) error {
 	join := protocol.Join{Token: token, Client: "stock-pion"}
-	socket, _, err := websocket.Dial(ctx, join.URL(url), &websocket.DialOptions{Subprotocols: join.Subprotocols()}) //nolint:bodyclose // Dial closes it
+	socket, _, err := websocket.Dial(ctx, join.URL(url), &websocket.DialOptions{Subprotocols: join.Subprotocols()})
 	if err != nil {
 		return err
 	}
