@@ -25,7 +25,7 @@ const (
 	// plottedRooms is how many of each `rooms` entry are asked for their statistics.
 	plottedRooms = 5
 
-	lateNacksMetric = `brightrelay_media_events_total{event="refused_late"}`
+	lateNacksMetric = `brightrelay_nacks_refused_total{reason="late"}`
 	// Prometheus's own collector reads these from the operating system.
 	cpuMetric, rssMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -64,7 +65,7 @@ func (p *person) connect() {
 		Audio: true, Video: true, VideoBitrate: like.VideoBps,
 		Testing: client.Testing{
 			Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks,
-			NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == "liar",
+			NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
 		},
 		OnRelay:  func(relay string, epoch uint64) { p.connected(c, relay, epoch) },
 		OnStatus: func(status client.Status) { p.changed(c, status) },

@@ -212,7 +212,7 @@ func (s *Scenario) readSeats(v value) []Seat {
 		"count":     integer(&count, 1, maxPeople),
 		"link":      linkName(&seat.Link, s.Links, "link"),
 		"via":       linkName(&seat.Via, s.Shared, "shared link"),
-		"behaviour": oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam),
+		"behaviour": oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam, Liar),
 	})
 	return slices.Repeat([]Seat{seat}, count)
 }

@@ -55,6 +55,7 @@ const (
 	Greedy       Behaviour = "greedy"
 	Mute         Behaviour = "mute"
 	KeyframeSpam Behaviour = "keyframe_spam"
+	Liar         Behaviour = "liar" // complains about a healthy owner; only bench has anyone to complain to
 )
 
 // Media is what each person publishes.

@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+)
+
+func TestMain(m *testing.M) { harnesstest.Main(m) }
+
+// Thin media and one shard keep a run to a small part of a core.
+const (
+	thinMedia = "media: {video: 60kbps, fps: 15, audio: 16kbps}\n"
+	oneShard  = "--shards=1"
+)
+
+func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
+	t.Helper()
+	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Args: []string{oneShard}}
+	result, err := Run(t.Context(), s, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			_ = result.Report.Print(t.Output())
+		}
+	})
+	return result
+}
+
+// wantRightAnswers asserts what holds however slow the machine is. How soon people
+// resume is for `bench` to judge, on a machine that does nothing else.
+func wantRightAnswers(t *testing.T, result *Result) {
+	t.Helper()
+	r := result.Report
+	if len(result.Part.Crashes)+len(result.Part.Troubles) > 0 || r.Total.FailedJoins > 0 || r.Promises.Identical.Checked == 0 {
+		t.Error("the scenario was not played as written")
+	}
+	for _, promise := range []report.Promise{r.Promises.Identical, r.Promises.Budget, r.Promises.Age, r.Promises.Durable} {
+		if promise.Violations > 0 {
+			t.Errorf("violations: %q", promise.Examples)
+		}
+	}
+	for _, example := range r.Promises.Resume.Examples {
+		if !strings.Contains(example, " resumed ") || strings.Contains(example, "never") {
+			t.Error(example)
+		}
+	}
+}
+
+func TestEveryFaultKeepsThePromises(t *testing.T) {
+	const atOnce = 4 // the runs mostly wait
+	slots := make(chan struct{}, atOnce)
+	var runs sync.WaitGroup
+	for _, c := range []struct {
+		event string
+		moves bool
+		cold  bool
+	}{
+		{event: "kill: busiest, restart_after: 1s, disk: empty", moves: true},
+		{event: "kill: store-leader, restart_after: 1s, disk: old"},
+		{event: "kill: standby, restart_after: 1s, disk: kept"},
+		{event: "kill: busiest", moves: true, cold: true},
+		{event: "pause: busiest, for: 6s", moves: true},
+		{event: "starve: busiest, cpu: 0.05, for: 3s"},
+		{event: "drain: busiest", moves: true},
+		{event: "cut_off: busiest, from: all", moves: true},
+		{event: "cut_off: busiest, from: cluster, for: 6s", moves: true},
+		{event: "cut_off: busiest, from: clients, direction: in", moves: true},
+		{event: "cut_off: busiest, from: clients, direction: out", moves: true},
+		{event: "cut_off: busiest, from: standby, for: 3s"},
+	} {
+		runs.Go(func() {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			t.Run(c.event, func(t *testing.T) {
+				result := play(t, parse(t, thinMedia+fmt.Sprintf(`
+name: fault
+relays: 3
+warmup: 1s
+duration: 9s
+rooms:
+  - {name: trios, count: 3, people: [{count: 2, link: clean}, {count: 1, link: wifi2, behaviour: greedy}]}
+events:
+  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
+  - {at: 0s, remove_member: trios, share: 0.1}
+  - {at: 200ms, %s}
+`, c.event)), Options{Cold: c.cold})
+				wantRightAnswers(t, result)
+				r := result.Report
+				if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
+					t.Error("no room left the failed relay")
+				}
+				if r.Promises.Durable.Checked == 0 || r.Promises.Budget.Checked == 0 {
+					t.Error("a promise went unchecked")
+				}
+			})
+		})
+	}
+	runs.Wait()
+}
+
+func TestPeopleComeGoMoveAndConnectTwice(t *testing.T) {
+	t.Parallel()
+	result := play(t, parse(t, thinMedia+`
+name: churn
+warmup: 1s
+duration: 8s
+rooms:
+  - {name: twice, count: 2, people: [{count: 2, link: clean}]}
+  - {name: moving, count: 2, people: [{count: 2, link: clean}]}
+  - {name: brief, count: 2, start: 0s, stay: 6s, people: [{count: 2, link: clean}]}
+events:
+  - {at: 0s, second_connection: twice, share: 0.5}
+  - {at: 0s, rebind: moving}
+`), Options{Plot: true})
+	wantRightAnswers(t, result)
+	for name, calls := range result.Report.Rooms {
+		if calls.VideoKbps == 0 {
+			t.Errorf("nobody in %s saw any video", name)
+		}
+	}
+	if err := result.Timeline.WriteHTML(filepath.Join(t.TempDir(), "plots.html"), result.Report); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {
+	t.Parallel()
+	cluster := harnesstest.Start(t, 1, oneShard)
+	s := parse(t, thinMedia+"name: parts\nwarmup: 1s\nduration: 3s\nrooms: [{name: pairs, count: 5, people: [{count: 2, link: clean}]}]")
+	var paths []string
+	var checked uint64
+	for part := range 2 {
+		result := play(t, s, Options{Attach: &Attach{
+			URLs: cluster.URLs(), APIKey: cluster.Keys.APIKeys[0], Part: part, Parts: 2, Transit: time.Millisecond,
+		}})
+		checked += result.Report.Promises.Identical.Checked
+		paths = append(paths, filepath.Join(t.TempDir(), "part.json"))
+		if err := result.Part.Save(paths[part]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	merged, err := Merge(s, paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantRightAnswers(t, merged)
+	if r := merged.Report; r.Relay.VideoStreams != 10 || r.Promises.Identical.Checked != checked {
+		t.Errorf("merged %d streams and %d packets, want 10 and %d", r.Relay.VideoStreams, r.Promises.Identical.Checked, checked)
+	}
+	for _, wrong := range [][]string{paths[:1], {paths[0], paths[0]}} {
+		if _, err := Merge(s, wrong); err == nil {
+			t.Errorf("merged %q", wrong)
+		}
+	}
+	if page, err := cluster.Nodes[0].API().Rooms(t.Context(), "", 10); err != nil || len(page.Rooms) > 0 {
+		t.Errorf("rooms left behind: %v, %v", page.Rooms, err)
+	}
+}
