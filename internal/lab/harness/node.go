@@ -97,8 +97,7 @@ func (n *Node) launch() error {
 	if err != nil {
 		return err
 	}
-	defer log.Close() //nolint:errcheck // the child has its own copy
-	//nolint:noctx // Kill and Close end it
+	defer log.Close()
 	cmd := exec.Command(n.cluster.config.Binary, n.args()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// Settings meant for a real node on this machine must not reach this one.

@@ -31,7 +31,7 @@ func buildAndRun(m *testing.M) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir) //nolint:errcheck // nothing depends on it
+	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "brightrelay")
 	build := exec.CommandContext(context.Background(), "go", "build", "-o", binary, "github.com/brightbay/brightrelay/cmd/brightrelay")
 	if output, err := build.CombinedOutput(); err != nil {
