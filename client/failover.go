@@ -135,7 +135,10 @@ func (c *Client) suspectsOwner() bool {
 	if s == nil {
 		return c.route.Owner.ID != "" && c.now-c.ownerlessSince >= protocol.UnreachableAfter
 	}
-	return s.unheard || s == c.live && c.now-s.media.lastHeard >= protocol.SuspectAfter
+	if standby := c.standby(); standby != nil && standby.unheard {
+		return true
+	}
+	return s == c.live && c.now-s.media.lastHeard >= protocol.SuspectAfter
 }
 
 // probe asks whether the standby can be reached, and complains once it alone has
