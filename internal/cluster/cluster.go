@@ -62,10 +62,13 @@ type Cluster struct {
 	placer     *placer
 	rooms      *holdings
 	complaints map[string]bool // rooms
-	stopping   bool
-	storeSeen  time.Duration
-	limit      int
-	counters   map[string]uint64
+	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
+	standbys      []string
+	standbysSince time.Duration
+	stopping      bool
+	storeSeen     time.Duration
+	limit         int
+	counters      map[string]uint64
 }
 
 // New returns a Cluster that does nothing until Run.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -81,4 +82,26 @@ func pickStandby(roomID string, candidates []string) string {
 		return ""
 	}
 	return candidates[xxhash.Sum64String(roomID)%uint64(len(candidates))]
+}
+
+// rebalance returns one room whose standby should change, if any should. The slack
+// covers a relay's death only while its rooms are spread evenly over the candidates.
+func rebalance(rooms []room.Room, candidates []string) (roomID, standby string) {
+	if len(candidates) == 0 {
+		return "", ""
+	}
+	load, total := map[string]int{}, 0
+	for _, r := range rooms {
+		load[r.Standby] += cost(r)
+		total += cost(r)
+	}
+	least := slices.MinFunc(candidates, func(a, b string) int { return cmp.Compare(load[a], load[b]) })
+	fair := total / len(candidates)
+	for _, r := range rooms {
+		crowded := load[r.Standby]-cost(r) > fair+fair/4
+		if crowded || !slices.Contains(candidates, r.Standby) {
+			return r.ID, least
+		}
+	}
+	return "", ""
 }

@@ -17,6 +17,9 @@ const (
 	settleFor = time.Second
 	// replaceStandbyAfter is unhurried, since a silent standby harms nobody yet.
 	replaceStandbyAfter = 1500 * time.Millisecond
+	// rebalanceAfter is how long the peers must have been steady before standbys are
+	// evened out, one room a round. A room has no warm standby while it changes.
+	rebalanceAfter = 30 * time.Second
 
 	// The sweep for expired rooms reads a page a second while it runs.
 	sweepPage      = 1000
@@ -27,37 +30,67 @@ const (
 func (c *Cluster) upkeep(ctx context.Context) {
 	c.mu.Lock()
 	rooms := slices.Collect(maps.Values(c.rooms.held))
-	standbys := c.ring.standbys(c.name, c.accepts)
 	c.mu.Unlock()
+	standbys := c.newStandbys(rooms)
 
 	var changed, closed []string
 	applied := map[string]uint64{}
-	needsStandby := map[string]bool{}
 	tend := func(r *room.Room) bool {
 		didChange := c.tend(r, applied[r.ID])
-		if needsStandby[r.ID] && c.wantsStandby(*r, standbys) {
-			r.Standby, didChange = pickStandby(r.ID, standbys), true
+		if standby, ok := standbys[r.ID]; ok && r.Owner == c.name {
+			r.Standby, didChange = standby, true
 		}
 		return didChange
 	}
 	for _, r := range rooms {
-		if r.Owner != c.name && len(r.Former) == 0 {
-			continue
-		}
-		if r.Closed && silent(r.Room) {
-			closed = append(closed, r.ID)
-			continue
-		}
 		applied[r.ID] = r.Epoch
-		if len(needsStandby) < standbysPerRound && c.now()-r.since > settleFor && c.wantsStandby(r.Room, standbys) {
-			needsStandby[r.ID] = true
-		}
-		if tend(new(r.Clone())) {
+		switch {
+		case r.Owner != c.name && len(r.Former) == 0:
+		case r.Closed && silent(r.Room):
+			closed = append(closed, r.ID)
+		case tend(new(r.Clone())):
 			changed = append(changed, r.ID)
 		}
 	}
 	c.write(ctx, changed, func(r *room.Room) { tend(r) })
 	c.deleteExpired(ctx, closed)
+}
+
+// newStandbys chooses this round's changes of standby, by room.
+func (c *Cluster) newStandbys(rooms []held) map[string]string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	candidates := c.ring.standbys(c.name, c.accepts)
+	if !slices.Equal(candidates, c.standbys) {
+		c.standbys, c.standbysSince = candidates, now
+	}
+	var settled []room.Room
+	changes := map[string]string{}
+	for _, r := range rooms {
+		if r.Owner != c.name || now-r.since < settleFor {
+			continue
+		}
+		settled = append(settled, r.Room)
+		if len(changes) < standbysPerRound && c.needsStandby(r.Room, candidates) {
+			changes[r.ID] = pickStandby(r.ID, candidates)
+		}
+	}
+	if len(changes) == 0 && now-c.standbysSince > rebalanceAfter {
+		if id, standby := rebalance(settled, candidates); id != "" {
+			changes[id] = standby
+		}
+	}
+	return changes
+}
+
+// needsStandby reports whether a room should get one of the candidates in place
+// of its standby. Only a draining standby is worse than none. It needs mu held.
+func (c *Cluster) needsStandby(r room.Room, candidates []string) bool {
+	standby, isAlive := c.detector.reportOf(c.now(), r.Standby)
+	useless := r.Standby == "" || c.detector.silence(c.now(), r.Standby) > replaceStandbyAfter ||
+		isAlive && min(standby.Storeless, c.detector.storeSteadyFor()) > storelessAfter
+	return standby.Draining || useless && len(candidates) > 0
 }
 
 // tend edits a record, given the epoch that is in force here, and reports whether it did.
@@ -73,22 +106,6 @@ func (c *Cluster) tend(r *room.Room, applied uint64) bool {
 		return true
 	}
 	return changed
-}
-
-// wantsStandby reports whether an owned room should get one of the candidates, or none.
-func (c *Cluster) wantsStandby(r room.Room, candidates []string) bool {
-	if r.Owner != c.name {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	standby, isAlive := c.detector.reportOf(c.now(), r.Standby)
-	if standby.Draining {
-		return true
-	}
-	useless := r.Standby == "" || c.detector.silence(c.now(), r.Standby) > replaceStandbyAfter ||
-		isAlive && min(standby.Storeless, c.detector.storeSteadyFor()) > storelessAfter
-	return useless && len(candidates) > 0
 }
 
 func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {

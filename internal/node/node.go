@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -127,7 +128,7 @@ func (n *node) fail(err error) {
 
 func (n *node) openStore(listener net.Listener) (err error) {
 	config := store.Config{
-		Name: n.Name, Members: n.members, Listener: listener, Dir: n.DataDir, Keys: n.keys,
+		Name: n.Name, Members: n.members, Listener: listener, Dir: filepath.Join(n.DataDir, "store"), Keys: n.keys,
 		External: n.StoreEndpoints, Log: n.log,
 	}
 	if len(n.members) == 0 && listener != nil {

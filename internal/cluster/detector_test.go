@@ -1,0 +1,244 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const step = 10 * time.Millisecond
+
+// world plays the heartbeats of a cluster in virtual time. Every node judges its neighbours.
+type world struct {
+	now       time.Duration
+	names     []string
+	ring      *ring
+	detectors map[string]*detector
+
+	stopped   map[string]bool
+	stuckAt   map[string]time.Duration // when a shard stopped making progress
+	storeless map[string]bool
+	lost      func(from, to string) bool
+
+	pings int
+	// condemned holds when each node first found each other one dead.
+	condemned map[[2]string]time.Duration
+}
+
+func newWorld(nodes int) *world {
+	w := &world{
+		now: time.Hour, detectors: map[string]*detector{}, stopped: map[string]bool{}, stuckAt: map[string]time.Duration{},
+		storeless: map[string]bool{}, lost: func(_, _ string) bool { return false }, condemned: map[[2]string]time.Duration{},
+	}
+	var relays []store.Relay
+	for i := range nodes {
+		name := fmt.Sprint("n", i)
+		w.names, w.detectors[name], relays = append(w.names, name), newDetector(w.now), append(relays, store.Relay{Name: name})
+	}
+	w.ring = newRing(relays)
+	w.run(time.Second)
+	return w
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.now += step
+		for i, name := range w.names {
+			if w.stopped[name] {
+				continue
+			}
+			if (w.now+time.Duration(i)*step)%pingEvery == 0 { // out of phase with each other
+				w.tick(name)
+			}
+			for _, peer := range w.ring.neighboursOf(name).sameZone {
+				pair := [2]string{name, peer}
+				if w.detectors[name].verdict(w.now, peer) == dead && w.condemned[pair] == 0 {
+					w.condemned[pair] = w.now
+				}
+			}
+		}
+	}
+}
+
+func (w *world) stall(name string) time.Duration {
+	if w.stuckAt[name] == 0 {
+		return 0
+	}
+	return w.now - w.stuckAt[name]
+}
+
+func (w *world) tick(name string) {
+	d := w.detectors[name]
+	for _, peer := range w.ring.neighboursOf(name).sameZone {
+		d.judge(w.now, peer)
+	}
+	d.storeProbed(w.now, !w.storeless[name])
+	peers, about := d.tick(w.now, w.stall(name))
+	slices.Sort(peers)
+	for _, peer := range peers {
+		w.pings++
+		if w.stopped[peer] || w.lost(name, peer) {
+			continue
+		}
+		word := w.detectors[peer].testify(w.now, slices.DeleteFunc(slices.Clone(about), func(n string) bool { return n == peer }))
+		if !w.lost(peer, name) {
+			d.pong(w.now, peer, report{Stall: w.stall(peer)}, word)
+		}
+	}
+}
+
+// expectCondemned checks that exactly the victim's watchers have found exactly it dead.
+func (w *world) expectCondemned(t *testing.T, victim string, by time.Duration) {
+	t.Helper()
+	others := maps.Clone(w.condemned)
+	for _, name := range w.names {
+		if pair := [2]string{name, victim}; slices.Contains(w.ring.neighboursOf(name).sameZone, victim) {
+			if at := w.condemned[pair]; at == 0 || at > by {
+				t.Errorf("%s found %s dead at %v, want by %v", name, victim, at, by)
+			}
+			delete(others, pair)
+		}
+	}
+	if len(others) > 0 {
+		t.Errorf("found dead wrongly (judge, peer): %v", others)
+	}
+}
+
+func TestADeathIsKnownWithinHalfASecondAtAnySize(t *testing.T) {
+	for _, nodes := range []int{3, 40, 400} {
+		w := newWorld(nodes)
+		w.stopped["n1"] = true
+		died := w.now
+		w.run(time.Second)
+		w.expectCondemned(t, "n1", died+500*time.Millisecond)
+	}
+}
+
+func TestHeartbeatsPerRelayDoNotGrowWithTheCluster(t *testing.T) {
+	perRelay := func(nodes int) int { return newWorld(nodes).pings / nodes }
+	if small, large := perRelay(40), perRelay(400); small != large {
+		t.Errorf("pings a second for each relay: %d among 40, %d among 400", small, large)
+	}
+}
+
+func TestARelayWithAStuckShardIsDeadThoughItAnswers(t *testing.T) {
+	w := newWorld(3)
+	w.stuckAt["n1"] = w.now
+	stuck := w.now
+	w.run(time.Second)
+	w.expectCondemned(t, "n1", stuck+500*time.Millisecond)
+}
+
+func TestAPausedNodeWakesAndCondemnsNobody(t *testing.T) {
+	for _, pause := range []time.Duration{600 * time.Millisecond, 5 * time.Second} {
+		w := newWorld(3)
+		w.stopped["n1"] = true
+		paused := w.now
+		w.run(pause)
+		w.stopped["n1"] = false
+		w.run(3 * time.Second)
+		w.expectCondemned(t, "n1", paused+500*time.Millisecond)
+	}
+}
+
+func TestAPauseOfTheWholeClusterCondemnsNobody(t *testing.T) {
+	w := newWorld(5)
+	w.now += 2 * time.Second
+	w.run(3 * time.Second)
+	w.expectCondemned(t, "", 0)
+}
+
+func TestACutBetweenTwoNodesCondemnsNeither(t *testing.T) {
+	for name, lost := range map[string]func(from, to string) bool{
+		"one way":   func(from, to string) bool { return from == "n0" && to == "n1" },
+		"both ways": func(from, to string) bool { return from+to == "n0n1" || from+to == "n1n0" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(3)
+			w.lost = lost
+			w.run(10 * time.Second)
+			w.expectCondemned(t, "", 0)
+		})
+	}
+}
+
+func TestANodeThatIsCutOffCondemnsNobodyBeforeOrAfterTheCutHeals(t *testing.T) {
+	w := newWorld(3)
+	w.lost = func(from, to string) bool { return from == "n1" || to == "n1" }
+	w.storeless["n1"] = true
+	cut := w.now
+	w.run(5 * time.Second)
+	w.storeless["n1"] = false
+	w.lost = func(from, to string) bool { return from+to == "n1n2" } // one path heals a little later
+	w.run(200 * time.Millisecond)
+	w.lost = func(_, _ string) bool { return false }
+	w.run(3 * time.Second)
+	w.expectCondemned(t, "n1", cut+500*time.Millisecond)
+}
+
+func TestANetworkThatFailsForEveryoneAndHealsCondemnsNobody(t *testing.T) {
+	w := newWorld(10)
+	for _, down := range []bool{true, false} {
+		w.lost = func(_, _ string) bool { return down }
+		for _, name := range w.names {
+			w.storeless[name] = down
+		}
+		w.run(3 * time.Second)
+	}
+	w.expectCondemned(t, "", 0)
+}
+
+func TestWithoutWitnessesTheStoreVouchesForTheJudge(t *testing.T) {
+	w := newWorld(2)
+	w.stopped["n1"] = true
+	died := w.now
+	w.run(3 * time.Second)
+	w.expectCondemned(t, "n1", died+aloneAfter+2*pingEvery)
+}
+
+func TestLostHeartbeatsCondemnNobody(t *testing.T) {
+	w := newWorld(40)
+	random := rand.New(rand.NewPCG(1, 2))
+	w.lost = func(_, _ string) bool { return random.Float64() < 0.05 }
+	w.run(30 * time.Second)
+	w.expectCondemned(t, "", 0)
+}
+
+func TestHeartbeatsNeedTheClustersSecret(t *testing.T) {
+	ours := sealer{[]byte("ours")}
+	packet := ours.seal(heartbeat{From: "a", To: "b"})
+	if h, ok := ours.open(packet); !ok || h.From != "a" {
+		t.Fatalf("open = %+v, %v", h, ok)
+	}
+	if _, ok := (sealer{[]byte("theirs")}).open(packet); ok {
+		t.Error("opened with another secret")
+	}
+	for i := range packet {
+		altered := slices.Clone(packet)
+		altered[i] ^= 1
+		if _, ok := ours.open(altered); ok {
+			t.Errorf("opened with byte %d altered", i)
+		}
+	}
+}
+
+func FuzzHeartbeat(f *testing.F) {
+	s := sealer{[]byte("secret")}
+	f.Add([]byte(`{"v":1,"from":"a","about":["c"],"report":{"stall":5},"testimony":{"heard_ago":{"c":1},"silent":["c"]}}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if _, ok := s.open(body); ok {
+			t.Fatal("opened without a tag")
+		}
+		if h, ok := s.open(append(s.tag(body), body...)); ok && h.Report != nil {
+			d := newDetector(time.Hour)
+			d.judge(time.Hour, h.From)
+			d.testify(time.Hour, h.About)
+			d.pong(time.Hour, h.From, *h.Report, h.Testimony)
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+)
+
+func handshake(query, subprotocols string) *http.Request {
+	return &http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Sec-Websocket-Protocol": {subprotocols}}}
+}
+
+func TestAJoinSurvivesTheHandshake(t *testing.T) {
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Epoch: 7}
+	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
+	if address != "wss://relay.example.com/v1/signal" {
+		t.Errorf("address = %s", address)
+	}
+	if got, refusal := ParseJoin(handshake(query, strings.Join(want.Subprotocols(), ", "))); refusal != nil || got != want {
+		t.Errorf("ParseJoin = %+v, %v", got, refusal)
+	}
+}
+
+func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
+	const offered = "brightrelay.v1, token.t"
+	for _, test := range []struct{ query, subprotocols, want string }{
+		{"client=12345678", "brightrelay.v2, token.t", "bad_version: offer the subprotocol brightrelay.v1"},
+		{"client=12345678", "brightrelay.v1", "bad_token"},
+		{"client=a/b/c/d/e", offered, "bad_message: client"},
+		{"client=12345678&age=1.5", offered, "bad_message: age"},
+		{"client=12345678&epoch=-1", offered, "bad_message: epoch"},
+	} {
+		_, refusal := ParseJoin(handshake(test.query, test.subprotocols))
+		if refusal == nil || !refusal.Final || !strings.HasPrefix(refusal.Error(), test.want) {
+			t.Errorf("%+v: got %v", test, refusal)
+		}
+	}
+}
+
+func TestAHigherEpochOutranksAnyRevision(t *testing.T) {
+	old, restored := Route{Epoch: 1, Revision: 900}, Route{Epoch: 2, Revision: 3}
+	if !restored.After(old) || old.After(restored) || old.After(old) || !(Route{Epoch: 1, Revision: 901}).After(old) {
+		t.Error("routes are not ordered by epoch, then revision")
+	}
+}
+
+func FuzzParseJoin(f *testing.F) {
+	f.Add("client=12345678&age=5&epoch=2", "brightrelay.v1, token.t")
+	f.Fuzz(func(t *testing.T, query, subprotocols string) {
+		join, refusal := ParseJoin(handshake(query, subprotocols))
+		if refusal == nil && (join.Token == "" || join.Age < 0 || strings.Contains(join.Client, "/")) {
+			t.Errorf("accepted %+v", join)
+		}
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, seed := range []string{`{"type":"state","state":{"screen":true}}`, `{"type":"state"}`, `{"type":"new","x":1}`, `null`} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := Decode(data)
+		if err != nil {
+			return
+		}
+		if m.Type == TypeState && m.State == nil || m.Type == TypeRoute && m.Route == nil {
+			t.Fatalf("accepted %+v", m)
+		}
+		encoded, _ := json.Marshal(m)
+		if _, err := Decode(encoded); err != nil {
+			t.Errorf("%s does not decode again: %v", encoded, err)
+		}
+	})
+}

@@ -1,0 +1,32 @@
+package signal
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+)
+
+func TestAnHoursHistoryStaysSmallAndStillShowsAnEarlyFreeze(t *testing.T) {
+	var h history
+	start, samples := time.Now(), int(time.Hour/upkeepEvery)
+	for i := range samples {
+		sample := api.Sample{Time: start.Add(time.Duration(i) * upkeepEvery), Resends: 1, EstimateBps: 2000}
+		if i == 150 {
+			sample.Loss, sample.EstimateBps = 0.4, 100
+		}
+		h.add(sample)
+	}
+	resends := 0
+	for _, sample := range h.samples {
+		resends += sample.Resends
+	}
+	if len(h.samples) != maxSamples || resends != samples {
+		t.Errorf("%d samples count %d resends, want %d and %d", len(h.samples), resends, maxSamples, samples)
+	}
+	i := slices.IndexFunc(h.samples, func(s api.Sample) bool { return s.Loss == 0.4 && s.EstimateBps == 100 })
+	if i < 0 || h.samples[i].Time.Sub(start.Add(150*upkeepEvery)) > 2*time.Minute {
+		t.Errorf("the freeze at 5 minutes is at sample %d", i)
+	}
+}
