@@ -30,6 +30,7 @@ type linkRequest struct {
 		Name           string
 		DownBps, UpBps float64 // zero: the named link's own
 		SparePublished bool
+		Cut            bool
 	}
 }
 
@@ -43,6 +44,9 @@ func (r *rig) setLink(request linkRequest) (any, error) {
 	}
 	if request.Link.UpBps > 0 {
 		l.Up = scenario.Rate{Bps: request.Link.UpBps}
+	}
+	if request.Link.Cut {
+		l.Loss, l.Burst = 1, 0
 	}
 	l.LossyPublish = !request.Link.SparePublished
 	if r.gates[request.Seed] == nil {

@@ -1,0 +1,108 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium, firefox } from "./lib/browser.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+const MARKUP = "<img src=x><b>Ada</b>";
+
+test("the pages", async (t) => {
+  const cluster = await clusterFor(t);
+  const browser = await browserFor(t, chromium());
+  const { api, link, api_key } = cluster.info;
+
+  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async () => {
+    /** @param {boolean} camera eight cameras are too much for a small machine */
+    const enter = async (camera) => {
+      const tab = await Tab.open(browser, link);
+      await tab.shows(/Mute\s+Stop video/);
+      if (!camera) for (const device of ["#camera", "#microphone"]) await tab.click(device);
+      await tab.click("#join");
+      return tab;
+    };
+    const tiles = (/** @type {Tab} */ tab) => tab.page.$$eval("#grid .tile", (all) => all.length);
+    const tabs = [];
+    for (let i = 0; i < 8; i++) tabs.push(await enter(i < 2));
+    await Promise.all(tabs.map((tab, i) => tab.plays(i < 2 ? 1 : 2)));
+    for (const tab of tabs) await until("eight tiles", () => tiles(tab), (count) => count === 8);
+
+    const ninth = await enter(false);
+    await ninth.shows("This lesson is full");
+    await tabs[0].click("#leave");
+    await tabs[0].shows("You left the lesson");
+    await until("seven tiles", () => tiles(tabs[7]), (count) => count === 7);
+    const late = await enter(true);
+    await tabs[7].plays(2);
+    await closeWithoutErrors([...tabs, ninth, late]);
+  });
+
+  await t.test("names stay text, for students and for the operator", async () => {
+    const { id, members } = await cluster.room({ name: MARKUP }, {});
+    const tabs = await classOf(browser, cluster, members);
+    const operator = await Tab.open(browser, `${api}/operator`);
+    const signIn = async (/** @type {string} */ key) => {
+      await operator.page.locator("#key").fill(key);
+      await operator.click("#sign-in button");
+    };
+    await signIn("not the key");
+    await operator.shows("not accepted");
+    await signIn(api_key);
+    for (const node of cluster.info.nodes) await operator.shows(node.id);
+    await operator.shows(MARKUP);
+    await operator.page.locator(`a[href="#room=${id}"]`).click();
+    await operator.shows("round trip");
+    for (const tab of [tabs[1], operator]) {
+      await tab.shows(MARKUP);
+      assert.equal(await tab.page.$("img"), null);
+    }
+    await closeWithoutErrors([...tabs, operator]);
+  });
+
+  await t.test("a student is told plainly why they are out", async () => {
+    const { id, members: [member] } = await cluster.room({});
+    const forged = await Tab.join(browser, api, { ...member, token: "not.a.token" });
+    await forged.shows("This link doesn't work");
+    const first = await Tab.join(browser, api, member);
+    await first.shows("first one here");
+    const second = await Tab.join(browser, api, member);
+    await first.shows("You joined somewhere else");
+    await second.shows("first one here");
+    await cluster.api("DELETE", `rooms/${id}/members/${member.id}`);
+    await second.shows("no longer in this lesson");
+    await closeWithoutErrors([forged, first, second]);
+  });
+
+  await t.test("a student whose camera is refused is told so, and can still watch", async (t) => {
+    const strict = await browserFor(t, chromium({ allowDevices: false }));
+    const { members } = await cluster.room({}, {});
+    const tabs = [await Tab.join(browser, api, members[0]), await Tab.join(strict, api, members[1])];
+    await tabs[1].shows(/blocking the camera/);
+    await tabs[1].plays(1);
+    await tabs[0].shows("Camera off");
+    await closeWithoutErrors(tabs);
+  });
+
+  await t.test("where UDP is blocked, the lesson falls back to TURN", async (t) => {
+    const blocked = await browserFor(t, chromium({ args: ["--webrtc-ip-handling-policy=disable_non_proxied_udp"] }));
+    const { members } = await cluster.room({}, {});
+    const tabs = await classOf(blocked, cluster, members);
+    const candidates = await tabs[0].stats("local-candidate");
+    assert.ok(candidates.length > 0 && candidates.every(({ relayProtocol }) => relayProtocol === "tcp"), JSON.stringify(candidates));
+    await closeWithoutErrors(tabs);
+  });
+
+  await t.test("Firefox and Chromium play each other on a lossy link, also after a failover", async (t) => {
+    const other = await browserFor(t, firefox());
+    const { id, members } = await cluster.room({}, { link: { name: "wifi8" } });
+    const tabs = [await Tab.join(browser, api, members[0]), await Tab.join(other, api, members[1])];
+    await Promise.all(tabs.flatMap((tab) => [tab.plays(1), tab.isWarm()]));
+    await until("repairs for Firefox", () => cluster.samples(id, members[1]), (all) => all.some(({ resends }) => resends > 0));
+
+    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
+    process.kill(await cluster.pid(id, "owner"), "SIGKILL");
+    await Promise.all(pictures.map((back) => back()));
+    await Promise.all(tabs.map((tab) => tab.plays(1)));
+    await closeWithoutErrors(tabs);
+  });
+});

@@ -1,0 +1,53 @@
+// How soon the picture is back is for measure.js to judge: a busy machine would upset it here.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { until } from "./lib/support.js";
+
+test("failover in Chromium on mobile15", async (t) => {
+  const cluster = await clusterFor(t);
+  const browser = await browserFor(t, chromium({ busyWidth: 320 }));
+  const link = { name: "mobile15" };
+  const { id, members } = await cluster.room({ link }, { link });
+  const tabs = await classOf(browser, cluster, members);
+
+  /**
+   * @param {import("node:test").TestContext} t
+   * @param {NodeJS.Signals} signal
+   */
+  async function survives(t, signal) {
+    await Promise.all(tabs.map((tab) => tab.isWarm()));
+    const pid = await cluster.pid(id, "owner");
+    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
+    const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: 60_000 }));
+    const began = Date.now();
+    process.kill(pid, signal);
+    if (signal === "SIGSTOP") t.after(() => process.kill(pid, "SIGCONT"));
+    await Promise.all(notices);
+    for (const back of pictures) t.diagnostic(`picture back after ${(await back()) - began} ms`);
+    for (const tab of tabs) {
+      await tab.plays(1);
+      await tab.page.waitForSelector("#status.reconnecting", { hidden: true });
+    }
+    assert.notEqual(await cluster.pid(id, "owner"), pid);
+  }
+
+  await t.test("the picture comes back after the relay is paused", (t) => survives(t, "SIGSTOP"));
+
+  await t.test("the picture comes back after the relay is killed", (t) => survives(t, "SIGKILL"));
+
+  await t.test("a student's own long outage ends in a reconnect, and moves no room", async () => {
+    const before = await cluster.api("GET", `rooms/${id}`);
+    const connections = () => tabs[1].page.evaluate(() => Reflect.get(window, "connections").filter((/** @type {any} */ c) => c.connectionState === "connected").length);
+    await members[1].setLink({ ...link, cut: true });
+    await tabs[1].shows("Reconnecting");
+    await until("the SDK to give up its connections", connections, (open) => open === 0);
+    await members[1].setLink(link);
+    await Promise.all(tabs.map((tab) => tab.plays(1)));
+    assert.equal((await cluster.api("GET", `rooms/${id}`)).epoch, before.epoch);
+  });
+
+  await closeWithoutErrors(tabs);
+});

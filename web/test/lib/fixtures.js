@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { Cluster } from "./cluster.js";
+import { Tab } from "./tab.js";
+
+/** @import { TestContext } from "node:test" */
+/** @import { Browser } from "puppeteer-core" */
+/** @import { Member } from "./cluster.js" */
+
+/**
+ * @param {TestContext} t
+ * @param {string[]} args for `brightrelay dev`
+ */
+export async function clusterFor(t, ...args) {
+  const cluster = await Cluster.start({ args });
+  t.after(() => cluster.stop());
+  return cluster;
+}
+
+/**
+ * @param {TestContext} t
+ * @param {Promise<Browser>} launching
+ */
+export async function browserFor(t, launching) {
+  const browser = await launching;
+  t.after(() => browser.close());
+  return browser;
+}
+
+/**
+ * Joins each member in a classroom tab, and waits until all see and hear each other.
+ * @param {Browser} browser
+ * @param {Cluster} cluster
+ * @param {Member[]} members
+ */
+export async function classOf(browser, cluster, members) {
+  const tabs = [];
+  for (const member of members) tabs.push(await Tab.join(browser, cluster.info.api, member));
+  await Promise.all(tabs.map((tab) => tab.plays(members.length - 1)));
+  return tabs;
+}
+
+/** @param {Tab[]} tabs */
+export async function closeWithoutErrors(tabs) {
+  assert.deepEqual(tabs.flatMap((tab) => tab.errors), []);
+  await Promise.all(tabs.map((tab) => tab.close()));
+}

@@ -1,0 +1,135 @@
+import { until } from "./support.js";
+
+/** @import { Browser, Page } from "puppeteer-core" */
+/** @import { Member } from "./cluster.js" */
+/** @typedef {Record<string, any>} Stats */
+
+/** Runs before a page's own code, so that tests can read its connections. */
+function recordConnections() {
+  const connections = Object.assign(window, { connections: /** @type {RTCPeerConnection[]} */ ([]) }).connections;
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    /** @param {RTCConfiguration} [config] */
+    constructor(config) {
+      super(config);
+      connections.push(this);
+    }
+  };
+}
+
+/** A page in a window of its own, seen from outside. */
+export class Tab {
+  /** @type {string[]} uncaught exceptions */
+  errors = [];
+
+  /**
+   * @param {Browser} browser
+   * @param {string} url
+   */
+  static async open(browser, url) {
+    const context = await browser.createBrowserContext();
+    const tab = new Tab(await context.newPage());
+    await tab.page.evaluateOnNewDocument(recordConnections);
+    await tab.page.goto(url);
+    return tab;
+  }
+
+  /**
+   * Opens the classroom with a member's token, and joins.
+   * @param {Browser} browser
+   * @param {string} origin
+   * @param {Pick<Member, "token" | "urls">} member
+   */
+  static async join(browser, origin, { token, urls }) {
+    const tab = await Tab.open(browser, `${origin}/#${new URLSearchParams([["token", token], ...urls.map((url) => ["url", url])])}`);
+    await tab.click("#join");
+    return tab;
+  }
+
+  /** @param {Page} page */
+  constructor(page) {
+    this.page = page;
+    page.on("pageerror", (error) => this.errors.push(String(error)));
+  }
+
+  /** @param {string} selector */
+  click(selector) {
+    return this.page.click(selector);
+  }
+
+  /** @param {string | RegExp} text */
+  shows(text) {
+    const matches = (/** @type {string} */ seen) => (typeof text === "string" ? seen.includes(text) : text.test(seen));
+    return until(`the text ${text}`, () => this.page.evaluate(() => document.body.innerText), matches);
+  }
+
+  /**
+   * The browser's own statistics, over the connections that are open.
+   * @param {string} type
+   * @param {"audio" | "video"} [kind]
+   * @returns {Promise<Stats[]>}
+   */
+  async stats(type, kind) {
+    const all = await this.page.evaluate(async () => {
+      /** @type {RTCPeerConnection[]} */
+      const connections = Reflect.get(window, "connections");
+      const open = connections.filter((connection) => connection.connectionState === "connected");
+      const reports = await Promise.all(open.map((connection) => connection.getStats()));
+      return reports.flatMap((report) => [...report.values()].map((stats) => ({ ...stats })));
+    });
+    return all.filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
+  }
+
+  /** Waits until the sessions with the owner and the standby are both connected. */
+  isWarm() {
+    const count = () => Reflect.get(window, "connections").filter((/** @type {any} */ c) => c.connectionState === "connected").length;
+    return until("a warm standby", () => this.page.evaluate(count), (connected) => connected === 2);
+  }
+
+  /**
+   * Waits until so many other people are both seen and heard, from now on.
+   * @param {number} others
+   */
+  async plays(others) {
+    /**
+     * @param {"audio" | "video"} kind
+     * @param {string} field
+     * @param {number} enough
+     */
+    const advances = async (kind, field, enough) => {
+      const before = new Map((await this.stats("inbound-rtp", kind)).map((stats) => [stats.ssrc, stats[field] ?? 0]));
+      const gains = async () => (await this.stats("inbound-rtp", kind)).map((stats) => stats[field] - (before.get(stats.ssrc) ?? 0));
+      await until(`${field} of ${others} ${kind} streams`, gains, (all) => all.filter((gain) => gain >= enough).length >= others);
+    };
+    await Promise.all([advances("video", "framesDecoded", 5), advances("audio", "packetsReceived", 25)]);
+  }
+
+  /**
+   * Starts to watch the others' video elements. The result waits until each has
+   * presented a frame from a new connection, and gives the time of the last.
+   */
+  async watchForNewPictures() {
+    await this.page.evaluate(() => {
+      const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
+      const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
+      videos.forEach((video, i) => {
+        /** @type {number | undefined} */
+        let last;
+        video.requestVideoFrameCallback(function presented(_, { rtpTimestamp = last }) {
+          // A new connection's timestamps start at random, so they jump by more than a minute.
+          const jumped = last !== undefined && Math.abs(((rtpTimestamp ?? 0) - last) | 0) > 60 * 90_000;
+          last = rtpTimestamp;
+          if (jumped) back[i] = Date.now();
+          else video.requestVideoFrameCallback(presented);
+        });
+      });
+    });
+    return async () => {
+      const read = () => this.page.evaluate(() => /** @type {number[]} */ (Reflect.get(window, "picturesBack")));
+      return Math.max(...(await until("the pictures to come back", read, (times) => times.length > 0 && times.every(Boolean))));
+    };
+  }
+
+  close() {
+    return this.page.browserContext().close();
+  }
+}

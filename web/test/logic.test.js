@@ -1,0 +1,72 @@
+// What needs no browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { diagnose } from "../pages/diagnosis.js";
+import { baseURL, isHigher } from "../sdk/protocol.js";
+import { Suspicion } from "../sdk/suspicion.js";
+
+test("an outage of our own blames nobody, though its pings are answered in one late rush", () => {
+  const suspicion = new Suspicion(0);
+  for (let id = 1; id <= 20; id++) suspicion.pinged(id, id * 50);
+  assert.equal(suspicion.standbySilent(1000), true);
+  for (let id = 1; id <= 20; id++) suspicion.ponged(id, 1100);
+  assert.equal(suspicion.proven, false);
+});
+
+test("a standby that answers alone for 500 ms proves the owner's fault", () => {
+  const suspicion = new Suspicion(0);
+  for (let now = 0; now <= 600; now += 50) {
+    assert.equal(suspicion.proven, false);
+    suspicion.pinged(now, now);
+    suspicion.ponged(now, now + 70);
+  }
+  assert.equal(suspicion.proven, true);
+});
+
+test("routes are ordered by epoch, then by revision", () => {
+  const route = (/** @type {number} */ epoch, /** @type {number} */ revision) => ({ epoch, revision, owner: { id: "", url: "" } });
+  assert.ok(isHigher(route(2, 1), route(1, 9)) && isHigher(route(1, 2), route(1, 1)));
+  assert.ok(!isHigher(route(1, 9), route(2, 1)) && !isHigher(route(1, 1), route(1, 1)));
+});
+
+test("a node's URL has one spelling", () => {
+  assert.equal(baseURL("HTTPS://Relay.example:443/"), "wss://relay.example");
+  assert.equal(baseURL("ws://[::1]:7880/relay/"), "ws://[::1]:7880/relay");
+  assert.throws(() => baseURL("relay.example:7880"), /not an http or https URL/);
+});
+
+/** @typedef {import("../pages/diagnosis.js").Sample} Sample */
+
+/**
+ * Someone with a healthy link, but for the given changes to each second's sample.
+ * @param {string} id
+ * @param {Partial<Sample>[]} changes
+ */
+function person(id, changes) {
+  const samples = changes.map((change, second) => ({
+    time: new Date(second * 1000).toISOString(), estimate_bps: 3e6, uplink_estimate_bps: 2e6, media_bps: 1.6e6,
+    resent_bps: 0, loss: 0, uplink_loss: 0, rtt_ms: 40, queue_delay_ms: 0, pacer_delay_ms: 0, token_bytes: 100_000,
+    resends: 0, refusals: 0, keyframe_requests: 0, paused_streams: 0, ...change,
+  }));
+  return { id, name: id, role: "student", connected: true, samples };
+}
+
+test("a freeze is put down to its cause", () => {
+  /** @type {[Partial<Sample>, Partial<Sample>, string[]][]} the student, the tutor, the causes */
+  const cases = [
+    [{ loss: 0.15, resends: 40 }, {}, []],
+    [{ keyframe_requests: 1 }, {}, []],
+    [{ paused_streams: 1 }, {}, ["paused"]],
+    [{ queue_delay_ms: 300 }, {}, ["queue"]],
+    [{ keyframe_requests: 1, loss: 0.2, refusals: 9, token_bytes: 0 }, {}, ["budget"]],
+    [{ keyframe_requests: 1, loss: 0.02, rtt_ms: 350 }, {}, ["far"]],
+    [{ keyframe_requests: 1, loss: 0.3 }, {}, ["loss"]],
+    [{ keyframe_requests: 1 }, { uplink_loss: 0.3 }, ["from tutor"]],
+    [{ uplink_estimate_bps: 300_000 }, {}, ["uplink"]],
+  ];
+  for (const [theirs, tutors, causes] of cases) {
+    const everyone = [person("student", [{}, theirs, theirs, {}]), person("tutor", [{}, tutors, tutors, {}])];
+    assert.deepEqual(diagnose(everyone[0], everyone, 400).map(({ cause }) => cause), causes);
+  }
+});

@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { PATIENCE_MS, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** Runs in a page. Returns one small VP8 keyframe, in base64. */
+async function encodeKeyframe() {
+  const canvas = new OffscreenCanvas(64, 64);
+  canvas.getContext("2d")?.fillRect(8, 8, 32, 32);
+  /** @type {EncodedVideoChunk} */
+  const chunk = await new Promise((output, error) => {
+    const encoder = new VideoEncoder({ output, error });
+    encoder.configure({ codec: "vp8", width: 64, height: 64 });
+    encoder.encode(new VideoFrame(canvas, { timestamp: 0 }), { keyFrame: true });
+  });
+  const bytes = new Uint8Array(chunk.byteLength);
+  chunk.copyTo(bytes);
+  return btoa(String.fromCharCode(...bytes));
+}
+
+test("repair in Chromium", async (t) => {
+  const cluster = await clusterFor(t);
+  const browser = await browserFor(t, chromium({ busyWidth: 320 }));
+
+  await t.test("three tabs on a lossy link play, and the estimate follows the link's capacity", async () => {
+    const link = { name: "wifi8" };
+    const { id, members } = await cluster.room({ link }, { link }, { link });
+    const tabs = await classOf(browser, cluster, members);
+    for (const tab of tabs) {
+      await until("frames and retransmissions of both streams", () => tab.stats("inbound-rtp", "video"), (streams) =>
+        streams.filter((stats) => stats.framesDecoded >= 60 && stats.retransmittedPacketsReceived >= 10).length === 2);
+    }
+
+    const estimate = async () => (await cluster.samples(id, members[2])).at(-1)?.estimate_bps ?? NaN;
+    const narrow = 600_000;
+    await until("a high estimate", estimate, (bps) => bps > 2 * narrow);
+    await members[2].setLink({ ...link, downBps: narrow });
+    await until("the estimate to come down to the capacity", estimate, (bps) => bps > narrow / 3 && bps < narrow * 1.2);
+    await members[2].setLink(link);
+    await until("the estimate to recover", estimate, (bps) => bps > 2 * narrow);
+    await tabs[2].plays(2);
+    await closeWithoutErrors(tabs);
+  });
+
+  await t.test("a stream that was paused for 40,000 packets plays again", async () => {
+    const link = { name: "clean" };
+    const { members: [publisher, viewer] } = await cluster.room({}, { link });
+    const tab = await Tab.join(browser, cluster.info.api, viewer);
+    await tab.click("#camera");
+    await cluster.rig("/publish", { ...publisher, keyframe: await tab.page.evaluate(encodeKeyframe) });
+    const video = async () => (await tab.stats("inbound-rtp", "video"))[0] ?? {};
+    await until("the first frames", video, ({ framesDecoded }) => framesDecoded > 30);
+
+    await viewer.setLink({ ...link, downBps: 100_000 });
+    await tab.shows("Video paused");
+    const before = { published: await cluster.rig("/published"), ...(await video()) };
+    /** @type {Record<string, any>} */
+    let paused = {};
+    const missed = async () => {
+      paused = await video();
+      return (await cluster.rig("/published")) - before.published - (paused.packetsReceived - Reflect.get(before, "packetsReceived"));
+    };
+    await until("40,000 packets to be held back", missed, (packets) => packets >= 40_000, 2 * PATIENCE_MS);
+
+    await viewer.setLink(link);
+    const resumed = await until("frames after the pause", video, ({ framesDecoded }) => framesDecoded > paused.framesDecoded + 30);
+    assert.equal(resumed.ssrc, Reflect.get(before, "ssrc"));
+    assert.equal(await tab.page.evaluate(() => Reflect.get(window, "connections").length), 2, "it had to reconnect");
+    await closeWithoutErrors([tab]);
+  });
+});

@@ -1,0 +1,142 @@
+import assert from "node:assert/strict";
+import { cp, readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { run, scratch, until, WEB } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** @import { Lesson } from "../sdk/index.js" */
+/** @import { Member } from "./lib/cluster.js" */
+
+/**
+ * Installs the packed SDK into a small application, checks its types, and serves it.
+ * @param {import("node:test").TestContext} t
+ */
+async function serveApplication(t) {
+  const cwd = join(scratch, "app");
+  await cp(join(WEB, "test/app"), cwd, { recursive: true });
+  await writeFile(join(cwd, "package.json"), '{"type": "module"}');
+  const { stdout } = await run("npm", ["pack", "--silent", "--pack-destination", cwd], { cwd: join(WEB, "sdk") });
+  await run("npm", ["install", "--offline", `./${stdout.trim()}`], { cwd });
+  const strictly = ["--allowJs", "--checkJs", "--strict", "--noEmit", "--module", "nodenext"];
+  await run(join(WEB, "node_modules/.bin/tsc"), [...strictly, "app.js"], { cwd });
+
+  const server = createServer(async (request, response) => {
+    const path = new URL(request.url ?? "", "http://localhost").pathname;
+    response.setHeader("Content-Type", path.endsWith(".js") ? "text/javascript" : "text/html");
+    response.end(await readFile(join(cwd, path)).catch(() => ""));
+  });
+  await new Promise((listening) => server.listen(0, "127.0.0.1", () => listening(undefined)));
+  t.after(() => server.close());
+  return `http://localhost:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}/index.html`;
+}
+
+/**
+ * Runs a function in the tab, on its Lesson.
+ * @template T
+ * @param {Tab} tab
+ * @param {(lesson: Lesson) => T} action
+ */
+async function within(tab, action) {
+  return tab.page.evaluate(action, await tab.page.evaluateHandle(() => /** @type {Lesson} */ (Reflect.get(window, "lesson"))));
+}
+
+test("the packed SDK on another origin", async (t) => {
+  const application = await serveApplication(t);
+  const cluster = await clusterFor(t);
+  const browser = await browserFor(t, chromium());
+
+  /**
+   * @param {Member} member
+   * @param {object} [options]
+   */
+  async function enter({ urls, token }, options) {
+    const tab = await Tab.open(browser, application);
+    await tab.page.evaluate((all) => Reflect.get(window, "enter")(all), { url: urls, token, ...options });
+    return tab;
+  }
+
+  const { id, members } = await cluster.room({ name: "Ada" }, { name: "Bo" }, { name: "Cy" });
+  const [ada, bo] = [await enter(members[0]), await enter(members[1])];
+  const adaToBo = () => within(bo, ({ people: [{ audioMuted, videoMuted, screen }] }) => ({ audioMuted, videoMuted, screen }));
+
+  await t.test("two people see and hear each other, at capped rates", async () => {
+    await Promise.all([ada.plays(1), bo.plays(1), bo.shows("joined Ada"), bo.shows("quality ")]);
+    const caps = await ada.page.evaluate(() => {
+      /** @type {RTCPeerConnection[]} */
+      const connections = Reflect.get(window, "connections");
+      const senders = connections.flatMap((connection) => connection.getSenders()).filter(({ track }) => track);
+      return senders.map((sender) => sender.getParameters().encodings[0].maxBitrate);
+    });
+    assert.deepEqual(caps, [64_000, 1_500_000], "only the owner's session publishes");
+  });
+
+  await t.test("a node serves the same SDK to this origin", async () => {
+    const state = await ada.page.evaluate(async (url) => new (await import(url)).Lesson().state, `${cluster.info.api}/sdk/index.js`);
+    assert.equal(state, "idle");
+  });
+
+  await t.test("muting stops the packets and releases the camera, and unmuting brings them back", async () => {
+    const cameraState = await within(ada, async (lesson) => {
+      const { camera } = lesson.devices;
+      await Promise.all([lesson.setCamera(false), lesson.setMicrophone(false)]);
+      return camera?.readyState;
+    });
+    assert.equal(cameraState, "ended");
+    await until("the mutes", adaToBo, ({ audioMuted, videoMuted }) => audioMuted && videoMuted);
+    let last = -1;
+    await until("silence", () => bo.stats("inbound-rtp", "audio"), ([{ packetsReceived }]) => last === (last = packetsReceived));
+    await within(ada, (lesson) => Promise.all([lesson.setCamera(true), lesson.setMicrophone(true)]));
+    await bo.plays(1);
+  });
+
+  await t.test("a mute overtakes a camera that is still opening", async () => {
+    const on = await within(ada, async (lesson) => {
+      await Promise.all([lesson.setCamera(false), lesson.setCamera(true), lesson.setCamera(false)]);
+      return Boolean(lesson.devices.camera);
+    });
+    assert.equal(on, false);
+  });
+
+  await t.test("another camera takes over", async () => {
+    const [wanted, used] = await within(ada, async (lesson) => {
+      const [, second] = (await navigator.mediaDevices.enumerateDevices()).filter(({ kind }) => kind === "videoinput");
+      await lesson.setCamera(second.deviceId);
+      return [second.label, lesson.devices.camera?.label];
+    });
+    assert.equal(used, wanted);
+    await bo.plays(1);
+  });
+
+  await t.test("a screen takes the camera's place, and gives it back", async () => {
+    const sent = (/** @type {Lesson} */ lesson) => lesson.me.video.getTracks()[0].contentHint;
+    await within(ada, (lesson) => lesson.setScreen(true));
+    assert.equal(await within(ada, sent), "detail");
+    await until("the screen", adaToBo, ({ screen }) => screen);
+    await bo.plays(1);
+    await within(ada, (lesson) => lesson.setScreen(false));
+    assert.equal(await within(ada, sent), "");
+    await until("the camera", adaToBo, ({ screen, videoMuted }) => !screen && !videoMuted);
+  });
+
+  await t.test("someone held to relay candidates joins through TURN", async () => {
+    const cy = await enter(members[2], { forceTurn: true });
+    await Promise.all([cy.plays(2), bo.plays(2)]);
+    const candidates = await cy.stats("local-candidate");
+    assert.ok(candidates.length > 0 && candidates.every(({ relayProtocol }) => relayProtocol === "tcp"), JSON.stringify(candidates));
+    await within(cy, (lesson) => lesson.leave());
+    await bo.shows("left Cy");
+    await closeWithoutErrors([cy]);
+  });
+
+  await t.test("a removed member is told, and cannot come back", async () => {
+    await cluster.api("DELETE", `rooms/${id}/members/${members[1].id}`);
+    await Promise.all([bo.shows("ended removed"), ada.shows("left Bo")]);
+    await assert.rejects(enter(members[1]), /LessonError/);
+  });
+
+  await closeWithoutErrors([ada, bo]);
+});
