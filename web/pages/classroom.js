@@ -57,13 +57,17 @@ async function acceptInvite() {
   return response.json();
 }
 
+function linkedMember() {
+  return { token: link.get("token"), urls: link.has("url") ? link.getAll("url") : [new URL(".", location.href).href] };
+}
+
 async function join() {
   document.body.dataset.view = "lesson";
   grid.add(myTile);
   play(myTile);
   try {
-    const { token, urls = link.getAll("url") } = link.has("invite") ? await acceptInvite() : { token: link.get("token") };
-    await lesson.join({ url: urls.length > 0 ? urls : new URL(".", location.href).href, token });
+    const { token, urls } = link.has("invite") ? await acceptInvite() : linkedMember();
+    await lesson.join({ url: urls, token });
   } catch (error) {
     lesson.leave();
     const code = error instanceof LessonError ? error.code : "unreachable";

@@ -22,6 +22,7 @@ test("the pages", async (t) => {
       return tab;
     };
     const tiles = (/** @type {Tab} */ tab) => tab.page.$$eval("#grid .tile", (all) => all.length);
+    /** @type {Tab[]} */
     const tabs = [];
     for (let i = 0; i < 8; i++) tabs.push(await enter(i < 2));
     await Promise.all(tabs.map((tab, i) => tab.plays(i < 2 ? 1 : 2)));
