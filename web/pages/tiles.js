@@ -14,8 +14,6 @@ export class Tile {
   /** @param {Person} person */
   constructor(person) {
     this.person = person;
-    this.#video.srcObject = person.video;
-    this.#audio.srcObject = person.audio;
     this.update();
   }
 
@@ -35,8 +33,18 @@ export class Tile {
 
   /** Rejects if the browser wants a tap before it plays sound. */
   play() {
-    return Promise.all([this.#video.play(), this.#audio.play()]);
+    return Promise.all([play(this.#video, this.person.video), play(this.#audio, this.person.audio)]);
   }
+}
+
+/**
+ * @param {HTMLMediaElement} element
+ * @param {MediaStream} stream
+ */
+async function play(element, stream) {
+  if (stream.getTracks().length === 0) return; // an element that waits for one holds up the page's load
+  element.srcObject ??= stream;
+  await element.play();
 }
 
 /** Lays out the tiles. A shared screen, or a tile that was tapped, is shown large. */

@@ -238,12 +238,12 @@ export class Relays {
   /** @param {number} now */
   #watchOwner(now) {
     if (this.owner?.wasConnected) this.#pulse?.read(now);
+    const standby = this.#sessionWith(this.#route?.standby);
     const suspect = this.owner
-      ? this.owner.unheard || (this.#pulse?.silentMs ?? 0) >= SUSPECT_SILENCE_MS
+      ? standby?.unheard || (this.#pulse?.silentMs ?? 0) >= SUSPECT_SILENCE_MS
       : this.#route && now - this.#ownerlessSince >= SUSPECT_UNREACHED_MS;
     this.#suspicion = suspect ? (this.#suspicion ?? new Suspicion(now)) : undefined;
 
-    const standby = this.#sessionWith(this.#route?.standby);
     if (!this.#suspicion || !standby) return;
     this.#suspicion.pinged(++this.#pings, now);
     standby.send({ type: "ping", id: this.#pings });

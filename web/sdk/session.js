@@ -22,7 +22,7 @@ export class Session {
   roster = [];
   /** @type {Set<string>} members whose video is paused for bandwidth */
   paused = new Set();
-  /** The owner has said that our packets do not reach it. */
+  /** This standby has passed on that our packets do not reach the owner. */
   unheard = false;
   /** The relay offered TURN, and this session does without. */
   skipsTurn = false;

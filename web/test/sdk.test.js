@@ -103,9 +103,10 @@ test("the packed SDK on another origin", async (t) => {
 
   await t.test("another camera takes over", async () => {
     const [wanted, used] = await within(ada, async (lesson) => {
-      const [, second] = (await navigator.mediaDevices.enumerateDevices()).filter(({ kind }) => kind === "videoinput");
-      await lesson.setCamera(second.deviceId);
-      return [second.label, lesson.devices.camera?.label];
+      // The second fake camera gives depth images, which are not encoded.
+      const [, , third] = (await navigator.mediaDevices.enumerateDevices()).filter(({ kind }) => kind === "videoinput");
+      await lesson.setCamera(third.deviceId);
+      return [third.label, lesson.devices.camera?.label];
     });
     assert.equal(used, wanted);
     await bo.plays(1);

@@ -40,7 +40,7 @@ function busyVideo(width) {
 
 /**
  * @param {{busyWidth?: number, allowDevices?: boolean, args?: string[]}} [options]
- *   without busyWidth there are two cameras with a still pattern, which is cheap to encode
+ *   without busyWidth there are three cameras with a still pattern, which is cheap to encode
  */
 export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
   return puppeteer.launch({
@@ -53,7 +53,7 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
       "--autoplay-policy=no-user-gesture-required",
       allowDevices ? "--use-fake-ui-for-media-stream" : "--deny-permission-prompts",
       busyWidth ? `--use-file-for-fake-video-capture=${busyVideo(busyWidth)}` : "",
-      `--use-fake-device-for-media-stream${busyWidth ? "" : "=device-count=2,fps=5"}`,
+      `--use-fake-device-for-media-stream${busyWidth ? "" : "=device-count=3,fps=5"}`,
       ...args,
     ].filter(Boolean),
   });
