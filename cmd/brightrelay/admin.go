@@ -23,7 +23,7 @@ const adminCallTimeout = 12 * time.Second
 
 // admin holds the flags of every command that calls a running cluster.
 type admin struct {
-	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7880" help:"Any node."`
+	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7440" help:"Any node."`
 	Keys   string        `env:"BRIGHTRELAY_KEYS" type:"path" placeholder:"DIR" help:"Take the API key and an authority to trust from this key directory."`
 	APIKey string        `env:"BRIGHTRELAY_API_KEY" placeholder:"KEY" help:"The API key, in place of --keys."`
 	Wait   time.Duration `default:"10s" help:"Keep repeating a call that is pending or unavailable for this long."`

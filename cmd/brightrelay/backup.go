@@ -46,7 +46,7 @@ func (c *backupCommand) Run() error {
 
 func (c *backupCommand) read() ([]room.Room, error) {
 	if c.FromDisk != "" {
-		return store.Salvage(context.Background(), filepath.Join(c.FromDisk, "store"))
+		return store.Salvage(context.Background(), c.FromDisk)
 	}
 	var all api.BackupPage
 	for more := true; more; more = all.Next != "" {

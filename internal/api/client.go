@@ -17,7 +17,7 @@ import (
 // Client calls one node's API. Each method makes one request; see Retry.
 // An answer that is not a success is returned as an *Error.
 type Client struct {
-	URL  string       // such as https://relay1.example:7880
+	URL  string       // such as https://relay1.example:7440
 	Key  string       // the API key
 	HTTP *http.Client // nil means http.DefaultClient
 }

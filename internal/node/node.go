@@ -63,7 +63,7 @@ func Run(ctx context.Context, settings Settings) error {
 	case err := <-n.failed:
 		return err
 	case err := <-n.store.Failed():
-		return fmt.Errorf("the store's member stopped: %w", err)
+		return fmt.Errorf("the store: %w", err)
 	case <-ctx.Done():
 	}
 	n.log.Info("draining")

@@ -140,14 +140,33 @@ func final(err error) error {
 	return nil
 }
 
+// ordered is hedged, but fails the Store if an answer is older than an earlier
+// one. Then the store was rebuilt, and what this node holds would mask its records.
+func ordered[T interface{ GetHeader() *pb.ResponseHeader }](
+	ctx context.Context, s *Store, call func(context.Context, pb.KVClient) (T, error),
+) (T, error) {
+	floor := s.latest.Load()
+	answer, err := hedged(ctx, s, call)
+	if err != nil {
+		return answer, err
+	}
+	revision := answer.GetHeader().GetRevision()
+	if revision < floor {
+		s.fail(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
+		return answer, ErrUnavailable
+	}
+	s.latest.CompareAndSwap(floor, revision) // if this fails, another answer has raised it
+	return answer, nil
+}
+
 func (s *Store) read(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.RangeResponse, error) {
+	return ordered(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.RangeResponse, error) {
 		return kv.Range(ctx, request)
 	})
 }
 
 func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
+	return ordered(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		return kv.Txn(ctx, request)
 	})
 }

@@ -25,7 +25,7 @@ var badDisks = map[string]func(dir, earlier string) error{
 	"old":   func(dir, earlier string) error { return errors.Join(os.RemoveAll(dir), os.Rename(earlier, dir)) },
 	"empty": func(dir, _ string) error { return os.RemoveAll(dir) },
 	"damaged": func(dir, _ string) error {
-		return os.Truncate(filepath.Join(dir, "etcd", "member", "snap", "db"), 8192)
+		return os.Truncate(filepath.Join(dir, "store", "etcd", "member", "snap", "db"), 8192)
 	},
 }
 
@@ -173,6 +173,22 @@ func TestSalvageReadsOneStoppedDisk(t *testing.T) {
 		rooms, err := store.Salvage(t.Context(), c.Dir(i))
 		if err != nil || len(rooms) != 1 || rooms[0].Revision != saved.Revision {
 			t.Errorf("member %d: %+v, %v", i, rooms, err)
+		}
+	}
+}
+
+func TestANodeThatOutlivesItsStoreIsToldToRestart(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	client := c.Client()
+	put(t, client, "room", "", "")
+	c.Stop(0)
+	must(t, os.RemoveAll(c.Dir(0)))
+	c.Start(0)
+	c.AwaitReady()
+	for deadline := time.Now().Add(time.Minute); len(client.Failed()) == 0; {
+		if _, err := client.Get(t.Context(), "room"); !errors.Is(err, store.ErrUnavailable) || time.Now().After(deadline) {
+			t.Fatalf("got %v, and no failure", err)
 		}
 	}
 }

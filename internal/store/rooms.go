@@ -65,7 +65,7 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 // Salvage returns the rooms on the disk of one stopped member, for when the quorum
 // is lost for good. They may lack the last acknowledged changes.
 func Salvage(ctx context.Context, dir string) ([]room.Room, error) {
-	response, err := member.Salvage(ctx, dir, &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
+	response, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,7 +71,9 @@ type Config struct {
 type Store struct {
 	endpoints []*endpoint
 	preferred atomic.Int32 // the endpoint that answered last
+	latest    atomic.Int64 // the highest revision in any answer
 	member    *member.Member
+	failed    chan error
 	log       *slog.Logger
 	counters  counters
 
@@ -85,7 +88,7 @@ func Open(c Config) (*Store, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop}
+	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err
@@ -137,7 +140,8 @@ func (s *Store) connect(c Config) error {
 	}
 	var err error
 	s.member, err = member.Start(member.Config{
-		Name: c.Name, Members: c.Members, Listener: c.Listener, Dir: c.Dir, Keys: c.Keys, Log: s.log,
+		Name: c.Name, Members: c.Members, Listener: c.Listener, Dir: memberDir(c.Dir),
+		Keys: c.Keys, Log: s.log, OnFailure: s.fail,
 	})
 	return err
 }
@@ -154,13 +158,19 @@ func (s *Store) Close() {
 	}
 }
 
-// Failed yields an error if the embedded member stops for good. The node should then exit.
-func (s *Store) Failed() <-chan error {
-	if s.member == nil {
-		return nil
+// Failed yields an error if the embedded member stops for good, or if the store
+// has been replaced by an earlier one. The node should then exit.
+func (s *Store) Failed() <-chan error { return s.failed }
+
+func (s *Store) fail(err error) {
+	select {
+	case s.failed <- err:
+	default:
 	}
-	return s.member.Failed()
 }
+
+// memberDir keeps a member, which replaces whole directories, away from anything else in dir.
+func memberDir(dir string) string { return filepath.Join(dir, "store") }
 
 // Ready returns nil if the store answers, and this node's member, if any, has caught up.
 func (s *Store) Ready(ctx context.Context) error {

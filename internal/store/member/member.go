@@ -41,6 +41,8 @@ type Config struct {
 	Dir      string
 	Keys     *pki.Keys
 	Log      *slog.Logger
+	// OnFailure is called if the member stops by itself.
+	OnFailure func(error)
 }
 
 // Member is an etcd member that is catching up or running.
@@ -58,9 +60,8 @@ type Member struct {
 	etcd     atomic.Pointer[running]
 	notReady atomic.Pointer[error]
 
-	stop   context.CancelFunc
-	done   chan struct{}
-	failed chan error
+	stop context.CancelFunc
+	done chan struct{}
 }
 
 // running is a started etcd and its handlers.
@@ -81,7 +82,7 @@ func Start(c Config) (*Member, error) {
 	m := &Member{
 		config: c, zap: newZap(c.Log), lock: lock,
 		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Keys.ClientTLS(), DisableKeepAlives: true}},
-		stop:  stop, done: make(chan struct{}), failed: make(chan error, 1),
+		stop:  stop, done: make(chan struct{}),
 	}
 	m.stopped = sync.OnceValue(m.inspectDisk)
 	m.setNotReady(errors.New("starting"))
@@ -98,7 +99,7 @@ func Start(c Config) (*Member, error) {
 		defer close(m.done)
 		if err := m.run(ctx); ctx.Err() == nil {
 			m.setNotReady(err)
-			m.failed <- fmt.Errorf("store member: %w", err)
+			c.OnFailure(err)
 		}
 	}()
 	return m, nil
@@ -209,9 +210,6 @@ func (m *Member) State() State {
 	}
 	return state
 }
-
-// Failed yields an error if the member stops by itself.
-func (m *Member) Failed() <-chan error { return m.failed }
 
 // Stop hands over the leadership, if the member has it, and stops.
 func (m *Member) Stop() {
