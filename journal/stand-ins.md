@@ -39,12 +39,15 @@ authentication key, and this stack is also the public Go client's. So it repeats
 
 ## Scoring
 
-- **Frames are scored 4 s after they were sent,** from a small ring. Keeping every frame to the end is
-  simpler, but at 80 records a second for each of 4,500 streams, an hour's soak would hold over 10 GB.
+- **Frames are scored 8 s after they were sent,** from a small ring. Keeping every frame to the end is
+  simpler, but at 80 records a second for each of 4,500 streams, an hour's soak would hold over 10 GB. The wait
+  was 4 s at first. A slow keyframe of a still screen took longer, and a stream that played scored as 100% late.
 - **A stream's first second is free, until its first picture.** Counting from the join makes every joiner's
   handshake late frames: 300 ms is 1.5% of a 20 s stay, which would bury bounds of 0.05%. Counting only from
   the first picture would forgive a stream that never starts. The wait shows in `join_p99_ms`.
 - **A decoder does not survive a change of connection.** Otherwise a failover that resumed in mid-chain would
   score as perfect, though a browser would show nothing.
+- **A stall belongs to one fault.** A stall starts at the last frame played, which can be just before the fault.
+  The first rule charged it to the previous fault as well, and reported resumes of 10.6 s that had not happened.
 - **`frozen` is pessimistic.** It is taken where frames become decodable. A browser takes it after a jitter
   buffer, which grows on a lossy link and hides repairs.

@@ -44,6 +44,7 @@ func newScript(t *testing.T) *script {
 	s.publisher, s.viewer = s.join(10), s.join(20)
 	s.viewer.endpoint.Subscribe(endpoint.Tracks(s.publisher.tracks), func(time.Duration, *endpoint.Packet) {})
 	s.viewer.peer.Subscribe(s.now, s.publisher.peer)
+	s.wait(media.TickInterval)
 	return s
 }
 

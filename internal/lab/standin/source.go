@@ -20,8 +20,9 @@ const (
 	// largestFrame just fits a browser's packet buffer.
 	largestFrame = 2000 * maxPayload
 
-	// A frame is scored this long after its send. What is still missing by then never comes.
-	videoHorizon = 4 * time.Second
+	// A frame is scored this long after its send. That must outlast every queue and
+	// repair together, or a chain that a decoder played would count as broken.
+	videoHorizon = 8 * time.Second
 	audioHorizon = time.Second
 )
 

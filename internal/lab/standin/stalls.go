@@ -9,8 +9,13 @@ import (
 // ResumeLimit is how soon everyone is promised to be back after a relay's fault.
 const ResumeLimit = 3 * time.Second
 
-// faultReach is how long after a fault a move to another connection is put down to it.
-const faultReach = 10 * time.Second
+const (
+	// faultReach is how long after a fault a move to another connection is put down to it.
+	faultReach = 10 * time.Second
+	// ordinaryStall is how long loss alone may stall a stream. A stall that began
+	// no earlier than this before a fault, and outlasted its start, is that fault's.
+	ordinaryStall = 2 * time.Second
+)
 
 // playback records the gaps in a stream's picture or sound.
 type playback struct {
@@ -57,9 +62,9 @@ type Resume struct {
 func (p *Person) Resumes() []Resume {
 	var resumes []Resume
 	for i, at := range p.faults {
-		fault := Span{at, at + faultReach}
+		fault := Span{at, Never}
 		if i+1 < len(p.faults) {
-			fault.To = min(fault.To, p.faults[i+1])
+			fault.To = p.faults[i+1]
 		}
 		resume := Resume{Fault: at}
 		for _, v := range p.views {
@@ -76,11 +81,13 @@ func (p *Person) Resumes() []Resume {
 }
 
 // await extends the resume over the stalls that the fault caused in one stream:
-// those that began as its last packets arrived, and those of a later move.
+// those that began as its last packets arrived, and those of a later move. The
+// fault's span ends where the next one begins.
 func (r *Resume) await(fault Span, end time.Duration, stream *playback, pauses []Span) {
 	for _, s := range stream.stallsUntil(end) {
-		caused := s.From <= fault.From+Deadline || s.moved && s.From < fault.To
-		if !caused {
+		ofNextFault := s.To > fault.To && s.From > fault.To-ordinaryStall
+		laterMove := s.moved && s.From < fault.From+faultReach && !ofNextFault
+		if s.From > fault.From+Deadline && !laterMove {
 			continue
 		}
 		back := s.To

@@ -199,6 +199,28 @@ func TestResumeRunsFromTheFaultToPictureAndSound(t *testing.T) {
 	}
 }
 
+func TestStallIsChargedOnlyToTheFaultThatCausedIt(t *testing.T) {
+	l := newLesson()
+	l.move(4*time.Second, 5*time.Second)
+	l.move(12*time.Second, 13*time.Second)
+	l.delayBetween(11*time.Second, 12*time.Second, lost) // the stream had just stalled anyway
+	l.play()
+	resumes := l.student.Resumes()
+	if len(resumes) != 2 || resumes[0].Took > 1080*ms || resumes[1].Took > 1080*ms {
+		t.Errorf("%+v", resumes)
+	}
+}
+
+func TestMoveThatComesLongAfterAFaultIsChargedToIt(t *testing.T) {
+	l := newLesson()
+	l.move(8*time.Second, 9*time.Second)
+	l.script[4*time.Second], l.script[8*time.Second] = l.student.Fault, nil
+	l.play()
+	if resumes := l.student.Resumes(); len(resumes) != 1 || resumes[0].Took < 5*time.Second {
+		t.Errorf("%+v", resumes)
+	}
+}
+
 func TestFairnessIsJainsIndex(t *testing.T) {
 	some, none := standin.Counts{VideoBytes: 1000, Watched: time.Second}, standin.Counts{Watched: time.Second}
 	tally := standin.Tally{Viewers: []standin.Counts{some, some, some, none}}
