@@ -40,7 +40,7 @@ func (d *downlink) allocate(now time.Duration) {
 		needed := (d.demand + next.stream.demand()) * resumeMargin
 		switch {
 		case now-next.waitingSince < minPause:
-		case usable >= needed && d.estimator.queue() < congestedQueue || d.ledger.reportedAt == 0:
+		case usable >= needed && (!d.estimator.congested || d.estimator.rival.floor != 0) || d.ledger.reportedAt == 0:
 			next.setPaused(now, false)
 			d.measureDemand(now)
 		default:

@@ -14,7 +14,10 @@ const (
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
 	minBusy    = 40 * ms
 	busyMemory = 160 * ms
-	busyJitter = 5 * ms
+	// A longer route shows as a jump of detourJump, which stays within detourSpread for detourAfter.
+	detourJump   = 15 * ms
+	detourSpread = 15 * ms
+	detourAfter  = 400 * ms
 )
 
 // delayMeter compares the gaps between arrivals with the gaps between sends.
@@ -24,9 +27,12 @@ type delayMeter struct {
 	queue time.Duration
 
 	base, recent minimum
-	lastArrival  time.Duration
-	busyBytes    int
-	busyTime     time.Duration
+	lastWaited   time.Duration
+	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
+	jumpAt, jumpLow, jumpHigh time.Duration
+	lastArrival               time.Duration
+	busyBytes                 int
+	busyTime                  time.Duration
 }
 
 // add takes a packet's send time and its arrival on the far clock. follows says
@@ -35,6 +41,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	m.queue = m.recent.add(sent, waited, queueSpan)
+	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:
 		m.busyBytes, m.busyTime = 0, 0
@@ -48,12 +55,34 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.lastArrival = arrived
 }
 
+// watchDetour takes a delay that jumps between two packets and then stays level
+// for a longer route. A queue builds up, and moves with the pace.
+func (m *delayMeter) watchDetour(sent, waited time.Duration) {
+	if m.jumpAt == 0 && m.lastWaited < congestedQueue && waited > m.lastWaited+detourJump {
+		m.jumpAt, m.jumpLow, m.jumpHigh = sent, waited, 0
+	}
+	if m.lastWaited = waited; m.jumpAt == 0 {
+		return
+	}
+	m.jumpLow, m.jumpHigh = min(m.jumpLow, waited), max(m.jumpHigh, m.queue)
+	switch {
+	case m.jumpHigh > m.jumpLow+detourSpread || m.jumpLow < busyAbove:
+		m.jumpAt = 0
+	case sent-m.jumpAt > detourAfter:
+		m.base.current += m.jumpLow
+		m.base.previous += m.jumpLow
+		m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
+	}
+}
+
+func (m *delayMeter) mayBeDetour() bool { return m.jumpAt != 0 }
+
 // delivered is the rate at which the present queue drains, if it has lasted long enough to tell.
 func (m *delayMeter) delivered() (rate, bool) {
 	if m.busyTime < minBusy {
 		return 0, false
 	}
-	return rateOf(m.busyBytes, m.busyTime-busyJitter), true
+	return rateOf(m.busyBytes, m.busyTime), true
 }
 
 // minimum is the least value of the last one to two spans.

@@ -27,6 +27,8 @@ type delivery struct {
 	last         copySet
 	// Reports are still to cover the flying copies. Those on the unknown ones were lost.
 	flying, unknown copySet
+	// suspected are flying copies that a report would have covered, had they arrived.
+	suspected copySet
 	// overtaken says that later packets went first, so a NACK may have crossed this one.
 	overtaken bool
 }

@@ -28,6 +28,7 @@ type downlink struct {
 	loss      lossMeter
 
 	demand      rate // of the streams that are not paused
+	suspicions  lossTally
 	odds        odds
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
@@ -136,7 +137,10 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 
 // afterReport acts on a report that brought news.
 func (d *downlink) afterReport(now time.Duration) {
-	if d.estimator.update(now, d.pacer.limited && now > d.silence.gentleUntil, d.demand) {
+	wasCongested := d.estimator.congested
+	d.estimator.wanting = d.allocator.short
+	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && now > d.silence.gentleUntil, d.demand)
+	if d.estimator.congested && !wasCongested {
 		d.core.count(Congestions)
 	}
 	d.pacer.limited = false

@@ -7,56 +7,55 @@ import (
 )
 
 const (
-	// minEstimate carries one audio stream.
-	minEstimate = 100 * kbps
+	// minEstimate carries one audio stream and its repair.
+	minEstimate = 150 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
 	// rate, and is tested up to maxGain. Publishers pace at that, so more gains nothing.
 	startGain = 1.5
 	maxGain   = 2.5
 	// limitMemory is how long a limit that was met is respected.
-	limitMemory = 10 * time.Second
+	limitMemory = 30 * time.Second
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
 	congestedQueue = 22 * ms
 	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
 	drainTime = 300 * ms
 	maxDrain  = 0.3
-	// foreignAfter is how long a queue may outlast the draining before it counts as
-	// someone else's: a competing download, or a longer route.
-	foreignAfter = 800 * ms
+	// stuckAfter is how long, beyond a round trip, a lower pace takes to show in the queue.
+	stuckAfter = 120 * ms
+	// lossBackoff is the step down when loss, not delay, shows the limit.
+	lossBackoff = 0.85
 
-	// Growth a second: slow just after a limit was met, and fast once that is old news.
+	// Growth a second: slow just after a limit was met, and fast once that is old
+	// news. With room for media and repair, it is better to stay near the limit.
 	slowGrowth = 0.03
 	fastGrowth = 1.0
+	growthRamp = 8000 * ms
 	idleGrowth = 0.01
-	growthRamp = 8 * time.Second
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 40 * kbps
 )
 
 // estimator finds the rate at which a subscriber's link may be sent to. It steers
-// by delay, and by loss only when sending harder is what brings it.
+// by delay, and by loss only when sending is what brings it.
 type estimator struct {
 	estimate rate
 	delay    delayMeter
-	policing policing
+	drops    dropMeter
+	rival    rival
 
-	foreign   time.Duration // the part of the queue that draining did not clear
-	queuedAt  time.Duration // start of the present congestion, or zero
-	peakQueue time.Duration
-	lastQueue time.Duration
+	congested bool
+	wanting   bool          // the media has been cut down to fit
+	lastQueue time.Duration // when the present congestion was last judged
 	limitedAt time.Duration // when a limit was last met
 	updatedAt time.Duration
 }
 
 func (e *estimator) init() { e.estimate = minEstimate }
 
-// expect makes room for new media on a link that has shown no limit.
+// expect makes room for new media on a link that has shown no limit lately.
 func (e *estimator) expect(now time.Duration, demand rate) {
 	if e.limitedAt == 0 || now-e.limitedAt > limitMemory {
-		e.estimate = max(e.estimate, min(demand*startGain, max(demand, e.estimate*startGain)))
-	}
-	if e.limitedAt == 0 {
 		e.estimate = max(e.estimate, demand*startGain)
 	}
 }
@@ -68,65 +67,72 @@ func (e *estimator) onReported(s *send, arrival wire.Arrival, follows bool) {
 	if arrival.Received {
 		e.delay.add(s.at, arrival.At, int(s.size), follows)
 	}
-	if follows && !s.probe {
-		e.policing.add(s.rushed || e.delay.queue > congestedQueue, !arrival.Received)
+	if !s.probe {
+		e.drops.add(s, arrival.Received, follows, e.delay.queue > congestedQueue)
+	}
+	if e.rival.floor != 0 && follows && e.delay.queue > congestedQueue {
+		e.rival.onQueued(!arrival.Received, e.drops.calm.share())
 	}
 }
 
-func (e *estimator) queue() time.Duration { return e.delay.queue - e.foreign }
+func (e *estimator) queue() time.Duration { return e.delay.queue }
 
 // pace is the estimate, less what drains the queue.
 func (e *estimator) pace() rate {
-	excess := e.queue() - congestedQueue/2
-	if excess <= congestedQueue/2 {
+	if !e.congested {
 		return e.estimate
 	}
-	return e.estimate.times(1 - min(float64(excess)/float64(drainTime), maxDrain))
+	drain := min(float64(e.queue()-congestedQueue/2)/float64(drainTime), maxDrain)
+	return max(e.estimate.times(1-drain), e.rival.floor)
 }
 
-// update follows a report. tested says that the pacer has been sending at the
-// estimate. It reports whether a congestion began.
-func (e *estimator) update(now time.Duration, tested bool, demand rate) (began bool) {
-	elapsed := min(now-e.updatedAt, maxReportGap).Seconds()
-	e.foreign = min(e.foreign, e.delay.queue)
-	switch {
-	case e.policing.found():
-		e.limit(now, min(e.estimate, demand*maxGain)*policedBackoff)
-		began = true
-	case e.queue() > congestedQueue:
-		began = e.queuedAt == 0
-		e.onQueue(now)
-	default:
-		e.queuedAt = 0
-		if tested && e.queue() < congestedQueue/2 && e.estimate < demand*maxGain {
-			ripe := min(1, float64(now-e.limitedAt)/float64(growthRamp))
-			growth := e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
-			if e.estimate > demand*startGain && now-e.limitedAt < 30*time.Second {
-				growth = e.estimate.times(idleGrowth)
-			}
-			e.estimate += growth.times(elapsed)
-		}
+// update follows a report. tested says that the pacer has been sending at the estimate.
+func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
+	elapsed := min(now-e.updatedAt, maxReportGap)
+	e.updatedAt = now
+	e.rival.observe(now, e.delay.queue, e.estimate)
+	e.estimate = max(e.estimate, e.rival.floor)
+	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
+		e.rival.yield(to * lossBackoff)
+		e.limit(now, to*lossBackoff)
 	}
-	e.updatedAt, e.lastQueue = now, e.delay.queue
-	return began
+	if e.congested = e.queue() > congestedQueue && !e.delay.mayBeDetour(); e.congested {
+		e.followQueue(now, rtt)
+		return
+	}
+	e.lastQueue = 0
+	if tested && e.queue() < congestedQueue/2 && e.estimate < demand*maxGain {
+		e.estimate += e.growth(now, demand).times(elapsed.Seconds())
+	}
 }
 
-func (e *estimator) onQueue(now time.Duration) {
+// followQueue takes the rate at which the queue drains for the link's. Behind a
+// shared queue that rate only mirrors the pace, so it is followed down only while
+// the queue grows, or has had time to shrink and has not.
+func (e *estimator) followQueue(now, rtt time.Duration) {
+	delivered, ok := e.delay.delivered()
 	queue := e.delay.queue
-	if e.queuedAt == 0 {
-		e.queuedAt, e.peakQueue = now, 0
-	}
-	if delivered, ok := e.delay.delivered(); ok {
-		// Behind others' queue, the delivered rate only mirrors the pace. Following it
-		// down would starve the link, so a queue must grow to lower the estimate.
-		if queue > e.peakQueue+busyAbove/2 || delivered > e.estimate {
-			e.limit(now, delivered)
+	growing := queue > e.lastQueue+busyAbove/2
+	stuck := queue > e.lastQueue-busyAbove/2 && now-e.limitedAt > rtt+stuckAfter
+	if !ok || !growing && !stuck && delivered < e.estimate {
+		if now-e.limitedAt > rtt+stuckAfter {
+			e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
 		}
-		e.peakQueue = max(e.peakQueue, queue)
+		return
 	}
-	if now-e.queuedAt > foreignAfter && queue > e.peakQueue*3/4 {
-		e.foreign, e.queuedAt = queue, 0
+	if e.lastQueue = queue; queue > unbearableQueue {
+		e.rival.yield(delivered)
 	}
+	e.limit(now, max(delivered, e.rival.floor))
+}
+
+func (e *estimator) growth(now time.Duration, demand rate) rate {
+	since := now - e.limitedAt
+	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
+		return e.estimate * idleGrowth
+	}
+	ripe := min(1, float64(since)/float64(growthRamp))
+	return e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
 }
 
 func (e *estimator) limit(now time.Duration, to rate) {

@@ -37,8 +37,10 @@ const (
 
 // odds are what a downlink's insurance goes by.
 type odds struct {
-	loss  float64
-	price float64 // of tokens, from 1 to scarcity
+	tryTime float64
+	trust   float64
+	loss    float64
+	price   float64 // of tokens, from 1 to scarcity
 }
 
 func (d *downlink) weighOdds() {
@@ -47,12 +49,16 @@ func (d *downlink) weighOdds() {
 		loss:  max(d.loss.share, leastLoss),
 		price: math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1))),
 	}
+	d.odds.trust = min(1, trustGain*(d.suspicions.lost+5)/(d.suspicions.all+10))
+	d.odds.tryTime = planFactor * float64(min(d.ledger.rtt+10*ms, 100*ms)) / -math.Log(min(d.odds.loss, 0.3))
 }
 
 const (
-	planTime      = 52 * ms
+	planFactor    = 1.0
+	trustGain     = 2.0
+	silentPerLoss = 5.0
 	rankTime      = 50 * ms
-	blindHandicap = 90 * ms
+	blindHandicap = 130 * ms
 	leastSpacing  = 15 * ms
 	audioLead     = 130 * ms
 	unknownFactor = 0.07
@@ -75,7 +81,7 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 		if risk <= accepted {
 			return never
 		}
-		due := max(earliest, deadline-lastCall-time.Duration(float64(planTime)*math.Log(risk/accepted)))
+		due := max(earliest, deadline-lastCall-time.Duration(d.odds.tryTime*math.Log(risk/accepted)))
 		if max(due, now) > deadline {
 			return never
 		}
@@ -87,14 +93,20 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 	if record.unknown != 0 {
 		doubt *= d.odds.loss * unknownFactor
 	}
-	flying := bits.OnesCount8(uint8(record.flying))
+	if record.flying&record.suspected != 0 {
+		doubt *= d.odds.trust * d.odds.trust
+	}
+	flying := bits.OnesCount8(uint8(record.flying &^ record.suspected))
+	if flying == 0 && doubt > 0.5 {
+		return now, doubt
+	}
 	risk = doubt * d.odds.chanceOfLosing(flying)
 	due = never
-	if !sub.stream.video || record.flying != firstCopy || record.overtaken || record.sentAt-born > lateFirst {
+	if !sub.stream.video || record.flying != firstCopy || record.overtaken || flying == 0 || record.sentAt-born > lateFirst {
 		due = when(risk, spaced)
 	}
 	if flying > 0 && (sub.stream.video || record.flying == firstCopy) {
-		silent := doubt * silentRisk * math.Pow(silentRepeat, float64(flying-1))
+		silent := doubt * d.odds.trust * min(silentRisk, silentPerLoss*d.odds.loss) * math.Pow(silentRepeat, float64(flying-1))
 		silentFrom := record.sentAt + d.ledger.patience()
 		if flying > 1 && d.silence.overdue > 0 {
 			silentFrom = spaced

@@ -34,9 +34,10 @@ type send struct {
 	kind sendKind
 	copy copySet
 	// rushed says that it left close behind others; see policing.
-	rushed  bool
-	probe   bool
-	arrived bool
+	rushed    bool
+	probe     bool
+	suspected bool
+	arrived   bool
 }
 
 type sendKind uint8
@@ -135,8 +136,10 @@ func (d *downlink) inferTailLoss(now time.Duration) {
 	l := &d.ledger
 	for n := l.unreported; l.sends.has(n) && l.sends.at(n).at < now-l.rtt-tailMargin+20*ms-d.estimator.delay.queue; n++ {
 		s := l.sends.at(n)
-		if seq, record := s.open(); record != nil && now < d.peer.room.resendDeadline(s.sub.stream.packets.at(seq).born) {
-			s.sub.onCopyLost(now, seq, record, s.copy)
+		if seq, record := s.open(); record != nil {
+			s.suspected = true
+			record.suspected |= s.copy
+			s.sub.needRepair(now, seq)
 		}
 	}
 }
@@ -145,6 +148,9 @@ func (d *downlink) inferTailLoss(now time.Duration) {
 func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, follows bool) {
 	s := d.ledger.sends.at(n)
 	d.estimator.onReported(s, arrival, follows)
+	if s.suspected || now-s.at > d.ledger.patience() {
+		d.suspicions.add(!arrival.Received, 100)
+	}
 	if s.probe {
 		d.prober.onReported(s, arrival)
 	}

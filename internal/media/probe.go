@@ -11,10 +11,12 @@ const (
 	// link's rate delays audio by no more than itself.
 	probeLength = 80 * ms
 	// maxProbeGain is how far above the estimate one probe goes.
-	maxProbeGain = 2
+	maxProbeGain = 3
+	// minProbe puts enough packets in a probe to measure.
+	minProbe = 400 * kbps
 	// probeGap is the least rest after a failed probe. As much again is added at
 	// random, so that subscribers behind one link do not probe together.
-	probeGap = 400 * ms
+	probeGap = 300 * ms
 	// probePassed is the share of its rate at which a probe must arrive.
 	probePassed = 0.85
 )
@@ -38,10 +40,10 @@ func (d *downlink) startProbe(now time.Duration, wanted rate) {
 	if p.endsAt != 0 && now > p.endsAt+ledgerSpan {
 		p.endsAt = 0
 	}
-	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.queue() > congestedQueue/2 {
+	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.queue() > congestedQueue/2 && d.estimator.rival.floor == 0 {
 		return
 	}
-	*p = prober{target: min(wanted, d.estimator.estimate*maxProbeGain), endsAt: now + probeLength}
+	*p = prober{target: max(min(wanted, d.estimator.estimate*maxProbeGain), minProbe), endsAt: now + probeLength}
 	d.dueAt = 0
 }
 

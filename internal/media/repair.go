@@ -168,7 +168,7 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 			if s.video && seq > s.keyframe && due <= now && now-p.born > downstreamDoubt-time.Duration(float64(doubtTime)*math.Log(risk)) {
 				sub.askForKeyframe(now)
 			}
-			rank += blindHandicap - time.Duration(float64(rankTime)*math.Log(risk))
+			rank += time.Duration(float64(blindHandicap)*min(1, 2*(1-risk))) - time.Duration(float64(rankTime)*math.Log(risk))
 		}
 		sub.settled, sub.repairAt = min(sub.settled, seq), min(sub.repairAt, due)
 		if due <= now && len(repairs) < cap(repairs) {

@@ -148,7 +148,7 @@ func (sub *subscription) hasKeyframe(now time.Duration) bool {
 // last connection may have had it, which would make this copy a resend.
 func (sub *subscription) mayStartAt(now time.Duration, seq int64) bool {
 	packets := &sub.stream.packets
-	return packets.has(seq) && packets.at(seq).born > max(now-freshKeyframe, sub.down.peer.joinedAt)
+	return packets.has(seq) && packets.at(seq).born >= max(now-freshKeyframe, sub.down.peer.joinedAt)
 }
 
 // skipTo makes seq the next packet to forward.

@@ -1,0 +1,103 @@
+package media
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The counts fade by half at these many packets.
+	stressedMemory = 100
+	calmMemory     = 400
+	overallMemory  = 60
+	// stressedExcess is the least share of stressed packets that must be lost beyond chance.
+	stressedExcess = 0.04
+	// dropSigmas makes a false alarm rare at sixteen reports a second.
+	dropSigmas = 4
+	// worstChance is the most loss that a link in service has by chance.
+	worstChance = 0.15
+	// deliveredMemory is the time over which the delivered rate fades by half.
+	deliveredMemory = 300 * ms
+)
+
+// dropMeter spots a policer, a shallow buffer or a full queue: all drop packets
+// with no growing delay to warn of it. They drop those that were sent in a rush,
+// or into a queue, while a bad radio link drops any. Only the first loss of a
+// run counts, so a burst is one piece of evidence.
+type dropMeter struct {
+	stressed, calm, overall lossTally
+	// What was sent before the last cut says nothing of the present pace.
+	cutAt time.Duration
+
+	deliveredBytes        int
+	deliveredFrom, lastAt time.Duration
+}
+
+type lossTally struct{ lost, all float64 }
+
+func (t *lossTally) add(lost bool, memory float64) {
+	if t.all++; lost {
+		t.lost++
+	}
+	if t.all > 2*memory {
+		t.lost, t.all = t.lost/2, t.all/2
+	}
+}
+
+func (t *lossTally) share() float64 { return t.lost / max(1, t.all) }
+
+// add takes the fate of a send. follows says that the one before it arrived.
+func (m *dropMeter) add(s *send, arrived, follows, queued bool) {
+	if s.at < m.cutAt {
+		return
+	}
+	if m.deliveredFrom == 0 {
+		m.deliveredFrom = s.at
+	}
+	if span := m.lastAt - m.deliveredFrom; span > 2*deliveredMemory {
+		m.deliveredBytes, m.deliveredFrom = m.deliveredBytes/2, m.lastAt-span/2
+	}
+	if m.lastAt = s.at; arrived {
+		m.deliveredBytes += int(s.size)
+	}
+	if !follows {
+		return
+	}
+	m.overall.add(!arrived, overallMemory)
+	if s.rushed || queued {
+		m.stressed.add(!arrived, stressedMemory)
+	} else {
+		m.calm.add(!arrived, calmMemory)
+	}
+}
+
+// limit reports whether the pace is what loses packets, and the rate to back off
+// from. The evidence then starts afresh.
+func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool) {
+	overloaded := m.overloaded()
+	if !overloaded && !m.stressLoses() {
+		return 0, false
+	}
+	if span := m.lastAt - m.deliveredFrom; (overloaded || queued) && span > 0 {
+		pace = min(pace, rateOf(m.deliveredBytes, span))
+	}
+	*m = dropMeter{calm: m.calm, cutAt: now}
+	return pace, true
+}
+
+// overloaded is for a queue that was already full when the call began, and so looks like none.
+func (m *dropMeter) overloaded() bool {
+	all := m.overall
+	return all.all >= 20 && all.share() > worstChance+dropSigmas*math.Sqrt(worstChance*(1-worstChance)/all.all)
+}
+
+func (m *dropMeter) stressLoses() bool {
+	const leastLosses = 3
+	s, c := m.stressed, m.calm
+	if s.lost < leastLosses || c.all == 0 {
+		return false
+	}
+	pooled := (s.lost + c.lost) / (s.all + c.all)
+	sigma := math.Sqrt(pooled * (1 - pooled) * (1/s.all + 1/c.all))
+	return s.share()-c.share() > max(stressedExcess, dropSigmas*sigma)
+}
