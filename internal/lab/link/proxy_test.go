@@ -39,7 +39,8 @@ func TestShapedConnectionDelaysCutsAndCloses(t *testing.T) {
 		time.Sleep(time.Second - since())
 		must(conn.Write([]byte("two")))
 		conn.Close()
-		expect(time.Second+7*240*ms+20*ms, "two")
+		// A probe leaves after two round trips, and resends 1, 3 and 7 timeouts later.
+		expect(time.Second+81*ms+7*240*ms+20*ms, "two")
 		expect(since()+40*ms, "")
 	})
 }

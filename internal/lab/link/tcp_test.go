@@ -73,8 +73,8 @@ func TestTheTimerBacksOffThroughASilentCut(t *testing.T) {
 		t.Error("the cut was not silent")
 	}
 	c.Up.Cut = false
-	// Resends leave after 1, 3, 7 and 15 timeouts of 240 ms.
-	expectRead(t, c, c.Up, time.Second+15*240*ms+20*ms, "ping")
+	// Resends leave after 1 (the probe), 2, 4, 8 and 16 timeouts of 240 ms.
+	expectRead(t, c, c.Up, time.Second+16*240*ms+20*ms, "ping")
 }
 
 func TestEveryByteArrivesOnceAndInOrderOnABadLink(t *testing.T) {
