@@ -14,8 +14,12 @@ build:
 
 test: test-go test-web
 
-test-go:
-	set -e; for module in $(MODULES); do go -C $$module test $(TESTFLAGS) ./...; done
+test-go: bin/etcd
+	set -e; for module in $(MODULES); do PATH="$(CURDIR)/bin:$$PATH" go -C $$module test $(TESTFLAGS) ./...; done
+
+# For the tests of an external store.
+bin/etcd: go.mod
+	go build -o $@ go.etcd.io/etcd/server/v3
 
 test-web: browsers web/node_modules
 	cd web && npm test

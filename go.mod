@@ -97,3 +97,5 @@ require (
 )
 
 ignore node_modules
+
+tool go.etcd.io/etcd/server/v3

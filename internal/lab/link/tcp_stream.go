@@ -32,8 +32,8 @@ type segment struct {
 	data []byte
 	fin  bool
 	// What the sender knows.
-	sentAt          time.Duration
-	lost, confirmed bool
+	firstSentAt, sentAt time.Duration
+	lost, confirmed     bool
 	// What the receiver knows.
 	arrivedAt time.Duration
 }
@@ -87,6 +87,7 @@ func (s *Stream) transmit(now time.Duration) {
 	// Until the SYN is acknowledged, it flies alone.
 	for ; s.open && room > 0 && len(s.unsent) > 0 && (s.acked > 0 || len(s.flight) == 0); room-- {
 		s.flight, s.unsent = append(s.flight, s.unsent[0]), s.unsent[1:]
+		s.flight[len(s.flight)-1].firstSentAt = now
 		s.sendSegment(now, len(s.flight)-1)
 		if len(s.flight) == 1 {
 			s.timer = Never
@@ -134,7 +135,12 @@ func (s *Stream) acknowledged(now, asOf time.Duration) {
 		if seg := &s.flight[i]; !seg.confirmed && seg.arrivedAt <= asOf {
 			seg.confirmed, seg.lost = true, false
 			s.grow()
-			if seg.sentAt <= asOf {
+			switch {
+			case seg.sentAt <= seg.arrivedAt:
+				newest = max(newest, seg.sentAt)
+			case s.acked > 0: // an earlier copy arrived, and its acknowledgement was lost
+				newest = max(newest, seg.firstSentAt)
+			case seg.sentAt <= asOf: // a SYN is timed from its last copy
 				newest = max(newest, seg.sentAt)
 			}
 		}
