@@ -14,6 +14,10 @@ const (
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
 	minBusy    = 40 * ms
 	busyMemory = 160 * ms
+	jitterMemory = 1024
+	maxJitter = 30 * ms
+	usualJitter = 6 * ms
+	jitterGain = 4.0
 	// A longer route shows as a jump of detourJump, which stays within detourSpread for detourAfter.
 	detourJump   = 15 * ms
 	detourSpread = 15 * ms
@@ -27,6 +31,7 @@ type delayMeter struct {
 	queue time.Duration
 
 	base, recent minimum
+	jitter, samples time.Duration
 	lastWaited   time.Duration
 	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
 	jumpAt, jumpLow, jumpHigh time.Duration
@@ -40,7 +45,11 @@ type delayMeter struct {
 func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
 	waited := delay - m.base.add(sent, delay, baseSpan)
-	m.queue = m.recent.add(sent, waited, queueSpan)
+	least := m.recent.add(sent, waited, queueSpan)
+	m.samples = min(m.samples+1, jitterMemory)
+	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
+	slack := time.Duration(jitterGain * float64(max(0, m.jitter-usualJitter)))
+	waited, m.queue = max(0, waited-slack), max(0, least-slack)
 	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:

@@ -58,8 +58,14 @@ func (d *downlink) reported(sub *subscription) bool {
 	return d.ledger.reportedAt != 0 && (sub.stream.video || !d.peer.config.UnreportedAudio)
 }
 
-// lossy also holds while nothing is known.
-func (d *downlink) lossy() bool { return d.loss.share > lossyAbove || d.ledger.reportedAt == 0 }
+// expectedLoss assumes a bad link until reports have shown what it is.
+func (d *downlink) expectedLoss() float64 {
+	const enoughPackets = 200
+	if d.loss.longAll < enoughPackets {
+		return max(d.loss.share, worstChance)
+	}
+	return d.loss.share
+}
 
 // tick sends what the pacer allows, in the order of need. New audio never waits,
 // but goes last, where a short packet can end a run of equal ones for the kernel.

@@ -6,9 +6,8 @@ import (
 )
 
 const (
-	// The counts fade by half at these many packets.
-	stressedMemory = 100
-	calmMemory     = 400
+	// The counts fade by half at twice these many packets.
+	comparedMemory = 150
 	overallMemory  = 60
 	// stressedExcess is the least share of stressed packets that must be lost beyond chance.
 	stressedExcess = 0.04
@@ -40,9 +39,11 @@ func (t *lossTally) add(lost bool, memory float64) {
 		t.lost++
 	}
 	if t.all > 2*memory {
-		t.lost, t.all = t.lost/2, t.all/2
+		t.fade()
 	}
 }
+
+func (t *lossTally) fade() { t.lost, t.all = t.lost/2, t.all/2 }
 
 func (t *lossTally) share() float64 { return t.lost / max(1, t.all) }
 
@@ -64,10 +65,15 @@ func (m *dropMeter) add(s *send, arrived, follows, queued bool) {
 		return
 	}
 	m.overall.add(!arrived, overallMemory)
+	tally := &m.calm
 	if s.rushed || queued {
-		m.stressed.add(!arrived, stressedMemory)
-	} else {
-		m.calm.add(!arrived, calmMemory)
+		tally = &m.stressed
+	}
+	tally.add(!arrived, math.MaxInt)
+	// They fade together, so that a link that turns bad shows in both.
+	if m.calm.all+m.stressed.all > 2*comparedMemory {
+		m.calm.fade()
+		m.stressed.fade()
 	}
 }
 
@@ -81,7 +87,7 @@ func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool
 	if span := m.lastAt - m.deliveredFrom; (overloaded || queued) && span > 0 {
 		pace = min(pace, rateOf(m.deliveredBytes, span))
 	}
-	*m = dropMeter{calm: m.calm, cutAt: now}
+	*m = dropMeter{cutAt: now}
 	return pace, true
 }
 

@@ -54,6 +54,8 @@ func (d *downlink) weighOdds() {
 }
 
 const (
+	silenceTime = 150 * ms
+	lastCallLead = 30 * ms
 	planFactor    = 1.0
 	trustGain     = 2.0
 	silentPerLoss = 5.0
@@ -90,7 +92,7 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 
 	// An unknown copy counts twice: had it been lost, a NACK would most likely have come.
 	doubt := d.odds.chanceOfLosing(bits.OnesCount8(uint8(record.unknown)))
-	if record.unknown != 0 {
+	if record.unknown != 0 && now > sub.distrustUntil {
 		doubt *= d.odds.loss * unknownFactor
 	}
 	if record.flying&record.suspected != 0 {
@@ -106,7 +108,7 @@ func (sub *subscription) blindCopy(now time.Duration, record *delivery, born tim
 		due = when(risk, spaced)
 	}
 	if flying > 0 && (sub.stream.video || record.flying == firstCopy) {
-		silent := doubt * d.odds.trust * min(silentRisk, silentPerLoss*d.odds.loss) * math.Pow(silentRepeat, float64(flying-1))
+		silent := doubt * d.odds.trust * min(silentRisk, silentPerLoss*d.odds.loss) * math.Pow(min(1, silentRepeat*math.Exp(float64(max(0, d.silence.overdue))/float64(silenceTime))), float64(flying-1))
 		silentFrom := record.sentAt + d.ledger.patience()
 		if flying > 1 && d.silence.overdue > 0 {
 			silentFrom = spaced

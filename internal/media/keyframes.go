@@ -13,9 +13,14 @@ const (
 
 	// On a lossy link a request is repeated, about one burst of loss apart. The
 	// publisher takes requests within keyframeGap as one.
-	requestEchoes  = 3
 	requestEchoGap = 40 * ms
 )
+
+// requestEchoes is how often a request is repeated on a link with this loss.
+func requestEchoes(loss float64) int {
+	const lossPerEcho = 0.06
+	return min(int(loss/lossPerEcho), 3)
+}
 
 // keyframeLimiter is the one way to ask a publisher for a keyframe. It asks
 // until one comes.
@@ -46,7 +51,7 @@ func (k *keyframeLimiter) dueAt() time.Duration {
 }
 
 // due reports whether to send a request now.
-func (k *keyframeLimiter) due(now time.Duration, lossy bool, core *Core) bool {
+func (k *keyframeLimiter) due(now time.Duration, echoes int, core *Core) bool {
 	switch {
 	case now < k.dueAt():
 		return false
@@ -55,9 +60,7 @@ func (k *keyframeLimiter) due(now time.Duration, lossy bool, core *Core) bool {
 	case k.allowance.take(now, 1, keyframesPerSecond, keyframeBurst-1):
 		core.count(KeyframesRequested)
 		k.askedAt = now
-		if lossy {
-			k.echoes = requestEchoes
-		}
+		k.echoes = echoes
 	default:
 		k.nextAt = now + requestEchoGap
 		return false

@@ -135,12 +135,40 @@ const tailMargin = 18 * ms
 func (d *downlink) inferTailLoss(now time.Duration) {
 	l := &d.ledger
 	for n := l.unreported; l.sends.has(n) && l.sends.at(n).at < now-l.rtt-tailMargin+20*ms-d.estimator.delay.queue; n++ {
-		s := l.sends.at(n)
-		if seq, record := s.open(); record != nil {
-			s.suspected = true
-			record.suspected |= s.copy
-			s.sub.needRepair(now, seq)
+		l.sends.at(n).suspect(now)
+	}
+}
+
+const (
+	neighbourSpan = 18 * ms
+)
+
+// inferNeighbours takes a NACKed send, number n. What left just before and after it
+// was probably caught by the same burst, and no NACK names a lost resend.
+func (d *downlink) inferNeighbours(now time.Duration, transportSeq uint16) {
+	l := &d.ledger
+	nacked := wire.Extend(l.sends.end-1, transportSeq)
+	if !l.sends.has(nacked) || nacked < l.unreported {
+		return
+	}
+	at := l.sends.at(nacked).at
+	for _, step := range [...]int64{-1, 1} {
+		for n := nacked + step; n >= l.unreported && l.sends.has(n) && (l.sends.at(n).at-at).Abs() <= neighbourSpan; n += step {
+			if s := l.sends.at(n); s.copy > firstCopy {
+				s.suspect(now)
+			}
 		}
+	}
+}
+
+func (s *send) suspect(now time.Duration) {
+	if s.suspected {
+		return
+	}
+	if seq, record := s.open(); record != nil {
+		s.suspected = true
+		record.suspected |= s.copy
+		s.sub.needRepair(now, seq)
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// downstreamDoubt is the age at which a packet that is still lost is less likely to
-	// be repaired than a keyframe is to be needed.
-	downstreamDoubt = 280 * ms
-	doubtTime       = 60 * ms
+	// distrustFor is how long a subscriber's late NACKs break no chain, once one has proved false.
+	distrustFor = 5 * time.Second
+	keyframeRisk = 0.1
+	viewersPerRisk = 3.0
 )
 
 // repair is one packet that is due to be sent out of order.
@@ -48,6 +48,12 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
 	switch record.state {
 	case sent:
+		if late && now < sub.distrustUntil {
+			break
+		}
+		if record.flying&firstCopy != 0 && !record.overtaken && sub.down.reported(sub) && now > sub.distrustUntil {
+			sub.down.inferNeighbours(now, record.transportSeq)
+		}
 		if record.ruleOut(record.nacked(now, sub.down.ledger.rtt)) {
 			sub.onLost(now, seq, record)
 			return RefusedLate, late
@@ -59,7 +65,9 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	case awaited:
 		reason = RefusedAwaited
 	case delivered:
-		reason = RefusedDelivered
+		if reason = RefusedDelivered; now-record.sentAt > 3*sub.down.ledger.rtt {
+			sub.distrustUntil = now + distrustFor
+		}
 	case skipped:
 		reason = RefusedUnsent
 	}
@@ -85,10 +93,21 @@ func (sub *subscription) onLost(now time.Duration, seq int64, record *delivery) 
 		sub.giveUp(now, seq, record)
 		return
 	}
-	if sub.stream.video && now-born > downstreamDoubt && seq > sub.stream.keyframe {
+	sub.hedge(now, seq, 1)
+	sub.needRepair(now, seq)
+}
+
+// hedge asks for a keyframe before the deadline, when repair has become likely to
+// fail. Every viewer pays for a keyframe, so it takes more in a class than in a pair.
+func (sub *subscription) hedge(now time.Duration, seq int64, risk float64) {
+	s, d := sub.stream, sub.down
+	if !s.video || seq <= s.keyframe {
+		return
+	}
+	left := d.peer.room.resendDeadline(s.packets.at(seq).born) - now
+	if risk*math.Exp(-float64(left)/d.odds.tryTime) > keyframeRisk*(1+float64(len(s.subscriptions)-1)/viewersPerRisk) {
 		sub.askForKeyframe(now)
 	}
-	sub.needRepair(now, seq)
 }
 
 func (sub *subscription) giveUp(now time.Duration, seq int64, record *delivery) {
@@ -165,8 +184,11 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 			if due, risk = sub.blindCopy(now, record, p.born); due > deadline {
 				continue
 			}
-			if s.video && seq > s.keyframe && due <= now && now-p.born > downstreamDoubt-time.Duration(float64(doubtTime)*math.Log(risk)) {
-				sub.askForKeyframe(now)
+			if due <= now {
+				sub.hedge(now, seq, risk)
+			}
+			if deadline-now < 2*lastCall {
+				rank -= lastCallLead
 			}
 			rank += time.Duration(float64(blindHandicap)*min(1, 2*(1-risk))) - time.Duration(float64(rankTime)*math.Log(risk))
 		}

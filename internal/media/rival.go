@@ -61,7 +61,7 @@ func (r *rival) onQueued(lost bool, chance float64) {
 	r.floor = min(r.floor.times(1+rivalStep*change), r.before*rivalShare)
 }
 
-// yield lowers the floor, now and for the rest of this rival's stay.
+// yield lowers the floor at once.
 func (r *rival) yield(to rate) {
-	r.floor, r.before, r.since = min(r.floor, to), min(r.before, to/rivalShare), 0
+	r.floor, r.since = min(r.floor, to), 0
 }

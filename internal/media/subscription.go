@@ -41,6 +41,8 @@ type subscription struct {
 	settled  int64 // no delivery before this needs repair
 
 	brokenAt     int64 // the newest packet that the subscriber will never have
+	// distrustUntil follows a NACK for a packet that had long arrived.
+	distrustUntil time.Duration
 	waitingSince time.Duration
 	keyframes    allowance
 	share        rate // what this subscriber has room for, or maxPublishLimit

@@ -96,7 +96,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		u.core.Counters[UplinkNACKed] += uint64(len(seqs))
 		packet = wire.AppendNACK(packet, wire.RelaySSRC, u.video.ssrc, seqs)
 	}
-	if u.keyframes.due(now, u.peer.down.lossy(), u.core) {
+	if u.keyframes.due(now, requestEchoes(u.peer.down.expectedLoss()), u.core) {
 		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
 	}
 	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
@@ -139,7 +139,7 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 	}
 	maxAge, rtt := u.peer.room.budget.MaxAge, u.peer.down.ledger.rtt
 	repeat := rtt + upstreamRepeat
-	if u.peer.down.lossy() || u.loss.share > lossyAbove {
+	if max(u.peer.down.expectedLoss(), u.loss.share) > lossyAbove {
 		repeat = upstreamRepeat
 	}
 	from := max(s.firstMissing, s.packets.first)
