@@ -83,6 +83,11 @@ func New(config Config) *Cluster {
 		complaints: map[string]bool{}, limit: config.Self.Capacity, counters: map[string]uint64{},
 	}
 	c.detector, c.storeSeen = newDetector(c.now()), c.now()
+	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
+	for _, why := range []cause{ownerDead, ownerStoreless, ownerDraining, complaint} {
+		c.counters["takeovers_"+string(why)] = 0
+	}
+	c.counters["refused_full"], c.counters["orphans_claimed"], c.counters["changes_pending"] = 0, 0, 0
 	return c
 }
 

@@ -1,0 +1,217 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// lesson is a pair on real processes. Each member has a session with the owner and the standby.
+type lesson struct {
+	t                     *testing.T
+	cluster               *harness.Cluster
+	owner, standby, other *harness.Node
+	epoch                 uint64
+	joins                 map[string]protocol.Join
+	atOwner, atStandby    map[string]*socket
+}
+
+// startLesson uses three nodes. With drained, those three only hold the store, and two more relay.
+func startLesson(t *testing.T, drained bool) *lesson {
+	t.Helper()
+	nodes := 3
+	if drained {
+		nodes = 5
+	}
+	c := harnesstest.Start(t, nodes, "--shards", "1")
+	first := c.Nodes[0].API()
+	if drained {
+		for _, n := range c.Nodes[:3] {
+			eventually(t, "drain", func(ctx context.Context) error {
+				return errors.Join(first.Drain(ctx, n.Name, true), expectStatus(http.DefaultClient, n.URL+"/readyz", http.StatusServiceUnavailable))
+			})
+		}
+	}
+	tokens := makeRoom(t, first, "maths", "ann", "bob")
+	r := awaitRoom(t, first, "maths", "place the room", func(r api.Room) bool {
+		return r.Standby != "" && (!drained || min(c.Named(r.Owner).Index, c.Named(r.Standby).Index) >= 3)
+	})
+	l := &lesson{
+		t: t, cluster: c, owner: c.Named(r.Owner), standby: c.Named(r.Standby), epoch: r.Epoch,
+		joins: map[string]protocol.Join{}, atOwner: map[string]*socket{}, atStandby: map[string]*socket{},
+	}
+	for _, n := range c.Nodes {
+		if l.other == nil && n != l.owner && n != l.standby {
+			l.other = n
+		}
+	}
+	for member, token := range tokens {
+		l.joins[member] = joinAs(token)
+		l.atOwner[member], l.atStandby[member] = enter(t, l.owner.URL, l.joins[member]), enter(t, l.standby.URL, l.joins[member])
+	}
+	return l
+}
+
+func (l *lesson) switchOver(member string) {
+	l.t.Helper()
+	route := l.atStandby[member].awaitEpoch(l.epoch)
+	if route.Owner.ID != l.standby.Name {
+		l.t.Fatalf("the room went to %s, not to its standby %s", route.Owner.ID, l.standby.Name)
+	}
+	l.atStandby[member].send(protocol.Message{Type: protocol.TypeSwitched, Epoch: route.Epoch})
+}
+
+func (l *lesson) removeBob(ctx context.Context) error {
+	return l.other.API().RemoveMember(ctx, "maths", "bob")
+}
+
+// expectRemovalPending waits for longer than a former owner can hold a departed publisher's media.
+func (l *lesson) expectRemovalPending() {
+	l.t.Helper()
+	pending := 0
+	eventually(l.t, "stay pending", func(ctx context.Context) error {
+		err := l.removeBob(ctx)
+		if err == nil {
+			l.t.Fatal("the removal was acknowledged while the old relay may carry the room")
+		}
+		if api.CodeOf(err) == api.CodePending {
+			pending++
+		}
+		if pending < 2 {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestARemovalIsPendingUntilEveryPublisherHasLeftTheCutOffRelay(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	heal := l.owner.Isolate()
+	l.switchOver("bob")
+	l.expectRemovalPending()
+	l.atStandby["bob"].expectEnd(protocol.CodeRemoved)
+	l.atOwner["ann"].expectAlive()
+	dial(t, l.owner.URL, joinAs(l.joins["bob"].Token)).expectEnd(protocol.CodeUnavailable)
+
+	l.switchOver("ann")
+	eventually(t, "acknowledge", l.removeBob)
+	heal()
+	l.atOwner["ann"].next(protocol.TypeError)
+}
+
+func TestARemovalIsAcknowledgedOnceThePausedRelayHasAppliedIt(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	resume := l.owner.Pause()
+	l.expectRemovalPending()
+	resume()
+	eventually(t, "acknowledge", l.removeBob)
+	l.atOwner["bob"].next(protocol.TypeError)
+
+	// It has claimed nothing back, and takes new rooms.
+	awaitRoom(t, l.owner.API(), "maths", "keep the room", func(r api.Room) bool { return r.Owner == l.standby.Name })
+	rooms := 0
+	eventually(t, "take a new room", func(ctx context.Context) error {
+		rooms++
+		r, err := l.other.API().PutRoom(ctx, fmt.Sprint("new-", rooms), api.RoomChange{})
+		if r.Owner != l.owner.Name {
+			return errors.Join(err, errors.New("it went to "+r.Owner))
+		}
+		return nil
+	})
+}
+
+func TestForgettingADeadRelayEndsTheWaitForIt(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	if err := l.other.API().ForgetRelay(t.Context(), l.owner.Name); api.CodeOf(err) != api.CodeRelayAlive {
+		t.Errorf("forget a running relay: %v", err)
+	}
+	l.owner.Kill()
+	l.expectRemovalPending()
+	eventually(t, "forget", func(ctx context.Context) error { return l.other.API().ForgetRelay(ctx, l.owner.Name) })
+	eventually(t, "acknowledge", l.removeBob)
+}
+
+func TestAnyNodePlacesARoomWhoseRelaysAreBothDead(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, true)
+	l.standby.Kill()
+	l.owner.Kill()
+	eventually(t, "undrain", func(ctx context.Context) error { return l.other.API().Drain(ctx, l.other.Name, false) })
+	enter(t, l.other.URL, l.joins["ann"])
+	awaitRoom(t, l.other.API(), "maths", "move", func(r api.Room) bool { return r.Owner == l.other.Name && r.Epoch > l.epoch })
+	l.expectRemovalPending()
+}
+
+func TestAnOwnerThatLosesOnlyTheStoreGivesUpItsRooms(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, true)
+	_, toStore := l.owner.Routes(0, 1, 2)
+	l.cluster.Cut(toStore...)
+	l.switchOver("ann")
+}
+
+func TestCallsGoOnWithoutAQuorumAndJoinsResumeUnaided(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	resumeStandby, resumeOther := l.standby.Pause(), l.other.Pause()
+	dial(t, l.owner.URL, joinAs(l.joins["bob"].Token)).expectEnd(protocol.CodeUnavailable)
+	if err := errors.Join(
+		expectStatus(http.DefaultClient, l.owner.URL+"/healthz", http.StatusOK),
+		expectStatus(http.DefaultClient, l.owner.URL+"/readyz", http.StatusServiceUnavailable),
+	); err != nil {
+		t.Error(err)
+	}
+	l.atOwner["bob"].expectAlive()
+	resumeStandby()
+	resumeOther()
+	enter(t, l.owner.URL, l.joins["bob"])
+	l.atOwner["ann"].expectAlive()
+}
+
+func TestSIGTERMHandsOverTheRoomsAndLogsNoSecret(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := l.owner.Terminate(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if route := l.atOwner["ann"].awaitEpoch(l.epoch); route.Owner.ID != l.standby.Name {
+		t.Errorf("the old owner sent its clients to %s", route.Owner.ID)
+	}
+	l.switchOver("ann")
+	eventually(t, "acknowledge without waiting for the stopped relay", l.removeBob)
+	for _, n := range l.cluster.Nodes {
+		if log := n.LogTail(); strings.Contains(log, "<b>") || strings.Contains(log, l.joins["ann"].Token) {
+			t.Errorf("%s logged a name or a token:\n%s", n.Name, log)
+		}
+	}
+}
+
+func TestALyingClientMovesARoomOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	complain := func(s *socket, epoch uint64, times int) {
+		for range times {
+			s.send(protocol.Message{Type: protocol.TypeComplain, Epoch: epoch})
+			time.Sleep(protocol.ProbeEvery)
+		}
+	}
+	complain(l.atStandby["bob"], l.epoch, 20)
+	l.switchOver("bob")
+	moved := awaitRoom(t, l.other.API(), "maths", "get a new standby", func(r api.Room) bool { return r.Standby != "" })
+	complain(enter(t, l.cluster.Named(moved.Standby).URL, l.joins["bob"]), moved.Epoch, 20)
+	awaitRoom(t, l.other.API(), "maths", "stay", func(r api.Room) bool { return r.Epoch == moved.Epoch })
+}

@@ -1,0 +1,242 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// patience is for what must happen. It is far above the usual time, for a busy machine.
+const patience = 45 * time.Second
+
+func TestMain(m *testing.M) { harnesstest.Main(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func eventually(t *testing.T, what string, try func(context.Context) error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+		ctx, cancel := context.WithDeadline(t.Context(), deadline)
+		err := try(ctx)
+		cancel()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s: %v", what, err)
+		}
+	}
+}
+
+// parse reads settings as `serve` does.
+func parse(args ...string) (Settings, error) {
+	var cli struct {
+		Serve struct {
+			Settings `envprefix:"BRIGHTRELAY_"`
+		} `cmd:""`
+	}
+	_, err := must(kong.New(&cli)).Parse(append([]string{"serve"}, args...))
+	return cli.Serve.Settings, err
+}
+
+func freeAddress() string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// local is a node in the test's own process, where the race detector sees it.
+type local struct {
+	url  string
+	api  *api.Client
+	done chan struct{}
+	err  error // set before done is closed
+	stop func()
+}
+
+// site starts local nodes that share keys, and a store that the first one embeds.
+type site struct {
+	t     *testing.T
+	keys  *pki.Keys
+	store string
+	http  *http.Client
+}
+
+func newSite(t *testing.T) *site {
+	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys"), "127.0.0.1"))
+	return &site{t: t, keys: keys, store: "first=" + freeAddress(), http: http.DefaultClient}
+}
+
+func (s *site) start(name string, args ...string) *local {
+	s.t.Helper()
+	settings := must(parse(append([]string{
+		"--name", name, "--url", "http://" + freeAddress(), "--keys", s.keys.Dir, "--data-dir", s.t.TempDir(),
+		"--peer-listen", freeAddress(), "--store-members", s.store, "--media-port", "0", "--shards", "1", "--log-level", "error",
+	}, args...)...))
+	ctx, cancel := context.WithCancel(context.Background())
+	n := &local{url: settings.URL, done: make(chan struct{})}
+	n.api = &api.Client{URL: n.url, Key: s.keys.APIKeys[0], HTTP: s.http}
+	n.stop = sync.OnceFunc(func() { cancel(); <-n.done })
+	go func() {
+		defer close(n.done)
+		n.err = Run(ctx, settings)
+	}()
+	s.t.Cleanup(n.stop)
+	eventually(s.t, name+" is not ready", func(context.Context) error {
+		select {
+		case <-n.done:
+			s.t.Fatalf("%s ended: %v", name, n.err)
+		default:
+		}
+		return expectStatus(s.http, n.url+"/readyz", http.StatusOK)
+	})
+	return n
+}
+
+func expectStatus(client *http.Client, url string, status int) error {
+	response, err := client.Get(url)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != status {
+		return fmt.Errorf("%s: %s", url, response.Status)
+	}
+	return nil
+}
+
+// makeRoom returns the tokens of a new room's members, by ID.
+func makeRoom(t *testing.T, client *api.Client, id string, members ...string) map[string]string {
+	t.Helper()
+	var change api.RoomChange
+	for _, member := range members {
+		change.Members = append(change.Members, api.Member{ID: member, Name: "<b>" + member})
+	}
+	tokens := map[string]string{}
+	eventually(t, "make a room", func(ctx context.Context) error {
+		_, err := client.PutRoom(ctx, id, change)
+		for _, member := range members {
+			token, tokenErr := client.Token(ctx, id, member, 0)
+			tokens[member], err = token.Token, errors.Join(err, tokenErr)
+		}
+		return err
+	})
+	return tokens
+}
+
+// awaitRoom returns a room once it passes the test.
+func awaitRoom(t *testing.T, client *api.Client, id, what string, test func(api.Room) bool) (r api.Room) {
+	t.Helper()
+	eventually(t, what, func(ctx context.Context) (err error) {
+		if r, err = client.Room(ctx, id); err == nil && !test(r) {
+			err = fmt.Errorf("the room is %+v", r)
+		}
+		return err
+	})
+	return r
+}
+
+// socket speaks the protocol by hand, with no media, so a test decides what a client leaves unsaid.
+type socket struct {
+	t    *testing.T
+	conn *websocket.Conn
+}
+
+func joinAs(token string) protocol.Join { return protocol.Join{Token: token, Client: rand.Text()} }
+
+func dial(t *testing.T, url string, join protocol.Join) *socket {
+	t.Helper()
+	//nolint:bodyclose // the connection owns it
+	conn, _, err := websocket.Dial(t.Context(), join.URL(url), &websocket.DialOptions{
+		Subprotocols: join.Subprotocols(), HTTPHeader: http.Header{"Origin": {"https://school.example"}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.CloseNow() })
+	return &socket{t, conn}
+}
+
+// enter dials until the relay keeps the session.
+func enter(t *testing.T, url string, join protocol.Join) (s *socket) {
+	t.Helper()
+	eventually(t, "join", func(context.Context) error {
+		s = dial(t, url, join)
+		if m := s.next(protocol.TypeWelcome); m.Error != nil {
+			return m.Error
+		}
+		return nil
+	})
+	return s
+}
+
+func (s *socket) send(m protocol.Message) { _ = wsjson.Write(s.t.Context(), s.conn, m) }
+
+// next returns the next message of a type, or the error that comes before it.
+func (s *socket) next(want protocol.Type) protocol.Message {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	for {
+		var m protocol.Message
+		if err := wsjson.Read(ctx, s.conn, &m); err != nil {
+			s.t.Fatalf("no %s message: %v", want, err)
+		}
+		if m.Type == want || m.Type == protocol.TypeError {
+			return m
+		}
+	}
+}
+
+func (s *socket) expect(want protocol.Type) protocol.Message {
+	s.t.Helper()
+	m := s.next(want)
+	if m.Type != want {
+		s.t.Fatalf("got %v, want a %s message", m.Error, want)
+	}
+	return m
+}
+
+func (s *socket) expectEnd(code protocol.Code) {
+	s.t.Helper()
+	if got := s.next(protocol.TypeError).Error; got.Code != code {
+		s.t.Fatalf("ended with %v, want %s", got, code)
+	}
+}
+
+func (s *socket) expectAlive() {
+	s.t.Helper()
+	s.send(protocol.Message{Type: protocol.TypePing, ID: 1})
+	s.expect(protocol.TypePong)
+}
+
+// awaitEpoch returns the first route above an epoch.
+func (s *socket) awaitEpoch(above uint64) protocol.Route {
+	s.t.Helper()
+	for {
+		if route := s.expect(protocol.TypeRoute).Route; route.Epoch > above {
+			return *route
+		}
+	}
+}

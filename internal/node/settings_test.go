@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const exampleFile = `# a comment
+name: 010
+url: https://relay.example.com:7440
+keys: /keys
+zone: file
+capacity: 100
+shards: 2
+plain-http: true
+drain_timeout: 5s
+store-members:
+  - a=10.0.0.1:7442
+  - b=10.0.0.2:7442
+`
+
+func fileWith(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "relay.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestFlagsWinOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
+	t.Setenv("BRIGHTRELAY_CONFIG", fileWith(t, exampleFile))
+	t.Setenv("BRIGHTRELAY_ZONE", "environment")
+	t.Setenv("BRIGHTRELAY_CAPACITY", "200")
+	s := must(parse("--capacity", "300"))
+	if s.Capacity != 300 || s.Zone != "environment" || s.Shards != 2 || s.MediaPort != 7450 {
+		t.Errorf("settings = %+v", s)
+	}
+	if s.Name != "010" || !s.PlainHTTP || s.DrainTimeout != 5*time.Second || len(s.StoreMembers) != 2 {
+		t.Errorf("the file was read as %+v", s)
+	}
+}
+
+func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
+	read := func(text string) Settings {
+		s, err := parse("--config", fileWith(t, text))
+		if err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+		s.Config = ""
+		return s
+	}
+	want := read(exampleFile)
+	for name, text := range map[string]string{
+		"CRLF":   strings.ReplaceAll(exampleFile, "\n", "\r\n"),
+		"BOM":    "\ufeff" + exampleFile,
+		"UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(exampleFile)),
+		"tabs":   strings.NewReplacer("  - ", "\t- ", ": ", ":\t").Replace(exampleFile),
+		"a map":  strings.NewReplacer("- a=", "a: ", "- b=", "b: ").Replace(exampleFile),
+		"quotes": strings.NewReplacer("100", `"100"`, "5s", `'5s'`).Replace(exampleFile),
+	} {
+		if got := read(text); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
+	s := newSite(t)
+	base := []string{"--name", "a", "--url", "http://" + freeAddress(), "--keys", s.keys.Dir, "--data-dir", t.TempDir(),
+		"--peer-listen", freeAddress(), "--store-listen", "127.0.0.1:0", "--media-port", "0"}
+	for _, test := range []struct {
+		named string
+		args  []string
+	}{
+		{"--keys", []string{"--keys", t.TempDir()}},
+		{"--name", []string{"--name", "two words"}},
+		{"--url", []string{"--url", "relay.example.com"}},
+		{"--plain-http", []string{"--listen", ":0"}},
+		{"--tls-cert", []string{"--url", "https://127.0.0.1:1", "--tls-cert", "missing.crt", "--tls-key", "missing.key"}},
+		{"--capacity", []string{"--capacity", "0"}},
+		{"--media-advertise", []string{"--media-advertise", "0.0.0.0"}},
+		{"--media-listen", []string{"--media-listen", "eth0"}},
+		{"--peer-advertise", []string{"--peer-advertise", ":7441"}},
+		{"--peer-listen", []string{"--peer-listen", "127.0.0.1"}},
+		{"--data-dir", []string{"--data-dir", ""}},
+		{"--store-members", []string{"--store-members", "a=127.0.0.1:1,b=127.0.0.1:2"}},
+		{"--store-listen", []string{"--store-members", "b=127.0.0.1:1"}},
+		{"--store-ca", []string{"--store-listen", "", "--store-endpoints", "etcd.invalid:2379"}},
+		{"--log-level", []string{"--log-level", "loud"}},
+		{`"capacty"`, []string{"--config", fileWith(t, "capacty: 5")}},
+		{"--capacity", []string{"--config", fileWith(t, "capacity: many")}},
+		{"--room-expiry", []string{"--config", fileWith(t, "room-expiry: 7")}},
+		{`"zone"`, []string{"--config", fileWith(t, "zone: a\nzone: b")}},
+	} {
+		settings, err := parse(slices.Concat(base, test.args)...)
+		if err == nil {
+			stopped, cancel := context.WithCancel(t.Context())
+			cancel()
+			err = Run(stopped, settings)
+		}
+		if err == nil || !strings.Contains(err.Error(), test.named) {
+			t.Errorf("%v: the error does not name %s: %v", test.args, test.named, err)
+		}
+	}
+}
+
+func TestEverySettingIsDocumented(t *testing.T) {
+	page := string(must(os.ReadFile("../../docs/settings.md")))
+	for _, flag := range must(kong.New(&Settings{})).Model.Flags {
+		if flag.Name != "help" && flag.Name != "config" && !strings.Contains(page, "`"+flag.Name+"`") {
+			t.Errorf("docs/settings.md lacks %s", flag.Name)
+		}
+	}
+}
+
+func FuzzParseSettings(f *testing.F) {
+	f.Add([]byte(exampleFile))
+	f.Add([]byte("a: {b: [c, 1.5]}\nd: &x e\nf: *x\ng: |\n  h\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		values, _ := parseSettings(data)
+		for key, value := range values {
+			if value == "" {
+				t.Errorf("%q would override a default with nothing", key)
+			}
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+func TestOnlyAMembersLiveTokenGetsIn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
+	altered := func(change func(*token.Claims)) string {
+		claims := must(s.keys.Tokens.Verify(tokens["ann"], time.Now()))
+		change(&claims)
+		return must(s.keys.Tokens.Sign(claims))
+	}
+	dial(t, n.url, joinAs(tokens["ann"]+"x")).expectEnd(protocol.CodeBadToken)
+	dial(t, n.url, joinAs(altered(func(c *token.Claims) { c.Expires = time.Now().Add(-time.Minute) }))).expectEnd(protocol.CodeBadToken)
+	dial(t, n.url, joinAs(altered(func(c *token.Claims) { c.Room = "guessed" }))).expectEnd(protocol.CodeNoRoom)
+
+	expiring := altered(func(c *token.Claims) { c.Expires = time.Now().Add(5 * time.Minute) })
+	ann, bob := enter(t, n.url, joinAs(expiring)), enter(t, n.url, joinAs(tokens["bob"]))
+	if _, err := s.keys.Tokens.Verify(ann.expect(protocol.TypeToken).Token, time.Now().Add(10*time.Minute)); err != nil {
+		t.Errorf("the renewed token: %v", err)
+	}
+	if people := bob.expect(protocol.TypeRoster).People; len(people) != 2 || people[0].Name != "<b>ann" {
+		t.Errorf("roster = %+v", people)
+	}
+
+	eventually(t, "remove", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "bob") })
+	bob.expectEnd(protocol.CodeRemoved)
+	makeRoom(t, n.api, "maths", "ann", "bob")
+	dial(t, n.url, joinAs(tokens["bob"])).expectEnd(protocol.CodeRemoved)
+
+	eventually(t, "delete", func(ctx context.Context) error { return n.api.DeleteRoom(ctx, "maths") })
+	ann.expectEnd(protocol.CodeNoRoom)
+}
+
+func TestAMembersYoungestClientStays(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	tokens := makeRoom(t, n.api, "maths", "ann")
+	laptop, phone := joinAs(tokens["ann"]), joinAs(tokens["ann"])
+	laptop.Age = time.Hour
+	first := enter(t, n.url, laptop)
+	second := enter(t, n.url, phone)
+	first.expectEnd(protocol.CodeReplaced)
+	dial(t, n.url, laptop).expectEnd(protocol.CodeReplaced) // it had not heard, and came back
+	second.expectAlive()
+
+	delayed := phone
+	phone.Age += time.Second
+	third := enter(t, n.url, phone)
+	dial(t, n.url, delayed).expectEnd(protocol.CodeReconnect)
+	third.expectAlive()
+}
+
+func TestAClientPastALimitIsRefusedAndOthersGoOn(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
+	bystander := enter(t, n.url, joinAs(tokens["ann"]))
+	for _, text := range []string{`hello`, `{"type":"state"}`, `{"type":"answer","id":9}`, `{"type":"answer","id":1,"sdp":"v=0"}`} {
+		s := enter(t, n.url, joinAs(tokens["bob"]))
+		_ = s.conn.Write(t.Context(), websocket.MessageText, []byte(text))
+		s.expectEnd(protocol.CodeBadMessage)
+	}
+
+	flood := enter(t, n.url, joinAs(tokens["bob"]))
+	go func() {
+		for i := range 20_000 {
+			flood.send(protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: i%2 == 0}})
+		}
+	}()
+	flood.expectEnd(protocol.CodeBadMessage)
+
+	large := enter(t, n.url, joinAs(tokens["bob"]))
+	large.send(protocol.Message{Type: protocol.TypeAnswer, SDP: strings.Repeat("x", protocol.MaxMessageBytes)})
+	var err error
+	for err == nil {
+		_, _, err = large.conn.Read(t.Context())
+	}
+
+	bystander.send(protocol.Message{Type: "from a newer client"})
+	bystander.expectAlive()
+}
+
+func TestConnectionsPastTheLimitAreRefusedUntilOneCloses(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first", "--max-connections", "1")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
+	ann := enter(t, n.url, joinAs(tokens["ann"]))
+	refused := dial(t, n.url, joinAs(tokens["bob"]))
+	refused.expectEnd(protocol.CodeUnavailable)
+	_, _ = refused.conn.CloseNow(), ann.conn.CloseNow()
+	eventually(t, "join", func(context.Context) error {
+		s := dial(t, n.url, joinAs(tokens["bob"]))
+		defer s.conn.CloseNow() //nolint:errcheck // it only frees the place
+		if m := s.next(protocol.TypeWelcome); m.Error != nil {
+			return m.Error
+		}
+		return nil
+	})
+}
+
+func TestAFullClusterRefusesNewRoomsUntilARelayIsAdded(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first", "--capacity", "4")
+	running := enter(t, n.url, joinAs(makeRoom(t, n.api, "running", "ann", "bob")["ann"]))
+	makeRoom(t, n.api, "grows", "cat")
+	if _, err := n.api.PutRoom(t.Context(), "extra", api.RoomChange{}); api.CodeOf(err) != api.CodeClusterFull {
+		t.Errorf("a third room: %v", err)
+	}
+	grown := joinAs(makeRoom(t, n.api, "grows", "cat", "dan", "eve")["cat"])
+	dial(t, n.url, grown).expectEnd(protocol.CodeFull)
+
+	added := s.start("added", "--capacity", "100")
+	makeRoom(t, n.api, "extra")
+	if route := dial(t, n.url, grown).expect(protocol.TypeRoute).Route; route.Owner.URL != added.url {
+		t.Errorf("the grown room went to %+v", route.Owner)
+	}
+	running.expectAlive()
+	awaitRoom(t, n.api, "running", "get a standby", func(r api.Room) bool { return r.Standby == "added" })
+}
+
+func TestAnUnusedRoomExpiresAndALessonDoesNot(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first", "--room-expiry", "4s")
+	lesson := enter(t, n.url, joinAs(makeRoom(t, n.api, "lesson", "ann")["ann"]))
+	makeRoom(t, n.api, "unused")
+	eventually(t, "expire", func(ctx context.Context) error {
+		if _, err := n.api.Room(ctx, "unused"); api.CodeOf(err) != api.CodeNotFound {
+			return errors.Join(errors.New("it is still there"), err)
+		}
+		return nil
+	})
+	awaitRoom(t, n.api, "lesson", "keep the lesson", func(api.Room) bool { return true })
+	lesson.expectAlive()
+}
+
+func TestTheEarlierOfTwoProcessesWithOneNameStops(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.start("first")
+	earlier := s.start("twin")
+	s.start("twin")
+	select {
+	case <-earlier.done:
+		if earlier.err == nil || !strings.Contains(earlier.err.Error(), "--name") {
+			t.Errorf("it ended with %v", earlier.err)
+		}
+	case <-time.After(patience):
+		t.Error("both still run")
+	}
+}
+
+func TestHTTPSUsesTheKeyDirectorysCertificate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	authority := must(pki.ReadAuthority(s.keys.Path(pki.CAFile)))
+	s.http = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority}}}
+	metrics := freeAddress()
+	n := s.start("first", "--url", "https://"+freeAddress(), "--pprof", "--metrics-listen", metrics)
+	makeRoom(t, n.api, "maths", "ann")
+	if err := errors.Join(
+		expectStatus(s.http, n.url+"/", http.StatusOK),
+		expectStatus(s.http, n.url+"/debug/pprof/heap", http.StatusUnauthorized),
+		expectStatus(s.http, n.url+"/metrics", http.StatusNotFound),
+		expectStatus(s.http, "http://"+metrics+"/metrics", http.StatusOK),
+	); err != nil {
+		t.Error(err)
+	}
+}
