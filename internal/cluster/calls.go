@@ -102,7 +102,7 @@ func (c *Cluster) call(ctx context.Context, request call) (people []api.PersonSt
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close() //nolint:errcheck // it was only read
+	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("relay %s answered %s", request.To, response.Status)
 	}

@@ -106,8 +106,8 @@ func (c *Cluster) draining() bool {
 	return c.stopping || self.Draining
 }
 
-// Leave drains this relay, and returns once it has no sessions, no other relay
-// is left to take them, or ctx ends.
+// Leave drains this relay, and returns once no room names it, no other relay is
+// left to take them, or ctx ends. Without the store, it waits only for its sessions.
 func (c *Cluster) Leave(ctx context.Context) {
 	c.mu.Lock()
 	c.stopping = true
@@ -124,7 +124,7 @@ func (c *Cluster) Leave(ctx context.Context) {
 		}
 		if hopeful {
 			lastHope = c.now()
-			return sessions == 0 && (c.rooms.owned == 0 || c.now()-c.storeSeen > time.Second)
+			return sessions == 0 && (len(c.rooms.held) == 0 || c.now()-c.storeSeen > time.Second)
 		}
 		return sessions == 0 || c.now()-lastHope > deadAfter
 	})
