@@ -49,3 +49,20 @@ The written scenarios are all reasonable. Drawing 400 from unreasonable values (
 reconnect: the new connection was first-sent packets that the old one had already had, which the budget
 counts as resends. A publisher above the rate limit broke the age promise too, found by accident when a test
 used 12 Mbit/s to save time. The draw is now `FuzzPromisesHoldInAnyScenario`.
+
+## Does it agree with real sockets?
+
+One file of 75 pairs, 30 s, played by both at cdf8763 with the rebind model below. `bench` ran once; `sim` is
+8 seeds pooled.
+
+| | late frames, sim | bench | late audio, sim | bench | resent, sim | bench |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wifi8` | 0.033% | 0.003% | 0.58% | 0.60% | 21.5% | 21.4% |
+| `mobile15`, downlink only | 2.25% | 2.81% | 2.60% | 2.71% | 50.8% | 52.1% |
+| `mobile15` | 5.62% | 5.68% | 11.1% | 11.3% | 55.8% | 55.0% |
+| `wifi2`, half of them rebound | 3.99% | 3.48% | 2.86% | 2.56% | 5.9% | 6.2% |
+
+Joins do not agree: on `mobile15` their p99 was 1.6 s in `sim` and 16 s in `bench`, where handshakes are lost too.
+
+The first model of a rebind let the relay follow any packet from the new port, and cost no frame at all. The
+real relay waits for an ICE check, which comes every 2.5 s, so the model now does.

@@ -47,11 +47,12 @@ type outgoing struct {
 }
 
 type sentPacket struct {
-	payload          []byte
-	sentAt, resentAt time.Duration
-	timestamp        uint32
-	level            uint8
-	marker, queued   bool
+	payload        []byte
+	sentAt         time.Duration // or, until then, when it was queued
+	resentAt       time.Duration
+	timestamp      uint32
+	level          uint8
+	marker, queued bool
 }
 
 type pacer struct {
@@ -91,7 +92,7 @@ func (o *outgoing) store(now, keep time.Duration, timestamp uint32, payload []by
 		}
 		p.payload = make([]byte, 0, size)
 	}
-	*p = sentPacket{payload: append(p.payload[:0], payload...), timestamp: timestamp}
+	*p = sentPacket{payload: append(p.payload[:0], payload...), timestamp: timestamp, sentAt: now}
 	o.lastTimestamp, o.lastWritten = timestamp, now
 	return p
 }
@@ -154,13 +155,23 @@ func (e *Endpoint) pace(now time.Duration) time.Duration {
 			size = e.sendNext(now, &e.video)
 			p.queuedBytes -= size
 		}
-		bytesPerSecond := max(pacingFactor*e.rate.allowed/8, float64(p.queuedBytes)/drainTime.Seconds())
+		bytesPerSecond := max(pacingFactor*e.rate.allowed/8, e.drainRate(now))
 		// Chromium makes up for at most this much of a stall.
 		const burstLimit = 40 * time.Millisecond
 		p.freeAt = max(p.freeAt, now-burstLimit) + time.Duration(float64(size)/bytesPerSecond*float64(time.Second))
 	}
 	p.busy = false
 	return never
+}
+
+// drainRate empties the queue before its average packet has waited drainTime.
+func (e *Endpoint) drainRate(now time.Duration) (bytesPerSecond float64) {
+	o := &e.video
+	if o.unsent == o.next {
+		return 0
+	}
+	waited := now - (o.packet(o.unsent).sentAt+o.lastWritten)/2
+	return float64(e.pacer.queuedBytes) / max(drainTime-waited, time.Millisecond).Seconds()
 }
 
 func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {

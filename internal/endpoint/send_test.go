@@ -40,6 +40,19 @@ func TestVideoIsPacedAtTwoAndAHalfTimesItsRateAndAudioIsNot(t *testing.T) {
 	}
 }
 
+func TestPacerSpeedsUpToEmptyItsQueueInTwoSeconds(t *testing.T) {
+	r := newRig(t, endpoint.Config{})
+	for range 3000 {
+		r.WriteVideo(r.now, 0, false, make([]byte, 1000))
+	}
+	r.wait(1900 * ms)
+	early := len(r.rtp)
+	r.wait(110 * ms)
+	if early == 3000 || len(r.rtp) != 3000 {
+		t.Errorf("sent %d, then %d", early, len(r.rtp))
+	}
+}
+
 func TestVideoIsResentAsRTXAtMostOnceARoundTripForASecond(t *testing.T) {
 	r := newRig(t, endpoint.Config{FirstSeq: new(uint16(65535))})
 	r.learnRTT(100 * ms)

@@ -35,9 +35,10 @@ type connection struct {
 	peer     *media.Peer
 	offered  []offer
 
-	port              uint8 // where the relay believes the client to be
-	atClient, atRelay rollovers
-	sealed            nonces
+	port, provedPort   uint8 // where the relay believes the client to be, and will from provedAt
+	provedAt, checkDue time.Duration
+	atClient, atRelay  rollovers
+	sealed             nonces
 }
 
 type offer struct {
@@ -55,8 +56,9 @@ func newConnection(p *person) *connection {
 	l.connections++
 	first := l.connections << 2
 	c := &connection{
-		person: p, port: p.port, atRelay: rollovers{tryNext: true},
-		tracks: endpoint.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
+		person: p, port: p.port, provedPort: p.port, checkDue: l.now + checkInterval,
+		atRelay: rollovers{tryNext: true},
+		tracks:  endpoint.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
 	}
 	config := l.Endpoint(p.seat)
 	config.Tracks, config.Output = c.tracks, clientOutput{c}
@@ -86,12 +88,25 @@ func (c clientOutput) SendRTCP(packet []byte) {
 	p.sendUp(datagram{data: p.lesson.hold(nil, packet), connection: c.connection, port: p.port, rtcp: true})
 }
 
+// proveAddress sends an ICE check after a rebind. Until one arrives, the relay
+// ignores the new port and sends to the old one.
+func (c *connection) proveAddress() {
+	const checkSize = 100
+	if p := c.person; p.port != c.provedPort {
+		if fate := p.access.Up.Admit(p.lesson.now, checkSize, false); fate.Copies > 0 {
+			c.provedPort, c.provedAt = p.port, fate.Due
+		}
+	}
+}
+
 func (c *connection) relayReceives(arrival time.Duration, d datagram) {
 	p := c.person
-	if p.connection != c {
+	if arrival >= c.provedAt {
+		c.port = c.provedPort
+	}
+	if p.connection != c || d.port > c.port {
 		return
 	}
-	c.port = max(c.port, d.port)
 	if d.rtcp {
 		c.peer.ReceiveRTCP(arrival, d.data)
 		return

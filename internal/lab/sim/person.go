@@ -14,6 +14,9 @@ import (
 // offer, the answer with ICE, and two for DTLS.
 const joinRoundTrips = 5
 
+// checkInterval is how often a browser sends the ICE check that proves its address.
+const checkInterval = 2500 * time.Millisecond
+
 // person is a stand-in with its links.
 type person struct {
 	scenario.Person
@@ -87,6 +90,10 @@ func (p *person) signal() {
 		for len(c.offered) > 0 && c.offered[0].answered <= l.now {
 			c.subscribe(c.offered[0].from)
 			c.offered = c.offered[1:]
+		}
+		if l.now >= c.checkDue {
+			c.checkDue += checkInterval
+			c.proveAddress()
 		}
 	}
 }

@@ -113,8 +113,7 @@ events:
   - {at: 2s, second_connection: doubled, share: 0.5}
 expect:
   removed.late_frames: {max: 0}
-  rebound.resent_ratio: {min: 0.0001}
-  rebound.late_frames: {max: 0}
+  rebound.late_frames: {min: 0.01, max: 0.15}    # the next ICE check is half a second away
   doubled.late_frames: {min: 0.001, max: 0.1}
   starved.resent_ratio: {max: 0.02}
 `), sim.Options{Tap: func(p sim.Packet) bool {
