@@ -67,6 +67,7 @@ type Packet struct {
 	Resent  bool // it came as RTX
 	// MissedAt is when a later packet showed this one to be missing, or zero.
 	MissedAt time.Duration
+	RTT      time.Duration // of the connection, for sizing a jitter buffer
 }
 
 // Stats counts from the start of the connection.

@@ -72,7 +72,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 			return // a probe
 		}
 	}
-	e.packet = Packet{RTP: h, Bytes: packet, Payload: h.Payload(packet), Video: s.video, Resent: resent}
+	e.packet = Packet{RTP: h, Bytes: packet, Payload: h.Payload(packet), Video: s.video, Resent: resent, RTT: e.stats.RTT}
 	e.accept(now, s, &e.packet)
 }
 

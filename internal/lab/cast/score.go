@@ -106,7 +106,8 @@ func (g *Group) calls() report.Calls {
 	}
 	calls := report.Calls{
 		LateFrames: all.Frames.Value(), LateFrames250: g.Frames250.Value(), LateFramesWorst: quantile(lateShares, 0.99),
-		LateTutorFrames: g.TutorFrames.Value(), Frozen: g.Frozen.Value(), LateAudio: g.Audio.Value(),
+		LateTutorFrames: g.TutorFrames.Value(), Frozen: g.Frozen.Value(), FrozenOnScreen: g.FrozenOnScreen.Value(),
+		LateAudio:       g.Audio.Value(),
 		FrameDelayP50MS: milliseconds(g.FrameDelay.Quantile(0.5)), FrameDelayP99MS: milliseconds(g.FrameDelay.Quantile(0.99)),
 		RepairP50MS: milliseconds(g.RepairDelay.Quantile(0.5)), RepairP99MS: milliseconds(g.RepairDelay.Quantile(0.99)),
 		ResentRatio: float64(g.ResentBytes) / float64(max(1, g.MediaBytes)),
@@ -116,6 +117,7 @@ func (g *Group) calls() report.Calls {
 	}
 	if g.Published > 0 {
 		calls.KeyframesPerMin = float64(g.KeyframeRequests) / g.Published.Minutes()
+		calls.KeyframesMadePerMin = float64(g.Keyframes) / g.Published.Minutes()
 	}
 	return calls
 }

@@ -108,6 +108,9 @@ type Calls struct {
 	FailedJoins     int     `json:"failed_joins"`
 	ResumeP50MS     float64 `json:"resume_p50_ms"`
 	ResumeMaxMS     float64 `json:"resume_max_ms"`
+	// What a browser's own statistics would count.
+	FrozenOnScreen      float64 `json:"frozen_on_screen"`
+	KeyframesMadePerMin float64 `json:"keyframes_made_per_min"`
 	// Fairness is Jain's index over the subscribers' decodable video rates: 1 if all are equal.
 	Fairness float64 `json:"fairness"`
 	// CompetingKbps is the mean rate of a competing_flow while it ran. Only Total has it.

@@ -153,9 +153,11 @@ func (p *Person) Tick(now time.Duration) time.Duration {
 	return min(p.camera.due, p.microphone.due)
 }
 
-// RequestKeyframe makes the next frame a keyframe, or the first that may be one.
+// RequestKeyframe makes the next frame a keyframe, unless one was just asked for.
 func (p *Person) RequestKeyframe(now time.Duration) {
-	p.camera.keyframeWanted = true
+	if c := &p.camera; now >= c.deafUntil {
+		c.keyframeWanted, c.deafUntil = true, now+keyframeGap
+	}
 	if p.room.measured.contains(now) {
 		p.room.tally.KeyframeRequests++
 	}

@@ -14,7 +14,7 @@ const (
 	// audioLevel is ordinary speech, in -dBov.
 	audioLevel = 30
 
-	// keyframeGap is the least time that Chromium leaves between keyframes on request.
+	// keyframeGap is how long after one request for a keyframe Chromium ignores others.
 	keyframeGap = 300 * time.Millisecond
 
 	// largestFrame just fits a browser's packet buffer.
@@ -79,7 +79,7 @@ type camera struct {
 	excessBytes   float64 // of keyframes, still to be repaid
 
 	keyframeWanted bool
-	keyframeFrom   time.Duration
+	deafUntil      time.Duration
 
 	log     frameLog
 	payload [maxPayload]byte
@@ -93,7 +93,7 @@ func (c *camera) init(media Media) {
 }
 
 func (c *camera) restart() {
-	c.keyframeWanted, c.keyframeFrom = true, 0
+	c.keyframeWanted, c.deafUntil = true, 0
 	c.setRate(c.media.VideoBps)
 }
 
@@ -125,9 +125,10 @@ func (p *Person) sendFrame(now time.Duration) {
 	c := &p.camera
 	timestamp := rtpTime(c.due, videoClock)
 	c.due += c.interval
-	key := c.keyframeWanted && now >= c.keyframeFrom
-	if key {
-		c.keyframeWanted, c.keyframeFrom = false, now+keyframeGap
+	key := c.keyframeWanted
+	c.keyframeWanted = false
+	if key && p.room.measured.contains(now) {
+		p.room.tally.Keyframes++
 	}
 	size := min(largestFrame, max(minVideoPayload, int(c.nextSize(key, p.rand.NormFloat64()))))
 	packets := (size + maxPayload - 1) / maxPayload

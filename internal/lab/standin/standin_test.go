@@ -18,6 +18,8 @@ const (
 	start   = time.Second
 	lost    = standin.Never
 	transit = 40 * ms
+	// A packet that is slower by exactly this was repaired.
+	repairRTT = 200 * ms
 )
 
 // At 25 frames a second, the 20 s that are measured hold exactly 500 frames.
@@ -55,7 +57,11 @@ func newLesson() *lesson {
 
 func (l *lesson) send(now time.Duration, video bool, payload []byte) {
 	at := now + l.delay(now)
-	l.inFlight[at] = append(l.inFlight[at], endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Video: video, Payload: bytes.Clone(payload)})
+	packet := endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Video: video, Payload: bytes.Clone(payload), RTT: repairRTT}
+	if at == now+transit+repairRTT {
+		packet.MissedAt = now + transit
+	}
+	l.inFlight[at] = append(l.inFlight[at], packet)
 }
 
 func (l *lesson) WriteVideo(now time.Duration, _ uint32, marker bool, payload []byte) {
@@ -127,10 +133,25 @@ func TestRateHoldsUnderConstantKeyframeRequests(t *testing.T) {
 	if kbps := tally.All().Kbps(); math.Abs(kbps-1500) > 45 || tally.KeyframeRequests != 400 {
 		t.Errorf("%v kbit/s, %d requests", kbps, tally.KeyframeRequests)
 	}
-	for i, frame := range l.frames {
-		if key := wire.StartsKeyframe(frame[0]); key != (i%8 == 0) { // the first frame after 300 ms
-			t.Fatalf("frame %d: keyframe %v", i, key)
+	if tally.Keyframes < 66 || tally.Keyframes > 67 { // one each 300 ms
+		t.Errorf("%d keyframes", tally.Keyframes)
+	}
+}
+
+func TestRepeatedRequestMakesOneKeyframe(t *testing.T) {
+	l := newLesson()
+	for _, after := range []time.Duration{0, 40 * ms, 290 * ms} {
+		l.script[5*time.Second+after] = l.tutor.RequestKeyframe
+	}
+	l.play()
+	keyframes := 0
+	for _, frame := range l.frames {
+		if wire.StartsKeyframe(frame[0]) {
+			keyframes++
 		}
+	}
+	if keyframes != 2 { // with the one at the start
+		t.Errorf("%d keyframes", keyframes)
 	}
 }
 
@@ -168,6 +189,18 @@ func TestSlowFrameHoldsUpThoseBehindIt(t *testing.T) {
 	tally := l.play()
 	if late := tally.All().Frames.Bad; late != 3 || tally.Frames250.Bad != 9 {
 		t.Errorf("%d late, %d at 250 ms", late, tally.Frames250.Bad)
+	}
+}
+
+func TestJitterBufferHidesARepairOnceItHasSeenAFew(t *testing.T) {
+	l := newLesson()
+	for at := 4 * time.Second; at < 20*time.Second; at += 2 * time.Second {
+		l.delayBetween(at, at+40*ms, transit+repairRTT)
+	}
+	tally := l.play()
+	unseen := int64(20 * time.Second) // the tutor never sees the student
+	if frozen, onScreen := tally.Frozen.Bad-unseen, tally.FrozenOnScreen.Bad-unseen; frozen != int64(8*240*ms) || onScreen > frozen/4 {
+		t.Errorf("frozen for %v, and %v on screen", time.Duration(frozen), time.Duration(onScreen))
 	}
 }
 

@@ -10,11 +10,11 @@ import (
 type Tally struct {
 	Viewers                       []Counts
 	TutorFrames, Frames250, Audio Share
-	Frozen                        Share // in nanoseconds
+	Frozen, FrozenOnScreen        Share // in nanoseconds
 	FrameDelay, RepairDelay       Histogram
 
-	KeyframeRequests int
-	Published        time.Duration
+	KeyframeRequests, Keyframes int
+	Published                   time.Duration
 
 	Joins, Resumes []time.Duration
 	FailedJoins    int
@@ -101,9 +101,11 @@ func (t *Tally) Merge(o *Tally) {
 	t.Frames250.merge(o.Frames250)
 	t.Audio.merge(o.Audio)
 	t.Frozen.merge(o.Frozen)
+	t.FrozenOnScreen.merge(o.FrozenOnScreen)
 	t.FrameDelay.merge(o.FrameDelay)
 	t.RepairDelay.merge(o.RepairDelay)
 	t.KeyframeRequests += o.KeyframeRequests
+	t.Keyframes += o.Keyframes
 	t.Published += o.Published
 	t.Joins = append(t.Joins, o.Joins...)
 	t.Resumes = append(t.Resumes, o.Resumes...)
@@ -146,8 +148,8 @@ func (t *Tally) addPerson(p *Person) {
 			continue
 		}
 		seen.merge(v.framesSeen)
-		frozen, of := v.frozen()
-		t.Frozen.merge(Share{int64(frozen), int64(of)})
+		t.Frozen.merge(v.frozen(&v.picture))
+		t.FrozenOnScreen.merge(v.frozen(&v.screen))
 	}
 	if seen.Frames.All > 0 {
 		t.Viewers = append(t.Viewers, seen)

@@ -21,6 +21,8 @@ type view struct {
 	chainReady      time.Duration // when the last scored frame became decodable
 	chainPath       path
 	picture, sound  playback
+	screen          playback // the picture behind a jitter buffer
+	buffer          jitterBuffer
 	framesSeen      Counts
 	lateSpans       []Span
 	pauses          []Span
@@ -34,8 +36,10 @@ type path struct{ ssrc, connection uint32 }
 
 type receivedFrame struct {
 	complete time.Duration // zero until it is
+	shown    time.Duration // when the jitter buffer would let it out
 	path     path
 	packets  uint16
+	asked    bool // for one of its packets
 }
 
 func newView(viewer, publisher *Person) *view {
@@ -47,7 +51,7 @@ func newView(viewer, publisher *Person) *view {
 		frames:     make([]receivedFrame, len(publisher.camera.log.ring)),
 		audio:      make([]time.Duration, len(publisher.microphone.log.ring)),
 		chainReady: Never, countFrom: Never, firstAudioFrame: Never,
-		picture: playback{freeze: freeze}, sound: playback{freeze: tightDeadline},
+		picture: playback{freeze: freeze}, screen: playback{freeze: freeze}, sound: playback{freeze: tightDeadline},
 	}
 }
 
@@ -79,8 +83,16 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 	if by := v.pathOf(packet); by != f.path {
 		f.path, f.packets = by, 0
 	}
+	if packet.MissedAt != 0 {
+		f.asked = true
+		v.buffer.onRepair(now, packet.RTT)
+	}
 	if f.packets++; f.packets == sent.packets {
 		f.complete = now
+		if !f.asked {
+			v.buffer.onFrame(now - sent.at)
+		}
+		f.shown = sent.at + v.buffer.delay(now)
 	}
 	v.timeRepair(now, sent.at, packet)
 }
@@ -141,6 +153,7 @@ func (v *view) scoreFrame(n uint32) {
 		v.countFrom = min(v.countFrom, sent.at)
 		if !v.overtaken(n) {
 			v.picture.play(v.chainReady, f.path)
+			v.screen.play(max(v.chainReady, f.shown), f.path)
 		}
 	}
 	if v.counted(v.countFrom).contains(sent.at) {
@@ -186,18 +199,19 @@ func (v *view) count(sent *sentFrame) {
 	}
 }
 
-// frozen is how much of the counted time passed in freezes, and that time.
-func (v *view) frozen() (frozen, of time.Duration) {
+// frozen is the share of the counted time that passed in freezes, in nanoseconds.
+func (v *view) frozen(p *playback) Share {
 	counted := v.counted(v.countFrom)
-	of = counted.overlap(counted)
-	if v.picture.first == 0 {
-		return of, of
+	all := int64(counted.overlap(counted))
+	if p.first == 0 {
+		return Share{all, all}
 	}
-	if v.picture.first > v.together().From+joinGrace {
-		frozen = counted.overlap(Span{0, v.picture.first})
+	var frozen time.Duration
+	if p.first > v.together().From+joinGrace {
+		frozen = counted.overlap(Span{0, p.first})
 	}
-	for _, s := range v.picture.stallsUntil(v.together().To) {
+	for _, s := range p.stallsUntil(v.together().To) {
 		frozen += counted.overlap(s.Span)
 	}
-	return frozen, of
+	return Share{int64(frozen), all}
 }
