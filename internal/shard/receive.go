@@ -139,6 +139,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 	if s.receiver.Newest() {
 		if s.path.Follow(p.Arrival, p.From) {
 			s.shard.count(AddressChanges)
+			s.shard.core.Overflowed(p.Arrival) // what came before the check was dropped
 		}
 		s.local = p.Local
 	}
@@ -147,6 +148,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 	switch {
 	case len(packet) > wire.MaxPacket:
 		s.shard.count(DroppedOversized)
+		s.shard.core.Overflowed(p.Arrival)
 	case kind == transport.RTP:
 		s.peer.ReceiveRTP(p.Arrival, packet)
 	default:
