@@ -9,9 +9,7 @@ package harness
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -46,6 +44,7 @@ type Cluster struct {
 	config    Config
 	temporary bool
 	cuts      *cuts
+	ports     portBlock
 	ctx       context.Context
 	cancel    context.CancelFunc
 	members   []string // of the store, as name=address
@@ -82,10 +81,12 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	for i := range c.config.Nodes {
 		c.Nodes = append(c.Nodes, &Node{Index: i, Name: fmt.Sprint("n", i), cluster: c})
 	}
-	var ports portPicker
-	for _, n := range c.Nodes {
-		if err := n.prepare(&ports); err != nil {
-			return err
+	// A proxy looks at every node's ports, so all are picked before any proxy starts.
+	for _, step := range []func(*Node) error{(*Node).pickPorts, (*Node).startProxies} {
+		for _, n := range c.Nodes {
+			if err := step(n); err != nil {
+				return err
+			}
 		}
 	}
 	const usualMembers = 3
@@ -132,6 +133,7 @@ func (c *Cluster) Close() {
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
+	c.ports.release()
 	if c.temporary {
 		_ = os.RemoveAll(c.config.Dir) // nothing depends on it
 	}
@@ -245,23 +247,4 @@ func (c *Cluster) readOwners() map[socketKey]int {
 		}
 	}
 	return ports
-}
-
-// portPicker finds ports for nodes to listen on. They lie below the range that
-// systems give to outgoing sockets, so they stay free while a node is down.
-type portPicker struct{ taken []uint16 }
-
-func (p *portPicker) pick() (netip.AddrPort, error) {
-	const lowest, span, attempts = 10_000, 22_000, 100
-	for range attempts {
-		address := netip.AddrPortFrom(loopback, lowest+rand.N[uint16](span))
-		if slices.Contains(p.taken, address.Port()) {
-			continue
-		}
-		if tcp, udp, err := listenBoth(address); err == nil {
-			p.taken = append(p.taken, address.Port())
-			return address, errors.Join(tcp.Close(), udp.Close())
-		}
-	}
-	return netip.AddrPort{}, errors.New("no free port on loopback")
 }

@@ -44,22 +44,20 @@ type Node struct {
 
 type proxied struct{ listen, advertised netip.AddrPort }
 
-func (n *Node) prepare(ports *portPicker) (err error) {
-	if n.listen, err = ports.pick(); err != nil {
-		return err
+func (n *Node) pickPorts() (err error) {
+	for _, address := range []*netip.AddrPort{&n.listen, &n.peer.listen, &n.peer.advertised, &n.store.listen, &n.store.advertised} {
+		if *address, err = n.cluster.ports.pick(); err != nil {
+			return err
+		}
 	}
 	n.URL = "http://" + n.listen.String()
-	for _, address := range []*proxied{&n.peer, &n.store} {
-		if address.listen, err = ports.pick(); err != nil {
-			return err
-		}
-		front, err := ports.pick()
-		if err != nil {
-			return err
-		}
-		address.advertised = front
+	return nil
+}
+
+func (n *Node) startProxies() error {
+	for _, address := range []proxied{n.peer, n.store} {
 		p := &proxy{node: n.Index, backend: address.listen, cuts: n.cluster.cuts, owner: n.cluster.ownerOf}
-		if err := p.start(n.cluster.ctx, front); err != nil {
+		if err := p.start(n.cluster.ctx, address.advertised); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -27,6 +28,9 @@ type process struct {
 	exited chan struct{}
 }
 
+// forking is held from a fork to its exec.
+var forking sync.Mutex
+
 // startProcess runs cmd on the given cores, or on any if there are none.
 func startProcess(cmd *exec.Cmd, cores []int) (*process, error) {
 	p := &process{cmd: cmd, exited: make(chan struct{})}
@@ -38,7 +42,9 @@ func startProcess(cmd *exec.Cmd, cores []int) (*process, error) {
 		defer close(p.exited)
 		err := confine(cmd, cores)
 		if err == nil {
+			forking.Lock()
 			err = cmd.Start()
+			forking.Unlock()
 		}
 		started <- err
 		if err == nil {
