@@ -23,6 +23,7 @@ type call struct {
 	tutor, pupil *client.Client
 	spoken       atomic.Uint32 // the number of the last packet sent
 	heard        atomic.Uint32 // the highest that the pupil got
+	longestGap   atomic.Uint32 // in packets
 }
 
 // startCall returns once the pupil hears the tutor. End the call even after an error.
@@ -58,8 +59,16 @@ func startCall(ctx context.Context, target *target, id string) (*call, error) {
 func (c *call) joinPupil(ctx context.Context) (*client.Client, error) {
 	return client.Join(ctx, client.Config{
 		URLs: c.pupilToken.URLs, Token: c.pupilToken.Token, TLS: c.target.tls,
-		OnPacket: func(p *client.Packet) { c.heard.Store(max(c.heard.Load(), binary.BigEndian.Uint32(p.Payload))) },
+		OnPacket: c.hear,
 	})
+}
+
+func (c *call) hear(p *client.Packet) {
+	n, last := binary.BigEndian.Uint32(p.Payload), c.heard.Load()
+	if n > last && last > 0 {
+		c.longestGap.Store(max(c.longestGap.Load(), n-last-1))
+	}
+	c.heard.Store(max(last, n))
 }
 
 func (c *call) speak() {

@@ -20,17 +20,16 @@ import (
 
 var (
 	duration = flag.Duration("duration", 0, "make faults for this long; the default is each kind once")
-	seed     = flag.Uint64("seed", 0, "the seed of the faults and calls; the default is a new one")
+	seed     = flag.Uint64("seed", rand.Uint64(), "the seed of the faults and calls; the default is a new one")
 	size     = flag.Int("nodes", 3, "the size of the cluster")
 )
 
 const callers, removers = 12, 2
 
+func seeded(stream int) *rand.Rand { return rand.New(rand.NewPCG(*seed, uint64(stream))) }
+
 func TestCallsUnderFaultsAreLinearizableAndRemovalsHold(t *testing.T) {
 	t.Parallel()
-	if *seed == 0 {
-		*seed = rand.Uint64()
-	}
 	t.Logf("-seed %d", *seed)
 	target := startTarget(t, *size)
 	w := newWorkload(target)
@@ -39,7 +38,7 @@ func TestCallsUnderFaultsAreLinearizableAndRemovalsHold(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	for i := range callers {
-		running.Go(func() { w.run(ctx, rand.New(rand.NewPCG(*seed, uint64(i+1)))) })
+		running.Go(func() { w.run(ctx, seeded(i)) })
 	}
 	var removals atomic.Int64
 	for range removers {
@@ -53,7 +52,7 @@ func TestCallsUnderFaultsAreLinearizableAndRemovalsHold(t *testing.T) {
 	if target.local == nil {
 		time.Sleep(*duration)
 	} else {
-		makeFaults(t, &nemesis{cluster: target.local, random: rand.New(rand.NewPCG(*seed, 0))})
+		makeFaults(t, &nemesis{cluster: target.local, random: seeded(callers)})
 	}
 	stop()
 	running.Wait()
