@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -128,7 +127,7 @@ func (n *node) fail(err error) {
 
 func (n *node) openStore(listener net.Listener) (err error) {
 	config := store.Config{
-		Name: n.Name, Members: n.members, Listener: listener, Dir: filepath.Join(n.DataDir, "store"), Keys: n.keys,
+		Name: n.Name, Members: n.members, Listener: listener, Dir: n.DataDir, Keys: n.keys,
 		External: n.StoreEndpoints, Log: n.log,
 	}
 	if len(n.members) == 0 && listener != nil {

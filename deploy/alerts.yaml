@@ -1,0 +1,76 @@
+# Example Prometheus alerts. They expect the nodes under job="brightrelay".
+groups:
+  - name: brightrelay
+    rules:
+      - alert: RelayDown
+        expr: up{job="brightrelay"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Its rooms have moved, so the cluster has less slack."
+      - alert: StoreHasNoQuorum
+        expr: max(brightrelay_store_has_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Running calls go on, but nobody can join and no room can fail over.
+      - alert: StoreMemberOut
+        expr: brightrelay_store_caught_up == 0 or brightrelay_store_has_leader == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store member on {{ $labels.instance }} is not in the quorum. Its log says what it waits for."
+      - alert: StoreUnreachable
+        expr: rate(brightrelay_store_unavailable_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to reach the store."
+      - alert: StoreNearlyFull
+        expr: brightrelay_store_size_bytes / brightrelay_store_quota_bytes > 0.7
+        labels: {severity: warning}
+        annotations:
+          summary: The store refuses writes at its quota. Delete old rooms, or shorten --room-expiry.
+      - alert: ClusterNearlyFull
+        expr: sum(brightrelay_streams) / sum(brightrelay_capacity_streams) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: New rooms will soon be refused. Add relays.
+      - alert: RoomsRefused
+        expr: increase(brightrelay_cluster_events_total{event="refused_full"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Lessons cannot start, because no relay has capacity.
+      - alert: RoomsKeepMoving
+        expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint)"}[2m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Rooms keep failing over. Look for a relay with a bad network or too little CPU.
+      - alert: ChangesStayPending
+        expr: sum(rate(brightrelay_cluster_events_total{event="changes_pending"}[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Changes wait for a relay that does not answer. If it is gone for good, forget it.
+      - alert: ShardsRunLate
+        expr: histogram_quantile(0.999, rate(brightrelay_shard_lateness_seconds_bucket[5m])) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks CPU, which delays everyone's media. Lower its --capacity."
+      - alert: KernelDropsPackets
+        expr: rate(brightrelay_socket_kernel_drops_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses packets in its receive buffers. Raise net.core.rmem_max."
+      - alert: BudgetsStarveRepair
+        expr: >-
+          sum(rate(brightrelay_nacks_refused_total{reason="budget"}[10m]))
+          / sum(rate(brightrelay_packets_resent_total[10m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Many losses go unrepaired for lack of tokens. The rooms' ratio or burst is too low for their links.
