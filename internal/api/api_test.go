@@ -102,6 +102,17 @@ func TestEveryWayOfRemovalVoidsAToken(t *testing.T) {
 	}
 }
 
+func TestALongTokenKeepsItsRoomFromExpiring(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	long, err := r.Token(t.Context(), "a", "pupil", MaxTokenTTL)
+	must(t, err)
+	must(t, errOf(r.Token(t.Context(), "a", "tutor", MaxTokenTTL/2)))
+	if record, err := r.stores.Stores[0].Get(t.Context(), "a"); err != nil || !record.Booked.Equal(long.Expires) {
+		t.Errorf("booked until %v, want %v; %v", record.Booked, long.Expires, err)
+	}
+}
+
 func TestAChangeStaysPendingUntilItIsApplied(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	for name, change := range map[string]func() error{

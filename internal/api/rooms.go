@@ -159,16 +159,25 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 	if most := int(MaxTokenTTL.Seconds()); asked.TTLSeconds < 0 || asked.TTLSeconds > most {
 		return nil, invalid("ttl_seconds", "must be from 1 to %d", most)
 	}
-	record, err := s.openRoom(r)
+	ttl := cmp.Or(time.Duration(asked.TTLSeconds)*time.Second, DefaultTokenTTL)
+	expires := time.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
+	var m room.Member
+	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+		var ok bool
+		if m, ok = record.Member(r.PathValue("member")); !ok {
+			return room.ErrNoMember
+		}
+		// The room must not expire before its lesson. For a short token, it is
+		// enough to count as a use, which costs no write in a room just made.
+		touch(record)
+		if ttl > DefaultTokenTTL && expires.After(record.Booked) {
+			record.Booked = expires
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	m, ok := record.Member(r.PathValue("member"))
-	if !ok {
-		return nil, room.ErrNoMember
-	}
-	ttl := cmp.Or(time.Duration(asked.TTLSeconds)*time.Second, DefaultTokenTTL)
-	expires := time.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
 	signed, err := s.Tokens.Sign(token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: expires})
 	return Token{Token: signed, Expires: expires, URLs: append([]string{}, s.Cluster.JoinURLs(record)...)}, err
 }

@@ -84,5 +84,5 @@ func unusedFor(r room.Room, now time.Time) time.Duration {
 
 // expired reports whether a room's record can go.
 func expired(r room.Room, now time.Time, expiry time.Duration) bool {
-	return silent(r) && (r.Closed || unusedFor(r, now) > expiry)
+	return silent(r) && (r.Closed || unusedFor(r, now) > expiry && now.After(r.Booked))
 }

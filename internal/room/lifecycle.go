@@ -17,6 +17,7 @@ func (r *Room) Reopen(now time.Time) {
 		fresh.Created = fresh.Created.Add(time.Millisecond)
 	}
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
+	r.Booked = time.Time{}
 }
 
 // Restored returns a room from a backup as it may be stored again, on no relay.
@@ -26,7 +27,7 @@ func (r *Room) Reopen(now time.Time) {
 // which outruns every move since, and every earlier restore of any backup.
 func (r Room) Restored(now time.Time) Room {
 	restored := New(r.ID, r.Created)
-	restored.Budget, restored.Used = r.Budget, now.UTC().Truncate(time.Second)
+	restored.Budget, restored.Booked, restored.Used = r.Budget, r.Booked, now.UTC().Truncate(time.Second)
 	restored.Epoch = max(min(r.Epoch, maxEpoch)+leastJump, uint64(now.UnixMilli()))
 	for _, m := range r.Members {
 		m.Incarnation = newIncarnation()

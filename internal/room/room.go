@@ -68,6 +68,8 @@ type Room struct {
 	Complained map[string]time.Time `json:"complained,omitempty"`
 	// Used is when the room was last changed, joined or left.
 	Used time.Time `json:"used,omitzero"`
+	// Booked is when the last long-lived token ends. The room is kept until then.
+	Booked time.Time `json:"booked,omitzero"`
 	// Epoch rises whenever the owner changes. It stays below 2^53, for JavaScript.
 	Epoch uint64 `json:"epoch"`
 
