@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"sync"
@@ -34,7 +33,6 @@ func Now() time.Duration { return udp.Now() }
 type Client struct {
 	config  Config
 	network Network
-	http    *http.Client
 	id      string
 	began   time.Duration
 
@@ -100,9 +98,6 @@ func New(config Config, network Network) (*Client, error) {
 	}
 	return &Client{
 		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
-		http: &http.Client{Transport: &http.Transport{
-			DialContext: network.DialContext, TLSClientConfig: config.TLS, DisableKeepAlives: true,
-		}},
 		dialler: dialler{known: slices.Clone(config.URLs)},
 		mail:    mailbox{wake: make(chan struct{}, 1)},
 		joined:  make(chan struct{}), done: make(chan struct{}),

@@ -13,8 +13,8 @@ const (
 	checkInterval = protocol.ProbeEvery
 	// coldAfter is how long a suspicion lasts before other nodes are asked.
 	coldAfter = time.Second
-	// welcomeTimeout gives up on a socket. Its rivals have long been dialled by then.
-	welcomeTimeout = 10 * time.Second
+	// welcomeTimeout gives up on a socket. It spans an election in the store.
+	welcomeTimeout = 5 * time.Second
 )
 
 var errNoWelcome = errors.New("the node did not answer")
@@ -183,17 +183,9 @@ func (d *suspicion) pong(now time.Duration, ping uint64) {
 	d.proven = d.proven || d.decisivePing != 0 && ping >= d.decisivePing
 }
 
-// redial dials a relay unless it is answering, or was tried a moment ago.
+// redial dials a node unless it has a session, or failed a moment ago.
 func (c *Client) redial(url string) bool {
-	silent := 0
-	for _, s := range c.sessions {
-		if s.url == url && s.spoke {
-			return false
-		} else if s.url == url {
-			silent++
-		}
-	}
-	if !c.dialler.allow(c.now, url, silent) {
+	if c.now < c.dialler.at(url).due || slices.ContainsFunc(c.sessions, func(s *session) bool { return s.url == url }) {
 		return false
 	}
 	c.dial(url)
@@ -220,7 +212,7 @@ const (
 	// The pause after a failure doubles between these, with each failure in a row.
 	leastPause, mostPause = 250 * time.Millisecond, 2 * time.Second
 	// soundSession is long enough that its end is news, and not a repeated failure.
-	soundSession = 5 * time.Second
+	soundSession = welcomeTimeout
 )
 
 // dialler remembers the nodes, and how soon each may be tried again.
@@ -259,17 +251,6 @@ func (d *dialler) learn(route protocol.Route) {
 			d.known = append(d.known, relay.URL)
 		}
 	}
-}
-
-// allow takes a turn to dial. Rivals come less often as they pile up, so that a
-// node that is slow from overload is not given more.
-func (d *dialler) allow(now time.Duration, url string, silent int) bool {
-	a := d.at(url)
-	if now < a.due {
-		return false
-	}
-	a.due = now + min(mostPause, protocol.RedialAfter*time.Duration(1+silent/2))
-	return true
 }
 
 func (d *dialler) failed(now time.Duration, url string, lasted time.Duration) {

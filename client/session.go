@@ -16,7 +16,6 @@ type session struct {
 	socket  *socket
 	dialled time.Duration
 
-	spoke   bool
 	relay   string // from its welcome
 	dropped bool
 	media   *connection // from its first offer
@@ -31,7 +30,7 @@ func (c *Client) dial(url string) {
 	c.sessions = append(c.sessions, s)
 	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began), Epoch: c.route.Epoch}
 	c.sockets.Go(func() {
-		err := s.socket.run(c.http, url, join, func(m protocol.Message) {
+		err := s.socket.run(c.network, c.config.TLS, url, join, func(m protocol.Message) {
 			c.mail.post(func() { s.receive(m) })
 		})
 		c.mail.post(func() { s.fail(err) })
@@ -43,10 +42,6 @@ func (s *session) receive(m protocol.Message) {
 		return
 	}
 	c := s.client
-	if !s.spoke {
-		s.spoke = true
-		c.dropIf(func(rival *session) bool { return rival.url == s.url && !rival.spoke })
-	}
 	switch m.Type {
 	case protocol.TypeRoute:
 		c.follow(*m.Route)

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -17,6 +19,8 @@ const (
 	farewellTimeout = 5 * time.Second
 	// maxUnsent is over a minute of probes. A socket that far behind is dead.
 	maxUnsent = 2048
+	// maxRivals fills the second between one attempt's SYNs.
+	maxRivals = 4
 )
 
 // socket is one WebSocket. None of its methods blocks.
@@ -38,8 +42,15 @@ func newSocket() *socket {
 }
 
 // run dials a node and hands over its messages until the connection ends.
-func (s *socket) run(client *http.Client, url string, join protocol.Join, receive func(protocol.Message)) error {
+func (s *socket) run(network Network, security *tls.Config, url string, join protocol.Join, receive func(protocol.Message)) error {
 	defer s.cancel()
+	client := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: security, DisableKeepAlives: true,
+		// The transport's own context would outlive the socket.
+		DialContext: func(_ context.Context, kind, address string) (net.Conn, error) {
+			return dialEagerly(s.ctx, network, kind, address)
+		},
+	}}
 	//nolint:bodyclose // the library owns the response
 	conn, _, err := websocket.Dial(s.ctx, join.URL(url), &websocket.DialOptions{HTTPClient: client, Subprotocols: join.Subprotocols()})
 	if err != nil {
@@ -60,6 +71,44 @@ func (s *socket) run(client *http.Client, url string, join protocol.Join, receiv
 			return err
 		}
 		receive(message)
+	}
+}
+
+// dialEagerly does not wait the second that TCP would for a lost SYN: it starts
+// rival attempts, and takes the first to end. Only TCP is raced, because a second
+// WebSocket would displace the first at the relay.
+func dialEagerly(ctx context.Context, network Network, kind, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan outcome)
+	attempt := func() {
+		conn, err := network.DialContext(ctx, kind, address)
+		select {
+		case first <- outcome{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+	// Each attempt goes on resending by itself, so a few cover all later times too.
+	rival := time.NewTicker(protocol.RedialAfter / 2)
+	defer rival.Stop()
+	for attempts := 0; ; attempts++ {
+		if attempts < maxRivals {
+			go attempt()
+		}
+		select {
+		case result := <-first:
+			return result.conn, result.err
+		case <-rival.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }
 

@@ -28,16 +28,13 @@ type leg struct {
 
 // DialContext makes the person a client.Network whose signalling crosses their link.
 func (p *person) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
 	relays := p.lesson.worker.run.relays
 	node := relays.at(address)
-	return link.Shape(conn, link.Path{
+	path := link.Path{
 		Access: p.access, Clock: client.Now,
 		Cut: func() (up, down bool) { return relays.deaf(node), relays.mute(node) },
-	}), nil
+	}
+	return link.Dial(ctx, path, func() (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
 }
 
 // Open is the other half of a client.Network.

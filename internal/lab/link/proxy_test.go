@@ -24,9 +24,9 @@ func TestShapedConnectionDelaysCutsAndCloses(t *testing.T) {
 		since := func() time.Duration { return time.Since(start) }
 		near, far := net.Pipe()
 		config := Config{Delay: 20 * ms}
-		conn := Shape(near, Path{Access: NewAccess(config, config, 1, 0), Clock: since, Cut: func() (up, down bool) {
+		conn := must(Dial(t.Context(), Path{Access: NewAccess(config, config, 1, 0), Clock: since, Cut: func() (up, down bool) {
 			return since() >= time.Second && since() < 2*time.Second, false
-		}})
+		}}, func() (net.Conn, error) { return near, nil }))
 		expect := func(at time.Duration, want string) {
 			t.Helper()
 			buffer := make([]byte, 10)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync"
@@ -45,12 +46,24 @@ func (p Path) cut() (up, down bool) {
 	return p.Cut()
 }
 
-// Shape returns the person's end of a TCP connection that crosses the path before
-// it reaches relay. Closing it closes relay, once the close has crossed too.
-func Shape(relay net.Conn, path Path) net.Conn {
+// Dial returns the person's end of a TCP connection that crosses the path. It
+// calls dial for the relay's end once the handshake has crossed, so the relay never
+// hears of an attempt that was given up before then.
+func Dial(ctx context.Context, path Path, dial func() (net.Conn, error)) (net.Conn, error) {
+	s := newSplice(path)
+	stopWatching := context.AfterFunc(ctx, s.end)
+	s.wait(func() bool { return s.tcp.Up.acked > 0 })
+	if !stopWatching() {
+		return nil, ctx.Err()
+	}
+	relay, err := dial()
+	if err != nil {
+		s.end()
+		return nil, err
+	}
 	outer, inner := net.Pipe()
-	go Splice(inner, relay, path)
-	return shapedConn{outer, relay}
+	go s.carry(inner, relay)
+	return shapedConn{outer, relay}, nil
 }
 
 type shapedConn struct {
@@ -63,13 +76,20 @@ func (c shapedConn) RemoteAddr() net.Addr { return c.relay.RemoteAddr() }
 
 // Splice carries bytes between two connections as TCP would over the path, until
 // one end closes. It then closes both, and returns.
-func Splice(person, relay net.Conn, path Path) {
+func Splice(person, relay net.Conn, path Path) { newSplice(path).carry(person, relay) }
+
+func newSplice(path Path) *splice {
 	s := &splice{path: path, tcp: NewTCP(path.now(), path.Access)}
 	s.changed = sync.NewCond(&s.mu)
 	s.mu.Lock()
 	s.timer = time.AfterFunc(0, func() { s.update(func(time.Duration) {}) })
 	s.mu.Unlock()
+	return s
+}
 
+func (s *splice) end() { s.update(func(time.Duration) { s.ended = true }) }
+
+func (s *splice) carry(person, relay net.Conn) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.fill(s.tcp.Up, person) })
 	workers.Go(func() { s.fill(s.tcp.Down, relay) })
@@ -149,5 +169,5 @@ func (s *splice) drain(stream *Stream, to io.Writer) {
 			_, _ = to.Write(data)
 		}
 	}
-	s.update(func(time.Duration) { s.ended = true })
+	s.end()
 }
