@@ -67,6 +67,8 @@ export function firefox() {
       "media.navigator.streams.fake": true,
       "media.navigator.permission.disabled": true,
       "media.peerconnection.ice.loopback": true,
+      "permissions.default.camera": 1, // loopback candidates also need a granted permission
+      "permissions.default.microphone": 1,
       "media.autoplay.default": 0,
     },
   });
