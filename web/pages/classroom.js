@@ -41,13 +41,6 @@ function showStatus() {
   if (status.textContent !== text) status.textContent = text; // or screen readers repeat it
 }
 
-/** @param {Tile | undefined} tile */
-function play(tile) {
-  tile?.play().catch((error) => {
-    if (error.name === "NotAllowedError") sound.hidden = false;
-  });
-}
-
 /** Trades the invitation that `brightrelay dev` prints for a member of this tab's own. */
 async function acceptInvite() {
   const body = JSON.stringify({ invite: link.get("invite"), name: find("#name", HTMLInputElement).value.trim() });
@@ -64,7 +57,6 @@ function linkedMember() {
 async function join() {
   document.body.dataset.view = "lesson";
   grid.add(myTile);
-  play(myTile);
   try {
     const { token, urls } = link.has("invite") ? await acceptInvite() : linkedMember();
     await lesson.join({ url: urls, token });
@@ -78,7 +70,7 @@ async function join() {
 lesson.on("joined", (person) => grid.add(new Tile(person)));
 lesson.on("left", (person) => grid.remove(person));
 lesson.on("changed", (person) => (person.self && !grid.tiles.has(person) ? myTile.update() : grid.update(person)));
-lesson.on("track", ({ person }) => play(person.self ? myTile : grid.tiles.get(person)));
+lesson.on("soundblocked", () => (sound.hidden = false));
 lesson.on("ended", ({ code }) => showEnding(code));
 lesson.on("quality", ({ level }) => (poorLink = level === "poor"));
 lesson.on("state", (state) => {
@@ -98,7 +90,7 @@ find("#leave", HTMLElement).addEventListener("click", () => {
 });
 sound.addEventListener("click", () => {
   sound.hidden = true;
-  grid.tiles.forEach(play);
+  lesson.playSound();
 });
 find("#rejoin", HTMLElement).addEventListener("click", () => location.reload());
 addEventListener("hashchange", () => location.reload());

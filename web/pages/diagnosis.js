@@ -34,6 +34,7 @@ export function diagnose(person, everyone, maxAgeMs) {
   /** @type {Incident[]} */
   const incidents = [];
   const others = everyone.filter((other) => other !== person);
+  const joins = everyone.flatMap(({ samples }) => samples?.slice(0, 1).map(timeOf) ?? []);
   let previous = Infinity;
   for (const sample of person.samples ?? []) {
     const time = timeOf(sample);
@@ -41,7 +42,7 @@ export function diagnose(person, everyone, maxAgeMs) {
       incidents.unshift({ cause: "away", from: previous, to: time, text: "Not connected." });
     }
     previous = time;
-    for (const found of [receiving(sample, others, maxAgeMs), sending(sample)]) {
+    for (const found of [receiving(sample, others, joins, maxAgeMs), sending(sample)]) {
       if (!found) continue;
       const [cause, text] = found;
       const open = incidents.find((incident) => incident.cause === cause && time - incident.to <= SAME_INCIDENT_MS);
@@ -55,16 +56,19 @@ export function diagnose(person, everyone, maxAgeMs) {
 /**
  * @param {Sample} sample
  * @param {PersonStats[]} others
+ * @param {number[]} joins when each person's samples begin
  * @param {number} maxAgeMs
  * @returns {[string, string] | undefined}
  */
-function receiving(sample, others, maxAgeMs) {
+function receiving(sample, others, joins, maxAgeMs) {
   if (sample.paused_streams > 0) {
     return ["paused", `Their link carried only ${rate(sample.estimate_bps)}, so video was paused to keep the sound.`];
   }
   const queue = sample.queue_delay_ms + sample.pacer_delay_ms;
   if (queue >= LONG_QUEUE_MS) return ["queue", `Their link was full: packets waited ${queue} ms.`];
-  if (sample.keyframe_requests === 0) return undefined;
+  if (sample.keyframe_requests === 0 || joins.some((at) => Math.abs(timeOf(sample) - at) < SAME_INCIDENT_MS / 2)) {
+    return undefined; // every join asks for keyframes
+  }
 
   const froze = "The picture froze until a keyframe:";
   if (sample.refusals > 0 && sample.token_bytes < EMPTY_BUCKET_BYTES) {
@@ -83,7 +87,7 @@ function receiving(sample, others, maxAgeMs) {
   if (sample.loss >= HEAVY_LOSS || sample.refusals > 0) {
     return ["loss", `${froze} their link lost ${percent(sample.loss)} of packets, and not all were repaired in time.`];
   }
-  return undefined; // someone joined, or turned a camera on
+  return undefined; // someone turned a camera on
 }
 
 /**

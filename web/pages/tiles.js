@@ -5,15 +5,14 @@ import { find } from "./dom.js";
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
 
-/** One person's picture, sound and name. */
+/** One person's picture and name. */
 export class Tile {
   root = find(".tile", HTMLElement, document.importNode(find("#tile", HTMLTemplateElement).content, true));
-  #video = find("video", HTMLVideoElement, this.root);
-  #audio = find("audio", HTMLAudioElement, this.root);
 
   /** @param {Person} person */
   constructor(person) {
     this.person = person;
+    this.root.prepend(person.video);
     this.update();
   }
 
@@ -30,21 +29,6 @@ export class Tile {
     part(".cover").hidden = !videoMuted && !videoPaused;
     part(".reason").textContent = videoMuted ? "Camera off" : "Video paused: your connection is slow";
   }
-
-  /** Rejects if the browser wants a tap before it plays sound. */
-  play() {
-    return Promise.all([play(this.#video, this.person.video), play(this.#audio, this.person.audio)]);
-  }
-}
-
-/**
- * @param {HTMLMediaElement} element
- * @param {MediaStream} stream
- */
-async function play(element, stream) {
-  if (stream.getTracks().length === 0) return; // an element that waits for one holds up the page's load
-  element.srcObject ??= stream;
-  await element.play();
 }
 
 /** Lays out the tiles. A shared screen, or a tile that was tapped, is shown large. */

@@ -70,7 +70,7 @@ export class Lesson extends Emitter {
 
   /** Everyone else. */
   get people() {
-    return [...this.#people.others.values()];
+    return this.#people.others;
   }
 
   /** The id of the relay that carries the lesson now. */
@@ -138,6 +138,11 @@ export class Lesson extends Emitter {
    */
   setScreen(source) {
     return this.#set(this.#screen, source);
+  }
+
+  /** Call it from a click, after a `soundblocked` event. */
+  playSound() {
+    this.#people.play();
   }
 
   /** The browser's own statistics for the present relay. They start again after a failover. */

@@ -1,16 +1,18 @@
+import { Player } from "./player.js";
+
 /** @import { Session } from "./session.js" */
 /** @import { Tracks } from "./connection.js" */
 /** @import { MediaState } from "./protocol.js" */
 
 /**
- * Someone in the lesson. The object and its two streams stay the same until they leave.
+ * Someone in the lesson. The object and its elements stay the same until they leave.
  * @typedef {object} Person
  * @property {string} id the member id
  * @property {string} name text, never markup
  * @property {"tutor" | "student"} role
  * @property {boolean} self
- * @property {MediaStream} video for a muted video element
- * @property {MediaStream} audio for an audio element; empty for yourself
+ * @property {HTMLVideoElement} video their picture: put it in your page
+ * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
  * @property {boolean} audioMuted
  * @property {boolean} videoMuted
  * @property {boolean} screen the video is a shared screen
@@ -23,8 +25,10 @@
  * @property {Person} joined someone else came, or was there already
  * @property {Person} left
  * @property {Person} changed one of a person's fields did, or one of yours
- * @property {{person: Person, track: MediaStreamTrack}} track a person's stream has a new track
+ * @property {{person: Person, track: MediaStreamTrack}} track a person has a new track
+ * @property {Person} soundblocked the browser plays no sound until a click calls `playSound`
  */
+/** @typedef {<Name extends keyof PeopleEvents>(name: Name, detail: PeopleEvents[Name]) => void} Emit */
 
 /** After a cold failover, the others need a moment to find the new relay. */
 const REJOIN_GRACE_MS = 5000;
@@ -33,24 +37,78 @@ const SPEAKING_LEVEL = 0.02;
 /** Bridges the gaps between words. */
 const SPEAKING_HOLD_MS = 600;
 
+/** A Person, and what plays them. */
+class Seat {
+  // Audio has an element of its own: a video element plays no sound until it has a picture.
+  audio = new Player("audio", () => this.#emit("soundblocked", this.person));
+  video = new Player("video");
+  #spokeAt = -Infinity;
+  #emit;
+
+  /**
+   * @param {Partial<Person>} fields
+   * @param {Emit} emit
+   */
+  constructor(fields, emit) {
+    this.#emit = emit;
+    /** @type {Person} */
+    this.person = {
+      id: "", name: "", role: "student", self: false, video: this.video.element, audio: this.audio.element,
+      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false, ...fields,
+    };
+  }
+
+  /** @param {Partial<Person>} fields */
+  change(fields) {
+    if (Object.entries(fields).every(([key, value]) => Reflect.get(this.person, key) === value)) return;
+    this.#emit("changed", Object.assign(this.person, fields));
+  }
+
+  /**
+   * @param {"audio" | "video"} kind
+   * @param {MediaStreamTrack | null} track
+   */
+  setTrack(kind, track) {
+    if (this[kind].track === track) return;
+    this[kind].set(track);
+    if (track) this.#emit("track", { person: this.person, track });
+  }
+
+  /**
+   * @param {RTCRtpReceiver | undefined} audio
+   * @param {number} now
+   */
+  speaking(audio, now) {
+    const [latest] = audio?.getSynchronizationSources() ?? [];
+    if ((latest?.audioLevel ?? 0) >= SPEAKING_LEVEL) this.#spokeAt = now;
+    return now - this.#spokeAt < SPEAKING_HOLD_MS;
+  }
+}
+
 /** Turns the owner's roster and receivers into Persons, and hides that the owner changes. */
 export class People {
-  /** @type {Map<string, Person>} everyone else, by member id */
-  others = new Map();
-  me = newPerson("", true);
-
+  /** @type {Map<string, Seat>} everyone else, by member id */
+  #others = new Map();
+  #me;
   /** @type {Session | undefined} */
   #owner;
   /** @type {Set<string>} those who have not yet appeared on the present owner */
   #awaited = new Set();
   #awaitedUntil = 0;
-  /** @type {WeakMap<Person, number>} */
-  #spokeAt = new WeakMap();
   #emit;
 
-  /** @param {<Name extends keyof PeopleEvents>(name: Name, detail: PeopleEvents[Name]) => void} emit */
+  /** @param {Emit} emit */
   constructor(emit) {
     this.#emit = emit;
+    this.#me = new Seat({ self: true }, emit);
+  }
+
+  get me() {
+    return this.#me.person;
+  }
+
+  get others() {
+    return [...this.#others.values()].map(({ person }) => person);
   }
 
   /**
@@ -61,30 +119,26 @@ export class People {
     const now = performance.now();
     if (owner !== this.#owner) {
       this.#owner = owner;
-      this.#awaited = new Set(this.others.keys());
+      this.#awaited = new Set(this.#others.keys());
       this.#awaitedUntil = now + REJOIN_GRACE_MS;
     }
-    for (const { member, name = "", role, state = {} } of owner.roster) {
-      this.#awaited.delete(member);
-      if (member === myID) {
-        this.#change(this.me, { id: member, name, role });
-        continue;
-      }
-      const known = this.others.get(member);
-      const fields = { name, role, ...stateFields(state), videoPaused: owner.paused.has(member) };
-      const person = known ?? { ...newPerson(member, false), ...fields };
-      if (!known) {
-        this.others.set(member, person);
-        this.#emit("joined", person);
-      }
-      const { audio, video } = owner.connection?.receivers.get(member) ?? {};
-      this.#change(person, { ...fields, speaking: !fields.audioMuted && this.#speaking(person, audio, now) });
-      if (audio) this.#setTrack(person, person.audio, audio.track);
-      if (video) this.#setTrack(person, person.video, video.track);
-    }
-    for (const id of this.others.keys()) {
+    for (const id of this.#others.keys()) {
       const awaited = this.#awaited.has(id) && now < this.#awaitedUntil;
       if (!awaited && !owner.roster.some(({ member }) => member === id)) this.#remove(id);
+    }
+    for (const { member: id, name = "", role, state = {} } of owner.roster) {
+      this.#awaited.delete(id);
+      if (id === myID) {
+        this.#me.change({ id, name, role });
+        continue;
+      }
+      const fields = { id, name, role, ...stateFields(state), videoPaused: owner.paused.has(id) };
+      const seat = this.#others.get(id) ?? this.#add(fields);
+      const { audio, video } = owner.connection?.receivers.get(id) ?? {};
+      seat.change({ ...fields, speaking: !fields.audioMuted && seat.speaking(audio, now) });
+      // A track that is not theirs any more may be handed to someone else.
+      seat.setTrack("audio", audio?.track ?? null);
+      if (video || seat.video.track?.readyState === "live") seat.setTrack("video", video?.track ?? null);
     }
   }
 
@@ -93,73 +147,38 @@ export class People {
    * @param {MediaState} state
    */
   updateMe(tracks, state) {
-    this.#setTrack(this.me, this.me.video, tracks.video);
-    this.#change(this.me, stateFields(state));
+    this.#me.setTrack("video", tracks.video);
+    this.#me.change(stateFields(state));
+  }
+
+  play() {
+    for (const seat of this.#others.values()) for (const player of [seat.audio, seat.video]) player.play();
   }
 
   clear() {
-    for (const id of this.others.keys()) this.#remove(id);
+    for (const id of this.#others.keys()) this.#remove(id);
+  }
+
+  /** @param {Partial<Person> & {id: string}} fields */
+  #add(fields) {
+    const seat = new Seat(fields, this.#emit);
+    this.#others.set(fields.id, seat);
+    this.#emit("joined", seat.person);
+    return seat;
   }
 
   /** @param {string} id */
   #remove(id) {
-    const person = this.others.get(id);
-    if (!person) return;
-    this.others.delete(id);
-    // The relay hands these tracks to the next person who joins.
-    this.#setTrack(person, person.audio, null);
-    this.#setTrack(person, person.video, null);
-    this.#emit("left", person);
-  }
-
-  /**
-   * @param {Person} person
-   * @param {Partial<Person>} fields
-   */
-  #change(person, fields) {
-    if (Object.entries(fields).every(([key, value]) => Reflect.get(person, key) === value)) return;
-    this.#emit("changed", Object.assign(person, fields));
-  }
-
-  /**
-   * @param {Person} person
-   * @param {MediaStream} stream
-   * @param {MediaStreamTrack | null} track
-   */
-  #setTrack(person, stream, track) {
-    const [old = null] = stream.getTracks();
-    if (old === track) return;
-    if (track) stream.addTrack(track); // first: an element stops playing a stream that was once empty
-    if (old) stream.removeTrack(old);
-    if (track) this.#emit("track", { person, track });
-  }
-
-  /**
-   * @param {Person} person
-   * @param {RTCRtpReceiver | undefined} audio
-   * @param {number} now
-   */
-  #speaking(person, audio, now) {
-    const [latest] = audio?.getSynchronizationSources() ?? [];
-    if ((latest?.audioLevel ?? 0) >= SPEAKING_LEVEL) this.#spokeAt.set(person, now);
-    return now - (this.#spokeAt.get(person) ?? -Infinity) < SPEAKING_HOLD_MS;
+    const seat = this.#others.get(id);
+    if (!seat) return;
+    this.#others.delete(id);
+    seat.setTrack("audio", null);
+    seat.setTrack("video", null);
+    this.#emit("left", seat.person);
   }
 }
 
 /** @param {MediaState} state */
 function stateFields({ audio_muted = false, video_muted = false, screen = false }) {
   return { audioMuted: audio_muted, videoMuted: video_muted, screen };
-}
-
-/**
- * Audio has a stream of its own, since an element plays nothing of a stream whose video has no frame yet.
- * @param {string} id
- * @param {boolean} self
- * @returns {Person}
- */
-function newPerson(id, self) {
-  return {
-    id, self, name: "", role: "student", video: new MediaStream(), audio: new MediaStream(),
-    audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false,
-  };
 }

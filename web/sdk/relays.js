@@ -204,6 +204,7 @@ export class Relays {
         this.member = message.member;
         for (const other of this.#sessions) if (other !== session && other.relay === message.relay) this.#drop(other);
         session.send({ type: "state", state: this.#state });
+        if (!this.owner) this.#giveOwnerAFreshStart(session);
         break;
       case "token":
         this.#token = message.token;
@@ -221,6 +222,22 @@ export class Relays {
       }
     }
     this.#reconcile();
+  }
+
+  /**
+   * The standby's welcome may mark the end of our own outage. Earlier tries at
+   * the owner then prove nothing, and sit in TCP's back-off.
+   * @param {Session} welcomed
+   */
+  #giveOwnerAFreshStart(welcomed) {
+    if (!this.#route || welcomed.relay === this.#route.owner.id) return;
+    const now = performance.now();
+    const url = this.#nodes.learn(this.#route.owner.url);
+    this.#ownerlessSince = now;
+    this.#nodes.succeeded(url);
+    for (const session of this.#sessions) {
+      if (session.url === url && !session.relay && now - session.since >= SEARCH_EVERY_MS) this.#drop(session);
+    }
   }
 
   /** @param {Route} route */

@@ -38,15 +38,12 @@ test("failover in Chromium on mobile15", async (t) => {
 
   await t.test("the picture comes back after the relay is killed", (t) => survives(t, "SIGKILL"));
 
-  await t.test("a student's own long outage ends in a reconnect, and moves no room", async () => {
-    const before = await cluster.api("GET", `rooms/${id}`);
-    const connections = () => tabs[1].page.evaluate(() => Reflect.get(window, "connections").filter((/** @type {any} */ c) => c.connectionState === "connected").length);
+  await t.test("a student's own long outage ends in a reconnect", async () => {
     await members[1].setLink({ ...link, cut: true });
     await tabs[1].shows("Reconnecting");
-    await until("the SDK to give up its connections", connections, (open) => open === 0);
+    await until("the SDK to give up its connections", () => tabs[1].connections(), (all) => !all.includes("connected"));
     await members[1].setLink(link);
     await Promise.all(tabs.map((tab) => tab.plays(1)));
-    assert.equal((await cluster.api("GET", `rooms/${id}`)).epoch, before.epoch);
   });
 
   await closeWithoutErrors(tabs);

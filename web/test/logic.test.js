@@ -52,7 +52,7 @@ function person(id, changes) {
   return { id, name: id, role: "student", connected: true, samples };
 }
 
-test("a freeze is put down to its cause", () => {
+test("a freeze is put down to its cause, and a join's keyframe is none", () => {
   /** @type {[Partial<Sample>, Partial<Sample>, string[]][]} the student, the tutor, the causes */
   const cases = [
     [{ loss: 0.15, resends: 40 }, {}, []],
@@ -66,7 +66,7 @@ test("a freeze is put down to its cause", () => {
     [{ uplink_estimate_bps: 300_000 }, {}, ["uplink"]],
   ];
   for (const [theirs, tutors, causes] of cases) {
-    const everyone = [person("student", [{}, theirs, theirs, {}]), person("tutor", [{}, tutors, tutors, {}])];
+    const everyone = [person("student", [{ keyframe_requests: 1, loss: 0.3 }, {}, {}, theirs, theirs, {}]), person("tutor", [{}, {}, {}, tutors, tutors, {}])];
     assert.deepEqual(diagnose(everyone[0], everyone, 400).map(({ cause }) => cause), causes);
   }
 });

@@ -22,6 +22,8 @@ async function encodeKeyframe() {
 
 test("repair in Chromium", async (t) => {
   const cluster = await clusterFor(t);
+  // With nowhere to move to, a stall on a busy machine cannot restart the streams under test.
+  for (const { id } of cluster.info.nodes.slice(1)) await cluster.api("PUT", `relays/${id}/drain`);
   const browser = await browserFor(t, chromium({ busyWidth: 320 }));
 
   await t.test("three tabs on a lossy link play, and the estimate follows the link's capacity", async () => {
@@ -53,21 +55,21 @@ test("repair in Chromium", async (t) => {
     const video = async () => (await tab.stats("inbound-rtp", "video"))[0] ?? {};
     await until("the first frames", video, ({ framesDecoded }) => framesDecoded > 30);
 
+    const connections = await tab.connections();
     await viewer.setLink({ ...link, downBps: 100_000 });
     await tab.shows("Video paused");
-    const before = { published: await cluster.rig("/published"), ...(await video()) };
-    /** @type {Record<string, any>} */
-    let paused = {};
+    const [published, before] = [await cluster.rig("/published"), await video()];
+    let paused = before;
     const missed = async () => {
       paused = await video();
-      return (await cluster.rig("/published")) - before.published - (paused.packetsReceived - Reflect.get(before, "packetsReceived"));
+      return (await cluster.rig("/published")) - published - (paused.packetsReceived - before.packetsReceived);
     };
     await until("40,000 packets to be held back", missed, (packets) => packets >= 40_000, 2 * PATIENCE_MS);
 
     await viewer.setLink(link);
     const resumed = await until("frames after the pause", video, ({ framesDecoded }) => framesDecoded > paused.framesDecoded + 30);
-    assert.equal(resumed.ssrc, Reflect.get(before, "ssrc"));
-    assert.equal(await tab.page.evaluate(() => Reflect.get(window, "connections").length), 2, "it had to reconnect");
+    assert.equal(resumed.ssrc, before.ssrc);
+    assert.deepEqual(await tab.connections(), connections, "it had to reconnect");
     await closeWithoutErrors([tab]);
   });
 });

@@ -113,7 +113,7 @@ test("the packed SDK on another origin", async (t) => {
   });
 
   await t.test("a screen takes the camera's place, and gives it back", async () => {
-    const sent = (/** @type {Lesson} */ lesson) => lesson.me.video.getTracks()[0].contentHint;
+    const sent = (/** @type {Lesson} */ lesson) => /** @type {MediaStream} */ (lesson.me.video.srcObject).getTracks()[0].contentHint;
     await within(ada, (lesson) => lesson.setScreen(true));
     assert.equal(await within(ada, sent), "detail");
     await until("the screen", adaToBo, ({ screen }) => screen);

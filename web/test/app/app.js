@@ -6,11 +6,7 @@ import { Lesson } from "@brightbay/brightrelay";
 async function enter(options) {
   const lesson = new Lesson();
   Object.assign(window, { lesson });
-  lesson.on("joined", (person) => {
-    const video = Object.assign(document.createElement("video"), { srcObject: person.video, autoplay: true, muted: true });
-    const audio = Object.assign(document.createElement("audio"), { srcObject: person.audio, autoplay: true });
-    document.body.append(video, audio, `joined ${person.name}; `);
-  });
+  lesson.on("joined", (person) => document.body.append(person.video, `joined ${person.name}; `));
   lesson.on("left", (person) => document.body.append(`left ${person.name}; `));
   lesson.on("quality", ({ level }) => document.body.append(`quality ${level}; `));
   lesson.on("ended", ({ code }) => document.body.append(`ended ${code}; `));

@@ -4,9 +4,15 @@ import { until } from "./support.js";
 /** @import { Member } from "./cluster.js" */
 /** @typedef {Record<string, any>} Stats */
 
-/** Runs before a page's own code, so that tests can read its connections. */
+/** Runs before a page's own code, so that tests can read its connections and media elements. */
 function recordConnections() {
   const connections = Object.assign(window, { connections: /** @type {RTCPeerConnection[]} */ ([]) }).connections;
+  const elements = Object.assign(window, { elements: new Set() }).elements;
+  const { play } = HTMLMediaElement.prototype;
+  HTMLMediaElement.prototype.play = function () {
+    elements.add(this);
+    return play.call(this);
+  };
   window.RTCPeerConnection = class extends RTCPeerConnection {
     /** @param {RTCConfiguration} [config] */
     constructor(config) {
@@ -14,6 +20,27 @@ function recordConnections() {
       connections.push(this);
     }
   };
+}
+
+/** Runs in a page. Counts the others' elements that present a picture, or play sound, within a second. */
+async function playingElements() {
+  /** @type {RTCPeerConnection[]} */
+  const connections = Reflect.get(window, "connections");
+  const open = connections.filter(({ connectionState }) => connectionState === "connected");
+  const received = open.flatMap((connection) => connection.getReceivers()).map(({ track }) => track);
+  const playing = { audio: 0, video: 0 };
+  await Promise.all([.../** @type {Set<HTMLMediaElement>} */ (Reflect.get(window, "elements"))].map(async (element) => {
+    const [track] = /** @type {MediaStream | null} */ (element.srcObject)?.getTracks() ?? [];
+    if (!received.includes(track)) return;
+    const isVideo = element instanceof HTMLVideoElement;
+    const advanced = await new Promise((resolve) => {
+      if (isVideo) element.requestVideoFrameCallback(() => resolve(true));
+      else element.addEventListener("timeupdate", () => resolve(!element.paused), { once: true });
+      setTimeout(resolve, 1000, false);
+    });
+    if (advanced) playing[isVideo ? "video" : "audio"]++;
+  }));
+  return playing;
 }
 
 /** A page in a window of its own, seen from outside. */
@@ -48,7 +75,10 @@ export class Tab {
   /** @param {Page} page */
   constructor(page) {
     this.page = page;
-    page.on("pageerror", (error) => this.errors.push(String(error)));
+    page.on("pageerror", (error) => {
+      // Firefox logs each WebSocket that fails or is cut as if it were an exception.
+      if (!/connection to (the server at )?ws:/.test(String(error))) this.errors.push(String(error));
+    });
   }
 
   /** @param {string} selector */
@@ -79,10 +109,14 @@ export class Tab {
     return all.filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
   }
 
+  /** The state of every connection that the page has made. */
+  connections() {
+    return this.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.connectionState));
+  }
+
   /** Waits until the sessions with the owner and the standby are both connected. */
   isWarm() {
-    const count = () => Reflect.get(window, "connections").filter((/** @type {any} */ c) => c.connectionState === "connected").length;
-    return until("a warm standby", () => this.page.evaluate(count), (connected) => connected === 2);
+    return until("a warm standby", () => this.connections(), (all) => all.filter((state) => state === "connected").length === 2);
   }
 
   /**
@@ -101,6 +135,7 @@ export class Tab {
       await until(`${field} of ${others} ${kind} streams`, gains, (all) => all.filter((gain) => gain >= enough).length >= others);
     };
     await Promise.all([advances("video", "framesDecoded", 5), advances("audio", "packetsReceived", 25)]);
+    await until("the elements to play", () => this.page.evaluate(playingElements), ({ audio, video }) => Math.min(audio, video) >= others);
   }
 
   /**
@@ -112,13 +147,9 @@ export class Tab {
       const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
       const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
       videos.forEach((video, i) => {
-        /** @type {number | undefined} */
-        let last;
-        video.requestVideoFrameCallback(function presented(_, { rtpTimestamp = last }) {
-          // A new connection's timestamps start at random, so they jump by more than a minute.
-          const jumped = last !== undefined && Math.abs(((rtpTimestamp ?? 0) - last) | 0) > 60 * 90_000;
-          last = rtpTimestamp;
-          if (jumped) back[i] = Date.now();
+        const old = video.srcObject;
+        video.requestVideoFrameCallback(function presented() {
+          if (video.srcObject !== old) back[i] = Date.now();
           else video.requestVideoFrameCallback(presented);
         });
       });

@@ -1,0 +1,48 @@
+/**
+ * Keeps a media element playing one track after another.
+ *
+ * Each track gets a new MediaStream. Changing the tracks of a stream that is
+ * already attached leaves Chromium silent, and at times freezes Firefox.
+ * @template {"audio" | "video"} Kind
+ */
+export class Player {
+  /** @type {MediaStreamTrack | null} */
+  track = null;
+  #onBlocked;
+
+  /**
+   * @param {Kind} kind
+   * @param {() => void} [onBlocked] the browser wants a click before it plays
+   */
+  constructor(kind, onBlocked) {
+    this.#onBlocked = onBlocked;
+    this.element = document.createElement(kind);
+    if (this.element instanceof HTMLVideoElement) {
+      Object.assign(this.element, { muted: true, playsInline: true });
+      // A browser pauses an element that is taken out of the page, as frameworks do.
+      this.element.addEventListener("pause", () => this.play());
+    }
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  set(track) {
+    this.track = track;
+    const attach = () => {
+      if (track !== this.track) return;
+      this.element.srcObject = track && new MediaStream([track]);
+      this.play();
+    };
+    // The old relay's last picture stays until the new relay sends.
+    const keepPicture = track?.kind === "video" && track.muted && this.element.srcObject;
+    if (keepPicture) track.addEventListener("unmute", attach, { once: true });
+    else attach();
+  }
+
+  play() {
+    const stream = /** @type {MediaStream | null} */ (this.element.srcObject);
+    if (!stream?.active) return;
+    this.element.play().catch((error) => {
+      if (error.name === "NotAllowedError") this.#onBlocked?.(); // any other is a newer track cutting in
+    });
+  }
+}
