@@ -32,10 +32,36 @@ a6a4563, with and without the change, gave late audio of 3.54% and 3.58% on `mob
 0.27% on `wifi8_down` (without it first).
 
 Pacing stays even because the scenario format defines it so, and the figures of other relays were taken that
-way. It is the largest difference that remains, and only the browser tests cover it.
+way. It is the largest difference that remains, and it flatters the relay: with Chromium's 40 ms burst allowance,
+`sim lossy --seeds 6` went from 4.99% to 6.72% late frames on `mobile15_both`, and from 0.029% to 0.073% on
+`wifi8_both`.
 
 Chromium stamps an audio resend with a new send time, under the same SRTP index. With GCM that leaks the
 authentication key, and this stack is also the public Go client's. So it repeats the first bytes exactly.
+
+## Whole calls against Chromium
+
+The first comparison through the same links agreed on undecoded frames, but the stand-ins froze three to
+twelve times as much, and showed two to three times the keyframes. Even pacing was suspected for the keyframes.
+It was not the cause: bursts raised the count. The causes were these (fixed in b1cd39f):
+
+- `keyframes_per_min` counts requests, and the relay repeats each one on a lossy link. The browser counts keyframes.
+- The stand-in put a request off for 300 ms where Chromium ignores it, so a repeat could make a second keyframe.
+- `frozen` is taken where frames become decodable. A browser takes it behind a jitter buffer.
+
+Both fields keep their defined meanings. `keyframes_made_per_min` and `frozen_on_screen` were added beside them.
+The jitter buffer follows the outline of libwebrtc's, with no constant fitted to these figures.
+
+`npm run measure -- links --runs 2 --seed 2` at b1cd39f, reading the two new fields: two Chromium pairs a row for
+60 s, with the stand-ins of `sim lossy` in brackets. The tool warned that a tab reconnected during the run.
+
+| | undecoded (late) frames, % | frozen, % | keyframes a minute |
+| --- | --- | --- | --- |
+| `wifi2_both` | 0.08 (0) | 0 (0) | 0 (0) |
+| `wifi8_down` | 0.19 (0) | 0.53 (0.37) | 0.3 (0.2) |
+| `wifi8_both` | 0.22 (0.06) | 0.42 (0.79) | 0.3 (0.6) |
+| `mobile15_down` | 1.79 (2.14) | 3.48 (2.72) | 21 (19.2) |
+| `mobile15_both` | 5.58 (4.9) | 6.81 (5.26) | 31 (28.3) |
 
 ## Scoring
 
@@ -49,5 +75,3 @@ authentication key, and this stack is also the public Go client's. So it repeats
   score as perfect, though a browser would show nothing.
 - **A stall belongs to one fault.** A stall starts at the last frame played, which can be just before the fault.
   The first rule charged it to the previous fault as well, and reported resumes of 10.6 s that had not happened.
-- **`frozen` is pessimistic.** It is taken where frames become decodable. A browser takes it after a jitter
-  buffer, which grows on a lossy link and hides repairs.

@@ -35,6 +35,7 @@ expect:
 }
 
 func TestStreamPlaysAfterAPauseOfFortyThousandPackets(t *testing.T) {
+	t.Parallel()
 	// Video is about 175 packets a second.
 	play(t, `
 duration: 250s
@@ -87,6 +88,7 @@ expect: {thin.queue_drops: {max: 0}, pair.late_audio: {max: 0}}
 }
 
 func TestBadFeedbackChangesNothing(t *testing.T) {
+	t.Parallel()
 	var (
 		old      [][]byte
 		injected int

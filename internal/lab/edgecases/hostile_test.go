@@ -45,6 +45,7 @@ func FuzzPromisesHoldInAnyScenario(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
 		random := rand.New(rand.NewPCG(seed, 0))
 		template := strings.NewReplacer("LINK", hostileLink, "EVENT", hostileEvent).Replace(hostile)
 		file := fmt.Sprintf("seed: %d", seed) + choices.ReplaceAllStringFunc(template, func(list string) string {
