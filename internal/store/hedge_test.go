@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -25,6 +26,8 @@ type front struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	member *grpc.ClientConn
+	// beforeWrite runs before a write is passed on.
+	beforeWrite func(*pb.TxnRequest)
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
 	afterWrite func(*pb.TxnRequest) error
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -36,8 +39,12 @@ func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeR
 }
 
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	isWrite := len(request.Compare) > 1
+	if isWrite && f.beforeWrite != nil {
+		f.beforeWrite(request)
+	}
 	response, err := pb.NewKVClient(f.member).Txn(ctx, request)
-	if err == nil && response.Succeeded && len(request.Compare) > 1 && f.afterWrite != nil {
+	if err == nil && response.Succeeded && isWrite && f.afterWrite != nil {
 		err = f.afterWrite(request)
 	}
 	return response, err
@@ -147,6 +154,25 @@ func TestAStrayCopyOfACreationDoesNotReviveADeletedRoom(t *testing.T) {
 			t.Errorf("%s its receipt was swept: %v, %v", when, response, err)
 		}
 		must(t, c.Stores[0].Sweep(t.Context()))
+	}
+}
+
+func TestAStrayCopyOfACreationThatLostItsRaceStaysLost(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	var stray *pb.TxnRequest
+	var first sync.Once
+	f := &front{beforeWrite: func(request *pb.TxnRequest) {
+		first.Do(func() {
+			stray = request
+			_, _ = c.Stores[0].Upsert(t.Context(), "room", func(*room.Room) error { return nil })
+		})
+	}}
+	put(t, external(t, f.serve(t, c)), "room", "", "")
+	must(t, c.Stores[0].Delete(t.Context(), "room", func(room.Room) bool { return true }))
+	first.Do(func() {})
+	if response, err := f.Txn(t.Context(), stray); err != nil || response.Succeeded {
+		t.Errorf("the deleted room came back: %v, %v", response, err)
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 		if err != nil || len(writes) == 0 {
 			return 0, err
 		}
-		revision, err := s.commit(ctx, guards(keys, current, readAt), writes, readAt)
+		revision, err := s.commit(ctx, keys, current, readAt, writes)
 		if err != nil || revision != 0 {
 			return revision, err
 		}
@@ -61,31 +61,31 @@ func (s *Store) readKeys(ctx context.Context, keys []string) ([]*mvccpb.KeyValue
 	return current, response.Header.Revision, nil
 }
 
-// guards hold only while the keys are as they were read. A missing key can come
-// and go again, so there a stray copy of the write is stopped by its receipt and,
-// once that may have been swept, by the sweep itself.
-func guards(keys []string, current []*mvccpb.KeyValue, readAt int64) []*pb.Compare {
-	var all []*pb.Compare
-	for i, key := range keys {
-		all = append(all, modified(key, pb.Compare_EQUAL, current[i].GetModRevision()))
-	}
-	if slices.Contains(current, nil) {
-		all = append(all, modified(sweepKey, pb.Compare_LESS, readAt+1))
-	}
-	return all
-}
-
-// commit returns the revision at which the writes were made, or zero if a guard
-// failed. The transaction may be sent several times, and the copy that is answered
-// need not be the one that won. So it leaves a receipt, which outlives later writes
-// to the same keys, and by which the other copies recognise their success.
-func (s *Store) commit(ctx context.Context, guards []*pb.Compare, writes []*pb.RequestOp, readAt int64) (int64, error) {
+// commit makes the writes if the keys are still as they were read, and returns
+// their revision, or zero if not.
+//
+// The transaction may be sent several times, and the copy that is answered need not
+// be the first to arrive, nor the last. So it leaves a receipt, which outlives later
+// writes to the same keys, and by which the other copies recognise their success.
+func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
 	receipt := receiptsFrom(readAt) + "/" + rand.Text()[:16]
-	response, err := s.transact(ctx, &pb.TxnRequest{
-		Compare: append(guards, modified(receipt, pb.Compare_EQUAL, 0)),
+	request := &pb.TxnRequest{
+		Compare: []*pb.Compare{modified(receipt, pb.Compare_EQUAL, 0)},
 		Success: append(writes, putOp(receipt, nil)),
 		Failure: []*pb.RequestOp{getOp(receipt)},
-	})
+	}
+	for i, key := range keys {
+		request.Compare = append(request.Compare, modified(key, pb.Compare_EQUAL, current[i].GetModRevision()))
+	}
+	if slices.Contains(current, nil) {
+		// A missing key can come and go, so a late copy could pass where this one
+		// failed. A failure therefore leaves a mark too. Once either mark may have
+		// been swept, the sweep itself stops the copy.
+		failed := receipt + "/failed"
+		request.Failure = append(request.Failure, putOp(failed, nil))
+		request.Compare = append(request.Compare, modified(failed, pb.Compare_EQUAL, 0), modified(sweepKey, pb.Compare_LESS, readAt+1))
+	}
+	response, err := s.transact(ctx, request)
 	if err != nil {
 		return 0, err
 	}

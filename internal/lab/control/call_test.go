@@ -91,8 +91,8 @@ func (c *call) awaitAudio(ctx context.Context) error {
 	defer cancel()
 	for before := c.spoken.Load(); c.heard.Load() <= before; {
 		if !sleep(ctx, audioInterval) {
-			return fmt.Errorf("%s: no audio; the tutor is %v (%v), and the pupil %v (%v)",
-				c.id, c.tutor.Status(), c.tutor.Err(), c.pupil.Status(), c.pupil.Err())
+			return fmt.Errorf("%s: no audio; the tutor is %v, and the pupil %v: %w",
+				c.id, c.tutor.Status(), c.pupil.Status(), errors.Join(ctx.Err(), c.tutor.Err(), c.pupil.Err()))
 		}
 	}
 	return nil

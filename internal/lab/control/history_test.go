@@ -101,6 +101,9 @@ func (w *workload) check(t *testing.T) {
 			page := filepath.Join(t.ArtifactDir(), room.id+".html")
 			must(t, porcupine.VisualizePath(roomModel, info, page))
 			t.Errorf("%s: %s; -artifacts keeps %s", room.id, result, page)
+			for _, op := range room.operations {
+				t.Log(time.Duration(op.Call), time.Duration(op.Return), op.Input, op.Output)
+			}
 		}
 	}
 	for _, err := range w.odd {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -101,8 +102,11 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	var attrs []slog.Attr
 	for _, field := range fields {
-		if field.Type == zapcore.ErrorType {
-			attrs = append(attrs, slog.Any("error", field.Interface))
+		if err, ok := field.Interface.(error); ok {
+			if errors.Is(err, context.Canceled) { // the copy of a hedged call that was not needed
+				return nil
+			}
+			attrs = append(attrs, slog.Any("error", err))
 		}
 	}
 	c.log.LogAttrs(context.Background(), slog.LevelError, "etcd: "+entry.Message, attrs...)

@@ -128,7 +128,7 @@ func (m *Member) run(ctx context.Context) error {
 		select {
 		case <-ready:
 			m.notReady.Store(nil)
-			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond))
+			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
 		case <-etcd.StopNotify():
 			return errors.New("etcd stopped")
 		case <-ctx.Done():
