@@ -47,7 +47,7 @@ type worker struct {
 // packetRate estimates what a lesson costs, in packets a second.
 func packetRate(plan scenario.Lesson) float64 {
 	media, people := plan.Rooms.Media, float64(len(plan.People))
-	stream := max(float64(media.FPS), float64(media.VideoBps)/8/scenario.MaxPacket) + scenario.AudioPacketsPerSecond
+	stream := max(float64(media.FPS), float64(media.VideoBps)/8/scenario.MaxPacket) + float64(media.AudioPackets)
 	return people * (idlePackets + people*stream)
 }
 

@@ -25,7 +25,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	l := &Lesson{Lesson: plan, seeds: rand.New(rand.NewPCG(s.Seed, lessonStreams+uint64(plan.Index)))}
 	m := plan.Rooms.Media
 	media := standin.Media{
-		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS),
+		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS), AudioPackets: m.AudioPackets,
 		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor,
 	}
 	for _, p := range plan.People {

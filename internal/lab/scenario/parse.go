@@ -129,6 +129,7 @@ func (m *Media) read(v value) {
 	v.read(fields{
 		"video":           bitrate(&m.VideoBps, maxVideoKbps),
 		"audio":           bitrate(&m.AudioBps, maxAudioKbps),
+		"audio_packets":   integer(&m.AudioPackets, 5, 100),
 		"fps":             integer(&m.FPS, 1, 120),
 		"frame_spread":    number(&m.FrameSpread, 0, 2),
 		"keyframe_factor": number(&m.KeyframeFactor, 1, 100),

@@ -62,6 +62,7 @@ const (
 type Media struct {
 	VideoBps, AudioBps int // RTP payload
 	FPS                int
+	AudioPackets       int // a second
 	FrameSpread        float64
 	KeyframeFactor     float64
 	Adapts             bool
@@ -73,14 +74,12 @@ const RandomSeq = -1
 
 // DefaultMedia is what is published unless a file says otherwise.
 var DefaultMedia = Media{
-	VideoBps: 1_500_000, AudioBps: 64_000, FPS: 30, FrameSpread: 0.3, KeyframeFactor: 5, FirstSeq: RandomSeq,
+	VideoBps: 1_500_000, AudioBps: 64_000, FPS: 30, AudioPackets: 50, FrameSpread: 0.3, KeyframeFactor: 5, FirstSeq: RandomSeq,
 }
 
 const (
 	// MaxPacket is the largest RTP packet that a stand-in publishes.
 	MaxPacket = 1200
-	// AudioPacketsPerSecond is that of 20 ms Opus frames.
-	AudioPacketsPerSecond = 50
 
 	// rtpHeader has an extension block with one element of the publisher's.
 	rtpHeader = 12 + 4 + 4
@@ -91,7 +90,7 @@ const (
 // WireBps is one publisher's nominal rate on a link, every header included.
 func (m Media) WireBps() float64 {
 	frameBytes := float64(m.VideoBps) / 8 / float64(m.FPS)
-	packets := float64(m.FPS)*math.Ceil(frameBytes/(MaxPacket-rtpHeader)) + AudioPacketsPerSecond
+	packets := float64(m.FPS)*math.Ceil(frameBytes/(MaxPacket-rtpHeader)) + float64(m.AudioPackets)
 	return float64(m.VideoBps+m.AudioBps) + packets*packetOverhead*8
 }
 

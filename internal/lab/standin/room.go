@@ -119,7 +119,7 @@ type Person struct {
 func (p *Person) Join(now time.Duration) {
 	p.present.From = now
 	p.camera.due = now + time.Duration(p.rand.Int64N(int64(p.camera.interval)))
-	p.microphone.due = now + time.Duration(p.rand.Int64N(int64(audioInterval)))
+	p.microphone.due = now + time.Duration(p.rand.Int64N(int64(p.microphone.interval)))
 }
 
 // Connect sends the person's media to a new connection, starting at a keyframe.

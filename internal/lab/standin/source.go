@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	audioInterval = 20 * time.Millisecond
-	audioClock    = 48_000
-	videoClock    = 90_000
+	audioClock = 48_000
+	videoClock = 90_000
 
 	// audioLevel is ordinary speech, in -dBov.
 	audioLevel = 30
@@ -30,6 +29,7 @@ const (
 type Media struct {
 	VideoBps, AudioBps int
 	FPS                float64
+	AudioPackets       int     // a second
 	FrameSpread        float64 // standard deviation of a delta frame's size, over the mean
 	KeyframeFactor     float64 // a keyframe's size, in mean frames
 }
@@ -146,22 +146,23 @@ func (p *Person) sendFrame(now time.Duration) {
 }
 
 type microphone struct {
-	due     time.Duration
-	log     frameLog
-	payload []byte
+	interval, due time.Duration
+	log           frameLog
+	payload       []byte
 }
 
 func (m *microphone) init(media Media) {
-	size := media.AudioBps / 8 / int(time.Second/audioInterval)
+	size := media.AudioBps / 8 / media.AudioPackets
 	m.payload = make([]byte, min(maxPayload, max(minAudioPayload, size)))
-	m.log = newFrameLog(audioHorizon, audioInterval)
+	m.interval = time.Second / time.Duration(media.AudioPackets)
+	m.log = newFrameLog(audioHorizon, m.interval)
 }
 
 func (p *Person) sendAudio(now time.Duration) {
 	p.settle(now)
 	m := &p.microphone
 	timestamp := rtpTime(m.due, audioClock)
-	m.due += audioInterval
+	m.due += m.interval
 	number := m.log.add(sentFrame{at: now})
 	if p.sink == nil {
 		return

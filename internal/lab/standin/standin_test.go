@@ -24,7 +24,7 @@ const (
 
 // At 25 frames a second, the 20 s that are measured hold exactly 500 frames.
 var (
-	media    = standin.Media{VideoBps: 1_500_000, AudioBps: 64_000, FPS: 25, FrameSpread: 0.3, KeyframeFactor: 5}
+	media    = standin.Media{VideoBps: 1_500_000, AudioBps: 64_000, FPS: 25, AudioPackets: 50, FrameSpread: 0.3, KeyframeFactor: 5}
 	measured = standin.Span{From: 2 * time.Second, To: 22 * time.Second}
 )
 
