@@ -51,5 +51,4 @@ Two lessons hold for the product, since they are the kernel's figures. At 15% lo
 takes over a second however often it is repeated. One new connection in ten needs 1.5 s before any
 WebRTC starts, which is why the standby session is kept warm.
 
-The TCP models 1 and 2 are in history, as 516c5ee and "Model TCP with selective acknowledgement and tail
-loss probes".
+Models 1 and 2 are in history, at 516c5ee and be0a4f0.
