@@ -1,10 +1,10 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(CURDIR)/bin/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 # Each tool with its own go.mod keeps its dependencies out of the product's.
-MODULES := . $(patsubst %/go.mod,%,$(wildcard tools/*/go.mod))
+TOOLS := $(patsubst %/go.mod,%,$(wildcard tools/*/go.mod))
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
-# CI sets this to -race.
+# For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
 .PHONY: build test test-go test-web browsers lint lint-go lint-web cross release clean
@@ -15,7 +15,8 @@ build:
 test: test-go test-web
 
 test-go: bin/etcd
-	set -e; for module in $(MODULES); do PATH="$(CURDIR)/bin:$$PATH" go -C $$module test $(TESTFLAGS) ./...; done
+	PATH="$(CURDIR)/bin:$$PATH" go test $(TESTFLAGS) ./...
+	set -e; for tool in $(TOOLS); do go -C $$tool test ./...; done
 
 # For the tests of an external store.
 bin/etcd: go.mod
@@ -35,7 +36,7 @@ web/node_modules: web/package-lock.json
 lint: lint-go lint-web
 
 lint-go: $(GOLANGCI_LINT)
-	set -e; for module in $(MODULES); do (cd $$module; $(GOLANGCI_LINT) run ./...); done
+	set -e; for module in . $(TOOLS); do (cd $$module; $(GOLANGCI_LINT) run ./...); done
 
 lint-web: web/node_modules
 	cd web && npm run check
