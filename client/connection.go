@@ -194,6 +194,7 @@ func (c *connection) receive(arrival time.Duration, datagram []byte) {
 		c.handshake = nil
 	}
 	if err == nil {
+		c.session.client.heardMedia(c.session)
 		take(arrival, plain)
 	}
 }

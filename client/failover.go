@@ -38,6 +38,14 @@ func (c *Client) follow(route protocol.Route) {
 	c.arrange()
 }
 
+// heardMedia takes media from the standby as word that it has taken over. That
+// word comes by UDP, so no stall of TCP can hold it up.
+func (c *Client) heardMedia(from *session) {
+	if from != c.active && from == c.standby() {
+		c.follow(protocol.Route{Epoch: c.route.Epoch + 1, Owner: *c.route.Standby})
+	}
+}
+
 func (c *Client) wants(relay string) bool {
 	return relay == c.route.Owner.ID || c.wantsStandby() && relay == c.route.Standby.ID
 }
@@ -86,7 +94,7 @@ func (c *Client) needsColdPath() bool {
 	if c.active == nil && c.standby() == nil {
 		return c.dialler.at(c.route.Owner.URL).pause != 0 || c.now-c.ownerlessSince >= protocol.RedialAfter
 	}
-	return c.doubt.since != 0 && c.now-c.doubt.since >= coldAfter && c.doubt.firstPong == 0
+	return c.doubt.since != 0 && c.doubt.firstPong == 0 && (c.standby() == nil || c.now-c.doubt.since >= coldAfter)
 }
 
 // goLive starts the media once the owner's connection is ready.

@@ -169,6 +169,9 @@ func (c *Client) drop(s *session) {
 			s.setPaused(member, false)
 		}
 		c.active, c.ownerlessSince = nil, c.now
+		if c.route.Revision == 0 && c.route.Owner.ID == s.relay {
+			c.route.Epoch-- // it was inferred and never confirmed, so it must not outrank a relay's word
+		}
 	}
 }
 

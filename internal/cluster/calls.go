@@ -160,8 +160,10 @@ func (c *Cluster) Stats(ctx context.Context, r room.Room) ([]api.PersonStats, er
 // tell the clients itself: where their packets are lost, so are TCP's acknowledgements.
 func (c *Cluster) reportUnheard(ctx context.Context) {
 	unheard := c.config.Hub.Unheard()
+	_, people := c.config.Hub.Sessions()
 	byStandby := map[string]map[string][]string{}
 	c.mu.Lock()
+	c.deaf = deaf(unheard, people)
 	for id, members := range unheard {
 		if standby := c.rooms.held[id].Standby; c.detector.verdict(c.now(), standby) == alive {
 			if byStandby[standby] == nil {

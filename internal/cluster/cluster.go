@@ -61,7 +61,9 @@ type Cluster struct {
 	sampled    int // the place on the ring that was last pinged for its load
 	placer     *placer
 	rooms      *holdings
-	complaints map[string]bool // rooms
+	complaints map[string]bool          // rooms
+	heeded     map[string]time.Duration // when a complaint last took a room from each peer
+	deaf       bool
 	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
 	standbys      []string
 	standbysSince time.Duration
@@ -80,11 +82,12 @@ func New(config Config) *Cluster {
 		peerHTTP: newPeerClient(config.Keys),
 		joined:   make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		ring: newRing(nil), addrs: map[string]netip.AddrPort{}, placer: newPlacer(), rooms: newHoldings(config.Self.Name),
-		complaints: map[string]bool{}, limit: config.Self.Capacity, counters: map[string]uint64{},
+		complaints: map[string]bool{}, heeded: map[string]time.Duration{},
+		limit: config.Self.Capacity, counters: map[string]uint64{},
 	}
 	c.detector, c.storeSeen = newDetector(c.now()), c.now()
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	for _, why := range []cause{ownerDead, ownerStoreless, ownerDraining, complaint} {
+	for _, why := range []cause{ownerDead, ownerStoreless, ownerDeaf, ownerDraining, complaint} {
 		c.counters["takeovers_"+string(why)] = 0
 	}
 	c.counters["refused_full"], c.counters["orphans_claimed"], c.counters["changes_pending"] = 0, 0, 0

@@ -39,6 +39,8 @@ type report struct {
 	// Storeless is how long it has gone without an answer from the store.
 	Storeless time.Duration `json:"storeless,omitempty"`
 	Draining  bool          `json:"draining,omitempty"`
+	// Deaf says that it has stopped hearing most of its clients.
+	Deaf bool `json:"deaf,omitempty"`
 	// Reserved counts the streams that its rooms would have with every member
 	// present. It takes new rooms up to Limit.
 	Reserved int `json:"reserved"`

@@ -155,7 +155,7 @@ func (c *Cluster) onPong(h heartbeat) {
 // report describes this node. It needs mu held.
 func (c *Cluster) report() report {
 	r := report{
-		Storeless: c.now() - c.storeSeen, Draining: c.draining(),
+		Storeless: c.now() - c.storeSeen, Draining: c.draining(), Deaf: c.deaf,
 		Reserved: c.rooms.reserved, Limit: c.limit, Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys,
 	}
 	r.Stall, r.Streams = c.shardLoad()

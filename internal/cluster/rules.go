@@ -34,6 +34,16 @@ func heed(r *room.Room, complaining []string, now time.Time) bool {
 	return true
 }
 
+// deaf reports whether a relay has stopped hearing three quarters of its people.
+// That may be their outage or its own. A complaint tells which.
+func deaf(unheard map[string][]string, people int) bool {
+	silent := 0
+	for _, members := range unheard {
+		silent += len(members)
+	}
+	return len(unheard) > 1 && 4*silent >= 3*people
+}
+
 // dropDeparted takes out of a room the clients that the owner no longer has, and
 // those that have left a former owner. It reports whether there were any.
 func dropDeparted(r *room.Room, p signal.Presence, now time.Time) (changed bool) {

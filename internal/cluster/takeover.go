@@ -15,6 +15,9 @@ const (
 	// drainWaitsFor is how long a drain waits for a room's clients to connect to
 	// the standby. Those that have not by then reconnect cold.
 	drainWaitsFor = 3 * time.Second
+	// heededFor is how long one room's complaint counts for all rooms of a deaf
+	// owner. So no room depends on its own members' TCP getting through in time.
+	heededFor = time.Second
 )
 
 // cause is why a standby takes a room. It names a counter.
@@ -23,6 +26,7 @@ type cause string
 const (
 	ownerDead      cause = "dead"
 	ownerStoreless cause = "storeless"
+	ownerDeaf      cause = "deaf"
 	ownerDraining  cause = "drain"
 	complaint      cause = "complaint"
 )
@@ -155,6 +159,8 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
+	case r.Deaf && now-c.heeded[owner] < heededFor:
+		return ownerDeaf
 	case r.Draining:
 		return ownerDraining
 	case min(r.Storeless, c.detector.storeSteadyFor()) > storelessAfter:
@@ -184,6 +190,12 @@ func (c *Cluster) take(r *room.Room, why cause) bool {
 	presence := c.config.Hub.Presence(r.ID)
 	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, time.Now())) {
 		return false
+	}
+	if why == complaint {
+		c.mu.Lock()
+		c.heeded[r.Owner] = c.now()
+		c.mu.Unlock()
+		c.wakeTakeovers()
 	}
 	r.MoveTo(c.name)
 	r.Clients = presence.Clients

@@ -27,7 +27,7 @@ type playback struct {
 
 type stall struct {
 	Span
-	moved bool // it ended on another connection, or not at all
+	moved bool // it ended on another connection, or outlasted an ordinary one and never ended
 }
 
 func (p *playback) play(at time.Duration, by path) {
@@ -44,7 +44,7 @@ func (p *playback) stallsUntil(end time.Duration) []stall {
 	if p.first == 0 || end-p.last <= p.freeze {
 		return p.stalls
 	}
-	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, true})
+	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, end-p.last > ordinaryStall})
 }
 
 // Fault notes the start of a fault of the relay that carries this person's room.
