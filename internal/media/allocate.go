@@ -7,6 +7,8 @@ const (
 	// its media first slows the publishers, and then loses a stream.
 	shortAfter = 100 * ms
 	pauseAfter = 250 * ms
+	// pauseDeficit keeps a passing squeeze, met with a backlog, from pausing anything.
+	pauseDeficit = 150 * ms
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
 	resumeMargin = 1.15
 	// shareMargin is the part of a link that publishers are asked to fill.
@@ -20,6 +22,8 @@ const (
 // allocator is the state of sharing out a link that is too small.
 type allocator struct {
 	short bool
+	// deficit is the media that has not fitted since the link was last large enough.
+	deficit time.Duration
 }
 
 // allocate keeps audio, then the tutor's video, then what else fits.
@@ -30,7 +34,12 @@ func (d *downlink) allocate(now time.Duration) {
 	if over && waited > shortAfter {
 		d.allocator.short = true
 	}
-	if over && waited > pauseAfter {
+	if over {
+		d.allocator.deficit += time.Duration(float64(upkeepInterval) * float64(1-usable/d.demand))
+	} else {
+		d.allocator.deficit = 0
+	}
+	if d.allocator.deficit > pauseDeficit && waited > pauseAfter {
 		for d.demand > usable && d.pauseOne(now) {
 			d.measureDemand(now)
 		}

@@ -36,8 +36,10 @@ type delayMeter struct {
 	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
 	jumpAt, jumpLow, jumpHigh time.Duration
 	lastArrival               time.Duration
-	busyBytes                 int
-	busyTime                  time.Duration
+	lastSent time.Duration
+	// busy is the recent part of the present queue, and episode all of it. cleared is
+	// the longest episode to end since its owner last emptied it.
+	busy, episode, cleared stretch
 }
 
 // add takes a packet's send time and its arrival on the far clock. follows says
@@ -53,15 +55,40 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:
-		m.busyBytes, m.busyTime = 0, 0
-	case follows && gap >= 0:
-		if m.busyTime > busyMemory {
-			m.busyBytes, m.busyTime = m.busyBytes/2, m.busyTime/2
+		if m.episode.arriving > m.cleared.arriving {
+			m.cleared = m.episode
 		}
-		m.busyBytes += size
-		m.busyTime += gap
+		m.busy, m.episode = stretch{}, stretch{}
+	case follows && gap >= 0:
+		if m.busy.arriving > busyMemory {
+			m.busy = stretch{m.busy.bytes / 2, m.busy.sending / 2, m.busy.arriving / 2}
+		}
+		m.busy.add(size, sent-m.lastSent, gap)
+		m.episode.add(size, sent-m.lastSent, gap)
 	}
-	m.lastArrival = arrived
+	m.lastSent, m.lastArrival = sent, arrived
+}
+
+// stretch is some packets that queued: how long they took to leave, and to arrive.
+type stretch struct {
+	bytes             int
+	sending, arriving time.Duration
+}
+
+func (s *stretch) add(bytes int, sending, arriving time.Duration) {
+	s.bytes += bytes
+	s.sending += sending
+	s.arriving += arriving
+}
+
+// carries is the rate that the bottleneck has for a sender of this usual rate, if
+// the stretch is long enough to tell. Over so short a time, the delivered rate
+// alone would follow the sizes of a few frames.
+func (s stretch) carries(usual rate) (rate, bool) {
+	if s.arriving < minBusy {
+		return 0, false
+	}
+	return max(rateOf(s.bytes, s.arriving), usual.times(min(1, float64(s.sending)/float64(s.arriving)))), true
 }
 
 // watchDetour takes a delay that jumps between two packets and then stays level
@@ -85,14 +112,6 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 }
 
 func (m *delayMeter) mayBeDetour() bool { return m.jumpAt != 0 }
-
-// delivered is the rate at which the present queue drains, if it has lasted long enough to tell.
-func (m *delayMeter) delivered() (rate, bool) {
-	if m.busyTime < minBusy {
-		return 0, false
-	}
-	return rateOf(m.busyBytes, m.busyTime), true
-}
 
 // minimum is the least value of the last one to two spans.
 type minimum struct {

@@ -32,6 +32,9 @@ const (
 	fastGrowth = 1.0
 	growthRamp = 8000 * ms
 	idleGrowth = 0.01
+	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
+	starvedGain = 1.15
+	starvedGrowth = 0.6
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 40 * kbps
 )
@@ -97,10 +100,16 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 		e.limit(now, to*lossBackoff)
 	}
 	if e.congested = e.queue() > congestedQueue && !e.delay.mayBeDetour(); e.congested {
-		e.followQueue(now, rtt)
+		e.followQueue(now, rtt, demand)
 		return
 	}
-	e.lastQueue = 0
+	// A stalled receiver looks like a slow link until it catches up.
+	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 {
+		e.estimate = max(e.estimate, carried)
+	}
+	if e.queue() < busyAbove {
+		e.lastQueue, e.delay.cleared = 0, stretch{}
+	}
 	if tested && e.queue() < congestedQueue/2 && e.estimate < demand*maxGain {
 		e.estimate += e.growth(now, demand).times(elapsed.Seconds())
 	}
@@ -109,8 +118,8 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 // followQueue takes the rate at which the queue drains for the link's. Behind a
 // shared queue that rate only mirrors the pace, so it is followed down only while
 // the queue grows, or has had time to shrink and has not.
-func (e *estimator) followQueue(now, rtt time.Duration) {
-	delivered, ok := e.delay.delivered()
+func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
+	delivered, ok := e.delay.busy.carries(min(demand, e.pace()))
 	queue := e.delay.queue
 	growing := queue > e.lastQueue+busyAbove/2
 	stuck := queue > e.lastQueue-busyAbove/2 && now-e.limitedAt > rtt+stuckAfter
@@ -130,6 +139,9 @@ func (e *estimator) growth(now time.Duration, demand rate) rate {
 	since := now - e.limitedAt
 	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
 		return e.estimate * idleGrowth
+	}
+	if e.estimate < demand*starvedGain {
+		return e.estimate * starvedGrowth
 	}
 	ripe := min(1, float64(since)/float64(growthRamp))
 	return e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth

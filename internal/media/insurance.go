@@ -71,7 +71,7 @@ const (
 // blindCopy says when to send a packet again if no word of it comes, and the risk that it is missing then.
 func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
 	d := sub.down
-	if !d.reported(sub) || d.silence.dark() {
+	if !d.reported(sub) || d.silence.dark() || d.allocator.short && d.estimator.congested {
 		return never, 0
 	}
 	deadline, accepted := d.peer.room.resendDeadline(born), acceptedVideoRisk*d.odds.price

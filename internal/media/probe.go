@@ -89,5 +89,9 @@ func (d *downlink) concludeProbe(now time.Duration) {
 		d.allocate(now)
 		return
 	}
+	if arrived < p.target/2 && e.rival.floor != 0 {
+		e.rival.yield(arrived)
+		e.limit(now, min(e.estimate, arrived))
+	}
 	p.nextAt = now + probeGap + d.core.upTo(probeGap)
 }

@@ -52,7 +52,7 @@ func (s *steering) update(now time.Duration, loss float64) {
 		s.lossySince = now
 	}
 	queue := s.delay.queue
-	delivered, measured := s.delay.delivered()
+	delivered, measured := s.delay.busy.carries(s.received.rate)
 	switch {
 	case min(queue, s.lastQueue) > uplinkQueue && measured:
 		if queue > s.lastQueue-busyAbove { // A queue that drains needs no further cut.
