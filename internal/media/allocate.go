@@ -30,7 +30,7 @@ type allocator struct {
 func (d *downlink) allocate(now time.Duration) {
 	usable := d.estimator.estimate.times(1 - min(d.loss.share, maxRepairShare))
 	waited := d.longestWait(now)
-	over := d.demand > usable && !d.silence.holding()
+	over := d.demand > usable && !d.silence.outage
 	if over && waited > shortAfter {
 		d.allocator.short = true
 	}

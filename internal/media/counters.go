@@ -11,13 +11,14 @@ const (
 	ResentBlind // feedback had not confirmed the packet near its deadline
 	ProbePackets
 
-	RefusedLate      // past the age limit
-	RefusedDelivered // feedback has confirmed the packet
-	RefusedDuplicate // a copy is queued or on its way
-	RefusedAwaited   // the relay is itself waiting for the packet
-	RefusedUnsent    // never sent to this subscriber, or useless without a keyframe
-	RefusedBudget    // the tokens did not come in time
-	RefusedBandwidth // the pacer did not get to it in time
+	RefusedLate       // past the age limit
+	RefusedDelivered  // feedback has confirmed the packet
+	RefusedDuplicate  // a copy is queued or on its way
+	RefusedDistrusted // this subscriber NACKs what it has, so only its reports count
+	RefusedAwaited    // the relay is itself waiting for the packet
+	RefusedUnsent     // never sent to this subscriber, or useless without a keyframe
+	RefusedBudget     // the tokens did not come in time
+	RefusedBandwidth  // the pacer did not get to it in time
 
 	DroppedMalformed
 	DroppedUnknownStream
@@ -50,6 +51,7 @@ var counterNames = [NumCounters]string{
 	RefusedLate:             "refused_late",
 	RefusedDelivered:        "refused_delivered",
 	RefusedDuplicate:        "refused_duplicate",
+	RefusedDistrusted:       "refused_distrusted",
 	RefusedAwaited:          "refused_awaited",
 	RefusedUnsent:           "refused_unsent",
 	RefusedBudget:           "refused_budget",

@@ -12,12 +12,12 @@ const (
 	// busyAbove is the wait that shows a packet to have queued behind the one before.
 	busyAbove = 12 * ms
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
-	minBusy    = 40 * ms
-	busyMemory = 160 * ms
+	minBusy      = 40 * ms
+	busyMemory   = 160 * ms
 	jitterMemory = 1024
-	maxJitter = 30 * ms
-	usualJitter = 6 * ms
-	jitterGain = 4.0
+	maxJitter    = 30 * ms
+	usualJitter  = 6 * ms
+	jitterGain   = 4.0
 	// A longer route shows as a jump of detourJump, which stays within detourSpread for detourAfter.
 	detourJump   = 15 * ms
 	detourSpread = 15 * ms
@@ -30,13 +30,13 @@ const (
 type delayMeter struct {
 	queue time.Duration
 
-	base, recent minimum
+	base, recent    minimum
 	jitter, samples time.Duration
-	lastWaited   time.Duration
+	lastWaited      time.Duration
 	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
 	jumpAt, jumpLow, jumpHigh time.Duration
 	lastArrival               time.Duration
-	lastSent time.Duration
+	lastSent                  time.Duration
 	// busy is the recent part of the present queue, and episode all of it. cleared is
 	// the longest episode to end since its owner last emptied it.
 	busy, episode, cleared stretch

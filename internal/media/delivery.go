@@ -1,6 +1,9 @@
 package media
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 type deliveryState uint8
 
@@ -17,6 +20,8 @@ const (
 type copySet uint8
 
 const firstCopy copySet = 1
+
+func (c copySet) count() int { return bits.OnesCount8(uint8(c)) }
 
 // delivery is what became of one packet for one subscriber.
 type delivery struct {

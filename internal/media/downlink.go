@@ -27,8 +27,9 @@ type downlink struct {
 	allocator allocator
 	loss      lossMeter
 
+	falseNACKs  float64
 	demand      rate // of the streams that are not paused
-	suspicions  lossTally
+	suspicions  suspicions
 	odds        odds
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
@@ -94,8 +95,8 @@ func (d *downlink) pace(now time.Duration) rate {
 		return d.prober.target
 	case d.ledger.reportedAt == 0:
 		return min(pace, max(d.demand*blindGain, minEstimate))
-	case now < d.silence.gentleUntil:
-		return min(pace, max(d.demand.times(catchUpGain*(1+repairPerLoss*min(d.loss.share, 0.2))), minEstimate))
+	case d.silence.gentle():
+		return min(pace, max(d.silence.gentlePace(d.demand), minEstimate))
 	}
 	return pace
 }
@@ -109,7 +110,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 			break
 		}
 		repairs = d.sendRepairs(now, repairs, born)
-		held := d.silence.holding() && now < d.peer.room.resendDeadline(born)-heldUntil
+		held := d.silence.outage && now < d.peer.room.resendDeadline(born)-heldUntil
 		if held || !d.pacer.open() {
 			d.dueAt = now
 			break
@@ -145,7 +146,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 func (d *downlink) afterReport(now time.Duration) {
 	wasCongested := d.estimator.congested
 	d.estimator.wanting = d.allocator.short
-	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && now > d.silence.gentleUntil, d.demand)
+	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.demand)
 	if d.estimator.congested && !wasCongested {
 		d.core.count(Congestions)
 	}
@@ -158,7 +159,7 @@ func (d *downlink) afterReport(now time.Duration) {
 			}
 		}
 	}
-	if d.silence.holding() {
+	if d.silence.outage {
 		d.dueAt = 0
 	}
 }
@@ -167,6 +168,7 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
 	d.ledger.forgetBefore(now - ledgerSpan)
 	d.loss.roll()
+	d.falseNACKs *= falseNACKMemory
 	d.weighOdds()
 	for _, sub := range d.subscriptions {
 		sub.upkeep(now)

@@ -8,7 +8,7 @@ import (
 
 const (
 	// minEstimate carries one audio stream and its repair.
-	minEstimate = 150 * kbps
+	minEstimate = 120 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
 	// rate, and is tested up to maxGain. Publishers pace at that, so more gains nothing.
 	startGain = 1.5
@@ -17,7 +17,7 @@ const (
 	limitMemory = 30 * time.Second
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
-	congestedQueue = 22 * ms
+	congestedQueue = 28 * ms
 	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
 	drainTime = 300 * ms
 	maxDrain  = 0.3
@@ -33,7 +33,7 @@ const (
 	growthRamp = 8000 * ms
 	idleGrowth = 0.01
 	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
-	starvedGain = 1.15
+	starvedGain   = 1.15
 	starvedGrowth = 0.6
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 40 * kbps

@@ -2,16 +2,17 @@ package media
 
 import (
 	"math"
-	"math/bits"
 	"time"
 )
 
 // Insurance is the copies that are sent without word that the last was lost. On a
-// bad link a packet needs more tries than there are round trips before its deadline.
+// bad link, a packet needs more tries than there are round trips before its
+// deadline. journal/repair-policy.md has the measurements behind these values.
 const (
 	// blindSpacing is the time between such copies. Any much closer than a burst of
-	// loss share one fate.
-	blindSpacing = 65 * ms
+	// loss share one fate, so only the last may come as soon as lastSpacing.
+	blindSpacing = 58 * ms
+	lastSpacing  = 17 * ms
 	// lastCall is how long before its deadline a packet's last copy is due, so that
 	// the pacer can still fit it in.
 	lastCall = 15 * ms
@@ -20,112 +21,128 @@ const (
 
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
-	acceptedVideoRisk = 0.001
-	acceptedAudioRisk = 0.045
+	acceptedVideoRisk = 0.0012
+	acceptedAudioRisk = 0.06
 	// plentiful is the media whose repair a bucket must hold for that. As it empties,
 	// the accepted risk rises up to scarcity times.
 	plentiful = 1000 * ms
 	scarcity  = 150
 	// blindReserve is the media whose repair insurance never touches.
 	blindReserve = 150 * ms
+	// likelyLost is the risk at which a packet is resent as if it had been NACKed.
+	likelyLost = 0.5
 
-	// silentRisk is how often overdue feedback means that the packets were lost, and not the report.
-	silentRisk = 0.75
-	// leastLoss is assumed of a link that has shown less.
+	// A link is taken to lose from leastLoss to mostLoss, whatever it has shown.
 	leastLoss = 0.02
+	mostLoss  = 0.3
+	// burstiness is how much likelier a copy is to be lost than the average packet:
+	// it is sent when the link has just been bad.
+	burstiness = 1.27
+	// unnacked is how much less likely a packet is to be missing when its report was
+	// lost, because a NACK would have come by now.
+	unnacked = 0.005
+	// When feedback is overdue, the packets are missing with silentGain times the
+	// link's loss. Each further copy sent into the silence leaves silentRepeat of that.
+	silentGain   = 2.5
+	silentRepeat = 0.13
+	// longestTry caps the time that one try takes: insurance does not wait for a long round trip.
+	longestTry = 120 * ms
+	tryRTTs    = 1.3
 )
 
-// odds are what a downlink's insurance goes by.
+// odds are what a downlink's insurance goes by, worked out at each upkeep.
 type odds struct {
-	tryTime float64
-	trust   float64
-	loss    float64
-	price   float64 // of tokens, from 1 to scarcity
+	copyLoss float64 // the chance that a copy is lost
+	suspect  float64 // that a suspected copy is
+	silent   float64 // that one is whose report is overdue
+
+	acceptedVideo, acceptedAudio float64
+	// fading is the time, in nanoseconds, in which further tries cut a risk by e.
+	fading float64
 }
 
 func (d *downlink) weighOdds() {
+	loss := min(max(d.loss.share, leastLoss), mostLoss)
 	plenty := min(d.demand.bytesIn(plentiful), float64(d.peer.room.budget.BurstBytes))
+	price := math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1)))
+	trust := d.suspicions.trust()
 	d.odds = odds{
-		loss:  max(d.loss.share, leastLoss),
-		price: math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1))),
+		copyLoss:      loss * burstiness,
+		suspect:       trust * trust,
+		silent:        trust * loss * silentGain,
+		acceptedVideo: acceptedVideoRisk * price,
+		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
+		fading:        min(tryRTTs*float64(d.ledger.rtt), float64(longestTry)) / -math.Log(loss),
 	}
-	d.odds.trust = min(1, trustGain*(d.suspicions.lost+5)/(d.suspicions.all+10))
-	d.odds.tryTime = planFactor * float64(min(d.ledger.rtt+10*ms, 100*ms)) / -math.Log(min(d.odds.loss, 0.3))
 }
 
-const (
-	silenceTime = 150 * ms
-	lastCallLead = 30 * ms
-	planFactor    = 1.0
-	trustGain     = 2.0
-	silentPerLoss = 5.0
-	rankTime      = 50 * ms
-	blindHandicap = 130 * ms
-	leastSpacing  = 15 * ms
-	audioLead     = 130 * ms
-	unknownFactor = 0.07
-	silentRepeat  = 0.12
-	repeatLoss    = 1.3
-)
+// risk is the chance that the subscriber lacks a packet, on the word so far.
+// silent says that feedback on it is overdue.
+func (sub *subscription) risk(record *delivery, silent bool) float64 {
+	o, risk := &sub.down.odds, 1.0
+	for range record.unknown.count() {
+		risk *= o.copyLoss
+	}
+	if record.unknown != 0 && sub.down.trustsNACKs() {
+		risk *= unnacked
+	}
+	if record.flying&record.suspected != 0 {
+		risk *= o.suspect
+	}
+	for i := range (record.flying &^ record.suspected).count() {
+		switch {
+		case !silent:
+			risk *= o.copyLoss
+		case i == 0:
+			risk *= o.silent
+		default:
+			risk *= silentRepeat
+		}
+	}
+	return risk
+}
 
-// blindCopy says when to send a packet again if no word of it comes, and the risk that it is missing then.
-func (sub *subscription) blindCopy(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
-	d := sub.down
+// insure says when to send a packet again if no word of it comes, or to look at it
+// again, and its risk then. Waiting for word is cheapest, so a copy is due only
+// when the time left could no longer bring the risk down to what is accepted.
+func (sub *subscription) insure(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
+	d, video := sub.down, sub.stream.video
 	if !d.reported(sub) || d.silence.dark() || d.allocator.short && d.estimator.congested {
 		return never, 0
 	}
-	deadline, accepted := d.peer.room.resendDeadline(born), acceptedVideoRisk*d.odds.price
-	if !sub.stream.video {
-		deadline, accepted = min(deadline, born+audioDeadline), acceptedAudioRisk*math.Sqrt(d.odds.price)
+	deadline, accepted := d.peer.room.resendDeadline(born), d.odds.acceptedVideo
+	if !video {
+		deadline, accepted = min(deadline, born+audioDeadline), d.odds.acceptedAudio
 	}
-	spaced := max(record.sentAt+leastSpacing, min(record.sentAt+blindSpacing, deadline-lastCall))
-	when := func(risk float64, earliest time.Duration) time.Duration {
-		if risk <= accepted {
+	overdueAt := record.sentAt + d.ledger.patience()
+	// Nothing speaks against a packet that was sent once, on time. Insuring it would
+	// double the stream, which only audio is small enough for.
+	untroubled := record.last == firstCopy && record.flying&^record.suspected != 0 && !record.overtaken &&
+		(video || d.odds.copyLoss <= accepted)
+	if untroubled && now < overdueAt {
+		return overdueAt, 0
+	}
+	dueFor := func(risk float64, earliest time.Duration) time.Duration {
+		if risk <= accepted || max(earliest, now) > deadline {
 			return never
 		}
-		due := max(earliest, deadline-lastCall-time.Duration(d.odds.tryTime*math.Log(risk/accepted)))
-		if max(due, now) > deadline {
-			return never
-		}
-		return due
+		return max(earliest, deadline-lastCall-time.Duration(d.odds.fading*math.Log(risk/accepted)))
 	}
-
-	// An unknown copy counts twice: had it been lost, a NACK would most likely have come.
-	doubt := d.odds.chanceOfLosing(bits.OnesCount8(uint8(record.unknown)))
-	if record.unknown != 0 && now > sub.distrustUntil {
-		doubt *= d.odds.loss * unknownFactor
+	spaced := max(record.sentAt+lastSpacing, min(record.sentAt+blindSpacing, deadline-lastCall))
+	if risk = sub.risk(record, false); risk > likelyLost {
+		return now, risk
 	}
-	if record.flying&record.suspected != 0 {
-		doubt *= d.odds.trust * d.odds.trust
+	due = dueFor(risk, spaced)
+	// A repeat of audio has no number of its own, so no report on it can be overdue.
+	if record.flying == 0 || !video && record.last != firstCopy {
+		return due, risk
 	}
-	flying := bits.OnesCount8(uint8(record.flying &^ record.suspected))
-	if flying == 0 && doubt > 0.5 {
-		return now, doubt
+	if record.flying.count() > 1 && d.silence.overdue > 0 {
+		overdueAt = spaced
 	}
-	risk = doubt * d.odds.chanceOfLosing(flying)
-	due = never
-	if !sub.stream.video || record.flying != firstCopy || record.overtaken || flying == 0 || record.sentAt-born > lateFirst {
-		due = when(risk, spaced)
-	}
-	if flying > 0 && (sub.stream.video || record.flying == firstCopy) {
-		silent := doubt * d.odds.trust * min(silentRisk, silentPerLoss*d.odds.loss) * math.Pow(min(1, silentRepeat*math.Exp(float64(max(0, d.silence.overdue))/float64(silenceTime))), float64(flying-1))
-		silentFrom := record.sentAt + d.ledger.patience()
-		if flying > 1 && d.silence.overdue > 0 {
-			silentFrom = spaced
-		}
-		if later := when(silent, silentFrom); later <= max(due, now) {
-			due, risk = later, silent
-		}
+	silentRisk := sub.risk(record, true)
+	if silentDue := dueFor(silentRisk, overdueAt); silentDue <= max(due, now) {
+		return silentDue, silentRisk
 	}
 	return due, risk
-}
-
-const lateFirst = 140 * ms
-
-func (o odds) chanceOfLosing(copies int) float64 {
-	chance := 1.0
-	for range copies {
-		chance *= o.loss * repeatLoss
-	}
-	return chance
 }

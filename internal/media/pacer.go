@@ -8,7 +8,7 @@ type pacer struct {
 	credit allowance
 	// limited says that it has held something back since the last report.
 	limited bool
-	// rush is the bytes that left lately, fading; see policing.
+	// rush is the bytes that left lately, fading; see dropMeter.
 	rush float64
 }
 

@@ -5,15 +5,27 @@ import (
 	"math"
 	"slices"
 	"time"
+)
 
-	"github.com/brightbay/brightrelay/internal/wire"
+// Repairs and new video leave in the order of their rank, which is the time of
+// their birth, moved by these.
+const (
+	// audioLead makes up for audio's earlier deadline.
+	audioLead = 130 * ms
+	// A copy that may not be needed takes the link from those that are. It waits
+	// blindHandicap, and riskHandicap more each time that its risk falls by e.
+	blindHandicap = 145 * ms
+	riskHandicap  = 44 * ms
+	// lastCallLead is for a packet that will have no other chance.
+	lastCallLead = 40 * ms
 )
 
 const (
-	// distrustFor is how long a subscriber's late NACKs break no chain, once one has proved false.
-	distrustFor = 5 * time.Second
-	keyframeRisk = 0.1
-	viewersPerRisk = 3.0
+	// hedgeRisk is the chance of a failed repair at which a keyframe is asked for
+	// before the deadline. Every viewer pays for it, so the threshold rises by as
+	// much again for each hedgeViewers.
+	hedgeRisk    = 0.18
+	hedgeViewers = 3
 )
 
 // repair is one packet that is due to be sent out of order.
@@ -23,106 +35,49 @@ type repair struct {
 	rank time.Duration
 }
 
-func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
-	sub := d.subscriptionTo(nack.MediaSSRC())
-	if sub == nil {
-		d.core.count(DroppedUnknownStream)
-		return
-	}
-	for seq := range nack.NACKed {
-		if reason, refused := sub.onNACK(now, wire.Extend(sub.stream.packets.end-1, seq)); refused {
-			d.core.count(reason)
-		}
-	}
-}
-
-func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, refused bool) {
-	packets := &sub.stream.packets
-	if seq < packets.first {
-		return RefusedLate, true
-	}
-	record := sub.delivery(seq)
-	if record == nil {
-		return RefusedUnsent, true
-	}
-	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
-	switch record.state {
-	case sent:
-		if late && now < sub.distrustUntil {
-			break
-		}
-		if record.flying&firstCopy != 0 && !record.overtaken && sub.down.reported(sub) && now > sub.distrustUntil {
-			sub.down.inferNeighbours(now, record.transportSeq)
-		}
-		if record.ruleOut(record.nacked(now, sub.down.ledger.rtt)) {
-			sub.onLost(now, seq, record)
-			return RefusedLate, late
-		}
-		sub.needRepair(now, seq)
-		reason = RefusedDuplicate
-	case lost, queued:
-		reason = RefusedDuplicate
-	case awaited:
-		reason = RefusedAwaited
-	case delivered:
-		if reason = RefusedDelivered; now-record.sentAt > 3*sub.down.ledger.rtt {
-			sub.distrustUntil = now + distrustFor
-		}
-	case skipped:
-		reason = RefusedUnsent
-	}
-	if late {
-		reason = RefusedLate
-	}
-	return reason, true
-}
-
-func (sub *subscription) onCopyLost(now time.Duration, seq int64, record *delivery, copy copySet) {
-	if record.ruleOut(copy) {
-		sub.onLost(now, seq, record)
-	} else {
-		sub.needRepair(now, seq)
-	}
-}
-
-// onLost takes word that no copy of a packet arrived.
-func (sub *subscription) onLost(now time.Duration, seq int64, record *delivery) {
-	record.state = lost
-	born := sub.stream.packets.at(seq).born
-	if now > sub.down.peer.room.resendDeadline(born) {
-		sub.giveUp(now, seq, record)
-		return
-	}
-	sub.hedge(now, seq, 1)
+// onCopiesLost takes word that these copies did not arrive, and reports whether that leaves none.
+func (sub *subscription) onCopiesLost(now time.Duration, seq int64, record *delivery, copies copySet) bool {
 	sub.needRepair(now, seq)
+	if !record.ruleOut(copies) {
+		return false
+	}
+	record.state = lost
+	if now > sub.down.peer.room.resendDeadline(sub.stream.packets.at(seq).born) {
+		sub.giveUp(now, seq)
+	} else {
+		sub.hedge(now, seq, 1)
+	}
+	return true
 }
 
-// hedge asks for a keyframe before the deadline, when repair has become likely to
-// fail. Every viewer pays for a keyframe, so it takes more in a class than in a pair.
+// hedge asks for a keyframe when a packet that is missing with this risk is likely to stay so.
 func (sub *subscription) hedge(now time.Duration, seq int64, risk float64) {
 	s, d := sub.stream, sub.down
 	if !s.video || seq <= s.keyframe {
 		return
 	}
 	left := d.peer.room.resendDeadline(s.packets.at(seq).born) - now
-	if risk*math.Exp(-float64(left)/d.odds.tryTime) > keyframeRisk*(1+float64(len(s.subscriptions)-1)/viewersPerRisk) {
+	if risk*math.Exp(-float64(left)/d.odds.fading) > hedgeRisk*(1+float64(len(s.subscriptions)-1)/hedgeViewers) {
 		sub.askForKeyframe(now)
 	}
 }
 
-func (sub *subscription) giveUp(now time.Duration, seq int64, record *delivery) {
-	record.state = skipped
+func (sub *subscription) giveUp(now time.Duration, seq int64) {
+	sub.deliveries.at(seq).state = skipped
 	sub.down.totals.Refusals++
-	sub.breakAt(now, seq)
+	if sub.stream.video {
+		sub.breakAt(now, seq)
+	}
 }
 
+// needRepair has a packet looked at again by the given time.
 func (sub *subscription) needRepair(at time.Duration, seq int64) {
 	sub.settled = min(sub.settled, seq)
 	sub.repairAt = min(sub.repairAt, at)
 	sub.down.dueAt = min(sub.down.dueAt, at)
 }
 
-// dueRepairs returns the repairs that are due, the most urgent first.
+// dueRepairs returns the repairs that are due, by rank.
 func (d *downlink) dueRepairs(now time.Duration) []repair {
 	repairs := d.core.repairs[:0]
 	for _, sub := range d.subscriptions {
@@ -131,68 +86,36 @@ func (d *downlink) dueRepairs(now time.Duration) []repair {
 		}
 	}
 	if len(repairs) > 1 {
-		slices.SortStableFunc(repairs, func(a, b repair) int {
-			return cmp.Compare(a.rank, b.rank)
-		})
+		slices.SortStableFunc(repairs, func(a, b repair) int { return cmp.Compare(a.rank, b.rank) })
 	}
 	return repairs
 }
 
 // appendDue looks over the unsettled packets, and sets when to look again.
 func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair {
-	s, d := sub.stream, sub.down
-	sub.repairAt = never
-	from := max(sub.settled, sub.deliveries.first, s.packets.first)
-	sub.settled = sub.deliveries.end
-	lostBytes, firstLost, firstDeadline := 0, int64(0), never
+	from := max(sub.settled, sub.deliveries.first, sub.stream.packets.first)
+	sub.settled, sub.repairAt = sub.deliveries.end, never
+	owed := 0
 	for seq := from; seq < sub.deliveries.end; seq++ {
-		record := sub.deliveries.at(seq)
-		if record.state == delivered || record.state == skipped || record.state == awaited {
+		due, rank := now, sub.stream.packets.at(seq).born
+		switch record := sub.deliveries.at(seq); record.state {
+		case delivered, skipped, awaited:
 			continue
-		}
-		p := s.packets.at(seq)
-		deadline := d.peer.room.resendDeadline(p.born)
-		due, rank := now, p.born
-		if !s.video {
-			rank -= audioLead
-		}
-		switch {
-		case record.state == queued:
-			if s.bytes(p) == nil {
-				d.core.count(DroppedQueued)
-				sub.giveUp(now, seq, record)
+		case queued, lost:
+			if why, hopeless := sub.hopeless(now, seq, &owed); hopeless {
+				sub.down.core.count(why)
+				sub.giveUp(now, seq)
 				continue
 			}
-		case record.state == lost && now > deadline:
-			d.core.count(d.shortOf(int(p.size)))
-			sub.giveUp(now, seq, record)
-			continue
-		case record.state == lost:
-			if lostBytes == 0 {
-				firstLost, firstDeadline = seq, deadline
-			}
-			if lostBytes += int(p.size); s.video && !d.canAfford(lostBytes, deadline-now) && firstDeadline != never {
-				d.core.count(RefusedBudget)
-				sub.giveUp(now, firstLost, sub.deliveries.at(firstLost))
-				lostBytes = 0
+		case sent:
+			if due, rank = sub.insurance(now, seq, record); due == never {
 				continue
 			}
-		case now > deadline:
-			continue
-		default:
-			var risk float64
-			if due, risk = sub.blindCopy(now, record, p.born); due > deadline {
-				continue
-			}
-			if due <= now {
-				sub.hedge(now, seq, risk)
-			}
-			if deadline-now < 2*lastCall {
-				rank -= lastCallLead
-			}
-			rank += time.Duration(float64(blindHandicap)*min(1, 2*(1-risk))) - time.Duration(float64(rankTime)*math.Log(risk))
 		}
 		sub.settled, sub.repairAt = min(sub.settled, seq), min(sub.repairAt, due)
+		if !sub.stream.video {
+			rank -= audioLead
+		}
 		if due <= now && len(repairs) < cap(repairs) {
 			repairs = append(repairs, repair{sub: sub, seq: seq, rank: rank})
 		}
@@ -200,20 +123,43 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 	return repairs
 }
 
-// canAfford reports whether the tokens held, and those that media will earn in time, cover bytes.
-func (d *downlink) canAfford(bytes int, within time.Duration) bool {
-	return float64(bytes) <= float64(d.bucket.bytes())+d.peer.room.budget.Ratio*d.demand.bytesIn(within)
-}
-
-// shortOf names the limit that kept a packet of this size from being resent.
-func (d *downlink) shortOf(size int) Counter {
-	if d.bucket.bytes() < linkSize(size) {
-		return RefusedBudget
+// hopeless says why a packet that the subscriber lacks will never be sent, if so.
+// owed is the cost of the stream's earlier repairs: video is repaired in order,
+// and nothing is spent past the first packet that cannot be paid for in time.
+func (sub *subscription) hopeless(now time.Duration, seq int64, owed *int) (Counter, bool) {
+	s, d := sub.stream, sub.down
+	p := s.packets.at(seq)
+	if sub.deliveries.at(seq).state == queued {
+		return DroppedQueued, s.bytes(p) == nil
 	}
-	return RefusedBandwidth
+	left, tokens := d.peer.room.resendDeadline(p.born)-now, float64(d.bucket.bytes())
+	if left < 0 && tokens >= float64(linkSize(int(p.size))) {
+		return RefusedBandwidth, true
+	}
+	*owed += int(p.size)
+	return RefusedBudget, left < 0 || s.video && float64(*owed) > tokens+d.peer.room.budget.Ratio*d.demand.bytesIn(left)
 }
 
-// sendRepairs sends from the head of repairs up to the given urgency, and returns the rest.
+// insurance returns when a packet that may have arrived is due again, and its rank then.
+func (sub *subscription) insurance(now time.Duration, seq int64, record *delivery) (due, rank time.Duration) {
+	born := sub.stream.packets.at(seq).born
+	deadline := sub.down.peer.room.resendDeadline(born)
+	if now > deadline {
+		return never, 0
+	}
+	due, risk := sub.insure(now, record, born)
+	if due > now {
+		return due, 0
+	}
+	sub.hedge(now, seq, risk)
+	rank = born + time.Duration(float64(blindHandicap)*min(1, (1-risk)/likelyLost)-float64(riskHandicap)*math.Log(risk))
+	if deadline-now < 2*lastCall {
+		rank -= lastCallLead
+	}
+	return due, rank
+}
+
+// sendRepairs sends from the head of repairs up to the given rank, and returns the rest.
 func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo time.Duration) []repair {
 	for ; len(repairs) > 0 && repairs[0].rank <= upTo && d.pacer.open(); repairs = repairs[1:] {
 		r := repairs[0]
@@ -229,18 +175,4 @@ func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo time.Du
 		}
 	}
 	return repairs
-}
-
-// onKeyframeRequest passes on a subscriber's request, unless a keyframe is on its way.
-func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
-	sub := d.subscriptionTo(ssrc)
-	if sub == nil || !sub.stream.video {
-		d.core.count(DroppedUnknownStream)
-		return
-	}
-	if s := sub.stream; !sub.flowing || s.packets.has(s.keyframe) && s.keyframe > sub.brokenAt {
-		d.core.count(KeyframeRequestsLimited)
-		return
-	}
-	sub.askForKeyframe(now)
 }

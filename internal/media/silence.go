@@ -3,13 +3,10 @@ package media
 import "time"
 
 const (
-	// holdAfter is how overdue feedback is when new video is held back. One lost
-	// report does not come to that.
-	holdAfter = 250 * ms
-	// outageAfter is how overdue it is when the cause may be an outage that many
-	// share. Each must then catch up gently, or together they swamp the link.
-	outageAfter   = 120 * ms
-	outagePerLoss = 900 * ms
+	// Feedback that is overdue by outageAfter may mean an outage that many share. A
+	// lossy link goes quiet by chance, so it gets outagePerLoss times its loss more.
+	outageAfter   = 50 * ms
+	outagePerLoss = 1700 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
 	darkAfter = 600 * ms
 	// mutedAfter is how long a subscriber who is heard again may report nothing, before
@@ -18,56 +15,75 @@ const (
 
 	// heldUntil is how long before its deadline a held packet is sent after all.
 	heldUntil = 75 * ms
-	// catchUpGain is the pace after an outage, over the media rate.
-	catchUpGain   = 1.2
-	repairPerLoss = 3.0
-	// catchUpFor covers the time that this pace needs to clear a full queue.
-	catchUpFor = 1500 * ms
+	// gentleGain is the pace in a silence and after an outage, over what the link usually
+	// carries: the media, and repairPerLoss times its loss. If all who shared the
+	// outage sent any faster, together they would swamp the link.
+	gentleGain    = 1.18
+	repairPerLoss = 3.5
+	// The gentle pace lasts until the backlog is gone, within these bounds.
+	minGentle = 300 * ms
+	maxGentle = 2 * time.Second
 )
 
 // silence follows how long a subscriber's feedback has been overdue.
 type silence struct {
-	overdue     time.Duration
-	gentleUntil time.Duration
-	heardAt     time.Duration // the first RTCP of any kind in the present darkness
+	overdue time.Duration
+	// outage holds new video back: a packet that waits costs no token, and adds to no storm.
+	outage    bool
+	outageAt  time.Duration // the last time that it did; zero once caught up
+	usualLoss float64       // before the silence
+	heardAt   time.Duration // the first RTCP of any kind in the present darkness
 }
 
 func (s *silence) onHeard(now time.Duration) { s.heardAt = min(s.heardAt, now) }
 
-func (s *silence) holding() bool { return s.overdue > holdAfter }
-
 func (s *silence) dark() bool { return s.overdue > darkAfter }
+
+// gentle reports whether the pace is held to gentlePace.
+func (s *silence) gentle() bool { return s.overdue > 0 || s.outageAt != 0 }
+
+func (s *silence) gentlePace(demand rate) rate {
+	return demand.times(gentleGain * (1 + repairPerLoss*s.usualLoss))
+}
 
 func (d *downlink) watchSilence(now time.Duration) {
 	s := &d.silence
 	wasDark := s.dark()
-	s.overdue = 0
-	if d.ledger.reportedAt == 0 || d.core.Without&OutageCare != 0 {
-		return
+	if !s.gentle() {
+		s.usualLoss = min(d.loss.share, worstChance)
 	}
-	s.overdue = d.ledger.overdue(now)
+	s.overdue = 0
+	if d.ledger.reportedAt != 0 && d.core.Without&OutageCare == 0 {
+		s.overdue = d.ledger.overdue(now)
+	}
 	if !s.dark() || !wasDark {
 		s.heardAt = never
 	}
 	if now-mutedAfter > s.heardAt {
 		d.ledger.reportedAt, s.overdue = 0, 0
 	}
-	if s.overdue > outageAfter+time.Duration(float64(outagePerLoss)*min(d.loss.share, 0.15)) {
-		if now > s.gentleUntil {
+
+	s.outage = s.overdue > outageAfter+time.Duration(float64(outagePerLoss)*s.usualLoss)
+	switch since := now - s.outageAt; {
+	case s.outage:
+		if s.outageAt == 0 {
 			d.core.count(Outages)
 		}
-		s.gentleUntil = now + catchUpFor
+		s.outageAt = now
+	case s.outageAt == 0 || since < minGentle:
+	case since > maxGentle || !d.estimator.congested && d.longestWait(now) < TickInterval:
+		s.outageAt = 0
 	}
-	if s.gentleUntil-now < catchUpFor-300*ms && d.longestWait(now) < 20*ms && d.estimator.queue() < congestedQueue/2 {
-		s.gentleUntil = 0
+	if s.dark() != wasDark {
+		d.switchVideo(now, wasDark)
 	}
-	if s.dark() == wasDark {
-		return
-	}
+}
+
+func (d *downlink) switchVideo(now time.Duration, on bool) {
 	for _, sub := range d.subscriptions {
 		switch {
 		case !sub.stream.video:
-		case wasDark:
+		case on:
 			sub.askForKeyframe(now)
 		default:
 			sub.stop(now)

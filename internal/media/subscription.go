@@ -41,8 +41,6 @@ type subscription struct {
 	settled  int64 // no delivery before this needs repair
 
 	brokenAt     int64 // the newest packet that the subscriber will never have
-	// distrustUntil follows a NACK for a packet that had long arrived.
-	distrustUntil time.Duration
 	waitingSince time.Duration
 	keyframes    allowance
 	share        rate // what this subscriber has room for, or maxPublishLimit
@@ -90,6 +88,7 @@ func (sub *subscription) next(now time.Duration) *packet {
 	for seq := sub.deliveries.end; seq < s.packets.end; seq++ {
 		if seq < s.packets.first {
 			sub.breakAt(now, s.packets.first-1)
+			sub.skipTo(s.packets.first)
 			return sub.next(now)
 		}
 		switch p := s.packets.at(seq); {
@@ -168,9 +167,6 @@ func (sub *subscription) skipTo(seq int64) {
 func (sub *subscription) breakAt(now time.Duration, seq int64) {
 	s := sub.stream
 	if !s.video {
-		if sub.flowing {
-			sub.skipTo(min(seq+1, s.packets.first))
-		}
 		return
 	}
 	if seq <= sub.brokenAt {

@@ -66,7 +66,9 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	if s.video {
 		sub.rtxIndex++
 		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.Tracks.VideoRTX)
-		payload = append(binary.BigEndian.AppendUint16(d.core.payload, uint16(seq)), payload...)
+		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
+		wrapped = append(wrapped, payload...)
+		payload = wrapped
 		d.enter(send{at: now, sub: sub, seq: uint16(seq), kind: wrappedResend, copy: record.nextCopy()}, now, size)
 	} else if n := wire.Extend(d.ledger.sends.end-1, transportSeq); d.numbers(sub) && d.ledger.sends.has(n) {
 		d.ledger.sends.at(n).kind = repeated
@@ -80,7 +82,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 
 func (sub *subscription) onSent(now time.Duration, seq int64, record *delivery, born time.Duration) {
 	record.onSent(now)
-	due, _ := sub.blindCopy(now, record, born)
+	due, _ := sub.insure(now, record, born)
 	sub.needRepair(due, seq)
 }
 
@@ -105,7 +107,8 @@ func (d *downlink) numbers(sub *subscription) bool {
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
 func (d *downlink) compose(sub *subscription, p *packet, transportSeq uint16) (header, payload []byte) {
 	bytes := sub.stream.bytes(p)
-	header = append(d.core.header, bytes[:p.headerSize]...)
+	header = d.core.header[:p.headerSize]
+	copy(header, bytes)
 	if d.numbers(sub) {
 		header = wire.AppendTransportSeq(header, transportSeq)
 	}

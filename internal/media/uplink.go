@@ -11,6 +11,11 @@ const (
 	// resends once a round trip at most, so asking more often only makes up for
 	// lost NACKs.
 	upstreamRepeat = 10 * ms
+	// An uplink that loses over quietLoss is taken to be in a burst once it has been
+	// quiet for longer than audio's interval, and to be muted or down after quietUntil.
+	quietLoss  = 0.04
+	quietAfter = 26 * ms
+	quietUntil = 200 * ms
 	// maxNACKed keeps one stream's NACK within half a packet.
 	maxNACKed = 128
 	// upstreamDoubt is the age at which a missing packet is less likely to come
@@ -55,7 +60,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.core.count(DroppedMalformed)
 		return
 	}
-	if u.heardAt = now; u.loss.share >= tailLoss {
+	if u.heardAt = now; u.loss.share >= quietLoss {
 		u.dueAt = min(u.dueAt, now+quietAfter)
 	}
 	tracks := &u.peer.config.Tracks
@@ -105,18 +110,11 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 }
 
-const (
-	quietAfter = 26 * ms
-	quietUntil = 200 * ms
-	tailLead   = 5 * ms
-	tailLoss   = 0.04
-)
-
 // overdueTail returns the video numbers that would have come by now, when a lossy
 // uplink has gone quiet. Waiting for the gap would add the burst's length to the repair.
 func (u *uplink) overdueTail(now time.Duration) []uint16 {
 	seqs, s, quiet := u.core.seqs, u.video, now-u.heardAt
-	if s == nil || u.loss.share < tailLoss || quiet > quietUntil {
+	if s == nil || u.loss.share < quietLoss || quiet > quietUntil {
 		return seqs
 	}
 	if quiet < quietAfter {
@@ -124,7 +122,7 @@ func (u *uplink) overdueTail(now time.Duration) []uint16 {
 		return seqs
 	}
 	const usualPacket = 1100
-	for i := range min(int64(s.meter.rate.bytesIn(quiet+tailLead)/usualPacket), maxNACKed) {
+	for i := range min(int64(s.meter.rate.bytesIn(quiet)/usualPacket), maxNACKed) {
 		seqs = append(seqs, uint16(s.packets.end+i))
 	}
 	u.dueAt = min(u.dueAt, now+upstreamRepeat)
