@@ -68,7 +68,7 @@ func (d *downlink) weighOdds() {
 	trust := d.suspicions.trust()
 	d.odds = odds{
 		copyLoss:      loss * burstiness,
-		suspect:       trust * trust,
+		suspect:       trust * trust * min(1, d.loss.share/lossyAbove),
 		silent:        trust * loss * silentGain,
 		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
