@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -33,6 +34,9 @@ type admin struct {
 }
 
 func (a *admin) connect() error {
+	if !strings.HasPrefix(a.URL, "https://") && !strings.HasPrefix(a.URL, "http://") {
+		return fmt.Errorf("--url: %q is not like https://relay1.example.com:7440", a.URL)
+	}
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		return err

@@ -198,6 +198,15 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 	}
 }
 
+func TestTheClientKeepsABadIDFromNamingAnotherPath(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a.1")
+	for _, id := range []string{"..", ".", "", "../..", "x?y"} {
+		wantCode(t, "removing "+id, r.RemoveMember(t.Context(), "a.1", id), CodeInvalid)
+	}
+	must(t, errOf(r.Room(t.Context(), "a.1")))
+}
+
 func TestAFullClusterRefusesOnlyNewRooms(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,11 +120,17 @@ func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, e
 	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore", page)
 }
 
-func roomPath(id string) string    { return "/v1/rooms/" + url.PathEscape(id) }
-func relayPath(name string) string { return "/v1/relays/" + url.PathEscape(name) }
+// segment keeps any ID, however wrong, within its own part of the path. Otherwise
+// removing the member ".." would be redirected, and delete the room.
+func segment(id string) string {
+	return strings.ReplaceAll(url.PathEscape(cmp.Or(id, " ")), ".", "%2E")
+}
+
+func roomPath(id string) string    { return "/v1/rooms/" + segment(id) }
+func relayPath(name string) string { return "/v1/relays/" + segment(name) }
 
 func memberPath(roomID, member string) string {
-	return roomPath(roomID) + "/members/" + url.PathEscape(member)
+	return roomPath(roomID) + "/members/" + segment(member)
 }
 
 func request[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {

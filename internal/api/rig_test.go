@@ -110,6 +110,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	answer := httptest.NewRecorder()
 	r.handler.ServeHTTP(answer, request)
+	request.URL.RawPath = ""
 	route, params, err := r.router.FindRoute(request)
 	if err != nil {
 		if answer.Code < http.StatusBadRequest {

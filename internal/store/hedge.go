@@ -83,6 +83,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 	}
 	answers := make(chan answer)
 	next, open, refusals := int(s.preferred.Load()), 0, 0
+	var lastRefusal error
 	try := func() {
 		i := next % len(s.endpoints)
 		next++
@@ -109,6 +110,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			if err := final(a.err); err != nil {
 				return a.value, err
 			}
+			lastRefusal = a.err
 			if refusals++; refusals%len(s.endpoints) != 0 {
 				timer.Reset(0)
 			} else if open == 0 {
@@ -120,6 +122,9 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			timer.Reset(hedgeDelay)
 		case <-ctx.Done():
 			s.counters.unavailable.Add(1)
+			if lastRefusal != nil { // it may be a wrong address or certificate
+				s.warning.Do(func() { s.log.Warn("the store does not answer", "last_refusal", lastRefusal) })
+			}
 			var none T
 			return none, ErrUnavailable
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/store/member"
@@ -75,6 +76,7 @@ type Store struct {
 	member    *member.Member
 	failed    chan error
 	log       *slog.Logger
+	warning   rate.Sometimes
 	counters  counters
 
 	stop       context.CancelFunc
@@ -89,6 +91,7 @@ func Open(c Config) (*Store, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
+	s.warning.Interval = 10 * time.Second
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err

@@ -36,7 +36,8 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 	}
 	logged := time.Now()
 	for {
-		d, err := decide(m.config.Name, m.names(), m.survey(ctx))
+		answers, absences := m.survey(ctx)
+		d, err := decide(m.config.Name, m.names(), answers)
 		if err == nil && d.donor != "" {
 			err = m.stage(ctx, d)
 		}
@@ -48,7 +49,7 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 		}
 		m.setNotReady(err)
 		if time.Since(logged) > waitLogInterval {
-			m.config.Log.Warn("store member is waiting", "reason", err)
+			m.config.Log.Warn("store member is waiting", "reason", err, "unanswered", absences)
 			logged = time.Now()
 		}
 		select {

@@ -102,8 +102,8 @@ func decide(self string, members []string, answers map[string]status) (decision,
 }
 
 // survey asks every member for its status. It stops early at one that is serving,
-// so that a paused one delays nobody.
-func (m *Member) survey(ctx context.Context) map[string]status {
+// so that a paused one delays nobody. The error says why any gave no answer.
+func (m *Member) survey(ctx context.Context) (answers map[string]status, absences error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type answer struct {
@@ -118,18 +118,18 @@ func (m *Member) survey(ctx context.Context) map[string]status {
 			results <- answer{name, s, err}
 		}()
 	}
-	answers := map[string]status{}
+	answers = map[string]status{}
 	for range m.config.Members {
 		a := <-results
 		if a.err != nil {
-			m.config.Log.Debug("store member did not answer", "member", a.name, "error", a.err)
+			absences = errors.Join(absences, fmt.Errorf("%s: %w", a.name, a.err))
 			continue
 		}
 		if answers[a.name] = a.status; a.status.Serving {
 			break
 		}
 	}
-	return answers
+	return answers, absences
 }
 
 func (m *Member) askStatus(ctx context.Context, name string) (status, error) {
