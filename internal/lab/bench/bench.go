@@ -102,6 +102,8 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	defer r.background.Wait()
 	defer stop()
 	r.background.Go(func() { r.showProgress(playing) })
+	stopProfile := sync.OnceFunc(r.profileSelf())
+	defer stopProfile()
 
 	start, err := r.warmUp(playing)
 	if err != nil {
@@ -121,6 +123,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	if !sleepUntil(playing, end+standin.Deadline) {
 		return nil, playing.Err()
 	}
+	stopProfile()
 	r.eachWorker((*worker).finish)
 
 	settling, cancel := context.WithTimeout(playing, settlePatience)
