@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ const maxHeld = 1500
 
 // One certificate serves the whole process: a relay checks only its fingerprint.
 var identity = sync.OnceValues(transport.NewIdentity)
+
+// handshakeWorkers leaves processors for the media while many clients join at once.
+var handshakeWorkers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // connection is a session's ICE, DTLS and SRTP, and the RTP endpoint above them.
 type connection struct {
@@ -97,7 +101,7 @@ func (c *connection) connect(offer *transport.Offer) error {
 	}
 	mail := &c.session.client.mail
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
-		Identity: id, Peer: offer.Fingerprint,
+		Identity: id, Peer: offer.Fingerprint, Workers: handshakeWorkers,
 		Send: func(datagram []byte) { mail.post(func() { c.send(datagram) }) },
 		Done: func(keys transport.Keys, err error) { mail.post(func() { c.secure(keys, err) }) },
 	})

@@ -252,19 +252,19 @@ func (d *dialler) learn(route protocol.Route) {
 		if relay == nil {
 			continue
 		}
-		if a := d.at(relay.URL); a.pause != 0 {
-			a.due, a.pause = 0, 0
-		}
+		d.forgive(relay.URL)
 		if !slices.Contains(d.known, relay.URL) {
 			d.known = append(d.known, relay.URL)
 		}
 	}
 }
 
+func (d *dialler) forgive(url string) { *d.at(url) = attempts{} }
+
 func (d *dialler) failed(now time.Duration, url string, lasted time.Duration) {
 	a := d.at(url)
 	if lasted >= soundSession {
-		a.due, a.pause = now, 0
+		d.forgive(url)
 		return
 	}
 	a.pause = min(mostPause, max(leastPause, 2*a.pause))

@@ -80,6 +80,11 @@ func (s *session) welcome(relay string) {
 	if s.client.state != (TrackState{}) {
 		s.sendState()
 	}
+	if c.active == nil && s == c.standby() {
+		// The client's own outage may just have ended, so the owner gets a fresh chance.
+		c.ownerlessSince = c.now
+		c.dialler.forgive(c.route.Owner.URL)
+	}
 	if !c.wants(relay) {
 		s.fail(fmt.Errorf("%s no longer serves the room", relay))
 	}

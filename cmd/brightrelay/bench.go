@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"syscall"
@@ -100,6 +101,8 @@ func (c *benchCommand) play(s *scenario.Scenario) (*bench.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A collection holds up the threads that play the people, so trade memory for fewer.
+	debug.SetGCPercent(300)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return bench.Run(ctx, s, bench.Options{

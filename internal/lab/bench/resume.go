@@ -59,7 +59,7 @@ func (p *person) fault(at time.Duration) {
 // explains counts as a fault too, from the old relay's last packet: that is how
 // faults in someone else's cluster, and takeovers that cascade, are timed.
 func (p *person) resumed(relay string, epoch uint64) {
-	if p.leg != nil && epoch > p.epoch && p.faultEpoch != p.epoch {
+	if w := p.lesson.worker; p.leg != nil && epoch > p.epoch && p.faultEpoch != p.epoch && w.now >= w.measured.From {
 		p.fault(p.lastSignOfLife())
 	}
 	p.epoch, p.connectedAt = epoch, p.lesson.worker.now

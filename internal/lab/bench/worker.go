@@ -116,7 +116,6 @@ func (r *run) stopWorkers() {
 }
 
 func (w *worker) loop() {
-	runtime.LockOSThread()
 	defer close(w.done)
 	defer w.sockets.close()
 	for due := client.Now(); !w.stopped; {
