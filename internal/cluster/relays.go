@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -16,7 +17,7 @@ import (
 // Ready returns nil if this node takes joins, and otherwise says why not.
 func (c *Cluster) Ready(ctx context.Context) error {
 	if !c.hasJoined() {
-		return errStarting
+		return cmp.Or(c.config.Store.Ready(ctx), errStarting)
 	}
 	c.mu.Lock()
 	draining := c.draining()
