@@ -118,6 +118,7 @@ func (c *connection) secure(keys transport.Keys, err error) {
 		return
 	}
 	c.lastHeard = c.session.client.now
+	c.session.client.dialler.at(c.session.url).stalls = 0
 	for _, datagram := range c.early {
 		c.receive(datagram.arrival, datagram.data)
 	}

@@ -15,9 +15,15 @@ const (
 	coldAfter = time.Second
 	// welcomeTimeout gives up on a socket. It spans an election in the store.
 	welcomeTimeout = 5 * time.Second
+	// setupTimeout gives up on a session whose offer or answer is stuck in TCP's
+	// back-off. It doubles each time in a row, in case the relay is only busy.
+	setupTimeout, mostSetupDoublings = 2 * time.Second, 4
 )
 
-var errNoWelcome = errors.New("the node did not answer")
+var (
+	errNoWelcome = errors.New("the node did not answer")
+	errNoSetup   = errors.New("the media connection did not come up")
+)
 
 // follow obeys a route, if it is the highest so far.
 func (c *Client) follow(route protocol.Route) {
@@ -122,6 +128,12 @@ func (c *Client) check() {
 	for _, s := range c.sessions {
 		if s.relay == "" && c.now-s.dialled > welcomeTimeout {
 			s.fail(errNoWelcome)
+		}
+		if s.relay != "" && (s.media == nil || !s.media.secured()) {
+			if a := c.dialler.at(s.url); c.now-s.welcomed > setupTimeout<<min(a.stalls, mostSetupDoublings) {
+				a.stalls++
+				s.fail(errNoSetup)
+			}
 		}
 	}
 	suspect := c.suspectsOwner()
@@ -232,8 +244,9 @@ type dialler struct {
 }
 
 type attempts struct {
-	due   time.Duration
-	pause time.Duration // zero if the last session did not fail
+	due    time.Duration
+	pause  time.Duration // zero if the last session did not fail
+	stalls int           // sessions in a row whose media did not come up
 }
 
 func (d *dialler) at(url string) *attempts {

@@ -11,10 +11,10 @@ import (
 
 // session is one WebSocket and one media connection to one relay.
 type session struct {
-	client  *Client
-	url     string
-	socket  *socket
-	dialled time.Duration
+	client            *Client
+	url               string
+	socket            *socket
+	dialled, welcomed time.Duration
 
 	relay   string // from its welcome
 	dropped bool
@@ -76,7 +76,7 @@ func (s *session) welcome(relay string) {
 	c := s.client
 	// A relay keeps one session for each client, so an earlier one is over.
 	c.dropIf(func(earlier *session) bool { return earlier.relay == relay })
-	s.relay = relay
+	s.relay, s.welcomed = relay, c.now
 	if s.client.state != (TrackState{}) {
 		s.sendState()
 	}
