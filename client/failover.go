@@ -272,7 +272,7 @@ func (d *dialler) learn(route protocol.Route) {
 	}
 }
 
-func (d *dialler) forgive(url string) { *d.at(url) = attempts{} }
+func (d *dialler) forgive(url string) { *d.at(url) = attempts{stalls: d.at(url).stalls} }
 
 func (d *dialler) failed(now time.Duration, url string, lasted time.Duration) {
 	a := d.at(url)

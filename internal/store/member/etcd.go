@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// With these, writes resume about 0.7 s after the leader dies, which leaves a
-	// takeover its time. Halving them risks elections on a busy machine.
-	heartbeat       = 50 * time.Millisecond
-	electionTimeout = 500 * time.Millisecond
+	// With these, writes resume about 0.4 s after the leader dies: by the time that
+	// its standbys know it dead. A disk must sync well within the timeout.
+	heartbeat       = 30 * time.Millisecond
+	electionTimeout = 300 * time.Millisecond
 	// quotaBytes is etcd's suggested maximum, and several times what 300,000 rooms need.
 	quotaBytes = 8 << 30
 	// maxStreams is per connection, and so per node. A takeover and a burst of
