@@ -12,12 +12,15 @@ const (
 	// busyAbove is the wait that shows a packet to have queued behind the one before.
 	busyAbove = 12 * ms
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
-	minBusy      = 40 * ms
-	busyMemory   = 160 * ms
+	minBusy    = 40 * ms
+	busyMemory = 160 * ms
+	// Jitter is how far packets wait beyond the least of their neighbours, averaged
+	// over jitterMemory of them. The bursts of frames make usualJitter on any link. A
+	// link that has more gets jitterGain times the excess as slack.
 	jitterMemory = 1024
 	maxJitter    = 30 * ms
 	usualJitter  = 6 * ms
-	jitterGain   = 4.0
+	jitterGain   = 4
 	// A longer route shows as a jump of detourJump, which stays within detourSpread for detourAfter.
 	detourJump   = 15 * ms
 	detourSpread = 15 * ms
@@ -50,7 +53,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	least := m.recent.add(sent, waited, queueSpan)
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
-	slack := time.Duration(jitterGain * float64(max(0, m.jitter-usualJitter)))
+	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
 	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {

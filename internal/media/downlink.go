@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// blindGain is the pace, over the media rate, for a subscriber who reports no arrivals.
-	blindGain = 1.5
+	// unreportedGain is the pace, over the media rate, for a subscriber who reports no arrivals.
+	unreportedGain = 1.5
 	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
 	tutorLead = 100 * ms
 )
@@ -25,12 +25,13 @@ type downlink struct {
 	estimator estimator
 	prober    prober
 	allocator allocator
-	loss      lossMeter
 
-	falseNACKs  float64
-	demand      rate // of the streams that are not paused
-	suspicions  suspicions
-	odds        odds
+	loss       lossMeter
+	nackTrust  nackTrust
+	suspicions suspicions
+	odds       odds
+
+	demand      rate          // of the streams that are not paused
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
@@ -94,7 +95,7 @@ func (d *downlink) pace(now time.Duration) rate {
 	case d.prober.sending(now):
 		return d.prober.target
 	case d.ledger.reportedAt == 0:
-		return min(pace, max(d.demand*blindGain, minEstimate))
+		return min(pace, max(d.demand*unreportedGain, minEstimate))
 	case d.silence.gentle():
 		return min(pace, max(d.silence.gentlePace(d.demand), minEstimate))
 	}
@@ -168,7 +169,7 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
 	d.ledger.forgetBefore(now - ledgerSpan)
 	d.loss.roll()
-	d.falseNACKs *= falseNACKMemory
+	d.nackTrust.upkeep()
 	d.weighOdds()
 	for _, sub := range d.subscriptions {
 		sub.upkeep(now)

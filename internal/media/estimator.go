@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// minEstimate carries one audio stream and its repair.
-	minEstimate = 120 * kbps
+	// minEstimate carries one audio stream.
+	minEstimate = 100 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
 	// rate, and is tested up to maxGain. Publishers pace at that, so more gains nothing.
 	startGain = 1.5
@@ -20,7 +20,7 @@ const (
 	congestedQueue = 28 * ms
 	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
 	drainTime = 300 * ms
-	maxDrain  = 0.3
+	maxDrain  = 0.2
 	// stuckAfter is how long, beyond a round trip, a lower pace takes to show in the queue.
 	stuckAfter = 120 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
@@ -78,14 +78,12 @@ func (e *estimator) onReported(s *send, arrival wire.Arrival, follows bool) {
 	}
 }
 
-func (e *estimator) queue() time.Duration { return e.delay.queue }
-
 // pace is the estimate, less what drains the queue.
 func (e *estimator) pace() rate {
 	if !e.congested {
 		return e.estimate
 	}
-	drain := min(float64(e.queue()-congestedQueue/2)/float64(drainTime), maxDrain)
+	drain := min(float64(e.delay.queue-congestedQueue/2)/float64(drainTime), maxDrain)
 	return max(e.estimate.times(1-drain), e.rival.floor)
 }
 
@@ -99,7 +97,7 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
 	}
-	if e.congested = e.queue() > congestedQueue && !e.delay.mayBeDetour(); e.congested {
+	if e.congested = e.delay.queue > congestedQueue && !e.delay.mayBeDetour(); e.congested {
 		e.followQueue(now, rtt, demand)
 		return
 	}
@@ -107,10 +105,10 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 {
 		e.estimate = max(e.estimate, carried)
 	}
-	if e.queue() < busyAbove {
+	if e.delay.queue < busyAbove {
 		e.lastQueue, e.delay.cleared = 0, stretch{}
 	}
-	if tested && e.queue() < congestedQueue/2 && e.estimate < demand*maxGain {
+	if tested && e.delay.queue < congestedQueue/2 && e.estimate < demand*maxGain {
 		e.estimate += e.growth(now, demand).times(elapsed.Seconds())
 	}
 }
@@ -138,7 +136,7 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 func (e *estimator) growth(now time.Duration, demand rate) rate {
 	since := now - e.limitedAt
 	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
-		return e.estimate * idleGrowth
+		return e.estimate.times(idleGrowth)
 	}
 	if e.estimate < demand*starvedGain {
 		return e.estimate * starvedGrowth

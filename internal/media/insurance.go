@@ -22,7 +22,7 @@ const (
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.0012
-	acceptedAudioRisk = 0.06
+	acceptedAudioRisk = 0.09
 	// plentiful is the media whose repair a bucket must hold for that. As it empties,
 	// the accepted risk rises up to scarcity times.
 	plentiful = 1000 * ms

@@ -15,9 +15,18 @@ const (
 	crossingSlack = 5 * ms
 )
 
-func (d *downlink) trustsNACKs() bool {
-	return d.falseNACKs <= maxFalseNACKs || d.ledger.reportedAt == 0
+// nackTrust is judged at each upkeep, so that one NACK does not discredit itself.
+type nackTrust struct {
+	falseNACKs float64
+	distrusted bool
 }
+
+func (t *nackTrust) upkeep() {
+	t.distrusted = t.falseNACKs > maxFalseNACKs
+	t.falseNACKs = min(t.falseNACKs, 4*maxFalseNACKs) * falseNACKMemory
+}
+
+func (d *downlink) trustsNACKs() bool { return !d.nackTrust.distrusted || d.ledger.reportedAt == 0 }
 
 func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 	sub := d.subscriptionTo(nack.MediaSSRC())
@@ -60,7 +69,7 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 		reason = RefusedAwaited
 	case delivered:
 		reason = RefusedDelivered
-		sub.down.falseNACKs = min(sub.down.falseNACKs+1, 4*maxFalseNACKs)
+		sub.down.nackTrust.falseNACKs++
 	case skipped:
 		reason = RefusedUnsent
 	}

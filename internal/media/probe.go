@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// probeLength is long against jitter, and short enough that a probe at twice a
-	// link's rate delays audio by no more than itself.
+	// probeLength is long against jitter. A probe far above the estimate is cut short,
+	// so that if it fails, the queue that it leaves in front of audio is probeQueue at most.
 	probeLength = 80 * ms
+	probeQueue  = 60 * ms
 	// maxProbeGain is how far above the estimate one probe goes.
 	maxProbeGain = 3
 	// minProbe puts enough packets in a probe to measure.
@@ -24,6 +25,7 @@ const (
 // prober tests for room while video is paused, when nothing else would show it.
 type prober struct {
 	target rate
+	length time.Duration
 	endsAt time.Duration // zero if no probe is under way
 	nextAt time.Duration
 
@@ -40,10 +42,13 @@ func (d *downlink) startProbe(now time.Duration, wanted rate) {
 	if p.endsAt != 0 && now > p.endsAt+ledgerSpan {
 		p.endsAt = 0
 	}
-	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.queue() > congestedQueue/2 && d.estimator.rival.floor == 0 {
+	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.delay.queue > congestedQueue/2 && d.estimator.rival.floor == 0 {
 		return
 	}
-	*p = prober{target: max(min(wanted, d.estimator.estimate*maxProbeGain), minProbe), endsAt: now + probeLength}
+	estimate := d.estimator.estimate
+	target := max(min(wanted, estimate*maxProbeGain), minProbe)
+	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(estimate/max(target-estimate, 1))))
+	*p = prober{target: target, length: length, endsAt: now + length}
 	d.dueAt = 0
 }
 
@@ -80,11 +85,11 @@ func (d *downlink) concludeProbe(now time.Duration) {
 	}
 	p.endsAt = 0
 	span := p.last - p.first
-	if span < probeLength/2 {
+	if span < p.length/2 {
 		return // Too much was lost to tell.
 	}
 	arrived := rateOf(p.bytes, span).times(1 / (1 - min(d.loss.share, policedLoss)))
-	if arrived >= p.target*probePassed && e.queue() < congestedQueue {
+	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
 		e.estimate = max(e.estimate, min(p.target, arrived))
 		d.allocate(now)
 		return

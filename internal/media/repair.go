@@ -95,16 +95,14 @@ func (d *downlink) dueRepairs(now time.Duration) []repair {
 func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair {
 	from := max(sub.settled, sub.deliveries.first, sub.stream.packets.first)
 	sub.settled, sub.repairAt = sub.deliveries.end, never
-	owed := 0
+	var owed debt
 	for seq := from; seq < sub.deliveries.end; seq++ {
 		due, rank := now, sub.stream.packets.at(seq).born
 		switch record := sub.deliveries.at(seq); record.state {
 		case delivered, skipped, awaited:
 			continue
 		case queued, lost:
-			if why, hopeless := sub.hopeless(now, seq, &owed); hopeless {
-				sub.down.core.count(why)
-				sub.giveUp(now, seq)
+			if sub.giveUpIfHopeless(now, seq, &owed) {
 				continue
 			}
 		case sent:
@@ -123,21 +121,41 @@ func (sub *subscription) appendDue(now time.Duration, repairs []repair) []repair
 	return repairs
 }
 
-// hopeless says why a packet that the subscriber lacks will never be sent, if so.
-// owed is the cost of the stream's earlier repairs: video is repaired in order,
-// and nothing is spent past the first packet that cannot be paid for in time.
-func (sub *subscription) hopeless(now time.Duration, seq int64, owed *int) (Counter, bool) {
+// debt is a stream's lost video so far, from the first such packet.
+type debt struct {
+	first int64
+	bytes int
+}
+
+// giveUpIfHopeless takes a packet that the subscriber lacks, and reports whether it will never be sent.
+func (sub *subscription) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool {
 	s, d := sub.stream, sub.down
 	p := s.packets.at(seq)
-	if sub.deliveries.at(seq).state == queued {
-		return DroppedQueued, s.bytes(p) == nil
+	left, tokens := d.peer.room.resendDeadline(p.born)-now, d.bucket.bytes()
+	var why Counter
+	switch {
+	case sub.deliveries.at(seq).state == queued:
+		if s.bytes(p) != nil {
+			return false
+		}
+		why = DroppedQueued
+	case left < 0 && tokens < linkSize(int(p.size)):
+		why = RefusedBudget
+	case left < 0, !s.video && d.estimator.congested && now-p.born > audioDeadline:
+		why = RefusedBandwidth // Late audio would only push out audio that need not be.
+	case !s.video:
+		return false
+	default:
+		// A gap is repaired whole or not at all, from the tokens held and those earned in time.
+		*owed = debt{first: cmp.Or(owed.first, seq), bytes: owed.bytes + int(p.size)}
+		if float64(owed.bytes-tokens) <= d.peer.room.budget.Ratio*d.demand.bytesIn(left) {
+			return false
+		}
+		why, seq, *owed = RefusedBudget, owed.first, debt{}
 	}
-	left, tokens := d.peer.room.resendDeadline(p.born)-now, float64(d.bucket.bytes())
-	if left < 0 && tokens >= float64(linkSize(int(p.size))) {
-		return RefusedBandwidth, true
-	}
-	*owed += int(p.size)
-	return RefusedBudget, left < 0 || s.video && float64(*owed) > tokens+d.peer.room.budget.Ratio*d.demand.bytesIn(left)
+	d.core.count(why)
+	sub.giveUp(now, seq)
+	return true
 }
 
 // insurance returns when a packet that may have arrived is due again, and its rank then.

@@ -3,10 +3,12 @@ package media
 import "time"
 
 const (
-	// Feedback that is overdue by outageAfter may mean an outage that many share. A
+	// Feedback that is overdue by leastOutage may mean an outage that many share. A
 	// lossy link goes quiet by chance, so it gets outagePerLoss times its loss more.
-	outageAfter   = 50 * ms
+	leastOutage   = 50 * ms
 	outagePerLoss = 1700 * ms
+	// gentleLead is how much sooner the pace turns gentle, so that copies sent into the silence make no peak.
+	gentleLead = 80 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
 	darkAfter = 600 * ms
 	// mutedAfter is how long a subscriber who is heard again may report nothing, before
@@ -40,7 +42,11 @@ func (s *silence) onHeard(now time.Duration) { s.heardAt = min(s.heardAt, now) }
 func (s *silence) dark() bool { return s.overdue > darkAfter }
 
 // gentle reports whether the pace is held to gentlePace.
-func (s *silence) gentle() bool { return s.overdue > 0 || s.outageAt != 0 }
+func (s *silence) gentle() bool { return s.overdue > s.outageAfter()-gentleLead || s.outageAt != 0 }
+
+func (s *silence) outageAfter() time.Duration {
+	return leastOutage + time.Duration(float64(outagePerLoss)*max(s.usualLoss, leastLoss))
+}
 
 func (s *silence) gentlePace(demand rate) rate {
 	return demand.times(gentleGain * (1 + repairPerLoss*s.usualLoss))
@@ -63,7 +69,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 		d.ledger.reportedAt, s.overdue = 0, 0
 	}
 
-	s.outage = s.overdue > outageAfter+time.Duration(float64(outagePerLoss)*s.usualLoss)
+	s.outage = s.overdue > s.outageAfter()
 	switch since := now - s.outageAt; {
 	case s.outage:
 		if s.outageAt == 0 {

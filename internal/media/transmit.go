@@ -32,11 +32,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64, re
 	sub.sentPackets++
 	sub.sentOctets += uint32(len(payload))
 	if d.numbers(sub) {
-		stamp := now
-		if d.core.Without&SocketStamps != 0 {
-			stamp = p.born
-		}
-		d.enter(send{at: stamp, sub: sub, seq: uint16(seq), kind: firstSend, copy: firstCopy}, now, size)
+		d.enter(now, send{sub: sub, seq: uint16(seq), kind: firstSend, copy: firstCopy}, size)
 	}
 	d.transmit(now, header, payload, uint64(seq-sub.indexBase), 0)
 	sub.onSent(now, seq, record, p.born)
@@ -69,7 +65,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
-		d.enter(send{at: now, sub: sub, seq: uint16(seq), kind: wrappedResend, copy: record.nextCopy()}, now, size)
+		d.enter(now, send{sub: sub, seq: uint16(seq), kind: wrappedResend, copy: record.nextCopy()}, size)
 	} else if n := wire.Extend(d.ledger.sends.end-1, transportSeq); d.numbers(sub) && d.ledger.sends.has(n) {
 		d.ledger.sends.at(n).kind = repeated
 	}
@@ -93,7 +89,7 @@ func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 		SSRC: sub.stream.up.peer.config.Tracks.VideoRTX, PaddingSize: maxPadding,
 	})
 	header = wire.AppendTransportSeq(header, uint16(d.ledger.sends.end))
-	d.enter(send{at: now, kind: padding}, now, udpSize(header, paddingPayload[:]))
+	d.enter(now, send{kind: padding}, udpSize(header, paddingPayload[:]))
 	d.core.count(ProbePackets)
 	d.transmit(now, header, paddingPayload[:], sub.rtxIndex, 0)
 	sub.rtxIndex++
@@ -116,7 +112,10 @@ func (d *downlink) compose(sub *subscription, p *packet, transportSeq uint16) (h
 }
 
 // enter gives a send the next transport-wide number.
-func (d *downlink) enter(s send, now time.Duration, udpBytes int) {
+func (d *downlink) enter(now time.Duration, s send, udpBytes int) {
+	if s.at = now; d.core.Without&SocketStamps != 0 {
+		s.at -= d.waited
+	}
 	s.size, s.rushed, s.probe = uint16(udpBytes+wire.IPOverhead), d.pacer.rushed(), d.prober.sending(now)
 	d.ledger.sends.push(s)
 }

@@ -21,17 +21,24 @@ const (
 	cleanPair = "rooms: [{name: pair, people: [{count: 2, link: clean}]}]\n"
 )
 
-// play simulates a scenario, which must keep the promises and meet its own `expect`.
-func play(t *testing.T, file string, tap func(sim.Packet) bool) {
+// simulate plays a scenario whatever its verdict.
+func simulate(t *testing.T, file string, options sim.Options) *sim.Result {
 	t.Helper()
 	s, err := scenario.Parse([]byte(file))
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := sim.Run(s, sim.Options{Tap: tap})
+	result, err := sim.Run(s, options)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return result
+}
+
+// play simulates a scenario, which must keep the promises and meet its own `expect`.
+func play(t *testing.T, file string, tap func(sim.Packet) bool) {
+	t.Helper()
+	result := simulate(t, file, sim.Options{Tap: tap})
 	if result.Report.Verdict != report.Pass {
 		var text strings.Builder
 		_ = result.PrintCounters(&text)

@@ -1,0 +1,75 @@
+package edgecases
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+func without(defence media.Defence) sim.Options {
+	return sim.Options{OnCore: func(c *media.Core) { c.Without = defence }}
+}
+
+func TestSharedOutageMakesAStormOnlyWithoutOutageCare(t *testing.T) {
+	const file = `
+duration: 4s
+warmup: 3s
+shared: {campus: {down: 1.25x, up: 2x, queue: 100ms}}
+rooms: [{name: behind, count: 60, join_over: 1s, people: [{link: clean}, {link: wifi2, via: campus}]}]
+events: [{at: 1s, outage: campus, for: 300ms}]
+`
+	careless, careful := simulate(t, file, without(media.OutageCare)).Report, simulate(t, file, sim.Options{}).Report
+	t.Logf("without: %+v\nwith:    %+v", careless.Shared["campus"], careful.Shared["campus"])
+	if link := careless.Shared["campus"]; link.PeakLoad < 1.5 || link.QueueDrops < 0.001 {
+		t.Error("no storm without the defence")
+	}
+	if link := careful.Shared["campus"]; link.PeakLoad > 1.2 || link.QueueDrops > 0 {
+		t.Error("a storm with the defence")
+	}
+}
+
+func TestOwnQueueCutsTheRateOnlyWithoutSocketStamps(t *testing.T) {
+	const file = `
+duration: 8s
+warmup: 2s
+media: {adapts: true}
+links: {snug: {loss: 0.01, burst: 15ms, delay: 20ms, jitter: 3ms, down: 1.45x, up: 20Mbps, lossy_publish: false}}
+rooms: [{name: pairs, count: 8, people: [{count: 2, link: snug}]}]
+events: [{at: 0s, set_link: snug, to: {loss: 0.15, burst: 20ms}}]
+`
+	fooled, sound := simulate(t, file, without(media.SocketStamps)).Report.Total, simulate(t, file, sim.Options{}).Report.Total
+	t.Logf("without: %.0f kbit/s, %.4f late\nwith:    %.0f kbit/s, %.4f late", fooled.VideoKbps, fooled.LateFrames, sound.VideoKbps, sound.LateFrames)
+	if fooled.VideoKbps > 1350 {
+		t.Error("the rate holds without the defence")
+	}
+	if sound.VideoKbps < 1440 {
+		t.Error("the rate falls with the defence")
+	}
+}
+
+func TestFloodOfAgedOutNACKsChangesNothingForTheClass(t *testing.T) {
+	const file = `
+duration: 5s
+warmup: 3s
+rooms: [{name: class, people: [{count: 2, link: clean}, {count: 2, link: wifi8}]}]
+`
+	flooded := simulate(t, file, sim.Options{Tap: func(p sim.Packet) bool {
+		if h, ok := wire.ParseRTP(p.Data); ok && p.Person == student && !p.Up && !p.RTCP && p.At > 0 && h.PayloadType == wire.PayloadTypeVP8 {
+			const aged = uint16(3 * time.Second / media.TickInterval)
+			var seqs []uint16
+			for i := range uint16(100) {
+				seqs = append(seqs, h.Seq-aged+i)
+			}
+			p.Peer.ReceiveRTCP(p.Now, wire.AppendNACK(nil, 1, h.SSRC, seqs))
+		}
+		return true
+	}}).Report
+	calm := simulate(t, file, sim.Options{}).Report
+	if flooded.Relay.LateNacks < 200_000 || !reflect.DeepEqual(flooded.Total, calm.Total) {
+		t.Errorf("after %d late NACKs:\n%+v\nwithout them:\n%+v", flooded.Relay.LateNacks, flooded.Total, calm.Total)
+	}
+}

@@ -1,0 +1,206 @@
+package media
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+func TestRepeatedNACKBringsOneResendARoundTrip(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(time.Second)
+	seq := p.sentAgo(50 * ms)
+	for range 5 {
+		p.nack(seq)
+		p.play(10 * ms)
+	}
+	if p.viewed.resends != 1 || p.core.Counters[RefusedDuplicate] != 4 {
+		t.Errorf("%d resends, %d duplicates refused", p.viewed.resends, p.core.Counters[RefusedDuplicate])
+	}
+	p.play(initialRTT)
+	p.nack(seq)
+	p.play(10 * ms)
+	if p.viewed.resends != 2 {
+		t.Errorf("%d resends after a round trip", p.viewed.resends)
+	}
+}
+
+func TestResendCarriesItsAgeLimitAndALateNACKIsCounted(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	expiry := p.now - 380*ms + DefaultBudget.MaxAge
+	p.nack(p.sentAgo(380 * ms))
+	p.play(10 * ms)
+	if p.viewed.resends != 1 || p.viewed.latestExpiry != expiry {
+		t.Errorf("%d resends, expiring at %v, not %v", p.viewed.resends, p.viewed.latestExpiry, expiry)
+	}
+	p.nack(p.sentAgo(2*time.Second), p.sentAgo(400*ms))
+	p.play(10 * ms)
+	if p.viewed.resends != 1 || p.core.Counters[RefusedLate] != 2 {
+		t.Errorf("%d resends, %d late NACKs", p.viewed.resends, p.core.Counters[RefusedLate])
+	}
+}
+
+func TestLoweredBudgetBindsBankedTokensAndQueuedResends(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	p.nack(run(p.sentAgo(200*ms), 20)...)
+	p.room.SetBudget(Budget{Ratio: 0, BurstBytes: 3000, MaxAge: 400 * ms})
+	p.play(time.Second)
+	if p.viewed.resentBytes > 3000 || p.core.Counters[RefusedBudget] == 0 {
+		t.Errorf("%d bytes resent, %d refused", p.viewed.resentBytes, p.core.Counters[RefusedBudget])
+	}
+}
+
+func TestBucketStartsEmptyAndUnsentMediaEarnsNothing(t *testing.T) {
+	p := newPair(t, Budget{Ratio: 0.25, BurstBytes: 1 << 20, MaxAge: 400 * ms})
+	p.play(100 * ms)
+	p.viewer.Unsent(4000)
+	if got, want := p.viewer.Stats().Tokens, (p.viewed.mediaBytes-4000)/4; got != want {
+		t.Errorf("%d tokens, want %d", got, want)
+	}
+}
+
+func TestUnaffordableGapCostsNoTokenAndBringsAKeyframe(t *testing.T) {
+	p := newPair(t, Budget{Ratio: 0.01, BurstBytes: 3000, MaxAge: 400 * ms})
+	p.play(3 * time.Second)
+	asked := p.core.Counters[KeyframesRequested]
+	p.nack(run(p.sentAgo(200*ms), 20)...)
+	p.play(20 * ms)
+	if p.viewed.resends != 0 || p.core.Counters[KeyframesRequested] != asked+1 {
+		t.Errorf("%d resends, %d keyframes asked for", p.viewed.resends, p.core.Counters[KeyframesRequested]-asked)
+	}
+}
+
+func TestAgeOfAPacketThatTheRelayDroppedRunsFromBeforeTheDrop(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(time.Second)
+	before, dropped := p.now, p.seq
+	p.now += 300 * ms
+	p.core.Overflowed(p.now)
+	p.seq++
+	p.publish(false)
+	p.seq = dropped
+	p.publish(false)
+	p.seq++
+	p.play(10 * ms)
+	p.now += 10 * ms
+	p.viewer.down.ledger.rtt = ms
+	p.nack(dropped)
+	p.play(10 * ms)
+	if p.viewed.resends != 1 || p.viewed.latestExpiry != before+DefaultBudget.MaxAge {
+		t.Errorf("%d resends, expiring %v after the last packet before the drop", p.viewed.resends, p.viewed.latestExpiry-before)
+	}
+}
+
+func TestPublisherWhoRestartsItsNumberingIsToldToReconnect(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	sent := p.viewed.mediaBytes
+	p.seq -= 10_000
+	p.play(time.Second)
+	if !p.published.desynced || p.viewed.mediaBytes != sent {
+		t.Errorf("desynced: %v, with %d more bytes forwarded", p.published.desynced, p.viewed.mediaBytes-sent)
+	}
+}
+
+func TestHistoryFollowsTheAgeLimitAndIsFreedOnClose(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(10 * time.Second)
+	pages := &p.room.history.pages
+	const needed = int64(maxQueued/TickInterval) * (wire.FixedHeaderSize + payloadSize)
+	if held := (pages.end - pages.first) * pageSize; held < needed || held > needed+3*pageSize {
+		t.Errorf("%d bytes held for %d of media", held, needed)
+	}
+	p.room.Close()
+	if pages.first != pages.end {
+		t.Errorf("%d pages held after Close", pages.end-pages.first)
+	}
+}
+
+func TestForwardingAndRepairDoNotAllocate(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	second := func() {
+		for range 10 {
+			p.play(100 * ms)
+			p.nack(p.sentAgo(2*time.Second), p.sentAgo(50*ms))
+		}
+	}
+	for range 3 {
+		second()
+	}
+	if allocations := testing.AllocsPerRun(5, second); allocations != 0 || p.viewed.resends == 0 {
+		t.Errorf("%v allocations a second, with %d resends", allocations, p.viewed.resends)
+	}
+}
+
+func TestBudgetOutOfRangeIsRefused(t *testing.T) {
+	if err := DefaultBudget.Validate(); err != nil {
+		t.Error(err)
+	}
+	for _, b := range []Budget{
+		{-0.1, 0, time.Second}, {math.NaN(), 0, time.Second}, {5, 0, time.Second},
+		{0, -1, time.Second}, {0, 1 << 30, time.Second}, {0, 0, 0}, {0, 0, time.Minute},
+	} {
+		if b.Validate() == nil {
+			t.Errorf("%+v is accepted", b)
+		}
+	}
+}
+
+func TestEveryCounterHasItsOwnName(t *testing.T) {
+	seen := map[string]bool{"": true}
+	for c := range NumCounters {
+		if seen[c.String()] {
+			t.Errorf("counter %d is named %q", c, c)
+		}
+		seen[c.String()] = true
+	}
+}
+
+// The input is packets, each led by its length, a choice of receiver, and a wait.
+func FuzzNoPacketBreaksTheCoreOrItsBudget(f *testing.F) {
+	record := func(to byte, packet []byte) []byte { return append([]byte{byte(len(packet)), to, 9}, packet...) }
+	report, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Base: 90, Arrivals: []time.Duration{ms, 0, 0, 90 * ms}})
+	keyframe := append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeVP8, Seq: 1200, SSRC: videoSSRC}), 0x10, 0)
+	f.Add(append(record(0, report), record(0, wire.AppendNACK(nil, 1, videoSSRC, run(1080, 20)))...))
+	f.Add(append(record(1, wire.AppendAbsSendTime(keyframe[:12:12], time.Second)), record(1, keyframe)...))
+	f.Add(append(record(0, wire.AppendPLI(nil, 1, videoSSRC)), record(2, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: videoSSRC}))...))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		budget := Budget{Ratio: 0.1, BurstBytes: 5000, MaxAge: 400 * ms}
+		p := newPair(t, budget)
+		p.play(500 * ms)
+		for len(input) >= 3 && len(input) >= 3+int(input[0]) {
+			packet := input[3:][:input[0]]
+			receive := [...]func(time.Duration, []byte){p.viewer.ReceiveRTCP, p.publisher.ReceiveRTP, p.publisher.ReceiveRTCP}
+			receive[input[1]%3](p.now, append([]byte(nil), packet...))
+			p.play(time.Duration(input[2]) * ms)
+			input = input[3+len(packet):]
+		}
+		p.play(2 * time.Second)
+		if float64(p.viewed.resentBytes) > budget.Ratio*float64(p.viewed.mediaBytes) {
+			t.Errorf("%d bytes resent for %d of media", p.viewed.resentBytes, p.viewed.mediaBytes)
+		}
+	})
+}
+
+func BenchmarkLateNACK(b *testing.B) {
+	for name, age := range map[string]time.Duration{"forgotten": 3 * time.Second, "remembered": 900 * ms} {
+		b.Run(name, func(b *testing.B) {
+			p := newPair(b, DefaultBudget)
+			p.play(4 * time.Second)
+			const numbers = 85
+			nack := wire.AppendNACK(nil, 1, videoSSRC, run(p.sentAgo(age), numbers))
+			for b.Loop() {
+				p.viewer.feedbackLimit = allowance{}
+				p.viewer.ReceiveRTCP(p.now, nack)
+			}
+			if refused := p.core.Counters[RefusedLate]; refused != uint64(b.N)*numbers {
+				b.Fatalf("%d refusals", refused)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*numbers), "ns/refusal")
+		})
+	}
+}

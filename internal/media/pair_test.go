@@ -1,0 +1,96 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// recorder is an Output that keeps totals, and so does not allocate.
+type recorder struct {
+	mediaBytes, resentBytes, resends int
+	latestExpiry                     time.Duration
+	desynced                         bool
+}
+
+func (r *recorder) SendRTP(header, payload []byte, _ uint64, expires time.Duration) {
+	if expires == 0 {
+		r.mediaBytes += udpSize(header, payload)
+		return
+	}
+	r.resentBytes += udpSize(header, payload)
+	r.resends++
+	r.latestExpiry = max(r.latestExpiry, expires)
+}
+
+func (*recorder) SendRTCP([]byte)         {}
+func (*recorder) VideoPaused(*Peer, bool) {}
+func (r *recorder) Desynced()             { r.desynced = true }
+
+const (
+	videoSSRC   = 11
+	payloadSize = 1000
+)
+
+// pair is a publisher who sends one video packet on every tick, and a viewer who reports nothing.
+type pair struct {
+	core              *Core
+	room              *Room
+	publisher, viewer *Peer
+	published, viewed recorder
+	now               time.Duration
+	seq               uint16 // the next
+	buffer            []byte
+}
+
+func newPair(t testing.TB, budget Budget) *pair {
+	p := &pair{core: NewCore(1), now: time.Second, seq: 1000, buffer: make([]byte, 0, wire.MaxPacket)}
+	p.room = p.core.NewRoom(budget)
+	join := func(tracks Tracks, out Output) *Peer {
+		peer, err := p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: out})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return peer
+	}
+	p.publisher = join(Tracks{Audio: videoSSRC - 1, Video: videoSSRC, VideoRTX: videoSSRC + 1}, &p.published)
+	p.viewer = join(Tracks{}, &p.viewed)
+	p.viewer.Subscribe(p.now, p.publisher)
+	p.publish(true)
+	return p
+}
+
+func (p *pair) publish(keyframe bool) {
+	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: p.seq, SSRC: videoSSRC})
+	packet = append(packet, 0x10, 1)
+	if keyframe {
+		packet[len(packet)-1] = 0
+	}
+	p.seq++
+	p.publisher.ReceiveRTP(p.now, packet[:wire.FixedHeaderSize+payloadSize])
+}
+
+func (p *pair) play(d time.Duration) {
+	for end := p.now + d; p.now < end; {
+		p.now += TickInterval
+		p.publish(false)
+		p.room.Tick(p.now)
+	}
+}
+
+// sentAgo is the number that was published so long ago.
+func (p *pair) sentAgo(age time.Duration) uint16 { return p.seq - 1 - uint16(age/TickInterval) }
+
+func (p *pair) nack(seqs ...uint16) {
+	p.viewer.ReceiveRTCP(p.now, wire.AppendNACK(p.buffer, 1, videoSSRC, seqs))
+}
+
+// run returns count numbers in a row.
+func run(first uint16, count int) []uint16 {
+	seqs := make([]uint16, count)
+	for i := range seqs {
+		seqs[i] = first + uint16(i)
+	}
+	return seqs
+}
