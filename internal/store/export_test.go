@@ -11,8 +11,8 @@ func (s *Store) Sweep(ctx context.Context) (err error) {
 	return err
 }
 
-// Receipts counts those that are kept.
+// Receipts counts those that are kept, apart from the last sweep's own.
 func (s *Store) Receipts(ctx context.Context) (int, error) {
 	response, err := s.readPrefix(ctx, receiptPrefix)
-	return len(response.GetKvs()), err
+	return len(response.GetKvs()) - 1, err
 }

@@ -2,77 +2,72 @@ package store
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 )
 
 const (
-	// hedgeDelay is far above a healthy write, and short beside an election.
-	hedgeDelay = 100 * time.Millisecond
-	// refusalPause spaces the rounds while every endpoint refuses at once.
+	// minHedgeDelay is far above a healthy write, and short beside an election.
+	minHedgeDelay = 100 * time.Millisecond
+	// resendAfter is when a member that has not answered is asked again: a write
+	// on its way to the leader can vanish without an error.
+	resendAfter = time.Second
+	// refusalPause is when a member that has refused is asked again.
 	refusalPause = 25 * time.Millisecond
-	// maxRedialDelay keeps a member that returns from going unused.
-	maxRedialDelay = 500 * time.Millisecond
-	// pingInterval is the least that gRPC allows. It ends silently cut connections.
-	pingInterval = 10 * time.Second
 )
 
-// endpoint is a connection to one etcd member. It uses the gRPC API directly,
-// because etcd's client picks members blindly and waits on one that is paused.
-type endpoint struct {
-	name string // empty for an external etcd
-	conn *grpc.ClientConn
+// hedgeDelay follows how long answers take. Copies help when one member is slow.
+// When all are, copies would multiply their load and keep them so.
+func (s *Store) hedgeDelay() time.Duration {
+	return min(max(3*time.Duration(s.latency.Load()), minHedgeDelay), resendAfter)
 }
 
-func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
-	security := insecure.NewCredentials()
-	if config != nil {
-		security = credentials.NewTLS(config)
-	}
-	conn, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(security),
-		grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: CallTimeout}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: refusalPause, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRedialDelay},
-			MinConnectTimeout: CallTimeout,
-		}))
-	if err != nil {
-		return fmt.Errorf("store address %s: %w", address, err)
-	}
-	conn.Connect() // a hedge should not have to wait for a handshake
-	s.endpoints = append(s.endpoints, &endpoint{name: name, conn: conn})
-	return nil
+func (s *Store) noteAnswer(endpoint int, took time.Duration) {
+	const weight = 8 // so that one call that sat through an election adds little
+	s.preferred.Store(int32(endpoint))
+	mean := s.latency.Load()
+	s.latency.Store(mean + (int64(took)-mean)/weight)
 }
 
-// home is the endpoint to try first: the node's own member, or any.
-func (s *Store) home(name string) int {
-	if i := slices.IndexFunc(s.endpoints, func(e *endpoint) bool { return e.name == name && name != "" }); i >= 0 {
-		return i
+// schedule decides when one call is sent to which endpoint.
+type schedule struct {
+	next      int         // the endpoint whose turn it is
+	due       time.Time   // of the next copy
+	notBefore []time.Time // by endpoint
+}
+
+// when returns the time of the next copy.
+func (p *schedule) when() time.Time {
+	if free := slices.MinFunc(p.notBefore, time.Time.Compare); free.After(p.due) {
+		return free
 	}
-	return rand.IntN(len(s.endpoints))
+	return p.due
+}
+
+// take returns the endpoint for a copy. It must not be called before when.
+func (p *schedule) take(now time.Time, delay time.Duration) int {
+	i := p.next % len(p.notBefore)
+	for p.notBefore[i].After(now) {
+		i = (i + 1) % len(p.notBefore)
+	}
+	p.next, p.due, p.notBefore[i] = i+1, now.Add(delay), now.Add(resendAfter)
+	return i
+}
+
+func (p *schedule) refused(now time.Time, endpoint int) {
+	p.due, p.notBefore[endpoint] = now, now.Add(refusalPause)
 }
 
 // hedged returns the first answer to a call that is safe to send many times. It
-// sends it to the next endpoint whenever one refuses or takes hedgeDelay. Earlier
-// tries stay open, since they may only be slow; later ones are needed, since a
-// request that went to a dead leader is never answered.
+// sends a copy to the next endpoint whenever one refuses or is slow. Earlier copies
+// stay open, since they may yet be answered.
 func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.KVClient) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
@@ -80,46 +75,37 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		value    T
 		err      error
 		endpoint int
+		took     time.Duration
 	}
 	answers := make(chan answer)
-	next, open, refusals := int(s.preferred.Load()), 0, 0
-	var lastRefusal error
-	try := func() {
-		i := next % len(s.endpoints)
-		next++
-		open++
+	plan := schedule{next: int(s.preferred.Load()), notBefore: make([]time.Time, len(s.endpoints))}
+	send := func() {
+		sent := time.Now()
+		i := plan.take(sent, s.hedgeDelay())
 		go func() {
 			value, err := call(ctx, pb.NewKVClient(s.endpoints[i].conn))
 			select {
-			case answers <- answer{value, err, i}:
+			case answers <- answer{value, err, i, time.Since(sent)}:
 			case <-ctx.Done():
 			}
 		}()
 	}
-	try()
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	for {
+	var lastRefusal error
+	for send(); ; {
 		select {
 		case a := <-answers:
-			open--
 			if a.err == nil {
-				s.preferred.Store(int32(a.endpoint))
+				s.noteAnswer(a.endpoint, a.took)
 				return a.value, nil
 			}
 			if err := final(a.err); err != nil {
 				return a.value, err
 			}
 			lastRefusal = a.err
-			if refusals++; refusals%len(s.endpoints) != 0 {
-				timer.Reset(0)
-			} else if open == 0 {
-				timer.Reset(refusalPause)
-			}
-		case <-timer.C:
+			plan.refused(time.Now(), a.endpoint)
+		case <-time.After(time.Until(plan.when())):
 			s.counters.hedges.Add(1)
-			try()
-			timer.Reset(hedgeDelay)
+			send()
 		case <-ctx.Done():
 			s.counters.unavailable.Add(1)
 			if lastRefusal != nil { // it may be a wrong address or certificate

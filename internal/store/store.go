@@ -72,6 +72,7 @@ type Config struct {
 type Store struct {
 	endpoints []*endpoint
 	preferred atomic.Int32 // the endpoint that answered last
+	latency   atomic.Int64 // the mean time to an answer, as a Duration
 	latest    atomic.Int64 // the highest revision in any answer
 	member    *member.Member
 	failed    chan error
@@ -188,7 +189,7 @@ func (s *Store) Ready(ctx context.Context) error {
 
 // Leader names the node whose embedded member leads, or is empty if none is known.
 func (s *Store) Leader(ctx context.Context) string {
-	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+	ctx, cancel := context.WithTimeout(ctx, 2*minHedgeDelay)
 	defer cancel()
 	names := make(chan string, len(s.endpoints))
 	for _, e := range s.endpoints {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // sweepInterval is the least time for which history and receipts are kept. It is
@@ -28,34 +29,52 @@ func (s *Store) keepSweeping(ctx context.Context) {
 	}
 }
 
-// sweep drops the receipts and history from before the mark, if that is still
-// the mark, and sets a new one. It returns the mark that is then in place.
-func (s *Store) sweep(ctx context.Context, mark int64) (int64, error) {
-	response, err := s.transact(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{modified(sweepKey, pb.Compare_EQUAL, mark)},
-		Success: []*pb.RequestOp{putOp(sweepKey, nil), deleteRangeOp(receiptPrefix, receiptsFrom(max(mark, 0)))},
-		Failure: []*pb.RequestOp{getOp(sweepKey)},
-	})
-	if err != nil {
-		return 0, err
-	}
-	moved := response.Header.Revision
-	if !response.Succeeded {
-		found := response.Responses[0].GetResponseRange().Kvs
-		if len(found) == 0 {
-			return 0, nil
+// sweep moves the mark if it is still the one that was seen, and then drops the
+// receipts and history from before it. It returns the mark that is then in place.
+func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
+	var mark int64
+	moved, err := s.swap(ctx, []string{sweepKey}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if mark = current[0].GetModRevision(); mark != seen {
+			return nil, nil
 		}
-		// The mark may have been moved by another copy of this very call, so
-		// compact all the same: what was the mark an interval ago is old enough.
-		moved = found[0].ModRevision
+		return []*pb.RequestOp{putOp(sweepKey, nil)}, nil
+	})
+	if err != nil || moved == 0 {
+		return mark, err
 	}
 	if mark > 0 {
-		_, err = hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.CompactionResponse, error) {
-			return kv.Compact(ctx, &pb.CompactionRequest{Revision: mark})
-		})
-		if err != nil && !errors.Is(err, ErrCompacted) {
-			s.log.Warn("store history was not compacted", "error", err)
+		if err := errors.Join(s.dropReceipts(ctx, mark), s.compact(ctx, mark)); err != nil {
+			s.log.Warn("the store was not swept", "error", err)
 		}
 	}
 	return moved, nil
+}
+
+// dropReceipts goes in steps, since all other writes wait for each.
+func (s *Store) dropReceipts(ctx context.Context, before int64) error {
+	const step = 500
+	for more := true; more; {
+		old, err := s.read(ctx, &pb.RangeRequest{
+			Key: []byte(receiptPrefix), RangeEnd: []byte(receiptsFrom(before)), Limit: step, KeysOnly: true,
+		})
+		if err != nil || len(old.Kvs) == 0 {
+			return err
+		}
+		end := string(old.Kvs[len(old.Kvs)-1].Key) + "\x00"
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(receiptPrefix, end)}}); err != nil {
+			return err
+		}
+		more = old.More
+	}
+	return nil
+}
+
+func (s *Store) compact(ctx context.Context, before int64) error {
+	_, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.CompactionResponse, error) {
+		return kv.Compact(ctx, &pb.CompactionRequest{Revision: before})
+	})
+	if errors.Is(err, ErrCompacted) { // by another copy of this call
+		return nil
+	}
+	return err
 }

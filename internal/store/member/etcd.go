@@ -103,7 +103,7 @@ func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	var attrs []slog.Attr
 	for _, field := range fields {
 		if err, ok := field.Interface.(error); ok {
-			if errors.Is(err, context.Canceled) { // the copy of a hedged call that was not needed
+			if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) { // the caller has gone
 				return nil
 			}
 			attrs = append(attrs, slog.Any("error", err))

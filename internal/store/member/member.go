@@ -17,7 +17,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +25,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
@@ -51,6 +49,7 @@ type Member struct {
 	zap    *zap.Logger
 	peers  *http.Client
 	server *http.Server
+	door   *door
 	lock   *fileutil.LockedFile
 
 	// disk is held for reading while the files are read, and for writing while
@@ -80,7 +79,7 @@ func Start(c Config) (*Member, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Member{
-		config: c, zap: newZap(c.Log), lock: lock,
+		config: c, zap: newZap(c.Log), lock: lock, door: newDoor(c.Listener.Addr()),
 		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Keys.ClientTLS(), DisableKeepAlives: true}},
 		stop:  stop, done: make(chan struct{}),
 	}
@@ -90,7 +89,8 @@ func Start(c Config) (*Member, error) {
 		Handler:           m.routes(),
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute},
+		// Clients speak gRPC, and so HTTP/2. Members speak HTTP/1.1.
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": m.door.admit},
 	}
 	security := c.Keys.ServerTLS()
 	security.NextProtos = []string{"h2", "http/1.1"}
@@ -128,6 +128,7 @@ func (m *Member) run(ctx context.Context) error {
 		select {
 		case <-ready:
 			m.notReady.Store(nil)
+			go etcd.clients.Serve(m.door) //nolint:errcheck // ends with Stop
 			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
 		case <-etcd.StopNotify():
 			return errors.New("etcd stopped")
@@ -157,7 +158,7 @@ func (m *Member) startEtcd() error {
 		return err
 	}
 	server.Start()
-	m.etcd.Store(&running{server, etcdhttp.NewPeerHandler(m.zap, server), v3rpc.Server(server, nil, nil)})
+	m.etcd.Store(&running{server, etcdhttp.NewPeerHandler(m.zap, server), newClientServer(server)})
 	return nil
 }
 
@@ -166,16 +167,9 @@ func (m *Member) routes() http.Handler {
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		etcd := m.etcd.Load()
-		isClient := strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
-		switch {
-		case etcd != nil && !isClient:
+		if etcd := m.etcd.Load(); etcd != nil {
 			etcd.raft.ServeHTTP(w, r)
-		case etcd != nil && m.Ready() == nil && etcd.Lead() != 0:
-			etcd.clients.ServeHTTP(w, r)
-		case isClient:
-			http.Error(w, "this member has no leader", http.StatusServiceUnavailable)
-		default:
+		} else {
 			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
 		}
 	})
@@ -220,7 +214,7 @@ func (m *Member) Stop() {
 	if etcd != nil {
 		handOver(etcd.EtcdServer)
 	}
-	_ = m.server.Close()
+	_, _ = m.server.Close(), m.door.Close()
 	m.disk.Lock() // waits for an image that is being sent
 	defer m.disk.Unlock()
 	if etcd != nil {

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"crypto/tls"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// maxRedialDelay keeps a member that returns from going unused.
+	maxRedialDelay = 500 * time.Millisecond
+	// pingInterval is the least that gRPC allows. It ends silently cut connections.
+	pingInterval = 10 * time.Second
+)
+
+// endpoint is a connection to one etcd member. It uses the gRPC API directly,
+// because etcd's client picks members blindly and waits on one that is paused.
+type endpoint struct {
+	name string // empty for an external etcd
+	conn *grpc.ClientConn
+}
+
+func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
+	security := insecure.NewCredentials()
+	if config != nil {
+		security = credentials.NewTLS(config)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(security),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: CallTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: refusalPause, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRedialDelay},
+			MinConnectTimeout: CallTimeout,
+		}))
+	if err != nil {
+		return fmt.Errorf("store address %s: %w", address, err)
+	}
+	conn.Connect() // a hedge should not have to wait for a handshake
+	s.endpoints = append(s.endpoints, &endpoint{name: name, conn: conn})
+	return nil
+}
+
+// home is the endpoint to try first: the node's own member, or any.
+func (s *Store) home(name string) int {
+	if i := slices.IndexFunc(s.endpoints, func(e *endpoint) bool { return e.name == name && name != "" }); i >= 0 {
+		return i
+	}
+	return rand.IntN(len(s.endpoints))
+}

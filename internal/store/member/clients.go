@@ -1,0 +1,98 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+)
+
+// doorWait is how long a client's connection waits for the member to get ready.
+// Waiting spares it the back-off before another try.
+const doorWait = 2 * time.Second
+
+// newClientServer serves etcd's API. A call that etcd would leave hanging is
+// refused instead, so that the client can send it again at once: one made without
+// a leader, or one that went to a leader that has since been replaced.
+func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
+	refuseLost := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		changed := etcd.LeaderChangedNotify()
+		if etcd.Lead() == 0 {
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-changed:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		return handle(ctx, request)
+	}
+	return v3rpc.Server(etcd, nil, refuseLost,
+		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
+}
+
+// door is a listener through which the port's HTTP server passes connections to
+// gRPC. Serving gRPC as an HTTP handler instead would take twice the CPU.
+type door struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+	close  func()
+}
+
+func newDoor(addr net.Addr) *door {
+	closed := make(chan struct{})
+	return &door{addr, make(chan net.Conn), closed, sync.OnceFunc(func() { close(closed) })}
+}
+
+// admit returns when gRPC is done with the connection, since the HTTP server then closes it.
+func (d *door) admit(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+	done := make(chan struct{})
+	select {
+	case d.conns <- lentConn{conn, sync.OnceFunc(func() { close(done) })}:
+		<-done
+	case <-d.closed:
+	case <-time.After(doorWait):
+	}
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.conns:
+		return conn, nil
+	case <-d.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (d *door) Close() error {
+	d.close()
+	return nil
+}
+
+func (d *door) Addr() net.Addr { return d.addr }
+
+type lentConn struct {
+	net.Conn
+	giveBack func()
+}
+
+func (c lentConn) Close() error {
+	defer c.giveBack()
+	return c.Conn.Close()
+}
