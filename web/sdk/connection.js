@@ -32,9 +32,9 @@ export class Connection {
     return this.#peer.connectionState;
   }
 
-  /** Whether ICE has found a path, even if DTLS is still under way. */
-  get hasPath() {
-    return !["new", "checking"].includes(this.#peer.iceConnectionState);
+  /** Whether ICE is under way and has had no answer. */
+  get pathless() {
+    return this.#negotiated && ["new", "checking"].includes(this.#peer.iceConnectionState);
   }
 
   /**
@@ -81,6 +81,12 @@ export class Connection {
       if (stats.type === "candidate-pair") bytes += stats.bytesReceived ?? 0;
     });
     return bytes;
+  }
+
+  /** Whether the relay has sent media or asked for a keyframe, which a standby never does. */
+  async isActive() {
+    const report = await this.#peer.getStats();
+    return [...report.values()].some((stats) => (stats.type === "inbound-rtp" ? stats.packetsReceived : stats.pliCount) > 0);
   }
 
   close() {

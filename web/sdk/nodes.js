@@ -2,6 +2,9 @@ import { baseURL } from "./protocol.js";
 
 const FIRST_PAUSE_MS = 250;
 const LONGEST_PAUSE_MS = 2000;
+/** Past this, the offer or the answer is probably deep in TCP's back-off, and a new session is quicker. */
+const FIRST_CONNECT_MS = 2000;
+const LONGEST_CONNECT_MS = 16_000;
 
 /** The nodes that we know of, and when each may be dialled again. */
 export class Nodes {
@@ -38,6 +41,22 @@ export class Nodes {
     return undefined;
   }
 
+  /**
+   * How long a session may take from its welcome to a media path.
+   * @param {string} url
+   */
+  patience(url) {
+    return Math.min(FIRST_CONNECT_MS * 2 ** this.#failures(url), LONGEST_CONNECT_MS);
+  }
+
+  /**
+   * Ends the pause before a node's next dial.
+   * @param {string} url
+   */
+  hurry(url) {
+    this.#nodes.set(url, { failures: this.#failures(url), notBefore: 0 });
+  }
+
   /** @param {string} url */
   succeeded(url) {
     this.#nodes.set(url, { failures: 0, notBefore: 0 });
@@ -48,9 +67,14 @@ export class Nodes {
    * @param {number} now
    */
   failed(url, now) {
-    const failures = this.#nodes.get(url)?.failures ?? 0;
+    const failures = this.#failures(url);
     const pause = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS);
     // A dead relay's thousands of clients should not come back in step.
     this.#nodes.set(url, { failures: failures + 1, notBefore: now + pause * (0.75 + Math.random() / 2) });
+  }
+
+  /** @param {string} url */
+  #failures(url) {
+    return this.#nodes.get(url)?.failures ?? 0;
   }
 }

@@ -19,9 +19,6 @@ const NOTICEABLE_SILENCE_MS = 600;
 const HOPELESS_SILENCE_MS = 4000;
 /** Allows for two lost TCP segments. */
 const DIAL_TIMEOUT_MS = 5000;
-/** ICE has sent dozens of checks by then, so UDP is blocked rather than lossy. */
-const TRY_TURN_AFTER_MS = 2000;
-const CONNECT_TIMEOUT_MS = 10_000;
 
 /**
  * @typedef {object} RelayHooks
@@ -43,6 +40,8 @@ export class Relays {
   #sessions = new Set();
   /** @type {Route | undefined} */
   #route;
+  /** No relay has yet confirmed the route's epoch. */
+  #guessed = false;
   /** @type {Pulse | undefined} */
   #pulse;
   /** @type {Suspicion | undefined} */
@@ -147,7 +146,8 @@ export class Relays {
    */
   #search(now) {
     const alone = ![...this.#sessions].some((session) => session.relay);
-    if (!alone && !this.#suspicion?.standbySilent(now)) return;
+    const forsaken = this.#suspicion && (!this.#sessionWith(this.#route?.standby) || this.#suspicion.standbySilent(now));
+    if (!alone && !forsaken) return;
     if (this.#sessions.size === 0 || now - this.#dialledAt >= SEARCH_EVERY_MS) this.#dial(now, () => true);
   }
 
@@ -234,7 +234,7 @@ export class Relays {
     const now = performance.now();
     const url = this.#nodes.learn(this.#route.owner.url);
     this.#ownerlessSince = now;
-    this.#nodes.succeeded(url);
+    this.#nodes.hurry(url);
     for (const session of this.#sessions) {
       if (session.url === url && !session.relay && now - session.since >= SEARCH_EVERY_MS) this.#drop(session);
     }
@@ -242,12 +242,13 @@ export class Relays {
 
   /** @param {Route} route */
   #follow(route) {
+    if (route.epoch >= (this.#route?.epoch ?? 0)) this.#guessed = false;
     if (!isHigher(route, this.#route)) return;
     if (route.epoch !== this.#route?.epoch) {
       if (this.owner) this.#drop(this.owner);
       this.#suspicion = undefined;
       this.#ownerlessSince = performance.now();
-      this.#nodes.succeeded(this.#nodes.learn(route.owner.url)); // no pause before dialling a new owner
+      this.#nodes.hurry(this.#nodes.learn(route.owner.url));
     }
     this.#route = route;
   }
@@ -265,6 +266,20 @@ export class Relays {
     this.#suspicion.pinged(++this.#pings, now);
     standby.send({ type: "ping", id: this.#pings });
     if (this.#suspicion.proven) standby.send({ type: "complain", epoch: this.#route?.epoch });
+    this.#noticeTakeover(standby);
+  }
+
+  /**
+   * A standby that has taken over shows it by UDP, while its route may be stuck in TCP.
+   * @param {Session} standby
+   */
+  async #noticeTakeover(standby) {
+    const route = this.#route;
+    const active = await standby.connection?.isActive().catch(() => false);
+    if (!active || route !== this.#route || !route?.standby || !this.#sessions.has(standby)) return;
+    this.#follow({ epoch: route.epoch + 1, owner: route.standby });
+    this.#guessed = true;
+    this.#reconcile();
   }
 
   /** @param {number} now */
@@ -275,14 +290,10 @@ export class Relays {
       this.#fail(this.owner, "the relay fell silent");
     }
     for (const session of this.#sessions) {
-      if (session.wasConnected) continue;
-      const waited = now - session.since;
-      if (session.skipsTurn && !session.connection?.hasPath && waited >= TRY_TURN_AFTER_MS) {
-        this.#wantsTurn = true;
-        this.#drop(session);
-      } else if (waited >= (session.relay ? CONNECT_TIMEOUT_MS : DIAL_TIMEOUT_MS)) {
-        this.#fail(session, `timed out connecting to ${session.url}`);
-      }
+      const patience = session.relay ? this.#nodes.patience(session.url) : DIAL_TIMEOUT_MS;
+      if (session.wasConnected || now - session.since < patience) continue;
+      if (session.connection?.pathless) this.#wantsTurn = true;
+      this.#fail(session, `timed out connecting to ${session.url}`);
     }
   }
 
@@ -307,6 +318,8 @@ export class Relays {
     this.#sessions.delete(session);
     if (session !== this.owner) return;
     this.owner = this.#pulse = undefined;
+    if (this.#guessed && this.#route) this.#route = { ...this.#route, epoch: this.#route.epoch - 1 };
+    this.#guessed = false;
     this.#ownerlessSince = performance.now();
   }
 }

@@ -24,8 +24,6 @@ export class Session {
   paused = new Set();
   /** This standby has passed on that our packets do not reach the owner. */
   unheard = false;
-  /** The relay offered TURN, and this session does without. */
-  skipsTurn = false;
   wasConnected = false;
   /** When it was dialled, and later when it was welcomed. */
   since = performance.now();
@@ -106,7 +104,6 @@ export class Session {
     const config = this.#hooks.configure(welcome);
     this.relay = welcome.relay;
     this.since = performance.now();
-    this.skipsTurn = Boolean(welcome.ice_servers?.length) && !config.iceServers;
     this.connection = new Connection(config, () => {
       this.wasConnected ||= this.connected;
       if (this.connection?.state === "failed") this.#lose(`no media path to ${this.url}`);

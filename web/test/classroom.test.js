@@ -13,28 +13,33 @@ test("the pages", async (t) => {
   const { api, link, api_key } = cluster.info;
 
   await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async () => {
-    /** @param {boolean} camera eight cameras are too much for a small machine */
-    const enter = async (camera) => {
+    /** Eight cameras are too much for a small machine, so each tab enters muted. */
+    const toggleDevices = async (/** @type {Tab} */ tab) => {
+      for (const device of ["#camera", "#microphone"]) await tab.click(device);
+    };
+    const enter = async () => {
       const tab = await Tab.open(browser, link);
       await tab.shows(/Mute\s+Stop video/);
-      if (!camera) for (const device of ["#camera", "#microphone"]) await tab.click(device);
+      await toggleDevices(tab);
       await tab.click("#join");
       return tab;
     };
     const tiles = (/** @type {Tab} */ tab) => tab.page.$$eval("#grid .tile", (all) => all.length);
     /** @type {Tab[]} */
     const tabs = [];
-    for (let i = 0; i < 8; i++) tabs.push(await enter(i < 2));
-    await Promise.all(tabs.map((tab, i) => tab.plays(i < 2 ? 1 : 2)));
+    for (let i = 0; i < 8; i++) tabs.push(await enter());
     for (const tab of tabs) await until("eight tiles", () => tiles(tab), (count) => count === 8);
-
-    const ninth = await enter(false);
+    const ninth = await enter();
     await ninth.shows("This lesson is full");
+    await toggleDevices(tabs[0]);
+    await Promise.all(tabs.slice(1).map((tab) => tab.plays(1)));
+
     await tabs[0].click("#leave");
     await tabs[0].shows("You left the lesson");
     await until("seven tiles", () => tiles(tabs[7]), (count) => count === 7);
-    const late = await enter(true);
-    await tabs[7].plays(2);
+    const late = await enter();
+    await toggleDevices(late);
+    await tabs[7].plays(1);
     await closeWithoutErrors([...tabs, ninth, late]);
   });
 

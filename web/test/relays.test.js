@@ -22,6 +22,19 @@ test("a takeover uses the warm session, and is confirmed once", async (t) => {
   assert.ok(world.relays.flowing);
 });
 
+test("the new owner's media is enough to switch, and its late route changes nothing", async (t) => {
+  const world = await joined(t);
+  world.cut.add("a");
+  world.moveTo("b", false);
+  await world.pass(600);
+  const { owner } = world.relays;
+  assert.equal(owner?.relay, "b");
+  world.say("b", { type: "route", route: world.route });
+  await world.pass(100);
+  assert.equal(world.relays.owner, owner);
+  assert.deepEqual(world.told("switched").map(({ epoch }) => epoch), [1, 2]);
+});
+
 test("an old route, from a relay that wakes, is ignored", async (t) => {
   const world = await joined(t);
   const old = world.route;

@@ -45,6 +45,7 @@ function busyVideo(width) {
 export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
   return puppeteer.launch({
     executablePath: locate("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]),
+    defaultViewport: { width: 390, height: 640 }, // a phone, and cheap to draw
     args: [
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-gpu",

@@ -38,6 +38,7 @@ export function build(directory) {
  */
 export async function start(directory, ...args) {
   const child = spawn(await build(directory), args, { cwd: scratch });
+  process.on("exit", () => child.kill()); // also when a test crashes
   let log = "";
   child.stderr.on("data", (data) => (log += data));
   const exited = once(child, "exit");

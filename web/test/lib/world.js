@@ -63,10 +63,11 @@ export class World {
   /**
    * Moves the room, as a takeover does.
    * @param {string} owner
+   * @param {boolean} [told] false if the message is stuck in TCP
    */
-  moveTo(owner) {
-    this.route = { epoch: this.route.epoch + 1, owner: relay(owner) };
-    this.say(owner, { type: "route", route: this.route });
+  moveTo(owner, told = true) {
+    this.route = { epoch: this.route.epoch + 1, revision: 1, owner: relay(owner) };
+    if (told) this.say(owner, { type: "route", route: this.route });
   }
 
   /**
@@ -164,7 +165,8 @@ class FakeConnection extends EventTarget {
 
   async getStats() {
     if (!this.#world.cut.has(this.#node)) this.#bytes++;
-    return [{ type: "candidate-pair", bytesReceived: this.#bytes }];
+    const packetsReceived = this.#world.route.owner.id === this.#node ? this.#bytes : 0;
+    return [{ type: "candidate-pair", bytesReceived: this.#bytes }, { type: "inbound-rtp", packetsReceived }];
   }
 
   getTransceivers() {
