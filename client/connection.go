@@ -27,6 +27,11 @@ var identity = sync.OnceValues(transport.NewIdentity)
 // handshakeWorkers leaves processors for the media while many clients join at once.
 var handshakeWorkers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
+type datagramBuffer = [udp.MaxDatagram]byte
+
+// scratch is shared, so that with many clients it stays in the processor's cache.
+var scratch = sync.Pool{New: func() any { return new(datagramBuffer) }}
+
 // connection is a session's ICE, DTLS and SRTP, and the RTP endpoint above them.
 type connection struct {
 	session  *session
@@ -44,10 +49,9 @@ type connection struct {
 
 	streams []protocol.Stream
 	// A standby's connection has none of the following until media arrives.
-	endpoint       *endpoint.Endpoint
-	opened, sealed []byte
-	packet         Packet
-	held           []Packet // that came before the word that this relay is the owner
+	endpoint *endpoint.Endpoint
+	packet   Packet
+	held     []Packet // that came before the word that this relay is the owner
 }
 
 type heldDatagram struct {
@@ -168,7 +172,6 @@ func (c *connection) startMedia() {
 	client := c.session.client
 	testing := client.config.Testing
 	client.made++
-	c.opened, c.sealed = make([]byte, udp.MaxDatagram), make([]byte, udp.MaxDatagram)
 	c.endpoint = endpoint.New(endpoint.Config{
 		Tracks: endpoint.Tracks(c.local.Tracks), Output: c, Encoder: encoder{c.session},
 		VideoBps: client.videoBitrate(), Adapts: client.config.OnBitrate != nil,
@@ -189,7 +192,9 @@ func (c *connection) receive(arrival time.Duration, datagram []byte) {
 	if srtp.IsRTCP(datagram) {
 		open, take = c.receiver.OpenRTCP, c.endpoint.ReceiveRTCP
 	}
-	plain, err := open(c.opened, datagram)
+	buffer := scratch.Get().(*datagramBuffer)
+	defer scratch.Put(buffer)
+	plain, err := open(buffer[:], datagram)
 	if err != nil && !errors.Is(err, srtp.ErrReplayed) {
 		return
 	}
@@ -245,11 +250,17 @@ func (c *connection) tick(now time.Duration) (next time.Duration) {
 // SendRTP is the endpoint's way out.
 func (c *connection) SendRTP(packet []byte, index uint64) {
 	header, _ := wire.ParseRTP(packet) // the endpoint made it
-	c.send(c.sender.SealRTP(c.sealed[:0], packet[:header.HeaderSize], packet[header.HeaderSize:], index))
+	buffer := scratch.Get().(*datagramBuffer)
+	defer scratch.Put(buffer)
+	c.send(c.sender.SealRTP(buffer[:0], packet[:header.HeaderSize], packet[header.HeaderSize:], index))
 }
 
 // SendRTCP is the endpoint's way out.
-func (c *connection) SendRTCP(packet []byte) { c.send(c.sender.SealRTCP(c.sealed[:0], packet)) }
+func (c *connection) SendRTCP(packet []byte) {
+	buffer := scratch.Get().(*datagramBuffer)
+	defer scratch.Put(buffer)
+	c.send(c.sender.SealRTCP(buffer[:0], packet))
+}
 
 func (c *connection) close() {
 	c.choose(nil)

@@ -28,6 +28,7 @@ const (
 	plottedRooms = 5
 
 	lateNacksMetric = `brightrelay_nacks_refused_total{reason="late"}`
+	inGapMetric     = "brightrelay_socket_resends_in_gap_total"
 	// Prometheus's own collector reads these from the operating system.
 	cpuMetric, rssMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
 )
@@ -37,6 +38,7 @@ type Cost struct {
 	CPUSeconds float64
 	PeakRSS    float64 // bytes, of any one relay
 	LateNacks  float64
+	InGap      float64 // resends that expired during their system call
 }
 
 // measureRelays returns at the end of the measured time.
@@ -65,6 +67,7 @@ func (r *run) measureRelays(ctx context.Context, start, end time.Duration) (Cost
 	watchers.Wait()
 	for _, cost := range costs {
 		total.LateNacks += cost.LateNacks
+		total.InGap += cost.InGap
 		if r.relays.own == nil {
 			total.CPUSeconds += cost.CPUSeconds
 			total.PeakRSS = max(total.PeakRSS, cost.PeakRSS)
@@ -87,6 +90,7 @@ func scrapeUntil(ctx context.Context, node *api.Client, end time.Duration) (cost
 		if metrics := scrape(ctx, node); metrics != nil {
 			if last != nil {
 				cost.CPUSeconds += rise(metrics, cpuMetric)
+				cost.InGap += rise(metrics, inGapMetric)
 				cost.LateNacks += rise(metrics, lateNacksMetric)
 			}
 			cost.PeakRSS, last = max(cost.PeakRSS, metrics[rssMetric]), metrics

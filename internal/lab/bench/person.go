@@ -45,7 +45,7 @@ func (p *person) String() string { return fmt.Sprintf("room %s, %s", p.lesson.Na
 
 func (p *person) join(now time.Duration) {
 	l := p.lesson
-	p.down, p.up = p.access.NewPipes()
+	p.down, p.up = p.access.NewPipesWith(&l.worker.buffers)
 	p.leaveAt = standin.Never
 	if l.Rooms.Stay > 0 {
 		p.leaveAt = now + l.Rooms.Stay
@@ -164,7 +164,7 @@ func (p *person) step(now time.Duration) bool {
 	if !p.left || len(p.clients) > 0 || p.up.Next() != link.Never {
 		return true
 	}
-	p.down, p.up = nil, nil // their buffers are most of a person's memory
+	p.down, p.up = nil, nil
 	return false
 }
 

@@ -135,6 +135,9 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	}
 	r.Harness = report.Harness{LagP99MS: float64(p.Lag.p99()), SocketDrops: p.SocketDrops}
 	r.Notes = slices.Concat(p.Crashes, p.Troubles, p.Notes)
+	if r.Promises.Age.Violations > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("The relays counted %.0f resends that expired inside their system call.", p.Cost.InGap))
+	}
 	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
 		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }
 		r.Notes = append(r.Notes, fmt.Sprintf("%d API changes were acknowledged after %v (median), %v (p99) and %v (longest).",

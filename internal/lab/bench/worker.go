@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/udp"
@@ -31,6 +32,7 @@ type worker struct {
 	lessons []*lesson
 	present []*person // those who have joined, until nothing of theirs is left
 	sockets *sockets
+	buffers link.Buffers
 	load    float64
 
 	measured standin.Span

@@ -33,7 +33,18 @@ func (a *Access) Set(down, up Config) {
 
 // NewPipes returns empty pipes from the relays to the person, and back.
 func (a *Access) NewPipes() (down, up *Pipe) {
-	return &Pipe{before: a.SharedDown, link: a.Down}, &Pipe{link: a.Up, after: a.SharedUp}
+	down, _ = a.NewPipesWith(&Buffers{})
+	_, up = a.NewPipesWith(&Buffers{})
+	return down, up
+}
+
+// Buffers holds the spare memory of one goroutine's pipes. When many share it, a
+// packet is copied to memory that is still in the processor's cache.
+type Buffers struct{ spare [][]byte }
+
+// NewPipesWith is NewPipes on shared Buffers.
+func (a *Access) NewPipesWith(buffers *Buffers) (down, up *Pipe) {
+	return &Pipe{before: a.SharedDown, link: a.Down, buffers: buffers}, &Pipe{link: a.Up, after: a.SharedUp, buffers: buffers}
 }
 
 // Packet is what a Pipe carries.
@@ -57,7 +68,7 @@ type Pipe struct {
 	// Packets enter the link after their own only when they reach it, so that a
 	// shared queue sees everyone's packets in order of time.
 	midway, arriving DelayLine[Packet]
-	spare            [][]byte
+	buffers          *Buffers
 	lent             []byte
 }
 
@@ -114,18 +125,18 @@ func (p *Pipe) copyOf(data []byte) []byte {
 	if len(data) == 0 {
 		return nil
 	}
-	last := len(p.spare) - 1
+	last := len(p.buffers.spare) - 1
 	if last < 0 {
 		return append(make([]byte, 0, mtu), data...)
 	}
-	buffer := p.spare[last]
-	p.spare = p.spare[:last]
+	buffer := p.buffers.spare[last]
+	p.buffers.spare = p.buffers.spare[:last]
 	return append(buffer[:0], data...)
 }
 
 func (p *Pipe) recycle(buffer []byte) {
 	if buffer != nil {
-		p.spare = append(p.spare, buffer)
+		p.buffers.spare = append(p.buffers.spare, buffer)
 	}
 }
 
