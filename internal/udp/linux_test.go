@@ -25,6 +25,17 @@ func TestEqualPacketsForOneAddressShareAMessage(t *testing.T) {
 	}
 }
 
+func TestResendNearItsExpiryDoesNotWaitBehindABatch(t *testing.T) {
+	const now = time.Minute
+	packets := []outgoing{{}, {expires: now + time.Second}, {expires: now + 5*time.Millisecond}, {}}
+	for _, want := range []int{2, 1, 1} {
+		if got := len(nextCall(packets, now)); got != want {
+			t.Fatalf("a call of %d packets, want %d", got, want)
+		}
+		packets = packets[want:]
+	}
+}
+
 func TestReplyComesFromTheAddressThatWasAsked(t *testing.T) {
 	for _, c := range []struct{ bound, client, asked string }{
 		{"0.0.0.0", "127.0.0.1", "127.0.0.9"}, {"::", "127.0.0.1", "127.0.0.9"}, {"::", "::1", "::1"},

@@ -38,6 +38,7 @@ func (in *Inbox) rearm(i int) {
 
 // Receive returns the next batch of waiting datagrams, which may be empty.
 func (c *Conn) Receive(in *Inbox) []Packet {
+	before := Now()
 	n, _ := c.transfer(unix.SYS_RECVMMSG, in.system.messages[:]) // an error means nothing to read
 	clocks := readClocks()
 	for i := range n {
@@ -50,6 +51,7 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 		in.rearm(i)
 	}
 	if n < inboxSize {
+		clocks.now = before // the thread may have been held up since the socket was empty
 		c.clock = newArrivalClock(clocks)
 	}
 	return in.packets[:n]

@@ -12,6 +12,8 @@ const (
 	maxSegments = 40
 	// fullBufferWait is how long one Send waits in all for a full send buffer.
 	fullBufferWait = 5 * time.Millisecond
+	// nearExpiry is about the longest that a busy machine keeps a thread waiting.
+	nearExpiry = 100 * time.Millisecond
 )
 
 type outboxSystem struct {
@@ -37,9 +39,10 @@ func (c *Conn) Send(o *Outbox) {
 	if len(o.packets) == 0 {
 		return
 	}
-	gso, giveUp := !c.noGSO, o.now()+fullBufferWait
+	start, gso := o.now(), !c.noGSO
+	giveUp := start + fullBufferWait
 	for waiting := o.packets; len(waiting) > 0; {
-		count, expires := o.buildMessages(waiting, gso)
+		count, expires := o.buildMessages(nextCall(waiting, start), gso)
 		// Nothing may come between this reading of the clock and the system call.
 		if now := o.now(); tooLate(expires, now) {
 			waiting = o.dropLate(waiting, now)
@@ -63,6 +66,18 @@ func (c *Conn) Send(o *Outbox) {
 		}
 	}
 	o.reset()
+}
+
+// nextCall returns the leading packets that share a system call. Those near their
+// expiry get one of their own: the thread can lose its processor inside a call,
+// and this way it has microseconds for that to happen, not a whole batch's time.
+func nextCall(packets []outgoing, now time.Duration) []outgoing {
+	urgent := func(p *outgoing) bool { return p.expires != 0 && p.expires-now < nearExpiry }
+	n := 1
+	for n < len(packets) && urgent(&packets[n]) == urgent(&packets[0]) {
+		n++
+	}
+	return packets[:n]
 }
 
 // buildMessages returns the number of messages and the first expiry among them.
