@@ -7,13 +7,17 @@ import (
 	"syscall"
 
 	"github.com/brightbay/brightrelay/internal/node"
+	"github.com/brightbay/brightrelay/internal/shard"
 )
 
 type serveCommand struct {
 	node.Settings `envprefix:"BRIGHTRELAY_"`
 }
 
-func (c *serveCommand) Run() error { return node.Run(untilSignal(), c.Settings) }
+func (c *serveCommand) Run() error {
+	shard.TuneRuntime(c.Shards)
+	return node.Run(untilSignal(), c.Settings)
+}
 
 // untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process at once.
 func untilSignal() context.Context {

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
@@ -51,7 +50,7 @@ func newEngine(config Config) (*Engine, error) {
 		return nil, err
 	}
 	// Handshakes may use a quarter of the cores, so a rush of joins leaves the rest to media.
-	e := &Engine{identity: identity, workers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	e := &Engine{identity: identity, workers: make(chan struct{}, max(1, cores/4))}
 	for i := range config.Shards {
 		s, err := newShard(e, nthPort(config.Listen, i))
 		if err != nil {
@@ -81,7 +80,7 @@ func (c *Config) complete() error {
 		c.Logger = slog.Default()
 	}
 	if c.Shards <= 0 {
-		c.Shards = runtime.GOMAXPROCS(0)
+		c.Shards = cores
 	}
 	if len(c.Advertise) == 0 {
 		c.Advertise = []netip.AddrPort{c.Listen}

@@ -16,13 +16,15 @@ const (
 	// maxWait is how long a packet may have waited in the socket. One that waited
 	// longer sat out a pause: it is too late to play, and its room may have moved.
 	maxWait = 300 * time.Millisecond
+	// maxReceive keeps a flood from stopping the rooms' sends, and is enough to
+	// empty a full socket buffer.
+	maxReceive = 3 * media.TickInterval
 	// addrHold is how long a session keeps an address that it no longer uses.
 	// Until then no other session's check, which could be spoofed, can take it.
 	addrHold = time.Second
 )
 
-// receive empties the socket, but stops after a tick's length so that a flood
-// cannot keep the rooms from sending.
+// receive empties the socket, but stops after maxReceive.
 func (s *shard) receive() {
 	for start := udp.Now(); ; {
 		batch := s.conn.Receive(s.inbox)
@@ -37,7 +39,7 @@ func (s *shard) receive() {
 		for i := range batch {
 			s.handle(&batch[i], now)
 		}
-		if udp.Drained(batch) || now-start > media.TickInterval {
+		if udp.Drained(batch) || now-start > maxReceive {
 			return
 		}
 	}
