@@ -133,7 +133,7 @@ paths:
     get:
       operationId: backup
       summary: Read all rooms as they were at one instant
-      description: Ask for the last page within 30 s of the first.
+      description: Ask for the last page within 3 minutes of the first.
       parameters: [{$ref: "#/components/parameters/after"}]
       responses:
         "200":

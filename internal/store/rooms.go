@@ -22,6 +22,11 @@ const (
 	batchRooms = maxOps / 5
 	// parallelBatches move a full relay's rooms in one round.
 	parallelBatches = 32
+	// maxChanges of single rooms go to the store at once from one node. The rest
+	// wait here, where a burst of joins does not delay a takeover or a read.
+	maxChanges = 128
+	// maxQueueWait leaves a change that does get its turn the time to finish.
+	maxQueueWait = CallTimeout / 2
 )
 
 var errBatchTooLarge = errors.New("store: too many writes for one transaction")
@@ -98,12 +103,22 @@ type Result struct {
 // Update changes a room and returns it as stored. If change alters nothing,
 // nothing is written. A missing room gives ErrNotFound.
 func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room, error) {
-	result := s.updateBatch(ctx, []string{id}, existing(change))[0]
-	return result.Room, result.Err
+	return s.Upsert(ctx, id, existing(change))
 }
 
 // Upsert is Update, but for a missing room change gets a new one, whose Revision is zero.
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	select {
+	case s.changes <- struct{}{}:
+		defer func() { <-s.changes }()
+	case <-time.After(maxQueueWait):
+		s.counters.unavailable.Add(1)
+		return room.Room{}, ErrUnavailable
+	case <-ctx.Done():
+		return room.Room{}, ErrUnavailable
+	}
 	result := s.updateBatch(ctx, []string{id}, change)[0]
 	return result.Room, result.Err
 }

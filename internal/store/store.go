@@ -75,6 +75,7 @@ type Store struct {
 	latency   atomic.Int64 // the mean time to an answer, as a Duration
 	latest    atomic.Int64 // the highest revision in any answer
 	member    *member.Member
+	changes   chan struct{} // holds one for each that is in progress
 	failed    chan error
 	log       *slog.Logger
 	warning   rate.Sometimes
@@ -92,7 +93,7 @@ func Open(c Config) (*Store, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
-	s.warning.Interval = 10 * time.Second
+	s.changes, s.warning.Interval = make(chan struct{}, maxChanges), 10*time.Second
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err

@@ -10,9 +10,9 @@ import (
 )
 
 // sweepInterval is the least time for which history and receipts are kept. It is
-// far above CallTimeout, and long enough to page through a backup. At 2,000 writes
-// a second, two intervals of history are about 200 MB.
-const sweepInterval = 30 * time.Second
+// long enough to page through a backup, and to compact the largest store gently.
+// Two intervals of 2,000 writes a second are about 1.5 GB.
+const sweepInterval = 3 * time.Minute
 
 // keepSweeping bounds the store's size. Every node runs it, and sweeps if the mark
 // of the last sweep has not moved for an interval of its own clock.

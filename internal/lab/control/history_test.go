@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	duration = flag.Duration("duration", 0, "make faults for this long; the default is each kind once")
+	duration = flag.Duration("duration", 0, "how long to make faults (default: each kind once), or joins in BenchmarkStore")
 	seed     = flag.Uint64("seed", rand.Uint64(), "the seed of the faults and calls; the default is a new one")
 	size     = flag.Int("nodes", 3, "the size of the cluster")
 )

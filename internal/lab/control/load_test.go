@@ -54,6 +54,8 @@ func (s *timings) print(b *testing.B, what string) {
 // each from when it was due. So a stall counts against every call that it delays.
 func atRate(b *testing.B, what string, n int, call func(i int) error) {
 	var all timings
+	const periodSeconds = 20
+	periods := make([]timings, (n-1) / *rate / periodSeconds + 1)
 	var calls sync.WaitGroup
 	began := time.Now()
 	for i := range n {
@@ -62,9 +64,15 @@ func atRate(b *testing.B, what string, n int, call func(i int) error) {
 		calls.Go(func() {
 			err := call(i)
 			all.add(time.Since(due), err)
+			periods[i / *rate / periodSeconds].add(time.Since(due), nil)
 		})
 	}
 	calls.Wait()
+	for i := range periods {
+		if testing.Verbose() {
+			periods[i].print(b, fmt.Sprintf("  from %d s", i*periodSeconds))
+		}
+	}
 	all.print(b, what)
 }
 

@@ -39,7 +39,7 @@ func BenchmarkStore(b *testing.B) {
 	r, ctx := connectRelays(b), b.Context()
 	repeat(b, "fill the store", 1, func(int) error { return r.fill(ctx) })
 	repeat(b, "all relays read their rooms at once", 1, func(int) error { r.watch(b); return nil })
-	atRate(b, "store a join", 90**rate, func(i int) error { // three sweeps
+	atRate(b, "store a join", int(cmp.Or(*duration, time.Minute).Seconds())**rate, func(i int) error {
 		id := i * 7919 % *rooms
 		_, err := r.stores[id%*relays].Update(ctx, lessonID(id), func(record *room.Room) error {
 			record.Used = time.Now()

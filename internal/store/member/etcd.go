@@ -25,6 +25,10 @@ const (
 	// maxStreams is per connection, and so per node. A takeover and a burst of
 	// joins, each hedged, must not queue behind calls that wait for a dead leader.
 	maxStreams = 1 << 16
+	// Compaction reads every key, and holds up writes during each batch. At etcd's
+	// pace it takes most of their time; at this one, 300,000 rooms fit in a sweep interval.
+	compactionBatch = 500
+	compactionPause = 30 * time.Millisecond
 	// walFiles of 64 MB each are kept; recovery needs only those since the last snapshot.
 	walFiles = 2
 )
@@ -56,6 +60,8 @@ func etcdConfig(name string, members map[string]string, dir string, log *zap.Log
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 		QuotaBackendBytes:          quotaBytes,
+		CompactionBatchLimit:       compactionBatch,
+		CompactionSleepInterval:    compactionPause,
 		MaxWALFiles:                walFiles,
 		MaxConcurrentStreams:       maxStreams,
 		BackendFreelistType:        bolt.FreelistMapType,
