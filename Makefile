@@ -14,8 +14,11 @@ build:
 
 test: test-go test-web
 
+# One package at a time: several run whole clusters in real time, and on two
+# cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
 test-go: bin/etcd
-	PATH="$(CURDIR)/bin:$$PATH" go test $(TESTFLAGS) ./...
+	go build $(filter -race,$(TESTFLAGS)) ./...
+	PATH="$(CURDIR)/bin:$$PATH" go test -p 1 $(TESTFLAGS) ./...
 	set -e; for tool in $(TOOLS); do go -C $$tool test ./...; done
 
 # For the tests of an external store.
