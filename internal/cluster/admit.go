@@ -16,13 +16,8 @@ import (
 )
 
 const (
-	// storelessAfter is several elections. A relay without the store for longer
-	// can admit nobody, so it gets no new duties.
-	storelessAfter = 3 * time.Second
 	// judgeWithin is enough for a verdict on a relay that was not being watched.
 	judgeWithin = 2 * deadAfter
-	// maxJoinURLs gives a client the room's two relays, and two more for when both are gone.
-	maxJoinURLs = 4
 )
 
 var errStarting = fmt.Errorf("this relay has not joined the cluster yet: %w", store.ErrUnavailable)
@@ -71,7 +66,7 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 		}
 		if r.Owner == "" {
 			r.Used = time.Now().UTC()
-			if err := c.place(r, declined); err != nil {
+			if err := c.place(r, declined); err != nil && !c.shelter(r) {
 				return err
 			}
 		}
@@ -92,12 +87,17 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 func (c *Cluster) canStart(r room.Room) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A room that was moved here in mid-lesson may use the slack.
-	limit := c.limit
-	if len(r.Former) > 0 {
-		limit = c.config.Self.Capacity
+	return !c.draining() && (interrupted(r) || c.rooms.running+cost(r) <= c.limit)
+}
+
+// shelter takes a room for which no relay has space, if its lesson is under way.
+// That is what the slack is for.
+func (c *Cluster) shelter(r *room.Room) bool {
+	if !interrupted(*r) || !c.canStart(*r) {
+		return false
 	}
-	return !c.draining() && c.rooms.running+cost(r) <= limit
+	r.Owner = c.name
+	return true
 }
 
 // orphaned reports whether a room's owner and standby are both dead.
@@ -116,82 +116,4 @@ func (c *Cluster) orphaned(ctx context.Context, r room.Room) (isOrphan bool) {
 		return isOrphan || owner == alive || standby == alive
 	})
 	return isOrphan
-}
-
-// Place implements api.Cluster.
-func (c *Cluster) Place(r *room.Room) error {
-	if r.Owner != "" || !c.hasJoined() {
-		return nil // the first join places it
-	}
-	return c.place(r, "")
-}
-
-// place gives a room an owner, other than the relay that declined it, and a standby.
-func (c *Cluster) place(r *room.Room, declined string) error {
-	for waited := false; ; waited = true {
-		c.mu.Lock()
-		candidates := c.candidates()
-		others := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.name == declined })
-		owner, soon := c.placer.choose(c.now(), r.ID, cost(*r), others)
-		standby := pickStandby(r.ID, c.ring.standbys(owner, c.mayAccept))
-		c.mu.Unlock()
-		switch {
-		case owner != "":
-			r.Owner, r.Standby = owner, standby
-			return nil
-		case len(candidates) == 0:
-			return fmt.Errorf("no relay takes new rooms now: %w", store.ErrUnavailable)
-		case !soon || waited:
-			c.count("refused_full", 1)
-			return api.ErrClusterFull
-		}
-		time.Sleep(reportLag)
-	}
-}
-
-// candidates lists the relays in view that take new rooms. It needs mu held.
-func (c *Cluster) candidates() (list []candidate) {
-	if !c.draining() {
-		list = append(list, candidate{c.name, c.rooms.reserved, c.limit})
-	}
-	for name, peer := range c.detector.peers {
-		if c.accepts(name) {
-			list = append(list, candidate{name, peer.report.Reserved, peer.report.Limit})
-		}
-	}
-	return list
-}
-
-// accepts reports whether a peer is known to be fit for new duties. It needs mu held.
-func (c *Cluster) accepts(name string) bool {
-	r, isAlive := c.detector.reportOf(c.now(), name)
-	entry, registered := c.ring.relay(name)
-	return isAlive && registered && !entry.Draining && !r.Draining && r.Storeless < storelessAfter
-}
-
-// mayAccept is accepts with the benefit of the doubt for a relay out of view. If
-// that was wrong, the owner replaces it. It needs mu held.
-func (c *Cluster) mayAccept(name string) bool {
-	if name == c.name {
-		return !c.draining()
-	}
-	entry, _ := c.ring.relay(name)
-	peer := c.detector.peers[name]
-	unknown := peer == nil || peer.heard == 0 && c.detector.silence(c.now(), name) < doubtAfter
-	return c.accepts(name) || unknown && !entry.Draining
-}
-
-// JoinURLs implements api.Cluster.
-func (c *Cluster) JoinURLs(r room.Room) (urls []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, name := range slices.Concat([]string{r.Owner, r.Standby, c.name}, c.ring.standbys(c.name, c.accepts)) {
-		if relay, ok := c.ring.relay(name); ok && len(urls) < maxJoinURLs && !slices.Contains(urls, relay.URL) {
-			urls = append(urls, relay.URL)
-		}
-	}
-	if len(urls) == 0 {
-		return []string{c.config.Self.URL}
-	}
-	return urls
 }

@@ -2,7 +2,7 @@
 // is no master: each node pings a bounded set of peers, and acts on the rooms
 // that name it by compare-and-swap in the store.
 //
-// The rules are pure (detector.go, ring.go, placement.go, rules.go). The other
+// The rules are pure (detector.go, ring.go, placer.go, rules.go). The other
 // files connect them to the store, the peers and the signalling hub.
 package cluster
 
@@ -61,9 +61,11 @@ type Cluster struct {
 	sampled    int // the place on the ring that was last pinged for its load
 	placer     *placer
 	rooms      *holdings
-	complaints map[string]bool          // rooms
-	heeded     map[string]time.Duration // when a complaint last took a room from each peer
-	deaf       bool
+	complaints map[string]bool // rooms
+	// unreached holds when a complaint last showed that no client reaches a peer.
+	unreached    map[string]time.Duration
+	shunnedUntil time.Duration
+	deaf         bool
 	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
 	standbys      []string
 	standbysSince time.Duration
@@ -82,7 +84,7 @@ func New(config Config) *Cluster {
 		peerHTTP: newPeerClient(config.Keys),
 		joined:   make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		ring: newRing(nil), addrs: map[string]netip.AddrPort{}, placer: newPlacer(), rooms: newHoldings(config.Self.Name),
-		complaints: map[string]bool{}, heeded: map[string]time.Duration{},
+		complaints: map[string]bool{}, unreached: map[string]time.Duration{},
 		limit: config.Self.Capacity, counters: map[string]uint64{},
 	}
 	c.detector, c.storeSeen = newDetector(c.now()), c.now()

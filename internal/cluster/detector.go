@@ -41,6 +41,8 @@ type report struct {
 	Draining  bool          `json:"draining,omitempty"`
 	// Deaf says that it has stopped hearing most of its clients.
 	Deaf bool `json:"deaf,omitempty"`
+	// Shunned says that it lately lost rooms because clients could not reach it.
+	Shunned bool `json:"shunned,omitempty"`
 	// Reserved counts the streams that its rooms would have with every member
 	// present. It takes new rooms up to Limit.
 	Reserved int `json:"reserved"`

@@ -36,6 +36,7 @@ type heartbeat struct {
 	Run       int64         `json:"run"`
 	Sent      time.Duration `json:"sent"`
 	About     []string      `json:"about,omitempty"`
+	Unreached bool          `json:"unreached,omitempty"` // "your clients cannot reach you"
 	Report    *report       `json:"report,omitempty"`
 	Testimony testimony     `json:"testimony,omitzero"`
 }
@@ -73,9 +74,10 @@ func (c *Cluster) ping(names, about []string) {
 	for _, name := range names {
 		c.mu.Lock()
 		addr, known := c.addrs[name]
+		unreached := c.now()-c.unreached[name] < unreachedFor
 		c.mu.Unlock()
 		if known {
-			c.send(heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), About: about}, addr)
+			c.send(heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), About: about, Unreached: unreached}, addr)
 		}
 	}
 }
@@ -130,6 +132,9 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			c.onPong(h)
 		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
 			c.mu.Lock()
+			if h.Unreached {
+				c.shunnedUntil = c.now() + shunFor
+			}
 			about := slices.DeleteFunc(h.About, func(name string) bool { return name == c.name })
 			pong := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: new(c.report()), Testimony: c.detector.testify(c.now(), about)}
 			c.mu.Unlock()
@@ -155,7 +160,7 @@ func (c *Cluster) onPong(h heartbeat) {
 // report describes this node. It needs mu held.
 func (c *Cluster) report() report {
 	r := report{
-		Storeless: c.now() - c.storeSeen, Draining: c.draining(), Deaf: c.deaf,
+		Storeless: c.now() - c.storeSeen, Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
 		Reserved: c.rooms.reserved, Limit: c.limit, Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys,
 	}
 	r.Stall, r.Streams = c.shardLoad()

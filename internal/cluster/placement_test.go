@@ -23,7 +23,7 @@ func ringOf(relays int, zones ...string) *ring {
 
 func TestABurstOfRoomsIsSpreadBeforeAnyReportShowsIt(t *testing.T) {
 	p, rooms := newPlacer(), map[string]int{}
-	candidates := []candidate{{"small", 0, 100}, {"large", 0, 200}, {"busy", 50, 100}}
+	candidates := []candidate{{"small", 0, 100, false}, {"large", 0, 200, false}, {"busy", 50, 100, false}, {"shunned", 0, 100, true}}
 	for i := range 75 {
 		owner, _ := p.choose(time.Hour, fmt.Sprint(i), 2, candidates)
 		rooms[owner]++
@@ -35,7 +35,7 @@ func TestABurstOfRoomsIsSpreadBeforeAnyReportShowsIt(t *testing.T) {
 
 func TestNoRoomIsPlacedBeyondTheLimit(t *testing.T) {
 	p := newPlacer()
-	candidates := []candidate{{"a", 96, 100}}
+	candidates := []candidate{{name: "a", reserved: 96, limit: 100, shunned: true}}
 	for _, test := range []struct {
 		why, room string
 		at        time.Duration

@@ -87,6 +87,9 @@ func carriers(r room.Room, epoch uint64) []string {
 // silent reports whether no relay can be carrying the room's media.
 func silent(r room.Room) bool { return len(r.Clients) == 0 && len(r.Former) == 0 }
 
+// interrupted reports whether a room lost its owner in mid-lesson, and waits for its people.
+func interrupted(r room.Room) bool { return len(r.Former) > 0 }
+
 // unusedFor is the time since a room was made, changed, joined or left.
 func unusedFor(r room.Room, now time.Time) time.Duration {
 	return min(now.Sub(r.Created), now.Sub(r.Used))

@@ -86,3 +86,11 @@ func TestOnlyRoomsThatNoRelayCarriesExpire(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayIsDeafOnlyWhenMostPeopleInSeveralRoomsAreUnheard(t *testing.T) {
+	pair := []string{"tutor", "student"}
+	two := map[string][]string{"a": pair, "b": pair}
+	if !deaf(two, 5) || deaf(two, 6) || deaf(map[string][]string{"a": pair}, 2) {
+		t.Error("want deaf for 4 unheard of 5, but not of 6, and never for one room's outage")
+	}
+}

@@ -15,9 +15,9 @@ const (
 	// drainWaitsFor is how long a drain waits for a room's clients to connect to
 	// the standby. Those that have not by then reconnect cold.
 	drainWaitsFor = 3 * time.Second
-	// heededFor is how long one room's complaint counts for all rooms of a deaf
+	// unreachedFor is how long one room's complaint counts for all rooms of a deaf
 	// owner. So no room depends on its own members' TCP getting through in time.
-	heededFor = time.Second
+	unreachedFor = time.Second
 )
 
 // cause is why a standby takes a room. It names a counter.
@@ -159,7 +159,7 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
-	case r.Deaf && now-c.heeded[owner] < heededFor:
+	case r.Deaf && now-c.unreached[owner] < unreachedFor:
 		return ownerDeaf
 	case r.Draining:
 		return ownerDraining
@@ -192,12 +192,19 @@ func (c *Cluster) take(r *room.Room, why cause) bool {
 		return false
 	}
 	if why == complaint {
-		c.mu.Lock()
-		c.heeded[r.Owner] = c.now()
-		c.mu.Unlock()
-		c.wakeTakeovers()
+		c.blame(r.Owner)
 	}
 	r.MoveTo(c.name)
 	r.Clients = presence.Clients
 	return true
+}
+
+// blame takes a complaint as proof against the whole relay, if that hears no client either.
+func (c *Cluster) blame(owner string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r, isAlive := c.detector.reportOf(c.now(), owner); isAlive && (r.Deaf || r.People == 0) {
+		c.unreached[owner] = c.now()
+		c.wakeTakeovers()
+	}
 }

@@ -61,7 +61,7 @@ func (c *Cluster) newStandbys(rooms []held) map[string]string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	candidates := c.ring.standbys(c.name, c.accepts)
+	candidates := c.standbysOf(c.name, c.accepts)
 	if !slices.Equal(candidates, c.standbys) {
 		c.standbys, c.standbysSince = candidates, now
 	}

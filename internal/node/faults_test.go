@@ -215,3 +215,29 @@ func TestALyingClientMovesARoomOnlyOnce(t *testing.T) {
 	complain(enter(t, l.cluster.Named(moved.Standby).URL, l.joins["bob"]), moved.Epoch, 20)
 	awaitRoom(t, l.other.API(), "maths", "stay", func(r api.Room) bool { return r.Epoch == moved.Epoch })
 }
+
+func TestARelayThatNoClientReachedIsNotGivenTheNextRooms(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 3, "--shards", "1")
+	first := c.Nodes[0].API()
+	join := joinAs(makeRoom(t, first, "maths", "ann")["ann"])
+	r := awaitRoom(t, first, "maths", "place the room", func(r api.Room) bool { return r.Standby != "" })
+	s := enter(t, c.Named(r.Standby).URL, join)
+	awaitRoom(t, first, "maths", "move", func(moved api.Room) bool {
+		s.send(protocol.Message{Type: protocol.TypeComplain, Epoch: r.Epoch})
+		return moved.Owner != r.Owner
+	})
+	// It is the emptiest relay, so it would get one of any five.
+	rooms, elsewhere := 0, 0
+	eventually(t, "pass it over", func(ctx context.Context) error {
+		rooms++
+		next, err := first.PutRoom(ctx, fmt.Sprint("next-", rooms), api.RoomChange{})
+		if elsewhere++; err != nil || next.Owner == r.Owner || next.Standby == r.Owner {
+			elsewhere = 0
+		}
+		if elsewhere < 5 {
+			return errors.Join(err, errors.New("it still gets rooms"))
+		}
+		return nil
+	})
+}

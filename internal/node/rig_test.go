@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -60,10 +60,13 @@ func parse(args ...string) (Settings, error) {
 	return cli.Serve.Settings, err
 }
 
-func freeAddress() string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
+func freeAddress(t *testing.T) string {
+	address, release, err := harness.ReservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	return address.String()
 }
 
 // local is a node in the test's own process, where the race detector sees it.
@@ -85,14 +88,14 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys"), "127.0.0.1"))
-	return &site{t: t, keys: keys, store: "first=" + freeAddress(), http: http.DefaultClient}
+	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient}
 }
 
 func (s *site) start(name string, args ...string) *local {
 	s.t.Helper()
 	settings := must(parse(append([]string{
-		"--name", name, "--url", "http://" + freeAddress(), "--keys", s.keys.Dir, "--data-dir", s.t.TempDir(),
-		"--peer-listen", freeAddress(), "--store-members", s.store, "--media-port", "0", "--shards", "1", "--log-level", "error",
+		"--name", name, "--url", "http://" + freeAddress(s.t), "--keys", s.keys.Dir, "--data-dir", s.t.TempDir(),
+		"--peer-listen", freeAddress(s.t), "--store-members", s.store, "--media-port", "0", "--shards", "1", "--log-level", "error",
 	}, args...)...))
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &local{url: settings.URL, done: make(chan struct{})}

@@ -75,8 +75,8 @@ func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 
 func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 	s := newSite(t)
-	base := []string{"--name", "a", "--url", "http://" + freeAddress(), "--keys", s.keys.Dir, "--data-dir", t.TempDir(),
-		"--peer-listen", freeAddress(), "--store-listen", "127.0.0.1:0", "--media-port", "0"}
+	base := []string{"--name", "a", "--url", "http://" + freeAddress(t), "--keys", s.keys.Dir, "--data-dir", t.TempDir(),
+		"--peer-listen", freeAddress(t), "--store-listen", "127.0.0.1:0", "--media-port", "0"}
 	for _, test := range []struct {
 		named string
 		args  []string

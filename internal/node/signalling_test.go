@@ -173,8 +173,8 @@ func TestHTTPSUsesTheKeyDirectorysCertificate(t *testing.T) {
 	s := newSite(t)
 	authority := must(pki.ReadAuthority(s.keys.Path(pki.CAFile)))
 	s.http = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority}}}
-	metrics := freeAddress()
-	n := s.start("first", "--url", "https://"+freeAddress(), "--pprof", "--metrics-listen", metrics)
+	metrics := freeAddress(t)
+	n := s.start("first", "--url", "https://"+freeAddress(t), "--pprof", "--metrics-listen", metrics)
 	makeRoom(t, n.api, "maths", "ann")
 	if err := errors.Join(
 		expectStatus(s.http, n.url+"/", http.StatusOK),

@@ -55,3 +55,11 @@ func isFree(address netip.AddrPort) bool {
 	tcp, udp, err := listenBoth(address)
 	return err == nil && errors.Join(tcp.Close(), udp.Close()) == nil
 }
+
+// ReservePort returns a loopback address that is free for TCP and UDP, and that
+// no harness or outgoing socket takes until release is called.
+func ReservePort() (address netip.AddrPort, release func(), err error) {
+	var block portBlock
+	address, err = block.pick()
+	return address, block.release, err
+}

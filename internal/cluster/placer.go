@@ -28,6 +28,7 @@ func admissionLimit(capacity, standbys int) int {
 type candidate struct {
 	name            string
 	reserved, limit int
+	shunned         bool // it is chosen only if no other has space
 }
 
 // placer chooses owners. It remembers its recent choices, which reports do not show yet.
@@ -54,7 +55,11 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 	for _, c := range candidates {
 		soon = soon || c.reserved+cost <= c.limit
 		after := c.reserved + p.pending[c.name] + cost
-		if share := float64(after) / float64(c.limit); after <= c.limit && (owner == "" || share < lowest) {
+		share := float64(after) / float64(c.limit)
+		if c.shunned {
+			share++
+		}
+		if after <= c.limit && (owner == "" || share < lowest) {
 			owner, lowest = c.name, share
 		}
 	}
