@@ -76,7 +76,8 @@ export class Relays {
 
   /** Whether the owner's packets are arriving. */
   get flowing() {
-    return Boolean(this.owner?.connected && this.#pulse?.beating && this.#pulse.silentMs < NOTICEABLE_SILENCE_MS);
+    // Not the connection's state: on a lossy link Firefox calls it disconnected while media flows.
+    return Boolean(this.#pulse?.beating && this.#pulse.silentMs < NOTICEABLE_SILENCE_MS);
   }
 
   start() {

@@ -26,7 +26,7 @@ function recordConnections() {
 async function playingElements() {
   /** @type {RTCPeerConnection[]} */
   const connections = Reflect.get(window, "connections");
-  const open = connections.filter(({ connectionState }) => connectionState === "connected");
+  const open = connections.filter(({ signalingState }) => signalingState !== "closed");
   const received = open.flatMap((connection) => connection.getReceivers()).map(({ track }) => track);
   const playing = { audio: 0, video: 0 };
   await Promise.all([.../** @type {Set<HTMLMediaElement>} */ (Reflect.get(window, "elements"))].map(async (element) => {
@@ -102,8 +102,8 @@ export class Tab {
     const all = await this.page.evaluate(async () => {
       /** @type {RTCPeerConnection[]} */
       const connections = Reflect.get(window, "connections");
-      const open = connections.filter((connection) => connection.connectionState === "connected");
-      const reports = await Promise.all(open.map((connection) => connection.getStats()));
+      const open = connections.filter(({ signalingState }) => signalingState !== "closed");
+      const reports = await Promise.all(open.map((connection) => connection.getStats().catch(() => [])));
       return reports.flatMap((report) => [...report.values()].map((stats) => ({ ...stats })));
     });
     return all.filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
