@@ -15,7 +15,12 @@ export const WEB = join(import.meta.dirname, "../..");
 export const PATIENCE_MS = 60_000;
 
 export const scratch = mkdtempSync(join(tmpdir(), "brightrelay-web-"));
-process.on("exit", () => rmSync(scratch, { recursive: true, force: true }));
+/** @type {import("node:child_process").ChildProcess[]} */
+const children = [];
+process.on("exit", () => {
+  for (const child of children) child.kill(); // any that a crash left running
+  rmSync(scratch, { recursive: true, force: true });
+});
 
 /** @type {Map<string, Promise<string>>} */
 const built = new Map();
@@ -38,7 +43,7 @@ export function build(directory) {
  */
 export async function start(directory, ...args) {
   const child = spawn(await build(directory), args, { cwd: scratch });
-  process.on("exit", () => child.kill()); // also when a test crashes
+  children.push(child);
   let log = "";
   child.stderr.on("data", (data) => (log += data));
   const exited = once(child, "exit");
