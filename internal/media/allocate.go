@@ -21,44 +21,48 @@ const (
 
 // allocator is the state of sharing out a link that is too small.
 type allocator struct {
+	// short says that publishers are being asked to slow down.
 	short bool
 	// deficit is the media that has not fitted since the link was last large enough.
 	deficit time.Duration
 }
 
+// usable is the part of the estimate that repair leaves for media.
+func (d *downlink) usable() rate {
+	return d.estimator.estimate.times(1 - min(d.loss.share, maxRepairShare))
+}
+
 // allocate keeps audio, then the tutor's video, then what else fits.
 func (d *downlink) allocate(now time.Duration) {
-	usable := d.estimator.estimate.times(1 - min(d.loss.share, maxRepairShare))
-	waited := d.longestWait(now)
-	over := d.demand > usable && !d.silence.outage
-	if over && waited > shortAfter {
-		d.allocator.short = true
-	}
-	if over {
-		d.allocator.deficit += time.Duration(float64(upkeepInterval) * float64(1-usable/d.demand))
+	a, usable := &d.allocator, d.usable()
+	if d.demand <= usable || d.silence.outage {
+		a.deficit = 0
 	} else {
-		d.allocator.deficit = 0
-	}
-	if d.allocator.deficit > pauseDeficit && waited > pauseAfter {
-		for d.demand > usable && d.pauseOne(now) {
+		a.short = a.short || d.backlog > shortAfter
+		a.deficit += time.Duration(float64(upkeepInterval) * float64(1-usable/d.demand))
+		for a.deficit > pauseDeficit && d.backlog > pauseAfter && d.demand > usable && d.pauseOne(now) {
 			d.measureDemand(now)
 		}
 	}
-	next := d.nextToResume()
-	if next != nil {
-		needed := (d.demand + next.stream.demand()) * resumeMargin
-		switch {
-		case now-next.waitingSince < minPause:
-		case usable >= needed && (!d.estimator.congested || d.estimator.rival.floor != 0) || d.ledger.reportedAt == 0:
-			next.setPaused(now, false)
-			d.measureDemand(now)
-		default:
-			d.startProbe(now, needed*d.estimator.estimate/usable/probePassed)
-		}
+	d.resumeOrProbe(now)
+	if a.short {
+		a.short = d.shareOut(usable*shareMargin) || d.nextToResume() != nil
 	}
-	if d.allocator.short {
-		d.allocator.short = d.shareOut(usable*shareMargin) || next != nil
+}
+
+// resumeOrProbe resumes a paused stream if there is room for it, and otherwise looks for some.
+func (d *downlink) resumeOrProbe(now time.Duration) {
+	next, e := d.nextToResume(), &d.estimator
+	if next == nil || now-next.waitingSince < minPause {
+		return
 	}
+	needed, usable := (d.demand+next.stream.demand())*resumeMargin, d.usable()
+	if usable >= needed && (!e.congested || e.rival.floor != 0) || d.ledger.reportedAt == 0 {
+		next.setPaused(now, false)
+		d.measureDemand(now)
+		return
+	}
+	d.startProbe(now, needed*e.estimate/usable/probePassed)
 }
 
 // longestWait is the age of the oldest video that has not been sent.

@@ -13,7 +13,7 @@ const (
 	busyAbove = 12 * ms
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
 	minBusy    = 40 * ms
-	busyMemory = 160 * ms
+	busyMemory = 190 * ms
 	// Jitter is how far packets wait beyond the least of their neighbours, averaged
 	// over jitterMemory of them. The bursts of frames make usualJitter on any link. A
 	// link that has more gets jitterGain times the excess as slack.

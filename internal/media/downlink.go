@@ -7,6 +7,10 @@ import (
 const (
 	// unreportedGain is the pace, over the media rate, for a subscriber who reports no arrivals.
 	unreportedGain = 1.5
+	// leastCarefulPace keeps audio and its repair from taking all of a pace that follows thin media.
+	leastCarefulPace = 350 * kbps
+	// keyframeTime is how soon a keyframe should be through, to leave a try at repair.
+	keyframeTime = 300 * ms
 	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
 	tutorLead = 100 * ms
 )
@@ -32,6 +36,8 @@ type downlink struct {
 	odds       odds
 
 	demand      rate          // of the streams that are not paused
+	peakDemand  rate          // the same, with room to send their keyframes in time
+	backlog     time.Duration // longestWait, as of the last upkeep
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
@@ -80,7 +86,7 @@ func (d *downlink) tick(now time.Duration) {
 	d.pacer.refill(now, d.pace(now), TickInterval)
 
 	d.sendVideo(now)
-	d.probe(now)
+	d.sendProbe(now)
 	for _, sub := range d.subscriptions {
 		for !sub.stream.video && sub.next(now) != nil {
 			d.forward(now, sub)
@@ -95,9 +101,9 @@ func (d *downlink) pace(now time.Duration) rate {
 	case d.prober.sending(now):
 		return d.prober.target
 	case d.ledger.reportedAt == 0:
-		return min(pace, max(d.demand*unreportedGain, minEstimate))
+		return min(pace, max(d.peakDemand*unreportedGain, leastCarefulPace))
 	case d.silence.gentle():
-		return min(pace, max(d.silence.gentlePace(d.demand), minEstimate))
+		return min(pace, max(d.silence.gentlePace(d.peakDemand), leastCarefulPace))
 	}
 	return pace
 }
@@ -147,7 +153,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 func (d *downlink) afterReport(now time.Duration) {
 	wasCongested := d.estimator.congested
 	d.estimator.wanting = d.allocator.short
-	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.demand)
+	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.peakDemand)
 	if d.estimator.congested && !wasCongested {
 		d.core.count(Congestions)
 	}
@@ -175,14 +181,17 @@ func (d *downlink) upkeep(now time.Duration) {
 		sub.upkeep(now)
 	}
 	d.measureDemand(now)
+	d.backlog = d.longestWait(now)
 	d.allocate(now)
+	d.checkFirstGuess(now)
 }
 
 func (d *downlink) measureDemand(now time.Duration) {
-	d.demand = 0
+	d.demand, d.peakDemand = 0, 0
 	for _, sub := range d.subscriptions {
-		if !sub.paused {
-			d.demand += sub.stream.demand()
+		if s := sub.stream; !sub.paused {
+			d.demand += s.demand()
+			d.peakDemand += max(s.demand(), rateOf(s.recentKeyframe(now), keyframeTime))
 		}
 	}
 	d.estimator.expect(now, d.demand)

@@ -15,6 +15,8 @@ const (
 	dropSigmas = 4
 	// worstChance is the most loss that a link in service has by chance.
 	worstChance = 0.15
+	// leastOverload is a sender too small to be the cause of heavy loss. A queue can still slow it.
+	leastOverload = 500 * kbps
 	// deliveredMemory is the time over which the delivered rate fades by half.
 	deliveredMemory = 300 * ms
 )
@@ -85,7 +87,7 @@ func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool
 		return 0, false
 	}
 	if span := m.lastAt - m.deliveredFrom; (overloaded || queued) && span > 0 {
-		pace = min(pace, rateOf(m.deliveredBytes, span))
+		pace = min(pace, max(rateOf(m.deliveredBytes, span), leastOverload))
 	}
 	*m = dropMeter{cutAt: now}
 	return pace, true

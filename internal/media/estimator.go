@@ -10,14 +10,14 @@ const (
 	// minEstimate carries one audio stream.
 	minEstimate = 100 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
-	// rate, and is tested up to maxGain. Publishers pace at that, so more gains nothing.
+	// rate, and is tested up to maxGain. Publishers pace at 2.5, and more than they send only fills queues.
 	startGain = 1.5
-	maxGain   = 2.5
+	maxGain   = 2.25
 	// limitMemory is how long a limit that was met is respected.
 	limitMemory = 30 * time.Second
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
-	congestedQueue = 28 * ms
+	congestedQueue = 22 * ms
 	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
 	drainTime = 300 * ms
 	maxDrain  = 0.2

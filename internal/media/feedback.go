@@ -60,7 +60,9 @@ func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, foll
 		d.loss.add(0, 1)
 		return
 	}
-	d.loss.add(1, 0)
+	if !d.silence.outage { // An outage says nothing of the link that comes back.
+		d.loss.add(1, 0)
+	}
 	if seq, record := s.open(); record != nil {
 		s.sub.onCopiesLost(now, seq, record, s.copy)
 	}

@@ -11,18 +11,21 @@ import (
 const (
 	// blindSpacing is the time between such copies. Any much closer than a burst of
 	// loss share one fate, so only the last may come as soon as lastSpacing.
-	blindSpacing = 58 * ms
+	blindSpacing = 52 * ms
 	lastSpacing  = 17 * ms
 	// lastCall is how long before its deadline a packet's last copy is due, so that
 	// the pacer can still fit it in.
-	lastCall = 15 * ms
+	lastCall = 13 * ms
 	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
 	audioDeadline = 165 * ms
 
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
-	acceptedVideoRisk = 0.0012
+	acceptedVideoRisk = 0.0013
 	acceptedAudioRisk = 0.09
+	// A better link needs few copies and has room for them, so it accepts less: down to
+	// cheapInsurance times the video risk.
+	cheapInsurance = 0.25
 	// plentiful is the media whose repair a bucket must hold for that. As it empties,
 	// the accepted risk rises up to scarcity times.
 	plentiful = 1000 * ms
@@ -40,14 +43,16 @@ const (
 	burstiness = 1.27
 	// unnacked is how much less likely a packet is to be missing when its report was
 	// lost, because a NACK would have come by now.
-	unnacked = 0.005
+	unnacked = 0.008
 	// When feedback is overdue, the packets are missing with silentGain times the
-	// link's loss. Each further copy sent into the silence leaves silentRepeat of that.
-	silentGain   = 2.5
-	silentRepeat = 0.13
-	// longestTry caps the time that one try takes: insurance does not wait for a long round trip.
-	longestTry = 120 * ms
-	tryRTTs    = 1.3
+	// link's loss, up to mostSilent. Each further copy sent into the silence leaves silentRepeat of that.
+	silentGain   = 4
+	mostSilent   = 0.3
+	silentRepeat = 0.12
+	// A try takes a round trip, within these bounds: word of a lost resend waits for a
+	// report, and insurance does not wait for a long round trip.
+	shortestTry = 80 * ms
+	longestTry  = 140 * ms
 )
 
 // odds are what a downlink's insurance goes by, worked out at each upkeep.
@@ -69,10 +74,10 @@ func (d *downlink) weighOdds() {
 	d.odds = odds{
 		copyLoss:      loss * burstiness,
 		suspect:       trust * trust * min(1, d.loss.share/lossyAbove),
-		silent:        trust * loss * silentGain,
-		acceptedVideo: acceptedVideoRisk * price,
+		silent:        trust * min(loss*silentGain, mostSilent),
+		acceptedVideo: acceptedVideoRisk * price * min(1, max(loss*loss/(worstChance*worstChance), cheapInsurance)),
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
-		fading:        min(tryRTTs*float64(d.ledger.rtt), float64(longestTry)) / -math.Log(loss),
+		fading:        float64(min(max(d.ledger.rtt, shortestTry), longestTry)) / -math.Log(loss),
 	}
 }
 

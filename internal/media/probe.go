@@ -22,38 +22,50 @@ const (
 	probePassed = 0.85
 )
 
-// prober tests for room while video is paused, when nothing else would show it.
+// prober tests a link with padding when the media cannot: while video is paused,
+// or when it is too thin ever to fill the pacer.
 type prober struct {
+	nextAt time.Duration
+	ran    bool
+	probe
+}
+
+type probe struct {
 	target rate
 	length time.Duration
-	endsAt time.Duration // zero if no probe is under way
-	nextAt time.Duration
+	endsAt time.Duration // zero if none is under way
 
-	// What has been reported of the probe.
+	// What has been reported of it.
 	bytes       int
 	first, last time.Duration // arrivals
 	count       int
 }
 
-func (p *prober) sending(now time.Duration) bool { return now < p.endsAt }
+func (p *probe) sending(now time.Duration) bool { return now < p.endsAt }
 
 func (d *downlink) startProbe(now time.Duration, wanted rate) {
-	p := &d.prober
-	if p.endsAt != 0 && now > p.endsAt+ledgerSpan {
-		p.endsAt = 0
-	}
-	if p.endsAt != 0 || now < p.nextAt || d.silence.overdue > 0 || d.estimator.delay.queue > congestedQueue/2 && d.estimator.rival.floor == 0 {
+	p, e := &d.prober, &d.estimator
+	underWay := p.endsAt != 0 && now < p.endsAt+ledgerSpan
+	queued := e.delay.queue > congestedQueue/2 && e.rival.floor == 0
+	if underWay || queued || now < p.nextAt || d.silence.overdue > 0 {
 		return
 	}
-	estimate := d.estimator.estimate
-	target := max(min(wanted, estimate*maxProbeGain), minProbe)
-	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(estimate/max(target-estimate, 1))))
-	*p = prober{target: target, length: length, endsAt: now + length}
+	target := max(min(wanted, e.estimate*maxProbeGain), minProbe)
+	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(e.estimate/max(target-e.estimate, 1))))
+	p.probe, p.ran = probe{target: target, length: length, endsAt: now + length}, true
 	d.dueAt = 0
 }
 
-// probe fills what the pacer has left with padding.
-func (d *downlink) probe(now time.Duration) {
+// checkFirstGuess probes once if the media has turned out far thinner than the
+// estimate assumed. Or the first burst of repairs would go at an untested rate.
+func (d *downlink) checkFirstGuess(now time.Duration) {
+	if e := &d.estimator; !d.prober.ran && e.limitedAt == 0 && d.ledger.reportedAt != 0 && e.estimate > 2*maxGain*d.demand {
+		d.startProbe(now, d.demand*maxGain)
+	}
+}
+
+// sendProbe fills what the pacer has left with padding.
+func (d *downlink) sendProbe(now time.Duration) {
 	if !d.prober.sending(now) {
 		return
 	}
@@ -65,7 +77,7 @@ func (d *downlink) probe(now time.Duration) {
 	}
 }
 
-func (p *prober) onReported(s *send, arrival wire.Arrival) {
+func (p *probe) onReported(s *send, arrival wire.Arrival) {
 	if !arrival.Received || s.kind == repeated {
 		return
 	}
@@ -88,15 +100,15 @@ func (d *downlink) concludeProbe(now time.Duration) {
 	if span < p.length/2 {
 		return // Too much was lost to tell.
 	}
-	arrived := rateOf(p.bytes, span).times(1 / (1 - min(d.loss.share, policedLoss)))
+	arrived := rateOf(p.bytes, span).times(1 / (1 - min(d.loss.share, maxRepairShare)))
 	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
 		e.estimate = max(e.estimate, min(p.target, arrived))
-		d.allocate(now)
+		d.resumeOrProbe(now)
 		return
 	}
-	if arrived < p.target/2 && e.rival.floor != 0 {
+	if stretched := span > p.length+congestedQueue/2; stretched && arrived < e.estimate {
 		e.rival.yield(arrived)
-		e.limit(now, min(e.estimate, arrived))
+		e.limit(now, arrived)
 	}
 	p.nextAt = now + probeGap + d.core.upTo(probeGap)
 }

@@ -14,17 +14,17 @@ const (
 	audioLead = 130 * ms
 	// A copy that may not be needed takes the link from those that are. It waits
 	// blindHandicap, and riskHandicap more each time that its risk falls by e.
-	blindHandicap = 145 * ms
-	riskHandicap  = 44 * ms
+	blindHandicap = 150 * ms
+	riskHandicap  = 50 * ms
 	// lastCallLead is for a packet that will have no other chance.
-	lastCallLead = 40 * ms
+	lastCallLead = 80 * ms
 )
 
 const (
 	// hedgeRisk is the chance of a failed repair at which a keyframe is asked for
 	// before the deadline. Every viewer pays for it, so the threshold rises by as
 	// much again for each hedgeViewers.
-	hedgeRisk    = 0.18
+	hedgeRisk    = 0.15
 	hedgeViewers = 3
 )
 

@@ -20,6 +20,9 @@ const (
 	// maxQueued is how long a packet waits for its first send. Later, its frame is
 	// late anyway, and a keyframe is the quicker way back.
 	maxQueued = 460 * ms
+	// longestQueued bounds the wait behind a large keyframe. A relay that wakes from a
+	// pause of a second must have nothing left to send.
+	longestQueued = 950 * ms
 )
 
 // Room is one lesson.
@@ -52,10 +55,12 @@ func (r *Room) SetBudget(b Budget) {
 
 // Tick sends what is due. Every packet for an Output is sent inside it.
 func (r *Room) Tick(now time.Duration) {
+	keep := max(r.budget.MaxAge, maxQueued)
 	for _, p := range r.peers {
 		p.tick(now)
+		keep = max(keep, p.down.backlog+upkeepInterval)
 	}
-	r.history.forgetBefore(now - max(r.budget.MaxAge, maxQueued))
+	r.history.forgetBefore(now - keep)
 }
 
 // Close removes every peer and gives the room's memory back to the Core.

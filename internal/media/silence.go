@@ -5,8 +5,8 @@ import "time"
 const (
 	// Feedback that is overdue by leastOutage may mean an outage that many share. A
 	// lossy link goes quiet by chance, so it gets outagePerLoss times its loss more.
-	leastOutage   = 50 * ms
-	outagePerLoss = 1700 * ms
+	leastOutage   = 45 * ms
+	outagePerLoss = 2000 * ms
 	// gentleLead is how much sooner the pace turns gentle, so that copies sent into the silence make no peak.
 	gentleLead = 80 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
@@ -23,7 +23,7 @@ const (
 	gentleGain    = 1.18
 	repairPerLoss = 3.5
 	// The gentle pace lasts until the backlog is gone, within these bounds.
-	minGentle = 300 * ms
+	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second
 )
 
@@ -56,7 +56,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 	s := &d.silence
 	wasDark := s.dark()
 	if !s.gentle() {
-		s.usualLoss = min(d.loss.share, worstChance)
+		s.usualLoss = min(d.expectedLoss(), worstChance)
 	}
 	s.overdue = 0
 	if d.ledger.reportedAt != 0 && d.core.Without&OutageCare == 0 {

@@ -28,8 +28,12 @@ type stream struct {
 	subscriptions []*subscription
 	meter         meter
 
-	keyframe   int64 // first packet of the newest keyframe; zero if there was none
-	lastMarker int64 // last packet of the newest frame to end
+	// The newest keyframe: its first packet, or zero if there was none, and its size so far.
+	keyframe          int64
+	keyframeAt        time.Duration
+	keyframeTimestamp uint32
+	keyframeBytes     int
+
 	staleRun   int
 	advancedAt time.Duration // arrival of the newest number
 
@@ -89,12 +93,12 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep bool)
 	s.meter.add(linkSize(len(bytes)))
 	s.staleRun = 0
 	core.count(PacketsReceived)
-	if h.Marker {
-		s.lastMarker = max(s.lastMarker, seq)
-	}
 	if s.video && seq > s.keyframe && wire.StartsKeyframe(h.Payload(bytes)) {
-		s.keyframe = seq
+		s.keyframe, s.keyframeAt, s.keyframeTimestamp, s.keyframeBytes = seq, now, h.Timestamp, 0
 		s.up.keyframes.arrived(now)
+	}
+	if s.keyframe != 0 && h.Timestamp == s.keyframeTimestamp {
+		s.keyframeBytes += len(bytes)
 	}
 	for _, sub := range s.subscriptions {
 		sub.down.dueAt = 0
@@ -191,6 +195,15 @@ func (s *stream) demand() rate {
 		return usualVideo
 	}
 	return usualAudio
+}
+
+// recentKeyframe is the size of a keyframe that may still be queued. A still
+// screen's is many seconds' worth of its usual rate.
+func (s *stream) recentKeyframe(now time.Duration) int {
+	if now-s.keyframeAt > 2*longestQueued {
+		return 0
+	}
+	return s.keyframeBytes
 }
 
 // linkSize is about what a published packet takes on a subscriber's link.

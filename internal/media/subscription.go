@@ -94,7 +94,7 @@ func (sub *subscription) next(now time.Duration) *packet {
 		switch p := s.packets.at(seq); {
 		case p.state != held:
 			sub.deliveries.push(delivery{state: awaited})
-		case now-p.born > maxQueued || s.bytes(p) == nil:
+		case now-p.born > maxQueued && now-p.born > sub.patience(now) || s.bytes(p) == nil:
 			sub.down.core.count(DroppedQueued)
 			sub.deliveries.push(delivery{state: skipped})
 			if s.video {
@@ -106,6 +106,13 @@ func (sub *subscription) next(now time.Duration) *packet {
 		}
 	}
 	return nil
+}
+
+// patience is how long a packet may wait for its first send: longer behind a
+// keyframe, or one too large for the link to take in time would never get through.
+func (sub *subscription) patience(now time.Duration) time.Duration {
+	keyframe := float64(sub.stream.recentKeyframe(now)) / sub.down.estimator.estimate.bytesIn(time.Second)
+	return min(maxQueued+time.Duration(keyframe*float64(time.Second)), longestQueued)
 }
 
 // start lets the stream flow if there is a place to start from: a keyframe, or the newest audio.

@@ -10,7 +10,7 @@ import (
 // resend. The relay infers both sooner, from what feedback leaves out.
 const (
 	// tailLead offsets the wait for a report's timer that the round trip includes.
-	tailLead = 5 * ms
+	tailLead = 3 * ms
 	// neighbourSpan is how close to a lost packet others probably shared its burst.
 	neighbourSpan = 16 * ms
 	// suspicionMemory is in packets: a few bursts' worth.
