@@ -31,6 +31,7 @@ type downlink struct {
 	allocator allocator
 
 	loss       lossMeter
+	reportLoss lossMeter // the share of sends whose report was lost
 	nackTrust  nackTrust
 	suspicions suspicions
 	odds       odds
@@ -173,8 +174,9 @@ func (d *downlink) afterReport(now time.Duration) {
 
 func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
-	d.ledger.forgetBefore(now - ledgerSpan)
+	d.ledger.forget(now)
 	d.loss.roll()
+	d.reportLoss.roll()
 	d.nackTrust.upkeep()
 	d.weighOdds()
 	for _, sub := range d.subscriptions {

@@ -49,6 +49,7 @@ func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
 // onNews takes the first word of a send.
 func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, follows bool) {
 	s := d.ledger.sends.at(n)
+	d.reportLoss.add(0, 1)
 	d.estimator.onReported(s, arrival, follows)
 	if s.suspected || now-s.at > d.ledger.patience() {
 		d.suspicions.add(!arrival.Received, suspicionMemory)
@@ -71,6 +72,7 @@ func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, foll
 // onPassed takes a send whose report was lost.
 func (d *downlink) onPassed(now time.Duration, n int64) {
 	s := d.ledger.sends.at(n)
+	d.reportLoss.add(1, 0)
 	switch seq, record := s.open(); {
 	case record == nil:
 	case s.sub.lastConfirmed == 0 && s.copy == firstCopy:

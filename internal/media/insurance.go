@@ -74,7 +74,7 @@ func (d *downlink) weighOdds() {
 	d.odds = odds{
 		copyLoss:      loss * burstiness,
 		suspect:       trust * trust * min(1, d.loss.share/lossyAbove),
-		silent:        trust * min(loss*silentGain, mostSilent),
+		silent:        trust * min(loss*silentGain, mostSilent) * min(1, reportLossMargin*loss/max(d.reportLoss.share, leastLoss)),
 		acceptedVideo: acceptedVideoRisk * price * min(1, max(loss*loss/(worstChance*worstChance), cheapInsurance)),
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
 		fading:        float64(min(max(d.ledger.rtt, shortestTry), longestTry)) / -math.Log(loss),

@@ -5,6 +5,8 @@ import "time"
 const (
 	// ledgerSpan is how long a sent packet waits for its report.
 	ledgerSpan = 1200 * ms
+	// reportedSpan is how long it is kept after all, for word of a late arrival.
+	reportedSpan = 400 * ms
 	// What browsers assume before they have measured, and their usual reporting interval.
 	initialRTT        = 100 * ms
 	usualReportGap    = 62 * ms
@@ -61,10 +63,13 @@ func (l *ledger) overdue(now time.Duration) time.Duration {
 	return min(now-l.sends.at(l.unreported).at-l.rtt, now-l.reportedAt) - l.reportGap - reportJitterSlack
 }
 
-func (l *ledger) forgetBefore(t time.Duration) {
-	for l.sends.first < l.sends.end && l.sends.at(l.sends.first).at < t {
-		l.sends.at(l.sends.first).sub = nil
-		l.sends.first++
+func (l *ledger) forget(now time.Duration) {
+	for ; l.sends.first < l.sends.end; l.sends.first++ {
+		oldest := l.sends.at(l.sends.first)
+		if age := now - oldest.at; age < reportedSpan || age < ledgerSpan && l.sends.first >= l.unreported {
+			return
+		}
+		oldest.sub = nil
 	}
 }
 

@@ -204,3 +204,20 @@ func BenchmarkLateNACK(b *testing.B) {
 		})
 	}
 }
+
+func TestAgeOfAResendAheadOfTheStreamRunsFromBeforeTheDrop(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(time.Second)
+	before, dropped := p.now, p.seq
+	p.now += 300 * ms
+	p.core.Overflowed(p.now)
+	rtx := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeRTX, SSRC: videoSSRC + 1})
+	p.publisher.ReceiveRTP(p.now, append(rtx, byte(dropped>>8), byte(dropped), 0x10, 1))
+	p.seq++
+	p.play(10 * ms)
+	p.nack(dropped)
+	p.play(10 * ms)
+	if p.viewed.resends != 1 || p.viewed.latestExpiry != before+DefaultBudget.MaxAge {
+		t.Errorf("%d resends, expiring %v after the last packet before the drop", p.viewed.resends, p.viewed.latestExpiry-before)
+	}
+}

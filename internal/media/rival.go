@@ -14,7 +14,7 @@ const (
 	// The floor settles where the queue drops rivalLoss of the packets, about what a
 	// download suffers. Each drop moves it by rivalStep.
 	rivalLoss = 0.01
-	rivalStep = 0.02
+	rivalStep = 0.01
 	// unbearableQueue makes every frame late, whoever has built it.
 	unbearableQueue = 400 * ms
 	// calmAfter is how long without a queue makes the next one a new event.

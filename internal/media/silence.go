@@ -7,6 +7,8 @@ const (
 	// lossy link goes quiet by chance, so it gets outagePerLoss times its loss more.
 	leastOutage   = 45 * ms
 	outagePerLoss = 2000 * ms
+	// reportLossMargin allows for the luck of a few reports.
+	reportLossMargin = 2
 	// gentleLead is how much sooner the pace turns gentle, so that copies sent into the silence make no peak.
 	gentleLead = 80 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
@@ -34,6 +36,7 @@ type silence struct {
 	outage    bool
 	outageAt  time.Duration // the last time that it did; zero once caught up
 	usualLoss float64       // before the silence
+	chance    float64       // of a silence that means nothing: the loss in the worse direction
 	heardAt   time.Duration // the first RTCP of any kind in the present darkness
 }
 
@@ -45,7 +48,7 @@ func (s *silence) dark() bool { return s.overdue > darkAfter }
 func (s *silence) gentle() bool { return s.overdue > s.outageAfter()-gentleLead || s.outageAt != 0 }
 
 func (s *silence) outageAfter() time.Duration {
-	return leastOutage + time.Duration(float64(outagePerLoss)*max(s.usualLoss, leastLoss))
+	return leastOutage + time.Duration(float64(outagePerLoss)*s.chance)
 }
 
 func (s *silence) gentlePace(demand rate) rate {
@@ -57,6 +60,9 @@ func (d *downlink) watchSilence(now time.Duration) {
 	wasDark := s.dark()
 	if !s.gentle() {
 		s.usualLoss = min(d.expectedLoss(), worstChance)
+	}
+	if !s.outage {
+		s.chance = min(max(s.usualLoss, d.reportLoss.share/reportLossMargin, leastLoss), mostLoss)
 	}
 	s.overdue = 0
 	if d.ledger.reportedAt != 0 && d.core.Without&OutageCare == 0 {
@@ -77,7 +83,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 		}
 		s.outageAt = now
 	case s.outageAt == 0 || since < minGentle:
-	case since > maxGentle || !d.estimator.congested && d.longestWait(now) < TickInterval:
+	case since > maxGentle || !d.estimator.congested && d.backlog < TickInterval:
 		s.outageAt = 0
 	}
 	if s.dark() != wasDark {

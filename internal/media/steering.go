@@ -46,6 +46,8 @@ func (s *steering) onPacket(now time.Duration, absSendTime uint32, size int) {
 	s.received.add(size)
 }
 
+func (s *steering) congested() bool { return s.lastQueue > 2*uplinkQueue }
+
 func (s *steering) update(now time.Duration, loss float64) {
 	s.received.roll()
 	if loss < policedLoss {
@@ -54,9 +56,9 @@ func (s *steering) update(now time.Duration, loss float64) {
 	queue := s.delay.queue
 	delivered, measured := s.delay.busy.carries(s.received.rate)
 	switch {
-	case min(queue, s.lastQueue) > uplinkQueue && measured:
+	case (min(queue, s.lastQueue) > uplinkQueue || queue > 2*uplinkQueue) && measured:
 		if queue > s.lastQueue-busyAbove { // A queue that drains needs no further cut.
-			s.estimate = min(s.estimate, max(delivered, s.received.rate)*uplinkBackoff)
+			s.estimate = min(s.estimate, delivered*uplinkBackoff)
 		}
 	case now-s.lossySince > policedFor && s.received.rate > 0:
 		s.estimate, s.lossySince = min(s.estimate, s.received.rate*uplinkBackoff), now

@@ -63,7 +63,7 @@ type packet struct {
 
 // receive keeps the first copy of each number. A packet that is not to be kept
 // still starts its number's age.
-func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep bool) {
+func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, resent bool) {
 	core := s.up.core
 	if s.packets.end == 0 {
 		s.packets.restart(firstCycle + int64(h.Seq))
@@ -71,7 +71,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep bool)
 	seq := wire.Extend(s.packets.end-1, h.Seq)
 	switch {
 	case seq >= s.packets.end:
-		s.advanceTo(now, seq)
+		s.advanceTo(now, seq, resent)
 	case seq < s.packets.first:
 		core.count(DroppedStale)
 		s.staleRun++
@@ -106,7 +106,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep bool)
 }
 
 // advanceTo makes seq the newest number, and those skipped missing.
-func (s *stream) advanceTo(now time.Duration, seq int64) {
+func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	skipped := int(seq - s.packets.end)
 	s.up.loss.add(skipped, 1)
 	s.reception.expected += uint32(skipped) + 1
@@ -126,6 +126,9 @@ func (s *stream) advanceTo(now time.Duration, seq int64) {
 	born := now
 	if s.advancedAt != 0 && s.advancedAt <= s.up.core.overflowedAt {
 		born = s.advancedAt // The relay itself may have dropped them, at any time since.
+		if resent {
+			now = born // And this packet's first copy with them.
+		}
 	}
 	for s.packets.end < seq {
 		s.packets.push(packet{born: born})

@@ -67,16 +67,16 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	size, keep := linkSize(len(bytes)), u.rateLimit.admit(now, len(bytes), maxPublishRate)
 	switch {
 	case u.video != nil && h.SSRC == tracks.Video && h.PayloadType == wire.PayloadTypeVP8:
-		u.video.receive(now, bytes, h, keep)
+		u.video.receive(now, bytes, h, keep, false)
 	case u.audio != nil && h.SSRC == tracks.Audio && h.PayloadType == wire.PayloadTypeOpus:
 		newest := u.audio.packets.end
-		u.audio.receive(now, bytes, h, keep)
+		u.audio.receive(now, bytes, h, keep, false)
 		if u.audio.packets.end == newest {
 			return // A plain resend may repeat its first send time.
 		}
 	case u.video != nil && h.SSRC == tracks.VideoRTX && h.PayloadType == wire.PayloadTypeRTX:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, tracks.Video); ok {
-			u.video.receive(now, original, h, keep)
+			u.video.receive(now, original, h, keep, true)
 		}
 	default:
 		u.core.count(DroppedUnknownStream)
@@ -114,7 +114,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 // uplink has gone quiet. Waiting for the gap would add the burst's length to the repair.
 func (u *uplink) overdueTail(now time.Duration) []uint16 {
 	seqs, s, quiet := u.core.seqs, u.video, now-u.heardAt
-	if s == nil || u.loss.share < quietLoss || quiet > quietUntil {
+	if s == nil || u.loss.share < quietLoss || quiet > quietUntil || u.steering.congested() {
 		return seqs
 	}
 	if quiet < quietAfter {
@@ -140,6 +140,9 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 	if max(u.peer.down.expectedLoss(), u.loss.share) > lossyAbove {
 		repeat = upstreamRepeat
 	}
+	if u.steering.congested() {
+		repeat = maxAge // More resends would only lengthen the queue that lost them.
+	}
 	from := max(s.firstMissing, s.packets.first)
 	s.missing = 0
 	for seq := from; seq < s.packets.end; seq++ {
@@ -163,7 +166,7 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 		if s.video && age > min(upstreamDoubt, maxAge) && seq > s.keyframe && len(s.subscriptions) > 0 {
 			u.wantKeyframe(now)
 		}
-		u.dueAt = min(u.dueAt, p.born+time.Duration(p.askedAge)*ms)
+		u.dueAt = min(u.dueAt, p.born+time.Duration(p.askedAge)*ms, now+upkeepInterval/2)
 	}
 	return seqs
 }
