@@ -16,7 +16,7 @@ import (
 // client first had its proof against the owner, or zero.
 func complainsAt(ownerHeard, standbyAnswers func(time.Duration) bool) time.Duration {
 	const origin, step, roundTrip = time.Minute, 10 * time.Millisecond, 80 * time.Millisecond
-	c := &Client{route: protocol.Route{
+	c := &Client{joined: make(chan struct{}), route: protocol.Route{
 		Epoch: 1, Revision: 1, Owner: protocol.Relay{ID: "owner"}, Standby: &protocol.Relay{ID: "standby"},
 	}}
 	for _, relay := range []string{"owner", "standby"} {
