@@ -21,12 +21,9 @@ import (
 )
 
 type benchCommand struct {
-	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
-	Seed     *uint64 `help:"Use this seed, not the file's."`
-	JSON     string  `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
-	HTML     string  `type:"path" placeholder:"FILE" xor:"plot" help:"Write a page of plots over time."`
-	Threads  int     `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
-	Cold     bool    `help:"Keep no standby sessions, to measure the cold path."`
+	playFlags
+	Threads int  `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
+	Cold    bool `help:"Keep no standby sessions, to measure the cold path."`
 
 	RelayCores coreList `group:"Own relays" placeholder:"0-3,8" help:"Hold the relays to these cores."`
 	RelayArg   []string `group:"Own relays" placeholder:"--FLAG=VALUE" sep:"none" help:"Pass a flag to every relay."`
@@ -57,36 +54,14 @@ func (c *benchCommand) Validate() error {
 }
 
 func (c *benchCommand) Run() error {
-	s, err := scenario.Load(c.Scenario)
-	if err != nil {
-		exitWith(report.ExitBadScenario, err)
-	}
-	if c.Seed != nil {
-		s.Seed = *c.Seed
-	}
-	result, err := c.play(s)
+	result, err := c.play(c.load())
 	if err != nil {
 		exitWith(report.ExitInconclusive, err)
 	}
-	err = result.Report.Print(os.Stdout)
-	if c.JSON != "" {
-		err = errors.Join(err, result.Report.WriteJSON(c.JSON))
-	}
-	if c.HTML != "" {
-		err = errors.Join(err, result.Timeline.WriteHTML(c.HTML, result.Report))
-	}
 	if c.SavePart != "" {
-		err = errors.Join(err, result.Part.Save(c.SavePart))
+		err = result.Part.Save(c.SavePart)
 	}
-	if err == nil {
-		os.Exit(result.Report.Verdict.ExitCode())
-	}
-	return err
-}
-
-func exitWith(code int, err error) {
-	fmt.Fprintln(os.Stderr, "brightrelay:", err)
-	os.Exit(code)
+	return c.conclude(result.Report, result.Timeline, err)
 }
 
 func (c *benchCommand) play(s *scenario.Scenario) (*bench.Result, error) {
