@@ -67,15 +67,6 @@ func (d *downlink) reported(sub *subscription) bool {
 	return d.ledger.reportedAt != 0 && (sub.stream.video || !d.peer.config.UnreportedAudio)
 }
 
-// expectedLoss assumes a bad link until reports have shown what it is.
-func (d *downlink) expectedLoss() float64 {
-	const enoughPackets = 200
-	if d.loss.longAll < enoughPackets {
-		return max(d.loss.share, worstChance)
-	}
-	return d.loss.share
-}
-
 // tick sends what the pacer allows, in the order of need. New audio never waits,
 // but goes last, where a short packet can end a run of equal ones for the kernel.
 func (d *downlink) tick(now time.Duration) {

@@ -62,19 +62,23 @@ type odds struct {
 	silent   float64 // that one is whose report is overdue
 
 	acceptedVideo, acceptedAudio float64
+	reserve                      int // tokens
 	// fading is the time, in nanoseconds, in which further tries cut a risk by e.
 	fading float64
 }
 
 func (d *downlink) weighOdds() {
-	loss := min(max(d.loss.share, leastLoss), mostLoss)
-	plenty := min(d.demand.bytesIn(plentiful), float64(d.peer.room.budget.BurstBytes))
+	loss := min(max(d.loss.expected(), leastLoss), mostLoss)
+	// A new bucket is low only because it started empty, and the first keyframe is worth the most.
+	budget := &d.peer.room.budget
+	plenty := min(d.demand.bytesIn(plentiful), float64(budget.BurstBytes), budget.Ratio*float64(d.totals.MediaBytes)/2)
 	price := math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1)))
 	trust := d.suspicions.trust()
 	d.odds = odds{
 		copyLoss:      loss * burstiness,
 		suspect:       trust * trust * min(1, d.loss.share/lossyAbove),
 		silent:        trust * min(loss*silentGain, mostSilent) * min(1, reportLossMargin*loss/max(d.reportLoss.share, leastLoss)),
+		reserve:       int(min(d.demand.bytesIn(blindReserve), plenty/2)),
 		acceptedVideo: acceptedVideoRisk * price * min(1, max(loss*loss/(worstChance*worstChance), cheapInsurance)),
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
 		fading:        float64(min(max(d.ledger.rtt, shortestTry), longestTry)) / -math.Log(loss),

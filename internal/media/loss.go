@@ -18,6 +18,15 @@ type lossMeter struct {
 	recentLost, recentAll float64
 }
 
+// expected assumes a bad link until it has shown what it is.
+func (m *lossMeter) expected() float64 {
+	const enoughPackets = 200
+	if m.longAll < enoughPackets {
+		return max(m.share, worstChance)
+	}
+	return m.share
+}
+
 func (m *lossMeter) add(lost, received int) {
 	m.lost += lost
 	m.all += lost + received

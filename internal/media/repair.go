@@ -188,8 +188,7 @@ func (d *downlink) sendRepairs(now time.Duration, repairs []repair, upTo time.Du
 		case record.state == lost:
 			d.resend(now, r.sub, r.seq, 0, ResentLost)
 		case record.state == sent:
-			reserve := min(int(d.demand.bytesIn(blindReserve)), d.peer.room.budget.BurstBytes/2)
-			d.resend(now, r.sub, r.seq, reserve, ResentBlind)
+			d.resend(now, r.sub, r.seq, d.odds.reserve, ResentBlind)
 		}
 	}
 	return repairs

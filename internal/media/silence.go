@@ -59,7 +59,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 	s := &d.silence
 	wasDark := s.dark()
 	if !s.gentle() {
-		s.usualLoss = min(d.expectedLoss(), worstChance)
+		s.usualLoss = min(d.loss.expected(), worstChance)
 	}
 	if !s.outage {
 		s.chance = min(max(s.usualLoss, d.reportLoss.share/reportLossMargin, leastLoss), mostLoss)

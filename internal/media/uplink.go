@@ -60,7 +60,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.core.count(DroppedMalformed)
 		return
 	}
-	if u.heardAt = now; u.loss.share >= quietLoss {
+	if u.heardAt = now; u.bursty() {
 		u.dueAt = min(u.dueAt, now+quietAfter)
 	}
 	tracks := &u.peer.config.Tracks
@@ -101,7 +101,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		u.core.Counters[UplinkNACKed] += uint64(len(seqs))
 		packet = wire.AppendNACK(packet, wire.RelaySSRC, u.video.ssrc, seqs)
 	}
-	if u.keyframes.due(now, requestEchoes(u.peer.down.expectedLoss()), u.core) {
+	if u.keyframes.due(now, requestEchoes(u.peer.down.loss.expected()), u.core) {
 		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
 	}
 	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
@@ -110,11 +110,13 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 }
 
+func (u *uplink) bursty() bool { return u.loss.expected() >= quietLoss }
+
 // overdueTail returns the video numbers that would have come by now, when a lossy
 // uplink has gone quiet. Waiting for the gap would add the burst's length to the repair.
 func (u *uplink) overdueTail(now time.Duration) []uint16 {
 	seqs, s, quiet := u.core.seqs, u.video, now-u.heardAt
-	if s == nil || u.loss.share < quietLoss || quiet > quietUntil || u.steering.congested() {
+	if s == nil || !u.bursty() || quiet > quietUntil || u.steering.congested() {
 		return seqs
 	}
 	if quiet < quietAfter {
@@ -137,7 +139,7 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 	}
 	maxAge, rtt := u.peer.room.budget.MaxAge, u.peer.down.ledger.rtt
 	repeat := rtt + upstreamRepeat
-	if max(u.peer.down.expectedLoss(), u.loss.share) > lossyAbove {
+	if max(u.peer.down.loss.expected(), u.loss.share) > lossyAbove {
 		repeat = upstreamRepeat
 	}
 	if u.steering.congested() {
