@@ -61,7 +61,7 @@ export class Device {
       this.#opened = track;
       track.addEventListener("ended", () => this.#ended(track));
     }
-    this.#choice = choice;
+    if (this.#kind !== "screen") this.#choice = choice; // a screen is picked anew each time
     this.#use(typeof choice === "object" ? choice : (this.#opened ?? null));
   }
 

@@ -89,7 +89,8 @@ export class Lesson extends Emitter {
    * @returns {Promise<void>}
    */
   async join({ url, token, forceTurn = false }) {
-    if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once: make a new one");
+    this.#requireNotEnded();
+    if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once");
     if (typeof token !== "string" || !/^[\w.-]+$/.test(token)) {
       throw this.#end(new LessonError("bad_token", "the token is missing or malformed"));
     }
@@ -155,8 +156,12 @@ export class Lesson extends Emitter {
    * @param {Source} source
    */
   async #set(device, source) {
-    if (this.#state === "ended") throw new LessonError("ended", "this Lesson has ended");
+    this.#requireNotEnded();
     await device.set(source);
+  }
+
+  #requireNotEnded() {
+    if (this.#state === "ended") throw new LessonError("ended", "this Lesson has ended: make a new one");
   }
 
   /** @param {LessonError} [lost] */
