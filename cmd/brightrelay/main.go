@@ -1,10 +1,16 @@
 // Command brightrelay runs, administers and measures a Brightrelay cluster.
 package main
 
-import "github.com/alecthomas/kong"
+import (
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+)
 
 // commands has one field for each subcommand, which lives in a file of its name.
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	Dev   devCommand   `cmd:"" help:"Start a throwaway cluster on loopback, and print a link to a lesson."`
 	Serve serveCommand `cmd:"" help:"Run one node of a cluster."`
 	Bench benchCommand `cmd:"" help:"Play a scenario against real relays, and check the promises."`
@@ -19,7 +25,9 @@ type commands struct {
 }
 
 func main() {
+	build, _ := debug.ReadBuildInfo() // every module build has it
 	ctx := kong.Parse(&commands{},
+		kong.Vars{"version": build.Main.Version},
 		kong.Name("brightrelay"),
 		kong.Description("A WebRTC media relay cluster for live tutoring."))
 	ctx.FatalIfErrorf(ctx.Run())
