@@ -30,6 +30,8 @@ const (
 	// joinPatience is how long the warm-up waits for the last person. Whoever is
 	// later than that has frames counted as late.
 	joinPatience = 15 * time.Second
+	// joinAllowance takes its place when the start is fixed beforehand.
+	joinAllowance = 5 * time.Second
 	// settlePatience is how long a change may stay pending after the measured time.
 	settlePatience = 10 * time.Second
 )
@@ -136,7 +138,24 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 }
 
 // warmUp lets in the rooms that have no `start`, and returns when the measured time begins.
-func (r *run) warmUp(ctx context.Context) (time.Duration, error) {
+func (r *run) warmUp(ctx context.Context) (start time.Duration, err error) {
+	if attach := r.options.Attach; attach != nil && !attach.StartAt.IsZero() {
+		start = client.Now() + time.Until(attach.StartAt)
+		err = r.joinInStep(ctx, start)
+	} else {
+		err = r.joinNow(ctx)
+		start = client.Now() + r.scenario.Warmup
+	}
+	if err != nil {
+		return 0, err
+	}
+	r.network.Begin(start)
+	r.eachWorker(func(w *worker) { w.measure(standin.Span{From: start, To: start + r.scenario.Duration}) })
+	r.measuredFrom.Store(int64(start))
+	return start, nil
+}
+
+func (r *run) joinNow(ctx context.Context) error {
 	r.admit(ctx, client.Now(), false)
 	early := 0
 	for _, l := range r.lessons {
@@ -145,22 +164,27 @@ func (r *run) warmUp(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	const every = 10 * time.Millisecond
-	for giveUp := client.Now() + joinPatience; int(r.joined.Load()) < early && client.Now() < giveUp; {
-		if !sleepUntil(ctx, client.Now()+every) {
-			return 0, ctx.Err()
+	giveUp := client.Now() + joinPatience
+	for ctx.Err() == nil && int(r.joined.Load()) < early && client.Now() < giveUp {
+		time.Sleep(every)
+	}
+	return ctx.Err()
+}
+
+// joinInStep counts back from the start, so that every machine's people join at the same time.
+func (r *run) joinInStep(ctx context.Context, start time.Duration) error {
+	var longest time.Duration
+	for _, rooms := range r.scenario.Rooms {
+		if !rooms.Late {
+			longest = max(longest, rooms.JoinOver)
 		}
 	}
-	start := client.Now() + r.scenario.Warmup
-	if attach := r.options.Attach; attach != nil && !attach.StartAt.IsZero() {
-		if short := start - (client.Now() + time.Until(attach.StartAt)); short > 0 {
-			return 0, fmt.Errorf("the start time is %v too early for the joins and the warm-up", short.Round(time.Millisecond))
-		}
-		start = client.Now() + time.Until(attach.StartAt)
+	origin := start - r.scenario.Warmup - joinAllowance - longest
+	if late := client.Now() - origin; late > 0 {
+		return fmt.Errorf("the start time is %v too early for the joins and the warm-up", late.Round(time.Millisecond))
 	}
-	r.network.Begin(start)
-	r.eachWorker(func(w *worker) { w.measure(standin.Span{From: start, To: start + r.scenario.Duration}) })
-	r.measuredFrom.Store(int64(start))
-	return start, nil
+	r.admit(ctx, origin, false)
+	return ctx.Err()
 }
 
 // admit starts the early or the late lessons, each at its time.
