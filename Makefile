@@ -10,7 +10,7 @@ TESTFLAGS ?=
 .PHONY: build test test-go test-web browsers lint lint-go lint-web cross release clean
 
 build:
-	CGO_ENABLED=0 go build -o bin/brightrelay ./cmd/brightrelay
+	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
 
 test: test-go test-web
 
@@ -56,7 +56,7 @@ release: $(PLATFORMS:%=dist/brightrelay-$(VERSION)-%.tar.gz)
 dist/brightrelay-$(VERSION)-%.tar.gz: always
 	rm -rf $(@:.tar.gz=) && mkdir -p $(@:.tar.gz=)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
-		go build -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/brightrelay ./cmd/brightrelay
+		go build -buildvcs=auto -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/brightrelay ./cmd/brightrelay
 	cp -R README.md docs deploy $(@:.tar.gz=)
 	tar -C dist -czf $@ $(notdir $(@:.tar.gz=))
 	rm -rf $(@:.tar.gz=)

@@ -117,7 +117,7 @@ func (g *Gate) listenSignalling(node string) (string, error) {
 	}
 	go func() { _ = server.Serve(listener) }() // until Close
 	g.closers = append(g.closers, server)
-	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), link.Through(link.Path{Access: g.access}))
+	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), link.Path{Access: g.access})
 	if err != nil {
 		return "", err
 	}
@@ -126,7 +126,7 @@ func (g *Gate) listenSignalling(node string) (string, error) {
 }
 
 func (g *Gate) listenMedia(address string) (string, error) {
-	proxy, err := link.ListenUDP(anyLoopbackPort, address, link.Through(link.Path{Access: g.access}))
+	proxy, err := link.ListenUDP(anyLoopbackPort, address, link.Path{Access: g.access})
 	if err != nil {
 		return "", err
 	}

@@ -75,7 +75,7 @@ func attend(ctx context.Context, pc *webrtc.PeerConnection, url, token string, p
 			err = wsjson.Write(ctx, socket, protocol.Message{Type: protocol.TypeSwitched, Epoch: m.Route.Epoch})
 		case protocol.TypeOffer:
 			if proxy == nil {
-				proxy = must(link.ListenUDP("127.0.0.1:0", "127.0.0.1:"+candidateAddress.FindStringSubmatch(m.SDP)[1], link.Through(path)))
+				proxy = must(link.ListenUDP("127.0.0.1:0", "127.0.0.1:"+candidateAddress.FindStringSubmatch(m.SDP)[1], path))
 				defer proxy.Close()
 			}
 			var sdp string

@@ -6,58 +6,7 @@ import (
 	"sync"
 )
 
-// Paths gives the path for a client that a proxy has not seen before.
-type Paths func(client netip.AddrPort) Path
-
-// Through sends every client over the one path, as if they were one person.
-func Through(path Path) Paths { return func(netip.AddrPort) Path { return path } }
-
-// Emulator gives each client address a link of its own, and changes them all at once.
-type Emulator struct {
-	mu             sync.Mutex
-	down, up       Config
-	cutUp, cutDown bool
-	seed           uint64
-	clients        map[netip.AddrPort]*Access
-}
-
-// NewEmulator returns an Emulator whose links start out as given.
-func NewEmulator(down, up Config, seed uint64) *Emulator {
-	return &Emulator{down: down, up: up, seed: seed, clients: map[netip.AddrPort]*Access{}}
-}
-
-// Path is a Paths.
-func (e *Emulator) Path(client netip.AddrPort) Path {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.clients[client] == nil {
-		e.clients[client] = NewAccess(e.down, e.up, e.seed, uint64(len(e.clients)))
-	}
-	return Path{Access: e.clients[client], Cut: func() (up, down bool) {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return e.cutUp, e.cutDown
-	}}
-}
-
-// Set changes every link, present and future.
-func (e *Emulator) Set(down, up Config) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.down, e.up = down, up
-	for _, access := range e.clients {
-		access.Set(down, up)
-	}
-}
-
-// Cut silently cuts or restores each direction of every link.
-func (e *Emulator) Cut(up, down bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.cutUp, e.cutDown = up, down
-}
-
-// TCPProxy forwards connections to one address, each over an emulated path.
+// TCPProxy forwards connections to one address, over one person's path.
 type TCPProxy struct {
 	listener net.Listener
 
@@ -67,7 +16,7 @@ type TCPProxy struct {
 }
 
 // ListenTCP starts a proxy on the listen address, which may have port 0.
-func ListenTCP(listen, target string, paths Paths) (*TCPProxy, error) {
+func ListenTCP(listen, target string, path Path) (*TCPProxy, error) {
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return nil, err
@@ -79,7 +28,7 @@ func ListenTCP(listen, target string, paths Paths) (*TCPProxy, error) {
 			if err != nil {
 				return
 			}
-			go p.forward(client, target, paths)
+			go p.forward(client, target, path)
 		}
 	}()
 	return p, nil
@@ -99,14 +48,14 @@ func (p *TCPProxy) Close() error {
 	return p.listener.Close()
 }
 
-func (p *TCPProxy) forward(client net.Conn, target string, paths Paths) {
+func (p *TCPProxy) forward(client net.Conn, target string, path Path) {
 	defer p.track(client)()
 	relay, err := net.Dial("tcp", target)
 	if err != nil {
 		return
 	}
 	defer p.track(relay)()
-	Splice(client, relay, paths(addrPort(client.RemoteAddr())))
+	Splice(client, relay, path)
 }
 
 // track lets Close find a connection, until release closes it.

@@ -3,6 +3,7 @@ package link
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,8 +55,10 @@ func TestUDPProxyDelaysEachClientAndChangesWhileRunning(t *testing.T) {
 			_, _ = server.WriteTo(buffer[:n], from)
 		}
 	}()
-	emulator := NewEmulator(Config{Delay: 10 * ms}, Config{Delay: 10 * ms}, 1)
-	proxy := must(ListenUDP("127.0.0.1:0", server.LocalAddr().String(), emulator.Path))
+	access := NewAccess(Config{Delay: 10 * ms}, Config{Delay: 10 * ms}, 1, 0)
+	var cut atomic.Bool
+	path := Path{Access: access, Cut: func() (up, down bool) { return cut.Load(), false }}
+	proxy := must(ListenUDP("127.0.0.1:0", server.LocalAddr().String(), path))
 	defer proxy.Close()
 	first, second := must(net.Dial("udp", proxy.Addr().String())), must(net.Dial("udp", proxy.Addr().String()))
 	defer first.Close()
@@ -63,14 +66,10 @@ func TestUDPProxyDelaysEachClientAndChangesWhileRunning(t *testing.T) {
 
 	expectEcho(t, first, "first", 20*ms)
 	expectEcho(t, second, "second", 20*ms)
-	emulator.Set(Config{Delay: 70 * ms}, Config{Delay: 10 * ms})
+	access.Set(Config{Delay: 70 * ms}, Config{Delay: 10 * ms})
 	expectEcho(t, first, "slower", 80*ms)
-	access := emulator.Path(addrPort(second.LocalAddr())).Access
-	if stats := access.Down.Stats(); stats.Packets != 1 {
-		t.Errorf("the second client's link carried %d packets", stats.Packets)
-	}
 
-	emulator.Cut(true, false)
+	cut.Store(true)
 	must(second.Write([]byte("lost")))
 	_ = second.SetReadDeadline(time.Now().Add(200 * ms))
 	if n, err := second.Read(make([]byte, 100)); err == nil {
@@ -89,7 +88,7 @@ func TestTCPProxyCarriesBytesAndCloses(t *testing.T) {
 		_, _ = io.Copy(conn, conn)
 	}()
 	config := Config{Delay: 10 * ms}
-	proxy := must(ListenTCP("127.0.0.1:0", server.Addr().String(), Through(Path{Access: NewAccess(config, config, 1, 0)})))
+	proxy := must(ListenTCP("127.0.0.1:0", server.Addr().String(), Path{Access: NewAccess(config, config, 1, 0)}))
 	defer proxy.Close()
 	conn := must(net.Dial("tcp", proxy.Addr().String()))
 	expectEcho(t, conn, "hello", 20*ms)

@@ -16,12 +16,12 @@ const (
 	flowIdle = 2 * time.Minute
 )
 
-// UDPProxy forwards datagrams to one address and back, over emulated paths. The
-// target sees a port of its own for each client.
+// UDPProxy forwards datagrams to one address and back, over one person's path.
+// The target sees a different port for each of their sockets.
 type UDPProxy struct {
 	front  *net.UDPConn
 	target *net.UDPAddr
-	paths  Paths
+	path   Path
 	done   chan struct{}
 
 	mu    sync.Mutex
@@ -30,17 +30,16 @@ type UDPProxy struct {
 
 type udpFlow struct {
 	back     *net.UDPConn
-	path     Path
 	up, down *timedPipe
 }
 
 // ListenUDP starts a proxy on the listen address, which may have port 0.
-func ListenUDP(listen, target string, paths Paths) (*UDPProxy, error) {
+func ListenUDP(listen, target string, path Path) (*UDPProxy, error) {
 	from, err := net.ResolveUDPAddr("udp", listen)
 	if err != nil {
 		return nil, err
 	}
-	p := &UDPProxy{paths: paths, done: make(chan struct{}), flows: map[netip.AddrPort]*udpFlow{}}
+	p := &UDPProxy{path: path, done: make(chan struct{}), flows: map[netip.AddrPort]*udpFlow{}}
 	if p.target, err = net.ResolveUDPAddr("udp", target); err != nil {
 		return nil, err
 	}
@@ -82,7 +81,7 @@ func (p *UDPProxy) serve() {
 			continue // out of sockets: the packet is lost, and the next one tries again
 		}
 		_ = flow.back.SetReadDeadline(time.Now().Add(flowIdle)) // fails only once the flow has ended
-		if cut, _ := flow.path.cut(); !cut {
+		if cut, _ := p.path.cut(); !cut {
 			flow.up.send(buffer[:n])
 		}
 	}
@@ -99,11 +98,11 @@ func (p *UDPProxy) flow(client netip.AddrPort) (*udpFlow, error) {
 		return nil, err
 	}
 	_ = back.SetReadBuffer(socketBuffer)
-	flow := &udpFlow{back: back, path: p.paths(client)}
-	down, up := flow.path.Access.NewPipes()
+	flow := &udpFlow{back: back}
+	down, up := p.path.Access.NewPipes()
 	// A failed write is a lost packet.
-	flow.up = newTimedPipe(up, flow.path, func(data []byte) { _, _ = back.Write(data) })
-	flow.down = newTimedPipe(down, flow.path, func(data []byte) { _, _ = p.front.WriteToUDPAddrPort(data, client) })
+	flow.up = newTimedPipe(up, p.path, func(data []byte) { _, _ = back.Write(data) })
+	flow.down = newTimedPipe(down, p.path, func(data []byte) { _, _ = p.front.WriteToUDPAddrPort(data, client) })
 	p.flows[client] = flow
 	go p.answer(client, flow)
 	return flow, nil
@@ -117,7 +116,7 @@ func (p *UDPProxy) answer(client netip.AddrPort, flow *udpFlow) {
 			break
 		}
 		// Other errors echo an ICMP message from a target that is down, and may come back.
-		if _, cut := flow.path.cut(); err == nil && !cut {
+		if _, cut := p.path.cut(); err == nil && !cut {
 			flow.down.send(buffer[:n])
 		}
 	}
