@@ -60,6 +60,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		_ = conn.Close()
 		return nil, err
 	}
+	waiter.KeepP = tuned
 	s := &shard{
 		engine:    e,
 		newEvents: make(chan struct{}, 1),

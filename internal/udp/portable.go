@@ -114,7 +114,10 @@ func (c *Conn) Send(o *Outbox) {
 func SleepUntil(t time.Duration) { time.Sleep(t - Now()) }
 
 // Waiter lets one goroutine sleep and others wake it.
-type Waiter struct{ woken chan struct{} }
+type Waiter struct {
+	KeepP bool // has no effect on this system
+	woken chan struct{}
+}
 
 // NewWaiter returns a Waiter.
 func NewWaiter() (*Waiter, error) { return &Waiter{woken: make(chan struct{}, 1)}, nil }

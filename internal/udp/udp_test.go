@@ -145,8 +145,10 @@ func TestWaiterAndPollerNoticeWork(t *testing.T) {
 	defer poller.Close()
 
 	deadline := Now() + patience
-	waiter.Wake()
-	waiter.Wait(deadline, nil)
+	for _, waiter.KeepP = range []bool{false, true} {
+		waiter.Wake()
+		waiter.Wait(deadline, nil)
+	}
 	out.Add([]byte{1}, conn.Addr(), 0)
 	conn.Send(out)
 	waiter.Wait(deadline, conn)

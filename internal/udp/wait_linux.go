@@ -3,6 +3,7 @@ package udp
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,7 +23,14 @@ func SleepUntil(t time.Duration) {
 }
 
 // Waiter lets one goroutine sleep and others wake it.
-type Waiter struct{ event int }
+type Waiter struct {
+	// KeepP hides waits for a time alone from Go's scheduler. Otherwise its monitor
+	// thread wakes some 1,400 times a second to hand the P round. Other goroutines
+	// then need Ps of their own.
+	KeepP bool
+
+	event int
+}
 
 // NewWaiter returns a Waiter, which must be closed.
 func NewWaiter() (*Waiter, error) {
@@ -40,7 +48,13 @@ func (w *Waiter) Wait(until time.Duration, conn *Conn) {
 	if conn != nil {
 		fds[1].Fd = int32(conn.fd)
 	}
-	waitFor(fds[:], until-Now())
+	if w.KeepP && conn == nil {
+		// The runtime's preemption signal ends this wait, so it cannot hold up a collection.
+		spec := unix.NsecToTimespec(int64(max(until-Now(), 0)))
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds)), 1, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	} else {
+		waitFor(fds[:], until-Now())
+	}
 	if fds[0].Revents != 0 {
 		var count [8]byte
 		_, _ = unix.Read(w.event, count[:])
