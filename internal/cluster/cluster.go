@@ -64,6 +64,7 @@ type Cluster struct {
 	complaints map[string]bool // rooms
 	// unreached holds when a complaint last showed that no client reaches a peer.
 	unreached    map[string]time.Duration
+	lastSpare    time.Duration // when the shards were last not busy
 	shunnedUntil time.Duration
 	deaf         bool
 	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
@@ -89,7 +90,7 @@ func New(config Config) *Cluster {
 	}
 	c.detector, c.storeSeen = newDetector(c.now()), c.now()
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	for _, why := range []cause{ownerDead, ownerStoreless, ownerDeaf, ownerDraining, complaint} {
+	for _, why := range []cause{ownerDead, ownerStarved, ownerStoreless, ownerDeaf, ownerDraining, complaint} {
 		c.counters["takeovers_"+string(why)] = 0
 	}
 	c.counters["refused_full"], c.counters["orphans_claimed"], c.counters["changes_pending"] = 0, 0, 0

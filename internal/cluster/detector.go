@@ -39,9 +39,11 @@ type report struct {
 	// Storeless is how long it has gone without an answer from the store.
 	Storeless time.Duration `json:"storeless,omitempty"`
 	Draining  bool          `json:"draining,omitempty"`
+	// Starved says that a shard runs too seldom to carry its calls.
+	Starved bool `json:"starved,omitempty"`
 	// Deaf says that it has stopped hearing most of its clients.
 	Deaf bool `json:"deaf,omitempty"`
-	// Shunned says that it lately lost rooms because clients could not reach it.
+	// Shunned says that it was lately starved, or could not be reached by clients.
 	Shunned bool `json:"shunned,omitempty"`
 	// Reserved counts the streams that its rooms would have with every member
 	// present. It takes new rooms up to Limit.

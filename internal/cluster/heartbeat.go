@@ -98,8 +98,7 @@ func (c *Cluster) sendPings(context.Context) {
 			c.detector.watch(now, name)
 		}
 	}
-	stall, _ := c.shardLoad()
-	names, about := c.detector.tick(now, stall)
+	names, about := c.detector.tick(now, c.checkShards().stall)
 	c.limit = admissionLimit(c.config.Self.Capacity, len(c.ring.standbys(c.name, c.accepts)))
 	c.mu.Unlock()
 
@@ -155,24 +154,6 @@ func (c *Cluster) onPong(h heartbeat) {
 	if len(h.Testimony.Silent) > 0 {
 		c.wakeTakeovers()
 	}
-}
-
-// report describes this node. It needs mu held.
-func (c *Cluster) report() report {
-	r := report{
-		Storeless: c.now() - c.storeSeen, Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
-		Reserved: c.rooms.reserved, Limit: c.limit, Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys,
-	}
-	r.Stall, r.Streams = c.shardLoad()
-	_, r.People = c.config.Hub.Sessions()
-	return r
-}
-
-func (c *Cluster) shardLoad() (stall time.Duration, streams int) {
-	for _, status := range c.config.Shards() {
-		stall, streams = max(stall, status.Overdue), streams+status.Streams
-	}
-	return stall, streams
 }
 
 // probeStore makes a linearizable read, which only a quorum can answer.

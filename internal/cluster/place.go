@@ -14,8 +14,8 @@ const (
 	// storelessAfter is several elections. A relay without the store for longer
 	// can admit nobody, so it gets no new duties.
 	storelessAfter = 3 * time.Second
-	// shunFor is how long a relay that clients could not reach is passed over. It
-	// is empty by then, and would otherwise be the first choice for every new room.
+	// shunFor is how long a relay that was starved or unreachable is passed over.
+	// It is empty by then, and would otherwise be the first choice for every new room.
 	shunFor = time.Minute
 	// maxJoinURLs gives a client the room's two relays, and two more for when both are gone.
 	maxJoinURLs = 4
@@ -55,7 +55,8 @@ func (c *Cluster) place(r *room.Room, declined string) error {
 // candidates lists the relays in view that take new rooms. It needs mu held.
 func (c *Cluster) candidates() (list []candidate) {
 	if !c.draining() {
-		list = append(list, candidate{c.name, c.rooms.reserved, c.limit, c.shunned(c.name)})
+		self := c.report()
+		list = append(list, candidate{c.name, self.Reserved, self.Limit, self.Shunned})
 	}
 	for name, peer := range c.detector.peers {
 		if c.accepts(name) {

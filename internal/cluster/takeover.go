@@ -25,6 +25,7 @@ type cause string
 
 const (
 	ownerDead      cause = "dead"
+	ownerStarved   cause = "starved"
 	ownerStoreless cause = "storeless"
 	ownerDeaf      cause = "deaf"
 	ownerDraining  cause = "drain"
@@ -159,6 +160,8 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
+	case r.Starved && !c.shunned(c.name): // so that too much load is not passed round and round
+		return ownerStarved
 	case r.Deaf && now-c.unreached[owner] < unreachedFor:
 		return ownerDeaf
 	case r.Draining:

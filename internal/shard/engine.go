@@ -128,6 +128,7 @@ func (e *Engine) Status() []Status {
 		all[i] = Status{
 			Addr:     s.conn.Addr(),
 			Overdue:  s.overdue(),
+			Behind:   time.Duration(s.shared.behind.Load()),
 			Busy:     math.Float64frombits(s.shared.busy.Load()),
 			Rooms:    int(s.shared.rooms.Load()),
 			Sessions: int(s.shared.sessions.Load()),

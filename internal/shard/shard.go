@@ -145,10 +145,12 @@ func (s *shard) step() {
 	now := udp.Now()
 	if idle {
 		s.nextTick = now
+		s.shared.behind.Store(0)
 	}
 	if now >= s.nextTick {
 		if !idle {
 			s.stats.Lateness.add(now - s.nextTick)
+			s.shared.behind.Store(int64(behind(time.Duration(s.shared.behind.Load()), now-s.nextTick)))
 		}
 		s.nextTick = max(s.nextTick+media.TickInterval, now+media.TickInterval/2)
 		s.tick()
@@ -158,6 +160,18 @@ func (s *shard) step() {
 		s.sweep(now)
 	}
 	s.publish()
+}
+
+// behind gives Status.Behind after a tick that started this late.
+func behind(before, late time.Duration) time.Duration {
+	const (
+		veryLate = 30 * time.Millisecond  // a frame
+		onePause = 150 * time.Millisecond // the most that one tick counts for: a single pause is Overdue's matter
+	)
+	if late < veryLate {
+		return max(0, before-late-media.TickInterval)
+	}
+	return min(time.Second, before+min(late, onePause))
 }
 
 func (s *shard) tick() {

@@ -107,6 +107,7 @@ func (h *Histogram) add(lateness time.Duration) {
 // shared is what a shard shows to other goroutines.
 type shared struct {
 	due                         atomic.Int64  // a time
+	behind                      atomic.Int64  // a duration
 	busy                        atomic.Uint64 // a float64
 	rooms, sessions, streams    atomic.Int64
 	activeWeight, standbyWeight atomic.Int64

@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/shard"
+)
+
+const (
+	// starvedAt is reached within a second by a shard that runs a quarter of the time.
+	starvedAt = 700 * time.Millisecond
+	// A relay whose shards have been this busy for this long takes no new rooms,
+	// whatever its capacity says: the machine is slower than its operator thought.
+	busyShare = 0.85
+	busyFor   = 3 * time.Second
+)
+
+// health sums up a relay's shards.
+type health struct {
+	stall         time.Duration
+	starved, busy bool
+	streams       int
+}
+
+func healthOf(shards []shard.Status) (h health) {
+	var busy float64
+	for _, s := range shards {
+		h.stall, h.starved = max(h.stall, s.Overdue), h.starved || s.Behind >= starvedAt
+		h.streams += s.Streams
+		busy += s.Busy
+	}
+	h.busy = busy > busyShare*float64(len(shards))
+	return h
+}
+
+// checkShards notes when this relay was last starved, and last had time to spare. It needs mu held.
+func (c *Cluster) checkShards() health {
+	h := healthOf(c.config.Shards())
+	if h.starved {
+		c.shunnedUntil = c.now() + shunFor
+	}
+	if !h.busy {
+		c.lastSpare = c.now()
+	}
+	return h
+}
+
+// report describes this node. It needs mu held.
+func (c *Cluster) report() report {
+	h := c.checkShards()
+	r := report{
+		Stall: h.stall, Starved: h.starved, Storeless: c.now() - c.storeSeen,
+		Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
+		Reserved: c.rooms.reserved, Limit: c.limit,
+		Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys, Streams: h.streams,
+	}
+	if c.now()-c.lastSpare > busyFor {
+		r.Limit = min(r.Limit, r.Reserved)
+	}
+	_, r.People = c.config.Hub.Sessions()
+	return r
+}
