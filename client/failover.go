@@ -89,9 +89,17 @@ func (c *Client) arrange() {
 	if c.wantsStandby() && c.standby() == nil {
 		c.redial(c.route.Standby.URL)
 	}
-	if c.route.Owner.ID == "" || c.needsColdPath() {
+	if c.route.Owner.ID == "" || c.needsColdPath() || c.missesStandby() {
 		c.dialAnother()
 	}
+}
+
+// missesStandby reports whether word of a new standby is overdue after a move. It
+// may be stuck in the owner's TCP, and any other node can give it.
+func (c *Client) missesStandby() bool {
+	const from, until = 2500 * time.Millisecond, 6 * time.Second
+	sinceMove := c.now - c.ownerlessSince
+	return c.route.Epoch > 1 && c.route.Standby == nil && !c.config.Testing.NoStandby && sinceMove > from && sinceMove < until
 }
 
 // needsColdPath reports whether neither of the room's relays is of any use.

@@ -60,6 +60,10 @@ func (s *session) receive(m protocol.Message) {
 		}
 	case protocol.TypeUnheard, protocol.TypeHeard:
 		s.unheard = m.Type == protocol.TypeUnheard
+	case protocol.TypeIsolated:
+		if c.standby() == nil {
+			c.dialAnother()
+		}
 	case protocol.TypeToken:
 		c.token = m.Token
 	case protocol.TypePong:

@@ -63,10 +63,10 @@ type Cluster struct {
 	rooms      *holdings
 	complaints map[string]bool // rooms
 	// unreached holds when a complaint last showed that no client reaches a peer.
-	unreached    map[string]time.Duration
-	lastSpare    time.Duration // when the shards were last not busy
-	shunnedUntil time.Duration
-	deaf         bool
+	unreached map[string]time.Duration
+	// When this relay last had time to spare, was starved, and was told that no client reaches it.
+	lastSpare, lastStarved, lastUnreached time.Duration
+	deaf                                  bool
 	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
 	standbys      []string
 	standbysSince time.Duration
@@ -116,6 +116,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
 		tasks.Go(func() { every(ctx, signal.UnheardEvery, c.reportUnheard) })
+		tasks.Go(func() { every(ctx, warnEvery, c.warnIfIsolated) })
 		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 		tasks.Go(func() { c.expireRooms(ctx) })

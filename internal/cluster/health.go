@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"context"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
@@ -13,6 +15,10 @@ const (
 	// whatever its capacity says: the machine is slower than its operator thought.
 	busyShare = 0.85
 	busyFor   = 3 * time.Second
+
+	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
+	isolatedAfter = 2 * probeStoreEvery
+	warnEvery     = protocol.RedialAfter
 )
 
 // health sums up a relay's shards.
@@ -37,7 +43,7 @@ func healthOf(shards []shard.Status) (h health) {
 func (c *Cluster) checkShards() health {
 	h := healthOf(c.config.Shards())
 	if h.starved {
-		c.shunnedUntil = c.now() + shunFor
+		c.lastStarved = c.now()
 	}
 	if !h.busy {
 		c.lastSpare = c.now()
@@ -59,4 +65,15 @@ func (c *Cluster) report() report {
 	}
 	_, r.People = c.config.Hub.Sessions()
 	return r
+}
+
+// warnIfIsolated tells clients that their room may have moved without this relay
+// knowing. One that has no standby session would never hear of it otherwise.
+func (c *Cluster) warnIfIsolated(context.Context) {
+	c.mu.Lock()
+	isolated := c.now()-c.storeSeen > isolatedAfter
+	c.mu.Unlock()
+	if isolated {
+		c.config.Hub.TellIsolated()
+	}
 }

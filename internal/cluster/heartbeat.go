@@ -132,7 +132,7 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
 			c.mu.Lock()
 			if h.Unreached {
-				c.shunnedUntil = c.now() + shunFor
+				c.lastUnreached = c.now()
 			}
 			about := slices.DeleteFunc(h.About, func(name string) bool { return name == c.name })
 			pong := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: new(c.report()), Testimony: c.detector.testify(c.now(), about)}

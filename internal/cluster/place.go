@@ -69,7 +69,7 @@ func (c *Cluster) candidates() (list []candidate) {
 // shunned reports whether a relay should be the last to get new duties. It needs mu held.
 func (c *Cluster) shunned(name string) bool {
 	if name == c.name {
-		return c.now() < c.shunnedUntil
+		return c.now()-max(c.lastUnreached, c.lastStarved) < shunFor
 	}
 	r, _ := c.detector.reportOf(c.now(), name)
 	return r.Shunned

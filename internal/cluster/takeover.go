@@ -160,7 +160,7 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
-	case r.Starved && !c.shunned(c.name): // so that too much load is not passed round and round
+	case r.Starved && now-c.lastStarved > shunFor: // so that too much load is not passed round and round
 		return ownerStarved
 	case r.Deaf && now-c.unreached[owner] < unreachedFor:
 		return ownerDeaf

@@ -100,7 +100,7 @@ func TestARemovalIsPendingUntilEveryPublisherHasLeftTheCutOffRelay(t *testing.T)
 	l.switchOver("bob")
 	l.expectRemovalPending()
 	l.atStandby["bob"].expectEnd(protocol.CodeRemoved)
-	l.atOwner["ann"].expectAlive()
+	l.atOwner["ann"].expect(protocol.TypeIsolated)
 	dial(t, l.owner.URL, joinAs(l.joins["bob"].Token)).expectEnd(protocol.CodeUnavailable)
 
 	l.switchOver("ann")

@@ -33,18 +33,19 @@ type Type string
 
 // Messages from a relay, with their fields.
 const (
-	TypeRoute   Type = "route"   // Route
-	TypeWelcome Type = "welcome" // Relay, Room, Member, ICEServers
-	TypeOffer   Type = "offer"   // ID, SDP, Streams
-	TypeRoster  Type = "roster"  // People
-	TypePaused  Type = "paused"  // Member
-	TypeResumed Type = "resumed" // Member
-	TypeQuality Type = "quality" // Quality
-	TypeUnheard Type = "unheard"
-	TypeHeard   Type = "heard"
-	TypeToken   Type = "token" // Token
-	TypePong    Type = "pong"  // ID
-	TypeError   Type = "error" // Error
+	TypeRoute    Type = "route"   // Route
+	TypeWelcome  Type = "welcome" // Relay, Room, Member, ICEServers
+	TypeOffer    Type = "offer"   // ID, SDP, Streams
+	TypeRoster   Type = "roster"  // People
+	TypePaused   Type = "paused"  // Member
+	TypeResumed  Type = "resumed" // Member
+	TypeQuality  Type = "quality" // Quality
+	TypeUnheard  Type = "unheard"
+	TypeHeard    Type = "heard"
+	TypeIsolated Type = "isolated"
+	TypeToken    Type = "token" // Token
+	TypePong     Type = "pong"  // ID
+	TypeError    Type = "error" // Error
 )
 
 // Messages from a client, with their fields.

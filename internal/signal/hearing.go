@@ -23,11 +23,8 @@ const (
 // Unheard lists, by room, the members who were sending media to this relay and
 // have fallen silent without muting. Only one goroutine may call it.
 func (h *Hub) Unheard() map[string][]string {
-	h.mu.Lock()
-	active := slices.Collect(maps.Keys(h.active))
-	h.mu.Unlock()
 	unheard := map[string][]string{}
-	for _, s := range active {
+	for _, s := range h.activeSessions() {
 		switch silence := s.media.Silence(); {
 		case silence < UnheardEvery:
 			s.streak++
@@ -71,4 +68,17 @@ func (h *Hub) TellUnheard(roomID string, members []string) {
 			})
 		}
 	})
+}
+
+// TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
+func (h *Hub) TellIsolated() {
+	for _, s := range h.activeSessions() {
+		s.out.send(protocol.Message{Type: protocol.TypeIsolated})
+	}
+}
+
+func (h *Hub) activeSessions() []*session {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.active))
 }
