@@ -20,9 +20,6 @@ var origin = time.Now().Add(-time.Minute)
 // Now is the monotonic clock of this package's times.
 func Now() time.Duration { return time.Since(origin) }
 
-// Time converts a reading of Now to an ordinary time.
-func Time(t time.Duration) time.Time { return origin.Add(t) }
-
 // Packet is one received datagram.
 type Packet struct {
 	// Data is valid until the Inbox is used again. An oversized datagram is cut
