@@ -22,19 +22,25 @@ type playback struct {
 	freeze      time.Duration // a longer gap is a stall
 	first, last time.Duration
 	path        path
+	pathSince   time.Duration
 	stalls      []stall
 }
 
 type stall struct {
 	Span
 	moved bool // it ended on another connection, or outlasted an ordinary one and never ended
+	// pathSince is when the connection that stalled first played this stream.
+	pathSince time.Duration
 }
 
 func (p *playback) play(at time.Duration, by path) {
 	if p.first == 0 {
 		p.first = at
 	} else if at-p.last > p.freeze {
-		p.stalls = append(p.stalls, stall{Span{p.last, at}, by != p.path})
+		p.stalls = append(p.stalls, stall{Span{p.last, at}, by != p.path, p.pathSince})
+	}
+	if by != p.path {
+		p.pathSince = at
 	}
 	p.last, p.path = max(p.last, at), by
 }
@@ -44,7 +50,7 @@ func (p *playback) stallsUntil(end time.Duration) []stall {
 	if p.first == 0 || end-p.last <= p.freeze {
 		return p.stalls
 	}
-	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, end-p.last > ordinaryStall})
+	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, end-p.last > ordinaryStall, p.pathSince})
 }
 
 // Fault notes the start of a fault of the relay that carries this person's room.
@@ -86,7 +92,9 @@ func (p *Person) Resumes() []Resume {
 func (r *Resume) await(fault Span, end time.Duration, stream *playback, pauses []Span) {
 	for _, s := range stream.stallsUntil(end) {
 		ofNextFault := s.To > fault.To && s.From > fault.To-ordinaryStall
-		laterMove := s.moved && s.From < fault.From+faultReach && !ofNextFault
+		// A stream that was back on a new connection when the promise fell due has kept it.
+		kept := s.pathSince > fault.From && s.From > fault.From+ResumeLimit
+		laterMove := s.moved && s.From < fault.From+faultReach && !ofNextFault && !kept
 		if s.From > fault.From+Deadline && !laterMove {
 			continue
 		}
