@@ -6,13 +6,14 @@
 
 **First design (f16a748): one lasting `MediaStream` per person, with tracks swapped inside it.** It is
 the smallest API, and every test passed, because the tests counted packets and decoded frames in
-`getStats`. Then a Firefox failover test, which watched the element, hung. A bare page of the kind that
+`getStats`. Then a Firefox failover test, which watched the element, hung. (That hang may have been
+the test's own race, which was fixed later, but it prompted a closer look.) A bare page of the kind that
 the docs show gave:
 
 | | Result |
 | --- | --- |
 | Chromium, audio element attached while the stream was still empty | Never started: no sound at all |
-| Firefox, four warm failovers | No frame callback after two of them, while other runs showed frames still decoded |
+| Firefox, four warm failovers | No frame callback after two of them |
 | Chromium, an element with an empty stream | The page's `load` event never fired |
 
 The classroom hid the first fault by calling `play()` on each new track. An application following the

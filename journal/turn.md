@@ -22,5 +22,5 @@ never closes an idle one, and stops accepting at the first error; `connections.g
 connections to two relays, and use none. The price is 2 s on a blocked network, once a stay.
 
 **Checked.** The browser tests run Chromium through TURN over TCP, both held to relay candidates and with
-UDP disabled. TURN over TLS has a Go test, and was run once by hand from Chromium against `serve`
-(`relayProtocol` was `tls`, and frames decoded). A failover while on TURN has no browser test.
+UDP disabled, the latter through a failover. TURN over TLS has a Go test, and was run once by hand from Chromium against `serve`
+(`relayProtocol` was `tls`, and frames decoded).

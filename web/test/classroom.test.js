@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
-import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -89,10 +89,11 @@ test("the pages", async (t) => {
     await closeWithoutErrors(tabs);
   });
 
-  await t.test("where UDP is blocked, the lesson falls back to TURN", async (t) => {
+  await t.test("where UDP is blocked, the lesson falls back to TURN, and fails over on it", async (t) => {
     const blocked = await browserFor(t, chromium({ args: ["--webrtc-ip-handling-policy=disable_non_proxied_udp"] }));
-    const { members } = await cluster.room({}, {});
+    const { id, members } = await cluster.room({}, {});
     const tabs = await classOf(blocked, cluster, members);
+    await failOver({ cluster, id, tabs }, "SIGSTOP");
     const candidates = await tabs[0].stats("local-candidate");
     assert.ok(candidates.length > 0 && candidates.every(({ relayProtocol }) => relayProtocol === "tcp"), JSON.stringify(candidates));
     await closeWithoutErrors(tabs);
@@ -102,12 +103,10 @@ test("the pages", async (t) => {
     const other = await browserFor(t, firefox());
     const { id, members } = await cluster.room({}, { link: { name: "wifi8" } });
     const tabs = [await Tab.join(browser, api, members[0]), await Tab.join(other, api, members[1])];
-    await Promise.all(tabs.flatMap((tab) => [tab.plays(1), tab.isWarm()]));
+    await Promise.all(tabs.map((tab) => tab.plays(1)));
     await until("repairs for Firefox", () => cluster.samples(id, members[1]), (all) => all.some(({ resends }) => resends > 0));
 
-    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-    process.kill(await cluster.pid(id, "owner"), "SIGKILL");
-    await Promise.all(pictures.map((back) => back()));
+    await failOver({ cluster, id, tabs }, "SIGKILL");
     await Promise.all(tabs.map((tab) => tab.plays(1)));
     await closeWithoutErrors(tabs);
   });

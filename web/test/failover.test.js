@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
-import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { until } from "./lib/support.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
+import { PATIENCE_MS, until } from "./lib/support.js";
 
 test("failover in Chromium on mobile15", async (t) => {
   const cluster = await clusterFor(t);
@@ -18,20 +18,15 @@ test("failover in Chromium on mobile15", async (t) => {
    * @param {NodeJS.Signals} signal
    */
   async function survives(t, signal) {
-    await Promise.all(tabs.map((tab) => tab.isWarm()));
-    const pid = await cluster.pid(id, "owner");
-    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-    const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: 60_000 }));
-    const began = Date.now();
-    process.kill(pid, signal);
-    if (signal === "SIGSTOP") t.after(() => process.kill(pid, "SIGCONT"));
-    await Promise.all(notices);
-    for (const back of pictures) t.diagnostic(`picture back after ${(await back()) - began} ms`);
+    const { epoch } = await cluster.api("GET", `rooms/${id}`);
+    const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: PATIENCE_MS }));
+    const [times] = await Promise.all([failOver({ cluster, id, tabs }, signal), ...notices]);
+    t.diagnostic(`picture back after ${times.join(" and ")} ms`);
     for (const tab of tabs) {
       await tab.plays(1);
       await tab.page.waitForSelector("#status.reconnecting", { hidden: true });
     }
-    assert.notEqual(await cluster.pid(id, "owner"), pid);
+    assert.ok((await cluster.api("GET", `rooms/${id}`)).epoch > epoch);
   }
 
   await t.test("the picture comes back after the relay is paused", (t) => survives(t, "SIGSTOP"));

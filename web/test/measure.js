@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { chromium } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
-import { classOf } from "./lib/fixtures.js";
+import { classOf, failOver } from "./lib/fixtures.js";
 import { build, run, scratch, sleep } from "./lib/support.js";
 
 /** @import { Link } from "./lib/cluster.js" */
@@ -160,32 +160,15 @@ async function uplink() {
   })));
 }
 
-/**
- * Returns when each tab's picture was back, counted from the fault.
- * @param {"SIGKILL" | "SIGSTOP" | "SIGTERM"} signal
- * @param {number} linkSeed
- */
-function pictureBackAfter(signal, linkSeed) {
-  return onFreshCluster(linkSeed, async (cluster, pair) => {
-    const { id, tabs } = await pair(LINKS.mobile15_both, LINKS.mobile15_both);
-    await Promise.all(tabs.map((tab) => tab.isWarm()));
-    const pid = await cluster.pid(id, "owner");
-    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-    const began = Date.now();
-    process.kill(pid, signal);
-    try {
-      return await Promise.all(pictures.map(async (back) => (await back()) - began));
-    } finally {
-      if (signal === "SIGSTOP") process.kill(pid, "SIGCONT");
-    }
-  });
-}
-
 async function failover() {
   const faults = /** @type {const} */ ([["kill", "SIGKILL"], ["pause", "SIGSTOP"], ["drain", "SIGTERM"]]);
   await Promise.all(faults.map(async ([fault, signal], i) => {
     const times = [];
-    for (let n = 0; n < runs; n++) times.push(...(await pictureBackAfter(signal, seed + i * runs + n)));
+    for (let n = 0; n < runs; n++) {
+      const back = await onFreshCluster(seed + i * runs + n, async (cluster, pair) =>
+        failOver({ cluster, ...(await pair(LINKS.mobile15_both, LINKS.mobile15_both)) }, signal));
+      times.push(...back);
+    }
     times.sort((a, b) => a - b);
     console.log(`picture back on mobile15 after a ${fault}: median ${times[times.length >> 1]} ms; all: ${times.join(" ")}`);
     expect(times.every((time) => time <= RESUME_LIMIT_MS), `the picture is back within ${RESUME_LIMIT_MS} ms of a ${fault}`);

@@ -39,6 +39,25 @@ export async function classOf(browser, cluster, members) {
   return tabs;
 }
 
+/**
+ * Signals a room's owner once all tabs are warm, and waits for their pictures from the next relay.
+ * @param {{cluster: Cluster, id: string, tabs: Tab[]}} room
+ * @param {NodeJS.Signals} signal a paused relay is woken at the end
+ * @returns {Promise<number[]>} each tab's milliseconds from the signal
+ */
+export async function failOver({ cluster, id, tabs }, signal) {
+  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  const pid = await cluster.pid(id, "owner");
+  const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
+  const began = Date.now();
+  process.kill(pid, signal);
+  try {
+    return await Promise.all(pictures.map(async (back) => (await back()) - began));
+  } finally {
+    if (signal === "SIGSTOP") process.kill(pid, "SIGCONT");
+  }
+}
+
 /** @param {Tab[]} tabs */
 export async function closeWithoutErrors(tabs) {
   assert.deepEqual(tabs.flatMap((tab) => tab.errors), []);
