@@ -109,7 +109,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 			break
 		}
 		repairs = d.sendRepairs(now, repairs, born)
-		held := d.silence.outage && now < d.peer.room.resendDeadline(born)-heldUntil
+		held := d.silence.outage && now < d.peer.room.playDeadline(born)-heldUntil
 		if held || !d.pacer.open() {
 			d.dueAt = now
 			break

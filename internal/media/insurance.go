@@ -119,7 +119,7 @@ func (sub *subscription) insure(now time.Duration, record *delivery, born time.D
 	if !d.reported(sub) || d.silence.dark() || d.allocator.short && d.estimator.congested {
 		return never, 0
 	}
-	deadline, accepted := d.peer.room.resendDeadline(born), d.odds.acceptedVideo
+	deadline, accepted := d.peer.room.playDeadline(born), d.odds.acceptedVideo
 	if !video {
 		deadline, accepted = min(deadline, born+audioDeadline), d.odds.acceptedAudio
 	}

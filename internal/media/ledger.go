@@ -33,6 +33,7 @@ type send struct {
 	copy copySet
 	// rushed says that it left close behind others; see dropMeter.
 	rushed    bool
+	train bool
 	probe     bool
 	suspected bool
 	arrived   bool

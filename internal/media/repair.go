@@ -56,7 +56,7 @@ func (sub *subscription) hedge(now time.Duration, seq int64, risk float64) {
 	if !s.video || seq <= s.keyframe {
 		return
 	}
-	left := d.peer.room.resendDeadline(s.packets.at(seq).born) - now
+	left := d.peer.room.playDeadline(s.packets.at(seq).born) - now
 	if risk*math.Exp(-float64(left)/d.odds.fading) > hedgeRisk*(1+float64(len(s.subscriptions)-1)/hedgeViewers) {
 		sub.askForKeyframe(now)
 	}
@@ -161,7 +161,7 @@ func (sub *subscription) giveUpIfHopeless(now time.Duration, seq int64, owed *de
 // insurance returns when a packet that may have arrived is due again, and its rank then.
 func (sub *subscription) insurance(now time.Duration, seq int64, record *delivery) (due, rank time.Duration) {
 	born := sub.stream.packets.at(seq).born
-	deadline := sub.down.peer.room.resendDeadline(born)
+	deadline := sub.down.peer.room.playDeadline(born)
 	if now > deadline {
 		return never, 0
 	}

@@ -106,6 +106,13 @@ func (r *Room) resendDeadline(born time.Duration) time.Duration {
 	return born + r.budget.MaxAge - ageMargin
 }
 
+// playDeadline is what repair plans for. A higher age limit allows resends after
+// it, which keep the chain whole but come too late for their own frame.
+func (r *Room) playDeadline(born time.Duration) time.Duration {
+	const usefulAge = 400 * ms
+	return born + min(r.budget.MaxAge, usefulAge) - ageMargin
+}
+
 func without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(list, func(other T) bool { return other == item })
 }
