@@ -35,10 +35,6 @@ const (
 	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
 	starvedGain   = 1.15
 	starvedGrowth = 0.6
-	trainAfter = 20 * ms
-	trainSpan = 400 * ms
-	trainStretch = 1.02
-	trainGrowth = 1.02
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 40 * kbps
 )
@@ -51,8 +47,6 @@ type estimator struct {
 	drops    dropMeter
 	rival    rival
 
-	trains stretch
-	lastTrain bool
 	congested bool
 	wanting   bool          // the media has been cut down to fit
 	lastQueue time.Duration // when the present congestion was last judged
@@ -74,10 +68,6 @@ func (e *estimator) onReported(s *send, arrival wire.Arrival, follows bool) {
 		return
 	}
 	if arrival.Received {
-		if follows && s.train && e.lastTrain {
-			e.trains.add(int(s.size), s.at-e.delay.lastSent, arrival.At-e.delay.lastArrival)
-		}
-		e.lastTrain = s.train
 		e.delay.add(s.at, arrival.At, int(s.size), follows)
 	}
 	if !s.probe {
@@ -110,14 +100,6 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	if e.congested = e.delay.queue > congestedQueue && !e.delay.mayBeDetour(); e.congested {
 		e.followQueue(now, rtt, demand)
 		return
-	}
-	if t := e.trains; t.sending > trainSpan {
-		if carried := rateOf(t.bytes, t.arriving); float64(t.arriving) > float64(t.sending)*trainStretch && carried > demand*starvedGain {
-			e.limit(now, carried)
-		} else if e.estimate < demand*maxGain {
-			e.estimate = e.estimate.times(trainGrowth)
-		}
-		e.trains = stretch{}
 	}
 	// A stalled receiver looks like a slow link until it catches up.
 	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 {

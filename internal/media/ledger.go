@@ -33,7 +33,6 @@ type send struct {
 	copy copySet
 	// rushed says that it left close behind others; see dropMeter.
 	rushed    bool
-	train bool
 	probe     bool
 	suspected bool
 	arrived   bool

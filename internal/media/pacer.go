@@ -8,8 +8,6 @@ type pacer struct {
 	credit allowance
 	// limited says that it has held something back since the last report.
 	limited bool
-	// idleAt is the last time that it had credit to spare.
-	idleAt time.Duration
 	// rush is the bytes that left lately, fading; see dropMeter.
 	rush float64
 }
@@ -26,9 +24,6 @@ const (
 // refill earns the credit for the time since the last call, up to one burst.
 func (p *pacer) refill(now time.Duration, pace rate, burst time.Duration) {
 	p.rush = max(0, p.rush-rushFade*p.rate.bytesIn(now-p.credit.at))
-	if p.credit.left > 0 || now-p.credit.at > 2*TickInterval {
-		p.idleAt = now
-	}
 	p.rate = pace
 	p.credit.refill(now, pace.bytesIn(time.Second), pace.bytesIn(burst))
 	p.credit.left = max(p.credit.left, -pace.bytesIn(maxDebt)-rushedAbove)

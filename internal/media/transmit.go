@@ -117,7 +117,6 @@ func (d *downlink) enter(now time.Duration, s send, udpBytes int) {
 		s.at -= d.waited
 	}
 	s.size, s.rushed, s.probe = uint16(udpBytes+wire.IPOverhead), d.pacer.rushed(), d.prober.sending(now)
-	s.train = now-d.pacer.idleAt >= trainAfter
 	d.ledger.sends.push(s)
 }
 
