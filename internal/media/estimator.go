@@ -11,7 +11,7 @@ const (
 	minEstimate = 100 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
 	// rate, and is tested up to maxGain. Publishers pace at 2.5, and more than they send only fills queues.
-	startGain = 1.5
+	startGain = 1.7
 	maxGain   = 2.25
 	// limitMemory is how long a limit that was met is respected.
 	limitMemory = 30 * time.Second

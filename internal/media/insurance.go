@@ -15,14 +15,14 @@ const (
 	lastSpacing  = 17 * ms
 	// lastCall is how long before its deadline a packet's last copy is due, so that
 	// the pacer can still fit it in.
-	lastCall = 13 * ms
+	lastCall = 10 * ms
 	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
 	audioDeadline = 165 * ms
 
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.0013
-	acceptedAudioRisk = 0.09
+	acceptedAudioRisk = 0.14
 	// A better link needs few copies and has room for them, so it accepts less: down to
 	// cheapInsurance times the video risk.
 	cheapInsurance = 0.25

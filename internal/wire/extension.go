@@ -70,14 +70,6 @@ func AppendTransportSeq(header []byte, seq uint16) []byte {
 	return append(header, ExtensionTransportSeq<<4|1, hi, lo, 0)
 }
 
-// TransportSeqSize is how many bytes AppendTransportSeq adds to this header.
-func TransportSeqSize(header []byte) int {
-	if header[0]&extensionBit == 0 {
-		return 8
-	}
-	return 4
-}
-
 // RemoveTransportSeq undoes AppendTransportSeq in place, and returns the
 // shorter packet. The packet must have the element.
 func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) {
