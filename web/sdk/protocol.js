@@ -22,7 +22,7 @@ export const VIDEO_MID = "1";
  *   | {type: "roster", people?: RosterEntry[]}
  *   | {type: "paused" | "resumed", member: string}
  *   | {type: "quality", quality: LinkReport}
- *   | {type: "unheard" | "heard"}
+ *   | {type: "unheard" | "heard" | "isolated"}
  *   | {type: "token", token: string}
  *   | {type: "pong", id: number}
  *   | {type: "error", error: Failure}} Message

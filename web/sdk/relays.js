@@ -12,6 +12,8 @@ const TICK_MS = 50;
 const SUSPECT_SILENCE_MS = 250;
 const SUSPECT_UNREACHED_MS = 2000;
 const SEARCH_EVERY_MS = 500;
+/** When to ask another node for the route, if the new owner's word of a standby has not come. */
+const ASK_AFTER_TAKEOVER_MS = [2500, 3500, 4500];
 
 /** Shorter silences are ordinary on a mobile link, and not worth showing. */
 const NOTICEABLE_SILENCE_MS = 600;
@@ -56,6 +58,8 @@ export class Relays {
   #began = Date.now();
   #ownerlessSince = 0;
   #dialledAt = -Infinity;
+  /** @type {number[]} */
+  #askAt = [];
   #pings = 0;
   #nodes;
   #token;
@@ -148,6 +152,10 @@ export class Relays {
   #search(now) {
     const alone = ![...this.#sessions].some((session) => session.relay);
     const forsaken = this.#suspicion && (!this.#sessionWith(this.#route?.standby) || this.#suspicion.standbySilent(now));
+    if (now >= this.#askAt[0]) {
+      this.#askAt.shift();
+      if (!this.#route?.standby) this.#dial(now, () => true);
+    }
     if (!alone && !forsaken) return;
     if (this.#sessions.size === 0 || now - this.#dialledAt >= SEARCH_EVERY_MS) this.#dial(now, () => true);
   }
@@ -207,6 +215,9 @@ export class Relays {
         session.send({ type: "state", state: this.#state });
         if (!this.owner) this.#giveOwnerAFreshStart(session);
         break;
+      case "isolated":
+        if (!this.#sessionWith(this.#route?.standby)) this.#dial(performance.now(), () => true);
+        break;
       case "token":
         this.#token = message.token;
         break;
@@ -249,6 +260,7 @@ export class Relays {
       if (this.owner) this.#drop(this.owner);
       this.#suspicion = undefined;
       this.#ownerlessSince = performance.now();
+      if (this.#route) this.#askAt = ASK_AFTER_TAKEOVER_MS.map((wait) => this.#ownerlessSince + wait);
       this.#nodes.hurry(this.#nodes.learn(route.owner.url));
     }
     this.#route = route;

@@ -79,6 +79,25 @@ test("when both relays are dead, a third node is found within 2 s", async (t) =>
   assert.ok(world.relays.flowing);
 });
 
+test("a new standby is found though the owner's word of it never comes", async (t) => {
+  const world = await joined(t);
+  world.moveTo("b");
+  await world.pass(100);
+  world.route = { ...world.route, revision: 2, standby: { id: "c", url: "http://c" } };
+  await world.pass(3000);
+  assert.ok(world.sockets.some(({ node }) => node === "c"));
+});
+
+test("an isolated owner with no standby is left for the room's new owner", async (t) => {
+  const world = await joined(t);
+  world.moveTo("b");
+  await world.pass(10_000);
+  world.moveTo("c", false);
+  world.say("b", { type: "isolated" });
+  await world.pass(300);
+  assert.equal(world.relays.owner?.relay, "c");
+});
+
 test("a bad token on the standby spares the lesson, but a removal does not", async (t) => {
   const world = await joined(t);
   for (const code of ["bad_token", "removed"]) {
