@@ -244,6 +244,18 @@ func TestStallIsChargedOnlyToTheFaultThatCausedIt(t *testing.T) {
 	}
 }
 
+func TestALongFreezeAfterResumingIsNotChargedToTheEarlierFault(t *testing.T) {
+	l := newLesson()
+	l.move(4*time.Second, 5*time.Second)
+	l.move(12*time.Second, 13*time.Second)
+	l.delayBetween(9*time.Second, 12*time.Second, lost)
+	l.play()
+	resumes := l.student.Resumes()
+	if len(resumes) != 2 || resumes[0].Took > 1080*ms || resumes[1].Took > 1080*ms {
+		t.Errorf("%+v", resumes)
+	}
+}
+
 func TestMoveThatComesLongAfterAFaultIsChargedToIt(t *testing.T) {
 	l := newLesson()
 	l.move(8*time.Second, 9*time.Second)
