@@ -9,6 +9,10 @@ import (
 const (
 	// maxGap is the longest run of missing packets that is asked for, as in browsers.
 	maxGap = 1000
+	// An uplink outage of outagePastRepair is cured sooner by a keyframe. outageGap
+	// tells it from one lost packet of a stream that rarely sends.
+	outagePastRepair = 550 * ms
+	outageGap        = 20
 	// hindsight is how long past the age limit a packet's fate is remembered, so that
 	// a late NACK can still tell whether the picture is broken.
 	hindsight = 600 * ms
@@ -108,21 +112,20 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 // advanceTo makes seq the newest number, and those skipped missing.
 func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	skipped := int(seq - s.packets.end)
-	s.up.loss.add(skipped, 1)
-	s.reception.expected += uint32(skipped) + 1
-	if skipped > maxGap {
-		s.up.core.Counters[UplinkUnrepaired] += uint64(skipped + s.missing)
-		s.reception.lost += uint32(skipped + s.missing)
-		s.missing = 0
-		s.packets.restart(seq)
-		s.broke(now, seq-1)
-	} else if skipped > 0 {
+	switch {
+	case skipped > maxGap || skipped > outageGap && now-s.advancedAt > outagePastRepair:
+		s.writeOff(now, seq)
+		skipped = 0
+	case skipped > 0:
 		if s.missing == 0 {
 			s.firstMissing = s.packets.end
 		}
 		s.missing += skipped
 		s.up.dueAt = 0
 	}
+	s.up.loss.add(skipped, 1)
+	s.reception.expected += uint32(skipped) + 1
+
 	born := now
 	if s.advancedAt != 0 && s.advancedAt <= s.up.core.overflowedAt {
 		born = s.advancedAt // The relay itself may have dropped them, at any time since.
@@ -135,6 +138,16 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	}
 	s.packets.push(packet{born: now})
 	s.advancedAt = now
+}
+
+// writeOff gives up everything before seq. After an outage, repairs would come too
+// late, and swamp the uplink as it returns. The publisher is not told of the loss,
+// which says nothing of its rate.
+func (s *stream) writeOff(now time.Duration, seq int64) {
+	s.up.core.Counters[UplinkUnrepaired] += uint64(seq-s.packets.end) + uint64(s.missing)
+	s.missing = 0
+	s.packets.restart(seq)
+	s.broke(now, seq-1)
 }
 
 func (s *stream) fill(now time.Duration, seq int64) {

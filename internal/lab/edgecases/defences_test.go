@@ -73,3 +73,17 @@ rooms: [{name: class, people: [{count: 2, link: clean}, {count: 2, link: wifi8}]
 		t.Errorf("after %d late NACKs:\n%+v\nwithout them:\n%+v", flooded.Relay.LateNacks, flooded.Total, calm.Total)
 	}
 }
+
+func TestLongOutageIsCuredByKeyframesAndSwampsNeitherDirection(t *testing.T) {
+	play(t, `
+duration: 4s
+warmup: 3s
+shared: {campus: {down: 1.25x, up: 2x, queue: 100ms}}
+rooms: [{name: behind, count: 40, join_over: 1s, people: [{link: clean}, {link: wifi2, via: campus}]}]
+events: [{at: 1s, outage: campus, for: 900ms}]
+expect:
+  campus.peak_load: {max: 1.2}
+  campus.up_queue_drops: {max: 0}
+  campus.recovery_ms: {max: 1100}
+`, nil)
+}

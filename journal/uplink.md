@@ -1,0 +1,40 @@
+# Steering and repairing the publisher's link
+
+## The problem
+
+Told the truth about 15% loss through transport-wide feedback, Chromium sinks from 1,500 to 50–500 kbit/s. Hiding the
+loss in that feedback keeps the rate but stops its resends: 51 to 92 frames decoded, against 896.
+
+## The choice
+
+Do not offer transport-wide feedback on the publishing m-lines at all. The relay estimates the uplink from
+`abs-send-time` with the downlink's delay meter, sends REMB, and reports only unrepaired loss. It also saves 16
+packets a second per publisher.
+
+Chromium then kept 1,448 to 1,504 kbit/s on `mobile15`. On an uplink cut to 800 kbit/s it fell to 385–530, and was back at
+1,500 within 8 s of the link's return. That uses only about 60% of the link; we left it.
+
+## Repair
+
+Late frames in `sim`, with `mobile15` on both legs:
+
+| Option | Late |
+| --- | --- |
+| Repeat NACKs every 20 ms | 8.5% |
+| Every 10 ms | 8.1% |
+| A later version of the same | 7.2% |
+| That, and NACK the packets that are due once the uplink has been quiet for 40, 30 or 22 ms | 5.5, 5.2, 5.1% |
+
+Waiting for the gap adds the burst's length to every repair. A browser ignores a NACK for what it has not sent, so a wrong
+guess is cheap. We took 26 ms, just over audio's interval plus jitter.
+
+Real Chromium is worse on this leg than the stand-ins, 6.0% against 4.3%. It sends each frame as one burst, where the
+scenario format prescribes even pacing.
+
+## What went wrong
+
+- Those early NACKs broke the age promise under overload. The kernel had dropped an original, its resend came ahead of any
+  later packet, and was dated at its own arrival. Now a packet that the relay may itself have dropped is dated from the
+  last packet before the drop. The same rule covers packets dropped for their rate, after a pause, and from an unproved address.
+- On an uplink that is really too small, eager NACKs fed the queue that lost the packets. Asking once, and cutting sooner,
+  took late frames in `rfc8867-feedback` from 2.5% to 1.6%.
