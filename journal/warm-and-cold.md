@@ -31,11 +31,11 @@ socket that spoke. Joins on `mobile15` then took 13 s at the 99th percentile.
 
 A trace showed why. The first attempt's SYN is resent at 1.0 s, just when the third attempt starts, so both
 arrive together. The relay keeps the later and closes the earlier; the client keeps the earlier and closes the
-later. One person lost five sessions in a row that way.
+later. One person lost four sessions in a row that way.
 
 Now only TCP connections are raced, every 250 ms, and one WebSocket is opened on the winner (1c28f63). The
-percentile fell to 6 s, together with a better model of TCP that landed at the same time, and to 3 s once a
-session whose answer is stuck in TCP's back-off is given up after 2 s.
+percentile fell to 6 s, together with a better model of TCP that landed at the same time, and is 3 s in the warm
+run above, where a session whose answer is stuck in TCP's back-off is also given up after 2 s.
 
 The emulator had hidden the fix: its dial returned at once and delivered the request later, so an abandoned
 attempt still reached the relay. It now waits for the emulated handshake, as a real dial does.

@@ -58,7 +58,7 @@ func wantRightAnswers(t *testing.T, result *Result) {
 }
 
 func TestEveryFaultKeepsThePromises(t *testing.T) {
-	const atOnce = 4 // the runs mostly wait
+	const atOnce = 6 // the runs mostly wait
 	slots := make(chan struct{}, atOnce)
 	var runs sync.WaitGroup
 	for _, c := range []struct {
