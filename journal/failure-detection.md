@@ -1,0 +1,58 @@
+# Deciding that a relay has failed
+
+**Problem.** A takeover must start about 0.4 s after a fault, and a wrong one must not cascade. Leases
+in etcd expire after 1 to 2.8 s at best, and memberlist needed about 1 s at 40 nodes.
+
+**Pings, not one-way heartbeats.** Each node pings its neighbours on a hash ring and the partners of its
+rooms, over UDP with an HMAC. That doubles the packets, and buys three things. The pong repeats the
+ping's time, so it proves itself fresh with no shared clock. Any node can judge any other on demand,
+which an orphaned room needs. And the pong carries the load, so placement needs no writes to the store.
+
+**A verdict needs witnesses.** From the first missed ping, a node asks everyone else whom it pings.
+One who has heard the peer vetoes the verdict. The questions overlap the wait, so they cost no time.
+Three cases needed rules of their own, and each has a test in virtual time:
+
+- A node that was paused has heard nobody. Its silences restart when its own tick is late.
+- When a partition heals, everyone has just been silent to everyone. A witness counts only after it has
+  been heard for 350 ms.
+- With no witness, the node itself may be the one cut off. It waits until the store has answered it for 1 s.
+
+**Measured** with real processes on one machine (`326f602`; 50 empty rooms a relay, all made through one node):
+
+| relays | CPU of an idle relay | rooms: least, median, most | standbys that shared a paused relay's rooms | taken after |
+| --- | --- | --- | --- | --- |
+| 40 | 5.2% of a core | 16, 51, 59 | 16 | 0.36 to 0.45 s |
+| 150 | 5.6% | 36, 44, 81 | 14 | 0.35 to 0.44 s |
+
+400 processes need more than the 16 cores that I had, and the store stopped answering. That size has been
+run only in the detector's simulation.
+
+**The election was the median.** With the store's leader paused (eight times a run, three seeds):
+
+| heartbeat / election timeout | resume p50 | worst |
+| --- | --- | --- |
+| 50 / 500 ms | 762, 774, 803 ms | 1,128 to 1,282 ms |
+| 30 / 300 ms (kept) | 588, 611, 637 ms | 979 to 991 ms |
+
+The shorter election ends about when the verdict falls. I did not count needless elections; a disk that
+takes 300 ms to sync will cause them.
+
+**Faults that I had not thought of.**
+
+- *Starved.* At 2% of a CPU, a relay answered every ping, no shard was ever 350 ms overdue, and its calls
+  were dead for the whole 5 s. Shards now sum the time lost to very late ticks, and 0.7 s of it moves the
+  rooms. My first version never fired: it barred any standby that was being passed over for any reason.
+  Only one that was itself starved in the last minute is barred, so that overload is not passed in a circle.
+- *Unreachable, and so empty.* A relay that clients cannot reach loses its rooms, becomes the least loaded,
+  and would get every new one. It is now passed over for a minute.
+- *One complaint for each room* made 232 rooms trickle over for seconds, each waiting on its own members'
+  TCP. If the owner itself reports three quarters of its people unheard, one complaint now moves them
+  all: 231 rooms followed the first within 35 ms. That report alone moves nothing, since a campus outage
+  looks the same from the owner.
+
+**Wrong trails.** Three times a "resume" of 10 s, or of never, was the checker charging a fault with a
+later, ordinary freeze. The late-frame share gave it away: it was too low for such gaps.
+
+**Left as it is.** A client whose address changes is silent until its next ICE check, so it may complain and
+move its room once, to no purpose. A node whose heartbeat port is blocked but which reaches the store
+thinks its peers dead, and takes rooms from them.
