@@ -45,7 +45,7 @@ takes 300 ms to sync will cause them.
   Only one that was itself starved in the last minute is barred, so that overload is not passed in a circle.
 - *Unreachable, and so empty.* A relay that clients cannot reach loses its rooms, becomes the least loaded,
   and would get every new one. It is now passed over for a minute.
-- *One complaint for each room* made 232 rooms trickle over for seconds, each waiting on its own members'
+- *One complaint for each room* moved most of 232 rooms in half a second, but the last few took seconds, each waiting on its own members'
   TCP. If the owner itself reports three quarters of its people unheard, one complaint now moves them
   all: 231 rooms followed the first within 35 ms. That report alone moves nothing, since a campus outage
   looks the same from the owner.

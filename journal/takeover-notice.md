@@ -10,11 +10,11 @@ time from the old relay's last packet to the new route:
 
 | | moves | over 1.4 s | worst |
 | --- | --- | --- | --- |
-| repeated route (`a8a472a`) | 1,152 | 19 | 3.9 s |
+| repeated route (`a8a472a`) | 1,177 | 20 | 3.9 s |
 | and the standby's first packet (`2fef0c7`) | 1,169 | 1 | 2.7 s |
 
 My reading is that loss keeps the congestion window so small that the repeats wait behind the lost
-segment and cannot trigger its repair. I did not confirm that. What the log did show: in 15 of the 19,
+segment and cannot trigger its repair. I did not confirm that. What the log did show: in 16 of the 20,
 the new owner's UDP had arrived before the route. The one that is left had no media path to the standby yet.
 
 **Kept: both.** A standby never sends SRTP or SRTCP, and an owner sends some every 100 ms. So the
