@@ -16,7 +16,7 @@ subscribers for 30 to 150 s, on other seeds than the scenarios'. Small runs vary
 | Resend on NACK or report; up to four blind copies packed against the deadline (`d6aa473`) | 15.2 | 22.1 | no |
 | Track each copy's fate, so that a lost copy does not condemn a packet | 9.5 | 17.1 | yes |
 | The same with no blind copies | 11.3 | 20.3 | |
-| Turn gentle only after a silence that is long for this link | 5.2 | 12.9 | yes |
+| Turn gentle only after a silence that is long for this link, and price insurance by the backlog | 5.2 | 12.9 | yes |
 | Search 19 constants of that policy, 200 runs (`c11fa47` has the policy) | 4.2 | 12.0 | no |
 | Infer loss from a report that stops short | 3.7 to 4.1 | 11.4 to 11.7 | yes |
 | One queue, ranked by age and risk, in place of priority classes (`9a3346e`) | 3.3 | 9.8 | yes |

@@ -13,7 +13,7 @@ the wall clock, start goroutines, and make 6 allocations a packet between them; 
 report. We went further and wrote the RTP and RTCP parsing too, tested against pion's.
 
 **A media core with no socket, clock, lock or goroutine.** This paid most. `sim` plays 30 s of 472 streams in
-1.4 s, so the repair policy could be searched over about 900 runs. The simulator and real sockets then agreed:
+1.4 s, so the repair policy could be searched over about 800 runs. The simulator and real sockets then agreed:
 5.62% against 5.68% late frames on one file.
 
 **One thread per shard, batched I/O, 5 ms ticks.** A bare forwarder spent 82% of its CPU in the kernel, and
