@@ -16,9 +16,10 @@ test: test-go test-web
 
 # One package at a time: several run whole clusters in real time, and on two
 # cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
+# Go's cache of results cannot see the binary that those tests build.
 test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
-	PATH="$(CURDIR)/bin:$$PATH" go test -p 1 $(TESTFLAGS) ./...
+	PATH="$(CURDIR)/bin:$$PATH" go test -p 1 -count=1 $(TESTFLAGS) ./...
 	set -e; for tool in $(TOOLS); do go -C $$tool test ./...; done
 
 # For the tests of an external store.
