@@ -25,6 +25,7 @@ subscribers for 30 to 150 s, on other seeds than the scenarios'. Small runs vary
 | NACK upstream before the gap shows, when the uplink goes quiet | 2.1 | 5.2 | yes |
 | Suspect the resends next to a NACKed packet | 1.95 against 2.14 | | yes |
 | Two more searches, and ranking a packet's last chance higher | 1.7 | 4.8 | yes |
+| Assume the worst of a 250 ms silence, and ask for a keyframe | 1.65 against 1.73 | | yes |
 
 These gained nothing, or lost:
 
@@ -56,7 +57,7 @@ Understating it would bring NACKs every 20 ms, but would also mislead the jitter
 
 ## What it costs
 
-On `mobile15` the relay resends 47% where mediasoup resends 20%, and causes about 10 keyframes a minute where
+On `mobile15` the relay resends 47% where mediasoup resends 20%, and causes about 12 keyframes a minute (2 if it never asks early, for 2.0% late) where
 mediasoup, which resends for 2 s, causes almost none. On `wifi8`, insurance at the full accepted risk resent 12% and left
 0.027% of frames late. Accepting a quarter of that risk resends 19% and leaves 0.02%. We chose the second, because late frames come first
 and the link has room. On `wifi2` it resends 2.2%.

@@ -26,6 +26,9 @@ const (
 	// much again for each hedgeViewers.
 	hedgeRisk    = 0.15
 	hedgeViewers = 3
+	// hedgeSilence is how overdue feedback is when the worst is assumed. In an outage,
+	// which many may share, it is not: their keyframes would be the next storm.
+	hedgeSilence = 180 * ms
 )
 
 // repair is one packet that is due to be sent out of order.
@@ -55,6 +58,9 @@ func (sub *subscription) hedge(now time.Duration, seq int64, risk float64) {
 	s, d := sub.stream, sub.down
 	if !s.video || seq <= s.keyframe {
 		return
+	}
+	if d.silence.overdue > hedgeSilence && !d.silence.outage {
+		risk = 1
 	}
 	left := d.peer.room.playDeadline(s.packets.at(seq).born) - now
 	if risk*math.Exp(-float64(left)/d.odds.fading) > hedgeRisk*(1+float64(len(s.subscriptions)-1)/hedgeViewers) {
