@@ -7,7 +7,7 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build test test-go test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit test test-go test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -36,6 +36,12 @@ web/node_modules: web/package-lock.json
 	@command -v npm >/dev/null || { echo "Install Node.js 20 or later, with npm." >&2; exit 1; }
 	cd web && npm ci --no-audit --no-fund
 	touch $@
+
+# Checks the promises from outside: see docs/audit.md.
+SEED ?= 1
+audit: build
+	go -C tools/audit build -o $(CURDIR)/bin/audit .
+	bin/audit --seed $(SEED) $(AUDITFLAGS)
 
 lint: lint-go lint-web
 

@@ -1,0 +1,211 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const (
+	// A node answers within 3 s, with "pending" if need be.
+	callTimeout = 4 * time.Second
+	repeatPause = 50 * time.Millisecond
+	// namePrefix starts every display name, so that logs can be searched for them.
+	namePrefix = "Pupil No. "
+)
+
+// api calls the HTTP API as docs/api.md tells an application to, and records the calls.
+type api struct {
+	urls     []string
+	key      string
+	tls      *tls.Config
+	client   *http.Client
+	recorder *record.Recorder
+}
+
+func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error) {
+	lines, err := os.ReadFile(filepath.Join(keys, "api.key"))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := os.ReadFile(filepath.Join(keys, "ca.crt"))
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(authority)
+	key, _, _ := strings.Cut(string(lines), "\n")
+	client := &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}
+	return &api{urls, key, config, client, recorder}, nil
+}
+
+// call returns the status and the body, or zero if there was no answer.
+func (a *api) call(ctx context.Context, method, url string, body any) (int, []byte) {
+	var encoded []byte
+	if body != nil {
+		encoded, _ = json.Marshal(body) // Bodies are plain data.
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(encoded))
+	if err != nil {
+		return 0, nil
+	}
+	request.Header.Set("Authorization", "Bearer "+a.key)
+	response, err := a.client.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, answer
+}
+
+// insist repeats a call at one node after another. It returns nil if the call never succeeded.
+func (a *api) insist(ctx context.Context, method, path string, body any) (answer []byte, abandoned int) {
+	for turn := rand.N(len(a.urls)); ctx.Err() == nil; turn++ {
+		status, answer := a.call(ctx, method, a.urls[turn%len(a.urls)]+"/v1/"+path, body)
+		switch status {
+		case http.StatusOK, http.StatusCreated, http.StatusNoContent:
+			return answer, abandoned
+		case 0:
+			abandoned++
+		case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		default:
+			a.recorder.Mishap("%s %s was answered %d %s", method, path, status, answer)
+			sleep(ctx, time.Second)
+		}
+		sleep(ctx, repeatPause)
+	}
+	return nil, abandoned
+}
+
+// write sets a budget, or adds or removes a member. It reports whether that was acknowledged.
+func (a *api) write(ctx context.Context, room, key string, value record.Value) bool {
+	method, path, body := http.MethodPut, "rooms/"+room+"/members/"+key, any(map[string]string{"name": value.Name})
+	switch {
+	case key == record.BudgetKey:
+		method, path, body = http.MethodPatch, "rooms/"+room+"/budget", value.Budget
+	case value.Name == "":
+		method, body = http.MethodDelete, nil
+	}
+	write := record.Write{Room: room, Key: key, Value: value, Began: a.recorder.Now()}
+	var answer []byte
+	if answer, write.Abandoned = a.insist(ctx, method, path, body); answer != nil {
+		write.Acked = a.recorder.Now()
+	}
+	a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	return answer != nil
+}
+
+func (a *api) createRoom(ctx context.Context, room string, budget record.Budget) bool {
+	answer, _ := a.insist(ctx, http.MethodPut, "rooms/"+room, nil)
+	return answer != nil && a.write(ctx, room, record.BudgetKey, record.Value{Budget: budget})
+}
+
+// admit adds a member and returns their token, or nothing if ctx ended first.
+func (a *api) admit(ctx context.Context, who record.Person) string {
+	var grant struct{ Token string }
+	if a.write(ctx, who.Room, who.Member, record.Value{Name: namePrefix + strconv.Itoa(rand.Int())}) {
+		answer, _ := a.insist(ctx, http.MethodPost, "rooms/"+who.Room+"/members/"+who.Member+"/token", nil)
+		_ = json.Unmarshal(answer, &grant) // No answer, no token.
+	}
+	return grant.Token
+}
+
+type roomState struct {
+	Members        []struct{ ID, Name string }
+	Budget         record.Budget
+	Owner, Standby string
+	Epoch          int64
+}
+
+// read asks one node for a room, and reports whether it answered.
+func (a *api) read(ctx context.Context, url, room string) (state roomState, ok bool) {
+	read := record.Read{Room: room, URL: url, Values: map[string]record.Value{}}
+	read.From = a.recorder.Now()
+	status, answer := a.call(ctx, http.MethodGet, url+"/v1/rooms/"+room, nil)
+	read.To = a.recorder.Now()
+	if status != http.StatusNotFound && (status != http.StatusOK || json.Unmarshal(answer, &state) != nil) {
+		return state, false
+	}
+	read.Values[record.BudgetKey] = record.Value{Budget: state.Budget}
+	for _, member := range state.Members {
+		read.Values[member.ID] = record.Value{Name: member.Name}
+	}
+	a.recorder.Edit(func(r *record.Record) {
+		r.Reads = append(r.Reads, read)
+		r.Routes = append(r.Routes, record.Route{At: read.To, Room: room, Owner: state.Owner, Epoch: state.Epoch})
+	})
+	return state, true
+}
+
+type relayState struct {
+	Name, URL   string
+	StoreLeader bool `json:"store_leader"`
+}
+
+func (a *api) relays(ctx context.Context) []relayState {
+	var list struct{ Relays []relayState }
+	answer, _ := a.insist(ctx, http.MethodGet, "relays", nil)
+	_ = json.Unmarshal(answer, &list) // No answer, no relays.
+	return list.Relays
+}
+
+func (a *api) ready(ctx context.Context) bool {
+	for _, url := range a.urls {
+		if status, _ := a.call(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *api) scrape(ctx context.Context, relay relayState) {
+	scrape := record.Scrape{Relay: relay.Name}
+	scrape.From = a.recorder.Now()
+	status, page := a.call(ctx, http.MethodGet, relay.URL+"/metrics", nil)
+	scrape.To = a.recorder.Now()
+	if status != http.StatusOK {
+		return
+	}
+	for line := range strings.Lines(string(page)) {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name {
+		case `brightrelay_nacks_refused_total{reason="late"}`:
+			scrape.LateNACKs, _ = strconv.ParseFloat(value, 64)
+		case "brightrelay_socket_resends_in_gap_total":
+			scrape.InGap, _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	a.recorder.Edit(func(r *record.Record) { r.Scrapes = append(r.Scrapes, scrape) })
+}
+
+func sleep(ctx context.Context, length time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(length):
+	}
+}
+
+// await reports whether holds came true within limit.
+func await(ctx context.Context, limit time.Duration, holds func() bool) bool {
+	for deadline := time.Now().Add(limit); ctx.Err() == nil && time.Now().Before(deadline); sleep(ctx, repeatPause) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,130 @@
+// Package judge checks a record against the promises. It reads nothing else.
+package judge
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const (
+	examples = 8 // Violations shown for each check.
+	// stallShare is how much of the run the audit may have been stalled for.
+	stallShare = 0.02
+)
+
+// Check is the result of one check.
+type Check struct {
+	Name, Unit          string
+	Checked, Violations int
+	Examples            []string
+	Note                string
+}
+
+func (c *Check) fail(at record.Time, format string, args ...any) {
+	if c.Violations++; len(c.Examples) < examples {
+		c.Examples = append(c.Examples, fmt.Sprintf("%.3fs ", at.Seconds())+fmt.Sprintf(format, args...))
+	}
+}
+
+// Verdict is the result of all checks.
+type Verdict struct {
+	Checks []*Check
+	// Doubts are the reasons why a run without violations is still no pass.
+	Doubts []string
+}
+
+// trial is a record, indexed for the checks.
+type trial struct {
+	*record.Record
+	Verdict
+	published map[record.ID]*original
+	sources   map[uint32]*record.Session
+	writes    map[register][]record.Write
+}
+
+// Judge runs every check.
+func Judge(r *record.Record) Verdict {
+	t := &trial{Record: r}
+	t.indexPackets()
+	t.indexWrites()
+	for _, check := range []func() *Check{
+		t.identical, t.nonces, t.budget, t.age, t.lateCounted,
+		t.stored, t.removed, t.tokens, t.admitted, t.oneOwner,
+		t.resume, t.keyframeFirst, t.recovery,
+	} {
+		result := check()
+		t.Checks = append(t.Checks, result)
+		if result.Checked == 0 {
+			t.doubt("%s had nothing to check", result.Name)
+		}
+	}
+	if stalled := t.stalled(r.Measured); stalled.Seconds() > stallShare*(r.Measured.To-r.Measured.From).Seconds() {
+		t.doubt("the audit itself was stalled for %v", stalled.Round(time.Millisecond))
+	}
+	return t.Verdict
+}
+
+func (t *trial) doubt(format string, args ...any) {
+	t.Doubts = append(t.Doubts, fmt.Sprintf(format, args...))
+}
+
+// stalled is how long the audit did not run within span.
+func (t *trial) stalled(span record.Span) (total time.Duration) {
+	for _, stall := range t.Stalls {
+		total += max(0, min(stall.To, span.To)-max(stall.From, span.From))
+	}
+	return total
+}
+
+// Violated reports whether any promise was broken.
+func (v Verdict) Violated() bool {
+	for _, check := range v.Checks {
+		if check.Violations > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (v Verdict) String() string {
+	var text strings.Builder
+	for _, c := range v.Checks {
+		fmt.Fprintf(&text, "%-10s %5d violations in %8d %s%s\n", c.Name, c.Violations, c.Checked, c.Unit, c.Note)
+		for _, example := range c.Examples {
+			fmt.Fprintf(&text, "    %s\n", example)
+		}
+	}
+	for _, doubt := range v.Doubts[:min(len(v.Doubts), examples)] {
+		fmt.Fprintf(&text, "doubt: %s\n", doubt)
+	}
+	switch {
+	case v.Violated():
+		text.WriteString("FAIL\n")
+	case len(v.Doubts) > 0:
+		text.WriteString("INCONCLUSIVE\n")
+	default:
+		text.WriteString("PASS\n")
+	}
+	return text.String()
+}
+
+// A token is a JWT, whose first two parts are JSON objects in base64.
+var tokenPattern = regexp.MustCompile(`eyJ[\w-]+\.eyJ`)
+
+// Leak names what a log holds that it must not, or returns nothing.
+func Leak(log []byte, name, apiKey string) string {
+	switch {
+	case tokenPattern.Match(log):
+		return "a token"
+	case bytes.Contains(log, []byte(name)):
+		return "a display name"
+	case bytes.Contains(log, []byte(apiKey)):
+		return "the API key"
+	}
+	return ""
+}

@@ -1,0 +1,222 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const ms = time.Millisecond
+
+var (
+	ann   = record.Person{Room: "r", Member: "ann"}
+	bob   = record.Person{Room: "r", Member: "bob"}
+	guest = record.Person{Room: "r", Member: "guest"}
+	tight = record.Value{Budget: record.Budget{Ratio: 0.5, Burst: 1000, MaxAgeMS: 400}}
+)
+
+// The sessions of lesson, by their place in the record.
+const (
+	annOld = iota
+	bobOld
+	annNew
+	bobNew
+	guestOld
+)
+
+// stream sends a 1,000-byte packet every 100 ms, and delivers and plays each.
+func stream(from, to *record.Session, ssrc uint32, kind record.Kind, span record.Span) {
+	for at, seq := span.From, uint16(0); at < span.To; at, seq = at+100*ms, seq+1 {
+		packet := record.Packet{ID: record.ID{SSRC: ssrc, Seq: seq}, At: at, Size: 1000, Kind: kind, StartsKey: seq == 0, Content: uint64(seq)}
+		from.Sent = append(from.Sent, packet)
+		packet.At += ms
+		to.Received = append(to.Received, packet)
+		to.Played = append(to.Played, record.Play{At: at + 20*ms, SSRC: ssrc, Kind: kind})
+	}
+}
+
+// lesson is a faultless record: a guest is removed at 3 s, the relay dies at 5 s, and another plays from 6 s.
+func lesson() *record.Record {
+	r := &record.Record{
+		Measured: record.Span{From: 1000 * ms, To: 12000 * ms},
+		Regulars: []record.Person{ann, bob},
+		Sessions: []*record.Session{
+			{Person: ann, Relay: "old"}, {Person: bob, Relay: "old"},
+			{Person: ann, Relay: "new"}, {Person: bob, Relay: "new"}, {Person: guest, Relay: "old"},
+		},
+		Writes: []record.Write{
+			{Room: "r", Key: record.BudgetKey, Value: tight, Began: 1 * ms, Acked: 2 * ms},
+			{Room: "r", Key: "guest", Value: record.Value{Name: "G"}, Began: 1 * ms, Acked: 2 * ms},
+			{Room: "r", Key: "guest", Began: 2900 * ms, Acked: 3000 * ms},
+		},
+		Refusals: []record.Refusal{{Person: guest, At: 2950 * ms, Code: "removed"}},
+		Replays:  []record.Replay{{Person: guest, At: 3100 * ms}},
+		Routes:   []record.Route{{Room: "r", Epoch: 1, Owner: "old"}, {Room: "r", Epoch: 2, Owner: "new"}},
+		Faults:   []record.Fault{{Kind: "kill", Span: record.Span{From: 5000 * ms, To: 7000 * ms}}},
+		Scrapes:  []record.Scrape{{Relay: "old", LateNACKs: 1}},
+	}
+	for _, session := range r.Sessions {
+		session.Opened = 10 * ms
+	}
+	read(r, 2000*ms, "G")
+	ssrc := uint32(0)
+	for _, pair := range [][2]int{{annOld, bobOld}, {bobOld, annOld}, {annNew, bobNew}, {bobNew, annNew}} {
+		span := record.Span{From: 1000 * ms, To: 5000 * ms}
+		if pair[0] >= annNew {
+			span = record.Span{From: 6000 * ms, To: 12000 * ms}
+		}
+		for _, kind := range []record.Kind{record.Video, record.Audio} {
+			ssrc++
+			stream(r.Sessions[pair[0]], r.Sessions[pair[1]], ssrc, kind, span)
+		}
+	}
+	resend(r.Sessions[bobOld], 0, 400*ms)
+	return r
+}
+
+// resend repeats a session's packet at an age.
+func resend(session *record.Session, index int, age time.Duration) *record.Packet {
+	packet := session.Received[index]
+	packet.At += age - ms
+	session.Received = append(session.Received, packet)
+	return &session.Received[len(session.Received)-1]
+}
+
+func read(r *record.Record, at record.Time, guestName string) {
+	r.Reads = append(r.Reads, record.Read{Room: "r", Span: record.Span{From: at, To: at + ms},
+		Values: map[string]record.Value{record.BudgetKey: tight, "guest": {Name: guestName}}})
+}
+
+func silence(session *record.Session, kind record.Kind, from, to record.Time) {
+	session.Played = slices.DeleteFunc(session.Played, func(p record.Play) bool { return p.Kind == kind && p.At > from && p.At < to })
+}
+
+func failed(v Verdict) (names []string) {
+	for _, check := range v.Checks {
+		if check.Violations > 0 {
+			names = append(names, check.Name)
+		}
+	}
+	return names
+}
+
+func TestAFaultlessRecordPasses(t *testing.T) {
+	if v := Judge(lesson()); v.Violated() || len(v.Doubts) > 0 {
+		t.Fatal(v)
+	}
+}
+
+func TestEveryCheckCanFail(t *testing.T) {
+	cases := []struct {
+		check, name string
+		spoil       func(r *record.Record, bobs *record.Session)
+	}{
+		{"identical", "a changed byte", func(_ *record.Record, s *record.Session) { s.Received[3].Content++ }},
+		{"identical", "a changed timestamp", func(_ *record.Record, s *record.Session) { s.Received[3].Timestamp++ }},
+		{"identical", "no decryption", func(_ *record.Record, s *record.Session) { s.Received[3].Kind = record.Garbled }},
+		{"identical", "another room's packet", func(r *record.Record, _ *record.Session) {
+			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "other"}, Relay: "old", Received: r.Sessions[bobOld].Received[:1]})
+		}},
+		{"nonces", "a repeat encrypted anew", func(_ *record.Record, s *record.Session) { resend(s, 20, 50*ms).Wire++ }},
+		{"budget", "a short window in a thrifty run", func(_ *record.Record, s *record.Session) {
+			resend(s, 30, 10*ms)
+			resend(s, 30, 11*ms)
+		}},
+		{"budget", "a burst on each relay", func(r *record.Record, s *record.Session) {
+			r.Writes[0].Value.Budget.Ratio, r.Reads = 0, nil
+			resend(r.Sessions[bobNew], 0, 10*ms)
+		}},
+		{"budget", "tokens kept through a change", func(r *record.Record, s *record.Session) {
+			none := record.Value{Budget: record.Budget{MaxAgeMS: 400}}
+			r.Writes = append(r.Writes, record.Write{Room: "r", Key: record.BudgetKey, Value: none, Began: 4000 * ms, Acked: 4005 * ms})
+			resend(s, 30, 10*ms)
+		}},
+		{"age", "a millisecond late", func(_ *record.Record, s *record.Session) { resend(s, 20, 401*ms) }},
+		{"age", "dated from its repair on the uplink", func(r *record.Record, s *record.Session) {
+			r.Sessions[annOld].Sent[20].At += 300 * ms
+			resend(s, 20, 550*ms)
+		}},
+		{"age", "more late than the relay owned up to", func(r *record.Record, s *record.Session) {
+			r.Scrapes = append(r.Scrapes, record.Scrape{Relay: "old", InGap: 1, Span: record.Span{To: 5000 * ms}})
+			resend(s, 20, 401*ms)
+			resend(s, 30, 401*ms)
+		}},
+		{"late", "nothing counted", func(r *record.Record, s *record.Session) {
+			r.Scrapes[0].LateNACKs = 0
+			for range 1000 {
+				resend(s, 20, 10*ms).Size = 0
+			}
+		}},
+		{"stored", "a lost removal", func(r *record.Record, _ *record.Session) { read(r, 8000*ms, "G") }},
+		{"stored", "a lost member", func(r *record.Record, _ *record.Session) { read(r, 2500*ms, "") }},
+		{"stored", "a read that goes back", func(r *record.Record, _ *record.Session) {
+			read(r, 2910*ms, "")
+			read(r, 2920*ms, "G")
+		}},
+		{"removed", "media to them", func(r *record.Record, s *record.Session) {
+			r.Sessions[guestOld].Received = s.Received[:21]
+		}},
+		{"removed", "media from them", func(r *record.Record, s *record.Session) {
+			stream(r.Sessions[guestOld], s, 99, record.Audio, record.Span{From: 2000 * ms, To: 3200 * ms})
+		}},
+		{"tokens", "a welcome", func(r *record.Record, _ *record.Session) { r.Replays[0].Welcomed = true }},
+		{"admitted", "removed too soon", func(r *record.Record, _ *record.Session) { r.Refusals[0].At = 2000 * ms }},
+		{"one owner", "two in an epoch", func(r *record.Record, _ *record.Session) { r.Routes[1].Epoch = 1 }},
+		{"resume", "a late picture", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Video, 0, 8000*ms) }},
+		{"resume", "no sound ever again", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Audio, 0, never) }},
+		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		}},
+		{"keyframe", "a start in mid-picture", func(r *record.Record, _ *record.Session) {
+			r.Sessions[bobNew].Received = r.Sessions[bobNew].Received[1:]
+		}},
+		{"keyframe", "something older after it", func(r *record.Record, _ *record.Session) {
+			got := r.Sessions[bobNew].Received
+			got[0], got[1] = got[1], got[0]
+			got[0].StartsKey = true
+		}},
+		{"keyframe", "a stale packet", func(r *record.Record, _ *record.Session) { r.Sessions[bobNew].Received[5].At += 4000 * ms }},
+		{"recovery", "a mishap", func(r *record.Record, _ *record.Session) { r.Mishaps = []record.Mishap{{What: "exit"}} }},
+		{"recovery", "a change pending for ever", func(r *record.Record, _ *record.Session) {
+			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: -time.Minute})
+		}},
+	}
+	shown := map[string]bool{}
+	for _, c := range cases {
+		shown[c.check] = true
+		t.Run(c.check+"/"+c.name, func(t *testing.T) {
+			r := lesson()
+			c.spoil(r, r.Sessions[bobOld])
+			if v := Judge(r); !slices.Equal(failed(v), []string{c.check}) {
+				t.Fatalf("want only %s to fail:\n%v", c.check, v)
+			}
+		})
+	}
+	for _, check := range Judge(lesson()).Checks {
+		if !shown[check.Name] {
+			t.Errorf("nothing shows that %s can fail", check.Name)
+		}
+	}
+}
+
+func TestAWeakRunIsInconclusive(t *testing.T) {
+	stalled, excused := lesson(), lesson()
+	stalled.Stalls = []record.Span{{From: 2000 * ms, To: 3000 * ms}}
+	excused.Stalls = []record.Span{{From: 7000 * ms, To: 7150 * ms}}
+	silence(excused.Sessions[bobNew], record.Video, 0, 8000*ms)
+	for name, r := range map[string]*record.Record{"empty": {}, "stalled": stalled, "late in a stall": excused} {
+		if v := Judge(r); v.Violated() || len(v.Doubts) == 0 {
+			t.Errorf("%s:\n%v", name, v)
+		}
+	}
+}
+
+func TestLeakFindsSecrets(t *testing.T) {
+	for log, leaks := range map[string]bool{"token.eyJhbGci.eyJzdWIi.c2ln": true, "hello Ann": true, "Bearer KEY": true, "joined": false} {
+		if got := Leak([]byte(log), "Ann", "KEY"); (got != "") != leaks {
+			t.Errorf("Leak(%q) = %q", log, got)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+// original is a packet as its publisher sent it, perhaps several times.
+type original struct {
+	// copies are those that left the link. pion's resend of a padded packet has no padding.
+	copies []*record.Packet
+	// born is when the relay first had this packet or a later one.
+	born record.Time
+	// order is its place in its stream.
+	order int
+}
+
+func (t *trial) indexPackets() {
+	t.published, t.sources = map[record.ID]*original{}, map[uint32]*record.Session{}
+	for _, session := range t.Sessions {
+		streams := map[uint32][]*original{}
+		for i := range session.Sent {
+			packet := &session.Sent[i]
+			sent := t.published[packet.ID]
+			if sent == nil {
+				sent = &original{order: len(streams[packet.SSRC])}
+				t.published[packet.ID], t.sources[packet.SSRC] = sent, session
+				streams[packet.SSRC] = append(streams[packet.SSRC], sent)
+			}
+			if packet.At != 0 {
+				sent.copies = append(sent.copies, packet)
+			}
+		}
+		for _, stream := range streams {
+			born := never
+			for _, sent := range slices.Backward(stream) {
+				if len(sent.copies) > 0 {
+					born = min(born, sent.copies[0].At)
+				}
+				sent.born = born
+			}
+		}
+	}
+}
+
+// identical wants every packet to be one that someone else in the room sent to that relay.
+func (t *trial) identical() *Check {
+	c := &Check{Name: "identical", Unit: "packets"}
+	for _, session := range t.Sessions {
+		for _, packet := range session.Received {
+			if packet.Kind == record.Probe {
+				continue
+			}
+			c.Checked++
+			sent, source := t.published[packet.ID], t.sources[packet.SSRC]
+			switch {
+			case packet.Kind == record.Garbled:
+				c.fail(packet.At, "%v got %d bytes from %s that do not decrypt or parse", session.Person, packet.Size, session.Relay)
+			case sent == nil:
+				c.fail(packet.At, "%v got %+v, which nobody sent", session.Person, packet.ID)
+			case source.Room != session.Room || source.Member == session.Member || source.Relay != session.Relay:
+				c.fail(packet.At, "%v on %s got a packet of %v on %s", session.Person, session.Relay, source.Person, source.Relay)
+			case !slices.ContainsFunc(sent.copies, func(p *record.Packet) bool { return p.Content == packet.Content }):
+				c.fail(packet.At, "%v got %+v changed (RTX %v)", session.Person, packet.ID, packet.RTX)
+			}
+		}
+	}
+	return c
+}
+
+// nonces wants a packet that is sent twice under one number to be the same on the wire.
+// Anything else gives away the key that authenticates the session (RFC 7714, 8.4).
+func (t *trial) nonces() *Check {
+	c := &Check{Name: "nonces", Unit: "plain repeats"}
+	for _, session := range t.Sessions {
+		wire := map[record.ID]uint64{}
+		for _, packet := range session.Received {
+			if packet.RTX || !isMedia(packet) {
+				continue
+			}
+			if first, repeated := wire[packet.ID]; repeated {
+				if c.Checked++; first != packet.Wire {
+					c.fail(packet.At, "%v got two different datagrams as %+v", session.Person, packet.ID)
+				}
+			}
+			wire[packet.ID] = packet.Wire
+		}
+	}
+	return c
+}
+
+func isMedia(p record.Packet) bool { return p.Kind == record.Audio || p.Kind == record.Video }
+
+// eachCopy visits a session's packets, and says which are further copies of media.
+func eachCopy(session *record.Session, visit func(packet record.Packet, resend bool)) {
+	seen := make(map[record.ID]bool, len(session.Received))
+	for _, packet := range session.Received {
+		visit(packet, isMedia(packet) && seen[packet.ID])
+		seen[packet.ID] = true
+	}
+}

@@ -1,0 +1,169 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const (
+	resumeLimit = 3 * time.Second
+	// drainTime is how long what was on its way at a fault may still be played.
+	drainTime = 500 * time.Millisecond
+	// answerLimit is how long a change may go unacknowledged. No fault here lasts half as long.
+	answerLimit = 40 * time.Second
+)
+
+// feed is what one person gets of another.
+type feed struct {
+	to, from record.Person
+	kind     record.Kind
+}
+
+func (f feed) String() string {
+	return fmt.Sprintf("%v had no %s of %s", f.to, []string{"sound", "picture"}[f.kind], f.from.Member)
+}
+
+type showing struct {
+	at    record.Time
+	relay string
+}
+
+// feeds gives what every regular played of every other, closed by the end of the measured time.
+func (t *trial) feeds() map[feed][]showing {
+	feeds := map[feed][]showing{}
+	for _, to := range t.Regulars {
+		for _, from := range t.Regulars {
+			for _, kind := range []record.Kind{record.Audio, record.Video} {
+				if to.Room == from.Room && to != from {
+					feeds[feed{to, from, kind}] = []showing{{at: t.Measured.From}, {at: t.Measured.To}}
+				}
+			}
+		}
+	}
+	for _, session := range t.Sessions {
+		for _, play := range session.Played {
+			if source := t.sources[play.SSRC]; source != nil && play.At > t.Measured.From && play.At < t.Measured.To {
+				if name := (feed{session.Person, source.Person, play.Kind}); feeds[name] != nil {
+					feeds[name] = append(feeds[name], showing{play.At, session.Relay})
+				}
+			}
+		}
+	}
+	for _, showings := range feeds {
+		slices.SortFunc(showings, func(a, b showing) int { return cmp.Compare(a.at, b.at) })
+	}
+	return feeds
+}
+
+// cause finds the fault behind a gap, and the time from which the 3 s count.
+func (t *trial) cause(gap record.Span) (fault record.Fault, from record.Time) {
+	from = gap.From
+	for _, f := range t.Faults {
+		if !f.Overlaps(gap) {
+			continue
+		}
+		if fault = f; f.From > gap.From-drainTime {
+			from = f.From
+		}
+		if f.Double || gap.To-from > resumeLimit {
+			break
+		}
+	}
+	return fault, from
+}
+
+// resume looks at every gap in every feed, so it also finds those that no known fault explains.
+func (t *trial) resume() *Check {
+	c := &Check{Name: "resume", Unit: "feeds that changed relay"}
+	var times []time.Duration
+	freezes := 0
+	for name, showings := range t.feeds() {
+		for i, next := range showings[1:] {
+			last := showings[i]
+			gap := record.Span{From: last.at, To: next.at}
+			moved := last.relay != next.relay && last.relay != "" && next.relay != ""
+			if !moved && gap.To-gap.From < resumeLimit-drainTime {
+				continue
+			}
+			fault, from := t.cause(gap)
+			if fault.Double {
+				continue
+			}
+			took := gap.To - from
+			if moved {
+				times = append(times, took)
+			}
+			switch {
+			case took <= resumeLimit:
+			case name.kind == record.Video && !moved && fault.Kind == "" && next.relay != "":
+				freezes++ // Loss can freeze a picture, and no promise bounds that.
+			case took-t.stalled(gap) <= resumeLimit:
+				t.doubt("%v for %v, but the audit was stalled", name, took)
+			default:
+				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), last.relay, next.relay, cmp.Or(fault.Kind, "no known fault"))
+			}
+		}
+	}
+	if c.Checked = len(times); c.Checked > 0 {
+		slices.Sort(times)
+		at := func(percent int) float64 { return times[(len(times)-1)*percent/100].Seconds() }
+		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; %d long freezes with no fault", at(50), at(99), at(100), freezes)
+	}
+	return c
+}
+
+// keyframeFirst wants each video stream of a session to start with a keyframe, with nothing older after it,
+// and no first copy of anything to be stale.
+func (t *trial) keyframeFirst() *Check {
+	c := &Check{Name: "keyframe", Unit: "starts of a video stream"}
+	for _, session := range t.Sessions {
+		starts := map[uint32]int{}
+		eachCopy(session, func(packet record.Packet, resend bool) {
+			sent := t.published[packet.ID]
+			if sent == nil || resend || !isMedia(packet) {
+				return
+			}
+			if age := packet.At - sent.born; age > resumeLimit {
+				c.fail(packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
+			}
+			if packet.Kind != record.Video {
+				return
+			}
+			start, started := starts[packet.SSRC]
+			switch {
+			case !started:
+				c.Checked++
+				starts[packet.SSRC] = sent.order
+				if !packet.StartsKey && packet.Unseen == 0 {
+					c.fail(packet.At, "%s started a stream to %v with %+v, which starts no keyframe", session.Relay, session.Person, packet.ID)
+				} else if !packet.StartsKey { // The real network lost the start.
+					starts[packet.SSRC] = 0
+				}
+			case sent.order < start:
+				c.fail(packet.At, "%s sent %v %+v, from before its first keyframe", session.Relay, session.Person, packet.ID)
+			}
+		})
+	}
+	return c
+}
+
+// recovery wants the cluster to mend itself, and every change to be acknowledged in the end.
+func (t *trial) recovery() *Check {
+	c := &Check{Name: "recovery", Unit: "faults and changes", Checked: len(t.Faults) + len(t.Writes)}
+	for _, mishap := range t.Mishaps {
+		c.fail(mishap.At, "%s", mishap.What)
+	}
+	var longest time.Duration
+	for _, write := range t.Writes {
+		took := cmp.Or(write.Acked, t.Measured.To) - write.Began
+		if longest = max(longest, took); took > answerLimit {
+			c.fail(write.Began, "a change to %s of %s was not acknowledged for %v", write.Key, write.Room, took)
+		}
+	}
+	c.Note = fmt.Sprintf("; %d faults; the slowest change took %.1f s", len(t.Faults), longest.Seconds())
+	return c
+}

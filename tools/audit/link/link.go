@@ -1,0 +1,114 @@
+// Package link emulates a person's access link: loss in bursts, delay, capacity and outages.
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	meanBurst  = 3                      // Packets lost in a row.
+	queueLimit = 150 * time.Millisecond // A home router's buffer.
+	inFlight   = 8192                   // Far more packets than any link here holds.
+)
+
+// Shape describes a link. Loss and Delay apply each way.
+type Shape struct {
+	Loss    float64
+	Delay   time.Duration
+	DownBPS int // Zero is unlimited.
+}
+
+// Link is both directions between one person and all relays.
+type Link struct{ Up, Down *Lane }
+
+// New starts a link that runs until ctx ends.
+func New(ctx context.Context, shape Shape, seed uint64) *Link {
+	return &Link{Up: newLane(ctx, shape, 0, seed), Down: newLane(ctx, shape, shape.DownBPS, ^seed)}
+}
+
+// Lane is one direction of a link.
+type Lane struct {
+	shape Shape
+	bps   int
+	line  chan delivery
+	done  <-chan struct{}
+
+	mu                   sync.Mutex
+	random               *rand.Rand
+	losing               bool
+	busyUntil, downUntil time.Time
+	cutFrom              netip.Addr
+}
+
+type delivery struct {
+	due    time.Time
+	lost   bool
+	arrive func(lost bool)
+}
+
+func newLane(ctx context.Context, shape Shape, bps int, seed uint64) *Lane {
+	lane := &Lane{
+		shape: shape, bps: bps, done: ctx.Done(),
+		line: make(chan delivery, inFlight), random: rand.New(rand.NewPCG(seed, 0)),
+	}
+	go func() {
+		for {
+			select {
+			case <-lane.done:
+				return
+			case next := <-lane.line:
+				time.Sleep(time.Until(next.due))
+				next.arrive(next.lost)
+			}
+		}
+	}()
+	return lane
+}
+
+// Carry takes a packet to or from relay. It calls arrive for every packet, in order, lost or not.
+func (l *Lane) Carry(relay netip.Addr, size int, arrive func(lost bool)) {
+	due, lost := l.fate(relay, size)
+	select {
+	case l.line <- delivery{due, lost, arrive}:
+	case <-l.done:
+	}
+}
+
+func (l *Lane) fate(relay netip.Addr, size int) (due time.Time, lost bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.losing {
+		l.losing = l.random.Float64() >= 1.0/meanBurst
+	} else {
+		l.losing = l.random.Float64() < l.shape.Loss/(1-l.shape.Loss)/meanBurst
+	}
+	now := time.Now()
+	if l.losing || now.Before(l.downUntil) || relay == l.cutFrom || l.busyUntil.Sub(now) > queueLimit {
+		return now, true
+	}
+	if l.busyUntil.Before(now) {
+		l.busyUntil = now
+	}
+	if l.bps > 0 {
+		l.busyUntil = l.busyUntil.Add(time.Duration(size*8) * time.Second / time.Duration(l.bps))
+	}
+	return l.busyUntil.Add(l.shape.Delay), false
+}
+
+// Outage loses everything for a while.
+func (l *Lane) Outage(length time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.downUntil = time.Now().Add(length)
+}
+
+// Cut loses everything to or from one relay. The zero address ends the cut.
+func (l *Lane) Cut(relay netip.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cutFrom = relay
+}

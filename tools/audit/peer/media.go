@@ -1,0 +1,155 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/ice/v4"
+	"github.com/pion/interceptor"
+	"github.com/pion/interceptor/pkg/nack"
+	"github.com/pion/interceptor/pkg/report"
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/logging"
+	"github.com/pion/rtcp"
+	"github.com/pion/webrtc/v4"
+)
+
+const (
+	sendTimeURI = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	// pion would wait a second to repeat a DTLS flight. Browsers wait about two round trips.
+	handshakeRetry = 150 * time.Millisecond
+)
+
+var rtpmap = regexp.MustCompile(`a=rtpmap:(\d+) (opus|VP8)/`)
+
+// media is a session's PeerConnection: stock pion, on a tap.
+type media struct {
+	habits       Habits
+	tap          *tap
+	mux          *ice.UDPMuxDefault
+	connection   *webrtc.PeerConnection
+	audio, video *webrtc.RTPSender
+	connected    atomic.Bool
+	keyWanted    atomic.Bool
+}
+
+func newMedia(socket *tap, habits Habits) (*media, error) {
+	quiet := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	m := &media{habits: habits, tap: socket}
+	m.mux = ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket, Logger: quiet.NewLogger("")})
+
+	settings := webrtc.SettingEngine{LoggerFactory: quiet}
+	settings.SetICEUDPMux(m.mux)
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	settings.SetDTLSRetransmissionInterval(handshakeRetry)
+	settings.SetDTLSKeyLogWriter(&socket.keys)
+	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
+	settings.SetSRTPReplayProtectionWindow(1024) // As in browsers.
+
+	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
+	err := errors.Join(
+		engine.RegisterDefaultCodecs(),
+		engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: sendTimeURI}, webrtc.RTPCodecTypeVideo),
+		webrtc.ConfigureNackWithOptions(engine, interceptors,
+			[]nack.GeneratorOption{nack.GeneratorInterval(habits.NACKInterval), nack.WithGeneratorLoggerFactory(quiet)},
+			nack.WithResponderLoggerFactory(quiet)),
+		webrtc.ConfigureRTCPReportsWithOptions(interceptors,
+			[]report.ReceiverOption{report.WithReceiverLoggerFactory(quiet)}, report.WithSenderLoggerFactory(quiet)),
+		webrtc.ConfigureTWCCSenderWithOptions(engine, interceptors, twcc.WithLoggerFactory(quiet)),
+	)
+	if err != nil {
+		return nil, err
+	}
+	engine.RegisterFeedback(webrtc.RTCPFeedback{Type: webrtc.TypeRTCPFBNACK}, webrtc.RTPCodecTypeAudio)
+	api := webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors))
+	if m.connection, err = api.NewPeerConnection(webrtc.Configuration{}); err != nil {
+		return nil, err
+	}
+	m.connection.OnTrack(m.play)
+	m.connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		if state == webrtc.PeerConnectionStateConnected {
+			m.connected.Store(true)
+		}
+	})
+	if m.audio, err = m.addSender(webrtc.MimeTypeOpus); err != nil {
+		return nil, err
+	}
+	m.video, err = m.addSender(webrtc.MimeTypeVP8)
+	return m, err
+}
+
+func (m *media) addSender(mimeType string) (*webrtc.RTPSender, error) {
+	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "audit")
+	if err != nil {
+		return nil, err
+	}
+	transceiver, err := m.connection.AddTransceiverFromTrack(track,
+		webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
+	if err != nil {
+		return nil, err
+	}
+	go readFeedback(transceiver.Sender().ReadRTCP, func(packet rtcp.Packet) {
+		switch packet.(type) {
+		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
+			m.keyWanted.Store(true)
+		}
+	})
+	return transceiver.Sender(), nil
+}
+
+// readFeedback must run for every sender and receiver, or pion's interceptors see no RTCP.
+func readFeedback(read func() ([]rtcp.Packet, interceptor.Attributes, error), handle func(rtcp.Packet)) {
+	for {
+		packets, _, err := read()
+		if err != nil {
+			return
+		}
+		for _, packet := range packets {
+			handle(packet)
+		}
+	}
+}
+
+func (m *media) answer(offer message) (string, error) {
+	own := m.video.GetParameters().Encodings[0]
+	m.tap.edit(func() {
+		codecs := &m.tap.codecs
+		for _, match := range rtpmap.FindAllStringSubmatch(offer.SDP, -1) {
+			number, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+			if match[2] == "opus" {
+				codecs.opus = uint8(number)
+			} else {
+				codecs.vp8 = uint8(number)
+			}
+		}
+		codecs.repairs[uint32(own.RTX.SSRC)] = uint32(own.SSRC)
+		for _, stream := range offer.Streams {
+			codecs.repairs[stream.RTX] = stream.Video
+		}
+	})
+	if err := m.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer.SDP}); err != nil {
+		return "", err
+	}
+	answer, err := m.connection.CreateAnswer(nil)
+	if err != nil {
+		return "", err
+	}
+	return answer.SDP, m.connection.SetLocalDescription(answer)
+}
+
+func (m *media) publish(ctx context.Context) {
+	go newSource(m.audio, m.habits.Odd).speak(ctx)
+	go newSource(m.video, m.habits.Odd).film(ctx, m.habits.VideoBPS, func() bool { return m.keyWanted.Swap(false) })
+}
+
+func (m *media) close() {
+	_ = m.mux.Close() // Nothing can be done about a failure to close.
+	_ = m.connection.Close()
+}

@@ -1,0 +1,126 @@
+package peer
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+)
+
+const (
+	maxMessage = 64 << 10
+	synRace    = 250 * time.Millisecond
+)
+
+// message is any message of docs/protocol.md.
+type message struct {
+	Type    string `json:"type"`
+	ID      int    `json:"id,omitempty"`
+	Epoch   int64  `json:"epoch,omitempty"`
+	SDP     string `json:"sdp,omitempty"`
+	Relay   string `json:"relay,omitempty"`
+	Token   string `json:"token,omitempty"`
+	Route   route  `json:"route,omitzero"`
+	Streams []struct {
+		Video uint32 `json:"video_ssrc"`
+		RTX   uint32 `json:"video_rtx_ssrc"`
+	} `json:"streams,omitempty"`
+	Error struct {
+		Code    string `json:"code"`
+		Message string `json:"message"`
+		Final   bool   `json:"final"`
+	} `json:"error,omitzero"`
+}
+
+type place struct {
+	ID  string `json:"id"`
+	URL string `json:"url"`
+}
+
+type route struct {
+	Epoch    int64 `json:"epoch"`
+	Revision int64 `json:"revision"`
+	Owner    place `json:"owner"`
+	Standby  place `json:"standby"`
+}
+
+func (r route) above(o route) bool {
+	return r.Epoch > o.Epoch || r.Epoch == o.Epoch && r.Revision > o.Revision
+}
+
+// Dialer opens WebSockets from one address.
+type Dialer struct {
+	Local netip.Addr
+	TLS   *tls.Config
+}
+
+func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration, epoch int64) (*websocket.Conn, error) {
+	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&epoch=%d", url, client, age.Milliseconds(), epoch)
+	transport := &http.Transport{
+		TLSClientConfig: d.TLS, DisableKeepAlives: true,
+		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },
+	}
+	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{ //nolint:bodyclose // The library owns the body.
+		HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{"brightrelay.v1", "token." + token},
+	})
+	if err == nil {
+		socket.SetReadLimit(maxMessage)
+	}
+	return socket, err
+}
+
+// race gets past a lost SYN by starting further connections.
+func (d Dialer) race(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: d.Local.AsSlice()}}
+	for {
+		go func() {
+			conn, err := dialer.DialContext(ctx, "tcp4", address)
+			select {
+			case results <- result{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.conn, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(synRace):
+		}
+	}
+}
+
+// Knock reports whether the node at url welcomes token, and whether it answered at all.
+func (d Dialer) Knock(ctx context.Context, url, token string) (welcomed, answered bool) {
+	socket, err := d.dial(ctx, url, token, rand.Text(), 0, 0)
+	if err != nil {
+		return false, false
+	}
+	defer socket.CloseNow() //nolint:errcheck // The answer is already known.
+	for {
+		var m message
+		if wsjson.Read(ctx, socket, &m) != nil {
+			return false, false
+		}
+		if m.Type == "welcome" || m.Type == "error" {
+			return m.Type == "welcome", true
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/srtp/v3"
+	"github.com/pion/transport/v5/packetio"
+	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/tools/audit/link"
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const (
+	maxDatagram  = 2048
+	socketBuffer = 4 << 20
+)
+
+// tap is the socket that pion is given. It records every RTP packet at the
+// relay's end of the link, so it also sees what the link then loses.
+type tap struct {
+	net.PacketConn
+	socket   *net.UDPConn
+	link     *link.Link
+	recorder *record.Recorder
+	keys     keyring
+	inbox    *packetio.Buffer
+
+	relay     atomic.Pointer[net.UDPAddr]
+	lastHeard atomic.Int64 // A record.Time: any packet that crossed the link.
+	gotMedia  atomic.Bool  // SRTP or SRTCP has crossed it.
+
+	mu            sync.Mutex
+	log           record.Session
+	codecs        codecs
+	ours, theirs  *srtp.Context
+	nextTransport uint16
+	numbered      bool
+}
+
+func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log record.Session) (*tap, error) {
+	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)))
+	if err != nil {
+		return nil, err
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		var optionErr error
+		err = raw.Control(func(fd uintptr) {
+			optionErr = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+		})
+		err = errors.Join(err, optionErr, socket.SetReadBuffer(socketBuffer))
+	}
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	t := &tap{
+		PacketConn: socket, socket: socket, link: access, recorder: recorder, log: log,
+		inbox: packetio.NewBuffer(), codecs: codecs{repairs: map[uint32]uint32{}},
+	}
+	go t.receive()
+	return t, nil
+}
+
+// The first bytes tell the protocols apart (RFC 7983, RFC 5761).
+func isDTLS(b []byte) bool   { return len(b) > 0 && b[0] >= 20 && b[0] <= 63 }
+func isSecure(b []byte) bool { return len(b) > 1 && b[0]>>6 == 2 }
+func isRTP(b []byte) bool    { return isSecure(b) && (b[1] < 192 || b[1] > 223) }
+
+func (t *tap) receive() {
+	buffer, control := make([]byte, maxDatagram), make([]byte, unix.CmsgSpace(16))
+	for {
+		size, _, _, from, err := t.socket.ReadMsgUDPAddrPort(buffer, control)
+		if err != nil {
+			return
+		}
+		stamp := control[unix.CmsgLen(0):]
+		at := time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
+		datagram := slices.Clone(buffer[:size])
+		t.note(datagram, false, t.recorder.At(at))
+		t.link.Down.Carry(from.Addr(), size, func(lost bool) {
+			if lost {
+				return
+			}
+			t.lastHeard.Store(int64(t.recorder.Now()))
+			if isSecure(datagram) {
+				t.gotMedia.Store(true)
+			}
+			_, _ = t.inbox.Write(datagram, nil) // A closed session reads nothing more.
+		})
+	}
+}
+
+// ReadFrom gives pion what crossed the link. A relay offers a session one address.
+func (t *tap) ReadFrom(b []byte) (int, net.Addr, error) {
+	size, _, err := t.inbox.Read(b, nil)
+	return size, t.relay.Load(), err
+}
+
+// WriteTo puts pion's packet on the link.
+func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
+	relay := to.(*net.UDPAddr)
+	t.relay.Store(relay)
+	datagram := slices.Clone(b)
+	if isDTLS(datagram) {
+		t.keys.watch(datagram, true)
+	}
+	t.link.Up.Carry(relay.AddrPort().Addr().Unmap(), len(b), func(lost bool) {
+		var at record.Time
+		if !lost {
+			if _, err := t.socket.WriteToUDP(datagram, relay); err == nil {
+				at = t.recorder.Now()
+			}
+		}
+		t.note(datagram, true, at)
+	})
+	return len(b), nil
+}
+
+// Close ends the session's traffic at once.
+func (t *tap) Close() error { return errors.Join(t.socket.Close(), t.inbox.Close()) }
+
+func (t *tap) note(datagram []byte, ours bool, at record.Time) {
+	if isDTLS(datagram) && !ours {
+		t.keys.watch(datagram, false)
+	}
+	if !isRTP(datagram) {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	packet := t.open(datagram, ours)
+	packet.At, packet.Size, packet.Wire = at, uint16(len(datagram)), maphash.Bytes(hashSeed, datagram)
+	if ours {
+		t.log.Sent = append(t.log.Sent, packet)
+	} else {
+		t.log.Received = append(t.log.Received, packet)
+	}
+}
+
+func (t *tap) open(datagram []byte, ours bool) record.Packet {
+	garbled := record.Packet{Kind: record.Garbled}
+	context := &t.theirs
+	if ours {
+		context = &t.ours
+	}
+	var err error
+	if *context == nil {
+		if *context, err = t.keys.context(ours); err != nil {
+			return garbled
+		}
+	}
+	var buffer [maxDatagram]byte
+	plain, err := (*context).DecryptRTP(buffer[:0], datagram, nil)
+	if err != nil {
+		return garbled
+	}
+	if ours {
+		return t.codecs.describe(plain)
+	}
+	plain, number, ok := removeTransportNumber(plain)
+	if !ok {
+		return garbled
+	}
+	packet := t.codecs.describe(plain)
+	if !t.numbered {
+		t.numbered, t.nextTransport = true, number
+	}
+	if skipped := int16(number - t.nextTransport); skipped >= 0 {
+		packet.Unseen, t.nextTransport = uint16(skipped), number+1
+	}
+	return packet
+}
+
+func (t *tap) edit(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+}
+
+func (t *tap) played(ssrc uint32, kind record.Kind) {
+	t.edit(func() {
+		t.log.Played = append(t.log.Played, record.Play{At: t.recorder.Now(), SSRC: ssrc, Kind: kind})
+	})
+}

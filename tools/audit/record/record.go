@@ -1,0 +1,222 @@
+// Package record holds what the audit saw, with no opinion on it.
+package record
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+// Time counts from the start of the run. Zero means never.
+type Time = time.Duration
+
+// Record is everything that one run observed.
+type Record struct {
+	Began time.Time
+	// Measured runs from when everyone had joined until they began to leave.
+	Measured Span
+	// Regulars stay throughout, with the links and budgets for which resuming is promised.
+	Regulars []Person
+	// Transit is the longest round trip on the real network. When it is zero the
+	// network is private, and what a socket sent has certainly arrived.
+	Transit  time.Duration
+	Sessions []*Session
+	Routes   []Route
+	Refusals []Refusal
+	Replays  []Replay
+	Writes   []Write
+	Reads    []Read
+	Faults   []Fault
+	Scrapes  []Scrape
+	Stalls   []Span
+	Mishaps  []Mishap
+}
+
+// Span is a stretch of time.
+type Span struct{ From, To Time }
+
+// Overlaps reports whether the spans share an instant.
+func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
+
+// Person is a member of a room.
+type Person struct{ Room, Member string }
+
+func (p Person) String() string { return p.Room + "/" + p.Member }
+
+// Session is one PeerConnection to one relay.
+type Session struct {
+	Person
+	Relay    string
+	Opened   Time
+	Sent     []Packet
+	Received []Packet
+	Played   []Play
+}
+
+// Kind tells what a packet carries.
+type Kind uint8
+
+// The kinds of packet.
+const (
+	Audio Kind = iota
+	Video
+	Probe
+	Garbled // It did not decrypt or parse.
+)
+
+// ID names a packet. The timestamp tells one lap of the sequence numbers from the next.
+type ID struct {
+	SSRC, Timestamp uint32
+	Seq             uint16
+}
+
+// Packet is one RTP packet at the relay's end of a link.
+type Packet struct {
+	ID
+	// At is the kernel's time of arrival for a received packet. For a sent one it is
+	// when the system call returned, or zero if the link lost it. So a stall of
+	// the audit can make a resend look younger, but never older.
+	At Time
+	// Content is a hash of the packet without what a hop adds, and Wire of the datagram.
+	Content, Wire uint64
+	Size          uint16
+	// Unseen counts the transport-wide numbers that were skipped before this packet.
+	Unseen         uint16
+	Kind           Kind
+	RTX, StartsKey bool
+}
+
+// Play is an audio packet, or a decodable video frame, reaching the application.
+type Play struct {
+	At   Time
+	SSRC uint32
+	Kind Kind
+}
+
+// Route is a relay's word on who owns a room.
+type Route struct {
+	At          Time
+	Room, Owner string
+	Epoch       int64
+}
+
+// Refusal is a final error given to a client.
+type Refusal struct {
+	Person
+	At   Time
+	Code string
+}
+
+// Replay is a try of a token after its member's removal was acknowledged.
+type Replay struct {
+	Person
+	At       Time
+	URL      string
+	Welcomed bool
+}
+
+// BudgetKey is the Key of a room's budget. Every other key is a member's id.
+const BudgetKey = "(budget)"
+
+// Budget is a room's repair budget.
+type Budget struct {
+	Ratio    float64 `json:"ratio"`
+	Burst    int     `json:"burst_bytes"`
+	MaxAgeMS int     `json:"max_age_ms"`
+}
+
+// Value is a budget, or a member's name. The zero Value is an absent member.
+type Value struct {
+	Name   string
+	Budget Budget
+}
+
+// Write is one change, repeated until it was acknowledged. Writes of one key never overlap.
+type Write struct {
+	Room, Key    string
+	Value        Value
+	Began, Acked Time
+	// Abandoned counts the tries that got no answer.
+	Abandoned int
+}
+
+// Read is an answered read of a room. A room that was not found has no values.
+type Read struct {
+	Span
+	Room, URL string
+	Values    map[string]Value
+}
+
+// Fault lasts from its injection until the cluster is whole again.
+type Fault struct {
+	Span
+	Kind, Moment, Node string
+	// Double says that more than one node was out, so only safety is promised.
+	Double bool
+}
+
+// Scrape is one reading of a relay's counters.
+type Scrape struct {
+	Span
+	Relay            string
+	LateNACKs, InGap float64
+}
+
+// Mishap is a broken promise that needs no analysis, such as a node that exited by itself.
+type Mishap struct {
+	At   Time
+	What string
+}
+
+// Recorder lets many goroutines add to a Record.
+type Recorder struct {
+	mu     sync.Mutex
+	record Record
+}
+
+// NewRecorder starts the run's clock.
+func NewRecorder(transit time.Duration) *Recorder {
+	// Kernel timestamps are wall-clock times, so the monotonic reading is dropped.
+	return &Recorder{record: Record{Began: time.Now().Round(0), Transit: transit}}
+}
+
+// At converts a wall-clock time.
+func (r *Recorder) At(t time.Time) Time { return t.Sub(r.record.Began) }
+
+// Now is the present time of the run.
+func (r *Recorder) Now() Time { return r.At(time.Now()) }
+
+// Edit gives change sole use of the record.
+func (r *Recorder) Edit(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.record)
+}
+
+// Mishap records a broken promise.
+func (r *Recorder) Mishap(format string, args ...any) {
+	r.Edit(func(rec *Record) { rec.Mishaps = append(rec.Mishaps, Mishap{r.Now(), fmt.Sprintf(format, args...)}) })
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(gob.NewEncoder(file).Encode(r), file.Close())
+}
+
+// Load reads a file that Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var r Record
+	return &r, gob.NewDecoder(file).Decode(&r)
+}
