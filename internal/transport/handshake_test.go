@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -112,4 +113,39 @@ func TestClosedHandshakeReportsAnError(t *testing.T) {
 	if got := <-relay.done; got.err == nil || !relay.handshake.Load().Ended() {
 		t.Error("it succeeded or goes on")
 	}
+}
+
+// The DTLS parser is a library's, but a panic in it would end every call on the relay.
+func FuzzHandshake(f *testing.F) {
+	relay, client := newSide(f), newSide(f)
+	f.Add(uint16(0), []byte{})
+	f.Add(uint16(30), []byte{1, 2, 3})
+	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
+		var toRelay atomic.Pointer[Handshake]
+		done := make(chan error, 1)
+		server := StartHandshake(HandshakeConfig{
+			Identity: client.identity, Peer: relay.identity.Fingerprint, Done: func(Keys, error) {},
+			Send: func(datagram []byte) {
+				damaged := bytes.Clone(datagram)
+				copy(damaged[int(at)%len(damaged):], damage)
+				if h := toRelay.Load(); h != nil {
+					h.Receive(damage)
+					h.Receive(damaged)
+				}
+			},
+		})
+		defer server.Close()
+		h := StartHandshake(HandshakeConfig{
+			Identity: relay.identity, Peer: client.identity.Fingerprint, Relay: true,
+			Send: func(datagram []byte) { server.Receive(datagram) },
+			Done: func(_ Keys, err error) { done <- err },
+		})
+		toRelay.Store(h)
+		time.AfterFunc(10*time.Millisecond, h.Close)
+		select {
+		case <-done:
+		case <-time.After(HandshakeTimeout):
+			t.Error("the handshake hangs")
+		}
+	})
 }
