@@ -16,7 +16,7 @@ Figures are from `sim` unless they name the yardstick.
 | Case | Before | Cause | After |
 | --- | --- | --- | --- |
 | 600 on a link half too small | 69% late, 39% dropped, fairness 0.40 | A full queue does not grow, so nobody cut, and each took it for a rival's and grew | Cut again while the queue is stuck, and wait 3 s before calling it a rival: 0.1% late, no drops, 0.97 |
-| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 763 against 1,059 |
+| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 730 against 1,100 |
 | 40 ms of jitter | 2.8% late | Jitter passed for a queue | Slack that follows measured jitter: 0 |
 | Loss jumps from 1% to 15% | 1.7% of the tutor's frames late | The policer test compared fresh losses with a stale calm sample | Both samples fade together: 0.76% |
 | A stalled receiver, under the yardstick | 18 pauses on clean links, 366 in the storm | A stall looks like a slow link until it catches up, and a 40 ms sample follows a few frames' sizes | Undo the cut when the queue clears, scale the usual rate by the stretch, and pause only for a lasting deficit: no pause in either |
@@ -31,12 +31,24 @@ loss of a run. A radio burst hits both alike. `thin` leaves no frame late behind
 
 ## Still missed
 
-- Against the download, 14 to 25% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
+- Against the download, about 19% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
   some of our packets, and a 350 ms round trip leaves no time to repair them. Aiming at 0.4% loss made it worse: 33%
   late, at 370 kbit/s.
-- With round trips from 20 to 300 ms, the farthest subscriber gets about twice the nearest one's rate, since it cuts
-  less often. Jain's index is 0.93 at the median, and fell below 0.9 on one seed of five.
-- When the link falls to a quarter, 0.8 to 3.3% of a 100 s run is late, around a bound of 2%.
+- With round trips from 20 to 300 ms, the farthest subscriber gets about 1.7 times the nearest one's rate. Jain's index is 0.94.
+
+## Sharing a link among publishers that adapt
+
+After a fall to 600 kbit/s, video could stay paused for 9 s: the share sent to the publisher left out the audio, so the
+slowed stream never quite fitted. Subtracting it, and slowing publishers before a backlog builds, took `rfc8867-steps` from
+2.3% late to 0.9%. It also took fairness in `rfc8867-rtt` from 0.93 to 0.58.
+
+| Guess | Jain's index |
+| --- | --- |
+| Near publishers obey sooner, and are cut twice for it | 0.61: wrong, or at least not the cause |
+| Small shares never fill the pacer, so they never counted as tested, and never grew | 0.80 |
+| Large shares raise their estimate from their own bursts | 0.84 |
+| The near cut more often: count every round trip as 250 ms at least | 0.87 |
+| Add 80 kbit/s a second, not 40 | 0.94 |
 
 ## The brief's second failure
 

@@ -7,14 +7,18 @@ const (
 	// its media first slows the publishers, and then loses a stream.
 	shortAfter = 100 * ms
 	pauseAfter = 250 * ms
+	// shortDeficit slows the publishers sooner when the link has plainly shrunk.
+	shortDeficit = 40 * ms
 	// pauseDeficit keeps a passing squeeze, met with a backlog, from pausing anything.
 	pauseDeficit = 150 * ms
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
 	resumeMargin = 1.15
 	// shareMargin is the part of a link that publishers are asked to fill.
-	shareMargin = 0.8
+	shareMargin = 0.84
 	// maxRepairShare caps the loss that is planned for.
 	maxRepairShare = 0.25
+	// recentSpans is how many upkeep intervals show a publisher's new rate.
+	recentSpans = 3
 	// minPause keeps a stream from flickering.
 	minPause = 300 * ms
 )
@@ -38,15 +42,15 @@ func (d *downlink) allocate(now time.Duration) {
 	if d.demand <= usable || d.silence.outage {
 		a.deficit = 0
 	} else {
-		a.short = a.short || d.backlog > shortAfter
 		a.deficit += time.Duration(float64(upkeepInterval) * float64(1-usable/d.demand))
+		a.short = a.short || d.backlog > shortAfter || a.deficit > shortDeficit
 		for a.deficit > pauseDeficit && d.backlog > pauseAfter && d.demand > usable && d.pauseOne(now) {
 			d.measureDemand(now)
 		}
 	}
 	d.resumeOrProbe(now)
 	if a.short {
-		a.short = d.shareOut(usable*shareMargin) || d.nextToResume() != nil
+		a.short = d.shareOut(usable) || d.nextToResume() != nil
 	}
 }
 
@@ -56,7 +60,7 @@ func (d *downlink) resumeOrProbe(now time.Duration) {
 	if next == nil || now-next.waitingSince < minPause {
 		return
 	}
-	needed, usable := (d.demand+next.stream.demand())*resumeMargin, d.usable()
+	needed, usable := (d.demand+next.demand())*resumeMargin, d.usable()
 	if usable >= needed && (!e.congested || e.rival.floor != 0) || d.ledger.reportedAt == 0 {
 		next.setPaused(now, false)
 		d.measureDemand(now)
@@ -74,6 +78,15 @@ func (d *downlink) longestWait(now time.Duration) time.Duration {
 		}
 	}
 	return waited
+}
+
+// demand is the stream's, or sooner what it has fallen to if its publisher is being slowed.
+func (sub *subscription) demand() rate {
+	s := sub.stream
+	if s.video && sub.down.allocator.short && s.meter.rolled >= meterSpans {
+		return min(s.demand(), s.meter.over(recentSpans)*resumeMargin)
+	}
+	return s.demand()
 }
 
 func (sub *subscription) fromTutor() bool { return sub.stream.up.peer.config.Tutor }
@@ -114,7 +127,7 @@ func (sub *subscription) setPaused(now time.Duration, paused bool) {
 
 // shareOut sets what each publisher should send for all to fit, a tutor counting
 // double. It reports whether any share is still below the highest limit.
-func (d *downlink) shareOut(room rate) (short bool) {
+func (d *downlink) shareOut(usable rate) (short bool) {
 	weight := func(sub *subscription) rate {
 		if sub.fromTutor() {
 			return 2
@@ -125,11 +138,13 @@ func (d *downlink) shareOut(room rate) (short bool) {
 	for _, sub := range d.subscriptions {
 		if sub.stream.video {
 			weights += weight(sub)
+		} else {
+			usable -= sub.stream.demand()
 		}
 	}
 	for _, sub := range d.subscriptions {
 		if sub.stream.video {
-			sub.share = room * weight(sub) / weights
+			sub.share = usable * shareMargin * weight(sub) / weights
 			short = short || sub.share < usualVideo*resumeMargin
 		}
 	}

@@ -183,7 +183,7 @@ func (d *downlink) measureDemand(now time.Duration) {
 	d.demand, d.peakDemand = 0, 0
 	for _, sub := range d.subscriptions {
 		if s := sub.stream; !sub.paused {
-			d.demand += s.demand()
+			d.demand += sub.demand()
 			d.peakDemand += max(s.demand(), rateOf(s.recentKeyframe(now), keyframeTime))
 		}
 	}

@@ -23,6 +23,11 @@ const (
 	maxDrain  = 0.2
 	// stuckAfter is how long, beyond a round trip, a lower pace takes to show in the queue.
 	stuckAfter = 120 * ms
+	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
+	// on purpose, and to cut from there would punish the publishers who obey soonest.
+	wantedShare = 0.95
+	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
+	fairRTT = 250 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
 	lossBackoff = 0.85
 
@@ -36,7 +41,7 @@ const (
 	starvedGain   = 1.15
 	starvedGrowth = 0.6
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
-	evenGrowth = 40 * kbps
+	evenGrowth = 80 * kbps
 )
 
 // estimator finds the rate at which a subscriber's link may be sent to. It steers
@@ -102,13 +107,14 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 		return
 	}
 	// A stalled receiver looks like a slow link until it catches up.
-	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 {
+	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 && !e.wanting {
 		e.estimate = max(e.estimate, carried)
 	}
 	if e.delay.queue < busyAbove {
 		e.lastQueue, e.delay.cleared = 0, stretch{}
 	}
-	if tested && e.delay.queue < congestedQueue/2 && e.estimate < demand*maxGain {
+	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
+	if (tested || e.wanting) && e.delay.queue < congestedQueue/2 && e.estimate < demand*maxGain {
 		e.estimate += e.growth(now, demand).times(elapsed.Seconds())
 	}
 }
@@ -117,20 +123,29 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 // shared queue that rate only mirrors the pace, so it is followed down only while
 // the queue grows, or has had time to shrink and has not.
 func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
-	delivered, ok := e.delay.busy.carries(min(demand, e.pace()))
-	queue := e.delay.queue
+	delivered, ok := e.delivered(demand)
+	queue, settled := e.delay.queue, now-e.limitedAt > max(rtt, fairRTT)+stuckAfter
 	growing := queue > e.lastQueue+busyAbove/2
-	stuck := queue > e.lastQueue-busyAbove/2 && now-e.limitedAt > rtt+stuckAfter
-	if !ok || !growing && !stuck && delivered < e.estimate {
-		if now-e.limitedAt > rtt+stuckAfter {
-			e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
+	stuck := settled && queue > e.lastQueue-busyAbove/2
+	switch {
+	case ok && (growing || stuck || delivered > e.estimate):
+		if e.lastQueue = queue; queue > unbearableQueue {
+			e.rival.yield(delivered)
 		}
-		return
+		e.limit(now, max(delivered, e.rival.floor))
+	case settled:
+		e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
 	}
-	if e.lastQueue = queue; queue > unbearableQueue {
-		e.rival.yield(delivered)
+}
+
+// delivered is what the present queue says of the link. For media that was cut down
+// to fit, it never raises the estimate, or a large share of a link would never shrink.
+func (e *estimator) delivered(demand rate) (rate, bool) {
+	if !e.wanting {
+		return e.delay.busy.carries(min(demand, e.pace()))
 	}
-	e.limit(now, max(delivered, e.rival.floor))
+	carried, ok := e.delay.busy.carries(e.pace() * wantedShare)
+	return min(carried, e.estimate), ok
 }
 
 func (e *estimator) growth(now time.Duration, demand rate) rate {

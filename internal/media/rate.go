@@ -35,11 +35,16 @@ func (m *meter) roll() {
 	}
 	m.spans[m.rolled%meterSpans], m.current = int32(m.current), 0
 	m.rolled++
+	m.rate = m.over(min(m.rolled, meterSpans))
+}
+
+// over is the rate in the last so many spans, which must have been rolled.
+func (m *meter) over(spans int) rate {
 	total := 0
-	for _, bytes := range m.spans {
-		total += int(bytes)
+	for i := range spans {
+		total += int(m.spans[(m.rolled-1-i)%meterSpans])
 	}
-	m.rate = rateOf(total, time.Duration(min(m.rolled, meterSpans))*upkeepInterval)
+	return rateOf(total, time.Duration(spans)*upkeepInterval)
 }
 
 // allowance is a bucket that time fills. It may be overdrawn by one take, so

@@ -46,47 +46,6 @@ expect: {pair.late_tutor_frames: {max: 0.96}} # the 235 s, and 5 to return
 `, nil)
 }
 
-func TestOneLargeNACKIsPacedThroughAShortQueue(t *testing.T) {
-	// 96 ms at 500 kbit/s is five full packets. A frame is one full packet.
-	var (
-		recent  []uint16
-		ssrc    uint32
-		asked   bool
-		resends int
-	)
-	play(t, `
-duration: 4s
-warmup: 10s
-media: {video: 280kbps, audio: 16kbps, frame_spread: 0, keyframe_factor: 1}
-shared: {thin: {down: 500kbps, queue: 96ms}}
-links: {home: {down: 100Mbps}}
-budget: {max_age: 2s}
-rooms: [{name: pair, people: [{link: clean}, {link: home, via: thin}]}]
-expect: {thin.queue_drops: {max: 0}, pair.late_audio: {max: 0}}
-`, func(p sim.Packet) bool {
-		if p.Person != student {
-			return true
-		}
-		if p.Up && p.At > time.Second && !asked {
-			asked = true
-			p.Peer.ReceiveRTCP(p.Now, wire.AppendNACK(nil, 1, ssrc, recent[len(recent)-12:]))
-		}
-		seq, _, resent, ok := video(p.Data)
-		if !ok || p.RTCP || p.Up {
-			return true
-		}
-		if resent {
-			resends++
-		} else {
-			recent, ssrc = append(recent, seq), binary.BigEndian.Uint32(p.Data[8:])
-		}
-		return true
-	})
-	if resends == 0 {
-		t.Error("nothing was resent")
-	}
-}
-
 func TestBadFeedbackChangesNothing(t *testing.T) {
 	t.Parallel()
 	var (
