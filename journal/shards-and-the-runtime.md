@@ -1,0 +1,66 @@
+# Shards and Go's runtime
+
+A shard is a loop that is busy for most of each 5 ms. Go's defaults suit that badly in three ways.
+All were found under `capacity.yaml` or the same mix on clean links.
+
+## Ps
+
+The first version slept through Go's scheduler, on the theory that handing back the P was the safe
+choice, and left `GOMAXPROCS` alone. It passed at 75% load. Then it ran on a machine on which 4,500
+streams did not fit 8 cores:
+
+| 8 shards, overloaded, three runs | Handshakes done of 2,460 | Goroutines | Memory |
+| --- | --- | --- | --- |
+| 8 Ps | 1,067–1,270 | 11,000–52,000 | 1.4–1.8 GB |
+| 16 Ps | 2,060–2,471 | 2,300, 41,000, 2,600 | 0.7, 1.5, 0.7 GB |
+
+A full shard never sleeps, so everything else waited for Go's 10 ms preemption, and clients that gave
+up and retried added to the pile. With spare Ps the kernel shares the cores instead. `serve` now adds
+half as many Ps as it has shards, and two at least: the collector's workers take a quarter of all Ps,
+and should fit beside the shards. That fraction was reasoned, not tuned.
+
+## Sleeping
+
+`perf` then showed 6% of a one-core relay in context switches. Go's monitor thread takes the P of a
+thread that is in a system call, and each success resets its back-off, so it woke 1,400 times a second.
+With Ps to spare, a shard can keep its own and sleep in a raw `ppoll`. The preemption signal ends that
+sleep, so it cannot hold up a collection.
+
+| 552 streams on one core, side by side | Streams a core in six runs |
+| --- | --- |
+| Sleep through the scheduler | 561, 585, 576, 597, 610, 643 |
+| **Raw sleep** | 564, 568, 583, 646, 661, 650 |
+| Raw sleep, thread not locked | 570, 591, 586, 670, 631, 642 |
+
+The first three runs were saturated by a noisy host, and say nothing. An idle shard, and an Engine in
+a test, still sleep through the scheduler.
+
+## Memory
+
+With the default headroom 4,500 streams took 1,037 MB, of which 364 were live. The packet path makes
+no garbage, so what the joins left behind was never collected: there was no collection in 25 s. Most
+of the heap is pointer-free history, which costs nothing to mark. A headroom of 25% gave 670–735 MB,
+and a shorter record of sends in the core brought that to 625. Moving history out of Go's heap would
+save perhaps 60 MB more, but would put a system call into the pure core; it was not built.
+
+## A wrong guess about overload
+
+When ticks stretch to 20 ms, a pacer whose burst is 5 ms can send only a quarter of its rate. That
+looked like the cause of the cliff at saturation, so the burst was made to follow the tick's real
+length. With 736 streams on a core that carries about 750, late frames went from 0, 1.8 and 5.3% to
+16, 4.0 and 25%. The pacer had been shedding load. Without it the ticks grew until the socket
+overflowed, and the repairs of that made more load. The cure is not to get there: a relay takes no
+new rooms while its shards are over 85% busy.
+
+## Overload found two broken promises
+
+Both were resends past the age limit, which no run at a healthy load had shown.
+
+- The kernel dropped a packet, and the publisher's resend of it was dated from its own arrival. The
+  shard now tells the core of every packet that the relay itself loses: a full buffer, a pause, an
+  address not yet proved. Thousands of violations a run became none in twelve overloaded runs.
+- The thread was preempted between reading the clock and the end of `sendmmsg`. Widening the core's
+  margin from 4 to 14 ms looked free, but raised late frames at 15% loss from 1.64 to 2.04% in the
+  simulator: the last resend is worth a lot. Instead a resend near its limit gets a system call of
+  its own, which shrinks the window from a batch's 250 µs to a few. It does not close it, so such
+  sends are still counted.
