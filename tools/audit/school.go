@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"strconv"
 	"sync"
@@ -16,11 +17,13 @@ import (
 )
 
 const (
-	ledgers       = 4 // Rooms that only the API uses.
-	ledgerPause   = 40 * time.Millisecond
-	readPause     = 15 * time.Millisecond
-	scrapePause   = 500 * time.Millisecond
-	stallLimit    = 100 * time.Millisecond
+	ledgers     = 4 // Rooms that only the API uses.
+	ledgerPause = 40 * time.Millisecond
+	readPause   = 15 * time.Millisecond
+	scrapePause = 500 * time.Millisecond
+	stallLimit  = 100 * time.Millisecond
+	// hastyTimeout leaves calls behind on a paused or cut node, where they may yet take effect.
+	hastyTimeout  = 300 * time.Millisecond
 	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
 )
 
@@ -70,7 +73,7 @@ func (s *school) open(ctx, wires context.Context, count int) error {
 			s.liveRooms = append(s.liveRooms, room)
 			s.startLesson(ctx, wires, room, lessons[number%len(lessons)])
 		} else {
-			s.startLedger(ctx, room)
+			s.startLedger(ctx, room, []time.Duration{callTimeout, hastyTimeout}[number%2])
 		}
 	}
 	for _, url := range s.api.urls {
@@ -182,7 +185,9 @@ func (s *school) replay(ctx context.Context, who record.Person, url, token strin
 }
 
 // startLedger has three writers change one room at once, so that a lost update shows.
-func (s *school) startLedger(ctx context.Context, room string) {
+func (s *school) startLedger(ctx context.Context, room string, timeout time.Duration) {
+	writer := *s.api
+	writer.client = &http.Client{Transport: s.api.client.Transport, Timeout: timeout}
 	for key, value := range map[string]func(int) record.Value{
 		record.BudgetKey: func(n int) record.Value {
 			return record.Value{Budget: record.Budget{Ratio: 1, Burst: n, MaxAgeMS: 400}}
@@ -198,7 +203,7 @@ func (s *school) startLedger(ctx context.Context, room string) {
 		count := 0
 		s.every(ctx, 3*ledgerPause, func() {
 			count++
-			s.api.write(ctx, room, key, value(count))
+			writer.write(ctx, room, key, value(count))
 			sleep(ctx, rand.N(ledgerPause))
 		})
 	}

@@ -66,11 +66,11 @@ func (t *trial) cause(gap record.Span) (fault record.Fault, from record.Time) {
 		if !f.Overlaps(gap) {
 			continue
 		}
+		if fault.Double || fault.Kind != "" && f.From-from > resumeLimit {
+			break // A later fault excuses nothing that was already late.
+		}
 		if fault = f; f.From > gap.From-drainTime {
 			from = f.From
-		}
-		if f.Double || gap.To-from > resumeLimit {
-			break
 		}
 	}
 	return fault, from
