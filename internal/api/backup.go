@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -65,7 +64,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 		if record.Revision != 0 {
 			return errExists
 		}
-		*record = saved[record.ID].Restored(time.Now())
+		*record = saved[record.ID].Restored(s.Clock.Now())
 		return nil
 	}) {
 		switch {

@@ -73,12 +73,12 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 	var isNew bool
 	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
-			record.Reopen(time.Now())
+			record.Reopen(s.Clock.Now())
 		}
 		if err := change.apply(record); err != nil {
 			return err
 		}
-		touch(record)
+		s.touch(record)
 		if isNew {
 			return s.Cluster.Place(record)
 		}
@@ -160,7 +160,7 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 		return nil, invalid("ttl_seconds", "must be from 1 to %d", most)
 	}
 	ttl := cmp.Or(time.Duration(asked.TTLSeconds)*time.Second, DefaultTokenTTL)
-	expires := time.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
+	expires := s.Clock.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
 	var m room.Member
 	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
 		var ok bool
@@ -169,7 +169,7 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 		}
 		// The room must not expire before its lesson. For a short token, it is
 		// enough to count as a use, which costs no write in a room just made.
-		touch(record)
+		s.touch(record)
 		if ttl > DefaultTokenTTL && expires.After(record.Booked) {
 			record.Booked = expires
 		}
@@ -200,7 +200,7 @@ func (s *server) update(r *http.Request, change store.Change) (room.Room, error)
 		if wasClosed = record.Closed; wasClosed {
 			return nil
 		}
-		touch(record)
+		s.touch(record)
 		return change(record)
 	})
 	if err == nil {
@@ -223,8 +223,8 @@ func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
 }
 
 // touch puts off the room's expiry.
-func touch(record *room.Room) {
-	if now := time.Now().UTC().Truncate(time.Second); now.Sub(record.Used) > usedPrecision {
+func (s *server) touch(record *room.Room) {
+	if now := s.Clock.Now().UTC().Truncate(time.Second); now.Sub(record.Used) > usedPrecision {
 		record.Used = now
 	}
 }

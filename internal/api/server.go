@@ -15,6 +15,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 // maxCalls may be in progress on a node. It holds 2,000 calls a second through an election.
@@ -28,6 +29,7 @@ type Config struct {
 	Store   *store.Store
 	Cluster Cluster
 	Tokens  *token.Keyring
+	Clock   *wallclock.Clock
 	APIKeys []string
 	Log     *slog.Logger
 	// Observe, unless nil, is told of each call. The code of a success is "ok".

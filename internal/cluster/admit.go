@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -65,7 +64,7 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 			r.MoveTo("")
 		}
 		if r.Owner == "" {
-			r.Used = time.Now().UTC()
+			r.Used = c.config.Clock.Now().UTC()
 			if err := c.place(r, declined); err != nil && !c.shelter(r) {
 				return err
 			}
@@ -73,7 +72,7 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 		if r.Owner == c.name {
 			// Used makes this a write even for a client that is listed. That voids
 			// any write in flight that would take the client off the list.
-			r.Used = time.Now().UTC()
+			r.Used = c.config.Clock.Now().UTC()
 			if !slices.Contains(r.Clients, client) {
 				r.Clients = append(r.Clients, client)
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/signal"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 // writeWithin spans an election in the store. What fails is tried again.
@@ -33,6 +34,7 @@ type Config struct {
 	Hub    *signal.Hub
 	Shards func() []shard.Status
 	Keys   *pki.Keys
+	Clock  *wallclock.Clock
 	// Heartbeats and Calls are the peer port's two sockets. Run closes them.
 	Heartbeats *net.UDPConn
 	Calls      net.Listener

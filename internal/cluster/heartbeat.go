@@ -38,6 +38,7 @@ type heartbeat struct {
 	About     []string      `json:"about,omitempty"`
 	Unreached bool          `json:"unreached,omitempty"` // "your clients cannot reach you"
 	Report    *report       `json:"report,omitempty"`
+	Clock     time.Time     `json:"clock,omitzero"` // in a pong
 	Testimony testimony     `json:"testimony,omitzero"`
 }
 
@@ -137,6 +138,7 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			about := slices.DeleteFunc(h.About, func(name string) bool { return name == c.name })
 			pong := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: new(c.report()), Testimony: c.detector.testify(c.now(), about)}
 			c.mu.Unlock()
+			pong.Clock = c.config.Clock.System()
 			c.send(pong, from)
 		}
 	}
@@ -149,6 +151,9 @@ func (c *Cluster) onPong(h heartbeat) {
 	if h.Run != c.origin.UnixNano() || now-h.Sent > stalePong {
 		c.counters["heartbeats_stale"]++
 		return
+	}
+	if !h.Clock.IsZero() {
+		c.config.Clock.Observe(h.From, h.Clock)
 	}
 	c.detector.pong(now, h.From, *h.Report, h.Testimony)
 	if len(h.Testimony.Silent) > 0 {

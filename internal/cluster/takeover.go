@@ -99,7 +99,7 @@ func (c *Cluster) roomsToTake(drainSeen map[string]time.Duration) map[string]cau
 		if causes[r.ID] != "" {
 			continue
 		}
-		if heed(new(r.Clone()), c.config.Hub.Presence(r.ID).Complaining, time.Now()) {
+		if heed(new(r.Clone()), c.config.Hub.Presence(r.ID).Complaining, c.config.Clock.Now()) {
 			causes[r.ID] = complaint
 		} else {
 			c.count("complaints_ignored", 1)
@@ -191,7 +191,7 @@ func (c *Cluster) take(r *room.Room, why cause) bool {
 	holds := why == complaint || c.failure(r.Owner) == why
 	c.mu.Unlock()
 	presence := c.config.Hub.Presence(r.ID)
-	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, time.Now())) {
+	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, c.config.Clock.Now())) {
 		return false
 	}
 	if why == complaint {

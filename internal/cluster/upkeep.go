@@ -99,7 +99,7 @@ func (c *Cluster) tend(r *room.Room, applied uint64) bool {
 	if r.Owner != c.name || r.Epoch != applied {
 		return changed
 	}
-	now := time.Now()
+	now := c.config.Clock.Now()
 	changed = dropDeparted(r, c.config.Hub.Presence(r.ID), now) || changed
 	if len(r.Clients) == 0 && unusedFor(*r, now) > releaseAfter {
 		r.MoveTo("")
@@ -112,7 +112,7 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
 	inParallel(ids, func(id string) {
-		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return expired(r, time.Now(), c.config.RoomExpiry) })
+		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return expired(r, c.config.Clock.Now(), c.config.RoomExpiry) })
 		if err != nil {
 			c.count("writes_failed", 1)
 		}
@@ -124,14 +124,14 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 func (c *Cluster) expireRooms(ctx context.Context) {
 	// A tenth of the expiry is precise enough.
 	every(ctx, min(c.config.RoomExpiry/10, time.Minute), func(ctx context.Context) {
-		if !c.sweeps(ctx) {
+		if !c.sweeps(ctx) || !c.sureOfTime() {
 			return
 		}
 		for after := ""; ; {
 			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
 			var ids []string
 			for _, r := range page.Rooms {
-				if after = r.ID; expired(r, time.Now(), c.config.RoomExpiry) {
+				if after = r.ID; expired(r, c.config.Clock.Now(), c.config.RoomExpiry) {
 					ids = append(ids, r.ID)
 				}
 			}
@@ -141,6 +141,14 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// sureOfTime reports whether a second node, if there is any, confirms the time of day.
+func (c *Cluster) sureOfTime() bool {
+	_, agreeing := c.config.Clock.Vote()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return agreeing >= min(2, len(c.ring.relays))
 }
 
 // sweeps reports whether this is the first relay on the ring that answers.

@@ -19,6 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/signal"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/turn"
+	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 // lastMessagesWithin lets the last routes and errors reach their clients before the process ends.
@@ -29,6 +30,7 @@ type node struct {
 	log     *slog.Logger
 	keys    *pki.Keys
 	metrics *metrics.Metrics
+	clock   *wallclock.Clock
 
 	engine  *shard.Engine
 	turn    *turn.Server // may be nil
@@ -42,12 +44,14 @@ type node struct {
 
 // Run serves until ctx ends, then drains and stops. It returns early with an
 // error if a setting is wrong or a part fails for good.
-func Run(ctx context.Context, settings Settings) error {
+func Run(ctx context.Context, settings Settings) error { return run(ctx, settings, time.Now) }
+
+func run(ctx context.Context, settings Settings, systemClock func() time.Time) error {
 	p, err := newPlan(ctx, settings)
 	if err != nil {
 		return err
 	}
-	n := &node{plan: p, log: newLogger(settings), metrics: metrics.New(), failed: make(chan error, 1)}
+	n := &node{plan: p, log: newLogger(settings), metrics: metrics.New(), clock: wallclock.New(systemClock), failed: make(chan error, 1)}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
 			cleanup()
@@ -104,7 +108,7 @@ func (n *node) start() (err error) {
 		return err
 	}
 	n.hub = signal.NewHub(signal.Config{
-		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, ICEServers: n.iceServers,
+		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers,
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
 	})
 	n.startCluster(sockets)
@@ -151,7 +155,7 @@ func (n *node) startCluster(sockets *sockets) {
 			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
 			PeerAddr: n.advertised(n.PeerAdvertise, sockets.calls),
 		},
-		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys,
+		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys, Clock: n.clock,
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -84,11 +84,12 @@ type site struct {
 	keys  *pki.Keys
 	store string
 	http  *http.Client
+	clock func() time.Time // of the next node
 }
 
 func newSite(t *testing.T) *site {
 	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys"), "127.0.0.1"))
-	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient}
+	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient, clock: time.Now}
 }
 
 func (s *site) start(name string, args ...string) *local {
@@ -101,9 +102,10 @@ func (s *site) start(name string, args ...string) *local {
 	n := &local{url: settings.URL, done: make(chan struct{})}
 	n.api = &api.Client{URL: n.url, Key: s.keys.APIKeys[0], HTTP: s.http}
 	n.stop = sync.OnceFunc(func() { cancel(); <-n.done })
+	clock := s.clock
 	go func() {
 		defer close(n.done)
-		n.err = Run(ctx, settings)
+		n.err = run(ctx, settings, clock)
 	}()
 	s.t.Cleanup(n.stop)
 	eventually(s.t, name+" is not ready", func(context.Context) error {

@@ -65,7 +65,7 @@ func (h *Hub) Handler(directory Directory) http.Handler {
 
 // admit starts the session, or says why not.
 func (h *Hub) admit(s *session, signed string) *protocol.Error {
-	claims, err := h.config.Tokens.Verify(signed, time.Now())
+	claims, err := h.config.Tokens.Verify(signed, h.config.Clock.Now())
 	if err != nil {
 		return protocol.NewError(protocol.CodeBadToken, err.Error())
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 // Config is what a Hub needs.
@@ -22,6 +23,7 @@ type Config struct {
 	Relay  string // this node's name
 	Engine *shard.Engine
 	Tokens *token.Keyring
+	Clock  *wallclock.Clock
 	// ICEServers, unless nil, returns the TURN servers for one member.
 	ICEServers func(user string) []protocol.ICEServer
 	// ObserveLink takes each periodic sample of a link.

@@ -51,10 +51,11 @@ func (l *lesson) forgetRemovedMembers() {
 }
 
 func (l *lesson) renewToken(s *session) {
-	if !s.active || time.Until(s.claims.Expires) > renewBefore {
+	clock := l.hub.config.Clock
+	if !s.active || s.claims.Expires.Sub(clock.Now()) > renewBefore {
 		return
 	}
-	s.claims.Expires = time.Now().Add(renewFor)
+	s.claims.Expires = clock.Now().Add(renewFor)
 	signed, err := l.hub.config.Tokens.Sign(s.claims)
 	if err != nil {
 		l.hub.config.Log.Error("cannot renew a token", "error", err)

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+)
+
+func TestOneWrongClockLosesNoRoomAndRefusesNoToken(t *testing.T) {
+	t.Parallel()
+	const month = 30 * 24 * time.Hour
+	s := newSite(t)
+	var nodes []*local
+	var leads [3]atomic.Int64
+	for i, name := range []string{"first", "second", "third"} {
+		s.clock = func() time.Time { return time.Now().Add(time.Duration(leads[i].Load())) }
+		nodes = append(nodes, s.start(name))
+	}
+	for _, n := range nodes {
+		eventually(t, "hear the others", func(ctx context.Context) error {
+			relays, err := n.api.Relays(ctx)
+			if err == nil && (len(relays) < 3 || !relays[0].Alive || !relays[1].Alive || !relays[2].Alive) {
+				return errors.New("not yet")
+			}
+			return err
+		})
+	}
+
+	for _, lead := range []time.Duration{month, -month} {
+		leads[0].Store(int64(lead))
+		id := "room" + lead.String()
+		tokens := makeRoom(t, nodes[0].api, id, "ann")
+		made := awaitRoom(t, nodes[0].api, id, "be placed", func(r api.Room) bool { return r.Owner != "" })
+		// Expiry goes by this stamp, and by the same clock at the node that sweeps.
+		if off := time.Since(made.Created).Abs(); off > time.Hour {
+			t.Errorf("the room was stamped %v off", off)
+		}
+		for _, signed := range []string{tokens["ann"], makeRoom(t, nodes[1].api, id, "ann")["ann"]} {
+			for _, n := range nodes {
+				dial(t, n.url, joinAs(signed)).expect("route")
+			}
+		}
+	}
+}

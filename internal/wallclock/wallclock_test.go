@@ -1,0 +1,37 @@
+package wallclock
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOneWrongClockIsOutvoted(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		own      time.Duration
+		peers    []time.Duration
+		want     time.Duration
+		agreeing int
+	}{
+		"alone":            {week, nil, week, 1},
+		"nearly right":     {time.Second, []time.Duration{0, 0}, time.Second, 3},
+		"ahead":            {week, []time.Duration{0, 0}, 0, 2},
+		"behind":           {-week, []time.Duration{0, 0, 0}, 0, 3},
+		"a peer is wrong":  {0, []time.Duration{week, 0}, 0, 2},
+		"one against one":  {week, []time.Duration{0}, week, 1},
+		"two wrong in all": {week, []time.Duration{-week, 0, 0, 0}, 0, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			clock := New(func() time.Time { return time.Now().Add(c.own) })
+			for i, lead := range c.peers {
+				clock.Observe(fmt.Sprint(i), time.Now().Add(lead))
+			}
+			time.Sleep(time.Minute)
+			if now, agreeing := clock.Vote(); time.Until(now) != c.want || agreeing != c.agreeing {
+				t.Errorf("%s: %v ahead, with %d agreeing", name, time.Until(now), agreeing)
+			}
+		})
+	}
+}
