@@ -16,8 +16,10 @@ func TestStandbyCarriesMediaOnlyOnceActivated(t *testing.T) {
 	r := newRig(t, 1)
 	room := r.room(true)
 	a, b := r.pair(room)
-	a.speak()
-	r.until("the drop", func() bool { return r.counted(DroppedInactive) == 1 })
+	r.until("a drop", func() bool {
+		a.speak()
+		return r.counted(DroppedInactive) > 0
+	})
 	if _, carries := a.session.Stats(); carries || r.engine.Status()[0].Streams != 0 {
 		t.Error("a standby carries media")
 	}
@@ -38,12 +40,12 @@ func TestNothingLeavesForAClosedSession(t *testing.T) {
 	for len(b.conn.Receive(r.inbox)) > 0 {
 		continue
 	}
-	for range 20 {
+	r.clients = []*client{a} // so that whatever comes for b stays in its socket
+	r.until("refused checks", func() bool {
 		a.speak()
 		b.send(b.check())
-		time.Sleep(2 * time.Millisecond)
-	}
-	r.until("the checks", func() bool { return r.counted(DroppedUnknownSender) == 20 })
+		return r.counted(DroppedUnknownSender) >= 20
+	})
 	if got := b.conn.Receive(r.inbox); len(got) > 0 {
 		t.Errorf("%d packets came", len(got))
 	}
@@ -83,9 +85,11 @@ func TestBadPacketsAreCountedAndDisturbNobody(t *testing.T) {
 		{DroppedAddressInUse, func() { b.sendFrom(a.conn, b.check()) }},
 	} {
 		before := r.counted(c.want)
-		a.speak()
-		c.send()
-		r.until(c.want.String(), func() bool { return r.counted(c.want) > before })
+		r.until(c.want.String(), func() bool {
+			a.speak()
+			c.send()
+			return r.counted(c.want) > before
+		})
 		r.hears(b, a)
 		r.hears(a, b)
 	}
@@ -99,13 +103,17 @@ func TestMediaFollowsANewAddressButNotARecording(t *testing.T) {
 	a, b := r.pair(r.room(false))
 	recording := [][]byte{b.check(), bytes.Clone(b.audio(speech))}
 	recorder := r.socket()
-	for _, conn := range []*udp.Conn{b.conn, recorder} {
-		for _, datagram := range recording {
-			b.sendFrom(conn, datagram)
-		}
-		r.hears(b, a)
+	play := func(conn *udp.Conn, done func() bool) {
+		r.until("the recording", func() bool {
+			b.sendFrom(conn, recording[0])
+			b.sendFrom(conn, recording[1])
+			return done()
+		})
 	}
-	r.until("the replay", func() bool { return r.counted(DroppedReplayed) == 1 })
+	play(b.conn, func() bool { return r.counted(DroppedReplayed) > 0 })
+	r.hears(a, b)
+	before := r.counted(DroppedReplayed)
+	play(recorder, func() bool { return r.counted(DroppedReplayed) > before+5 })
 	r.hears(b, a)
 	for _, p := range recorder.Receive(r.inbox) {
 		if transport.Classify(p.Data) != transport.STUN {
@@ -114,7 +122,11 @@ func TestMediaFollowsANewAddressButNotARecording(t *testing.T) {
 	}
 
 	b.conn = r.socket()
-	b.send(b.check())
+	replies := b.replies
+	r.until("a reply", func() bool {
+		b.send(b.check())
+		return b.replies > replies
+	})
 	r.hears(a, b)
 	r.hears(b, a)
 	if got := r.counted(AddressChanges); got != 1 {

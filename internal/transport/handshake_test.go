@@ -122,7 +122,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add(uint16(30), []byte{1, 2, 3})
 	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
 		var toRelay atomic.Pointer[Handshake]
-		done := make(chan error, 1)
+		done := make(chan struct{})
 		server := StartHandshake(HandshakeConfig{
 			Identity: client.identity, Peer: relay.identity.Fingerprint, Done: func(Keys, error) {},
 			Send: func(datagram []byte) {
@@ -138,7 +138,7 @@ func FuzzHandshake(f *testing.F) {
 		h := StartHandshake(HandshakeConfig{
 			Identity: relay.identity, Peer: client.identity.Fingerprint, Relay: true,
 			Send: func(datagram []byte) { server.Receive(datagram) },
-			Done: func(_ Keys, err error) { done <- err },
+			Done: func(Keys, error) { close(done) },
 		})
 		toRelay.Store(h)
 		time.AfterFunc(10*time.Millisecond, h.Close)
