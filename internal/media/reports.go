@@ -73,7 +73,7 @@ func (p *Peer) sendReports(now time.Duration) {
 			blocks = append(blocks, s.report(now))
 		}
 	}
-	packet := wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks)
+	packet := wire.AppendRelayName(wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks))
 	if p.up.video != nil {
 		packet = wire.AppendREMB(packet, wire.RelaySSRC, p.up.video.ssrc, int64(limit))
 	}

@@ -102,6 +102,13 @@ func AppendReceiverReport(dst []byte, sender uint32, blocks []Reception) []byte 
 	return endRTCP(dst, start)
 }
 
+// AppendRelayName appends the CNAME that a regular compound must have (RFC 3550, 6.1).
+// Publishers' CNAMEs are in the offers.
+func AppendRelayName(dst []byte) []byte {
+	const item = "\x01\x05relay\x00" // type, length and name, ended at a word's boundary
+	return endRTCP(append(beginRTCP(dst, typeSourceDescription, 1, RelaySSRC), item...), len(dst))
+}
+
 // ReferenceTime reads the RRTR block of an extended report.
 func (p RTCP) ReferenceTime() (ntp uint64, ok bool) {
 	if b := p.block(blockReferenceTime); len(b) >= 8 {

@@ -20,6 +20,7 @@ const (
 const (
 	typeSenderReport      = 200
 	typeReceiverReport    = 201
+	typeSourceDescription = 202
 	typeTransportFeedback = 205
 	typePayloadFeedback   = 206
 	typeExtendedReport    = 207
