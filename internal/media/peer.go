@@ -81,6 +81,9 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 // ID is the PeerConfig's.
 func (p *Peer) ID() string { return p.config.ID }
 
+// SetTutor changes the PeerConfig's.
+func (p *Peer) SetTutor(tutor bool) { p.config.Tutor = tutor }
+
 // Leave ends the peer's streams and subscriptions. Later calls on it do nothing.
 func (p *Peer) Leave() {
 	if p.room == nil {

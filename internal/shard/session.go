@@ -66,6 +66,15 @@ func (s *Session) Stats() (stats media.PeerStats, ok bool) {
 	return stats, ok
 }
 
+// SetTutor changes the SessionConfig's before it returns.
+func (s *Session) SetTutor(tutor bool) {
+	s.shard.call(func() {
+		if s.config.Tutor = tutor; s.peer != nil {
+			s.peer.SetTutor(tutor)
+		}
+	})
+}
+
 // Silence is the time since the client's last authenticated packet, or since the
 // session was opened. It never waits for the shard.
 func (s *Session) Silence() time.Duration {

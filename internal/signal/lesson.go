@@ -82,8 +82,10 @@ func (l *lesson) apply(record room.Room, route protocol.Route) {
 	l.record, l.route = record, route
 
 	for _, s := range slices.Clone(l.sessions) {
-		if _, refusal := Membership(record, s.claims); refusal != nil {
+		if member, refusal := Membership(record, s.claims); refusal != nil {
 			l.end(s, refusal)
+		} else if was, _ := old.Member(member.ID); was.Role != member.Role {
+			s.media.SetTutor(member.Role == room.Tutor)
 		}
 	}
 	if route.Owner.ID != "" && !sameRelays(route, oldRoute) {
