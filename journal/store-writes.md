@@ -1,0 +1,35 @@
+# Writes that take effect once
+
+**Problem.** A paused member never answers, so a call must be sent to another before the first has failed. Then
+the copy that is answered need not be the one that won. In early trials a timed-out put overwrote a newer value
+4 times in 20, so every write is a compare-and-swap. But a failed comparison does not say whether the caller's
+own first copy caused it.
+
+**Recognising your own value** was the plan. It is wrong if another write lands in between: add a pupil, someone
+removes them, the second copy fails, the caller sees no pupil and adds them again. One call has then had two
+effects, and undone an acknowledged removal. We reasoned this out and did not build it; the test
+`TestAWriteWhoseAnswerIsLostIsNotMadeAgainOverALaterOne` plays it.
+
+**Receipts (kept).** Each transaction also puts a random key, and its other copies read that key when they fail.
+Receipts are named by revision and swept with the history, so no clock is involved. They cost one more key for each write.
+
+**What we got wrong.** We believed that once a comparison has failed, it fails for good. That holds for "still at
+revision 7", but not for "does not exist". A creation could fail because someone else had made the room, while its
+other copy sat in a cut connection. The room was deleted, the cut healed, and the copy made the room again, with its
+old members. Eight minutes of faults on one machine never showed it. Five minutes on three machines showed it in 1 room
+of 461, and a run with partitions alone in 1 of 301. In that history a write acknowledged over a second before
+reappeared just after a deletion. Now a failed creation leaves a mark too (9a32027).
+
+**Pending is a 503.** A 202 is the textbook answer, but most HTTP clients treat any 2xx as done, and here that would
+mean believing that a child has been removed from a lesson when they have not.
+
+**Deleting takes two steps.** If the record went at once, a repeat after `pending` would find nothing and answer 204
+while a relay still carried the lesson. So the room is first closed, and removed once its relays have applied that.
+
+**Backups are lists of rooms,** not etcd snapshots. That works with an external etcd and on a running cluster,
+and restores without touching rooms that exist. A restore voids earlier tokens, because removals after the backup
+are unknown, and sets the epoch from the clock in milliseconds: a fixed jump would repeat epochs if the same
+backup were restored twice. Recovery from a lost quorum reuses it (`backup --from-disk`), so there is no second mechanism.
+
+**Found by using it.** `members remove ROOM ..` deleted the room: the path was cleaned and redirected, and the client
+followed. And a 30-day token could outlive its room, which expires after a week unused.

@@ -1,0 +1,73 @@
+# The store: etcd, and a guard that trusts no disk
+
+## Why etcd
+
+Rooms need compare-and-swap, watches and a quorum, inside one binary or run separately. Before any
+product code, embedded etcd 3.7.4 was measured with three processes on six cores:
+
+| | |
+| --- | --- |
+| Compare-and-swap, 64 writers | 12,000 to 14,200 a second, p99 13 ms |
+| Moving 750 keys | 15 ms in six transactions; 870 ms one by one |
+| 40 watchers, each on its own prefix; all on everything | 10,000; 4,400 writes a second |
+| Writes resume after the leader is paused, 50/500 ms timers | 0.72 s hedged; never, without deadlines |
+| A lease shows a death after | 1.0 to 1.5 s, and 2.1 to 2.8 s if the leader died too |
+| The binary grows by | 23 MB |
+
+hashicorp/raft would have left us writing watches, transactions and a client protocol, with no external
+option. NATS JetStream has 4 to 9 s election timeouts and syncs every two minutes by default. Neither was run.
+The figures set the layout: each room's record is copied under its relays' own prefixes in the same
+transaction, so a relay's watch does not grow with the cluster. That triples the bytes. Leases are not used.
+
+## The problem
+
+Raft assumes that a member remembers what it acknowledged. With one member back on an old disk and another
+lagging, plain etcd lost acknowledged keys in 10 trials of 10. Under a live leader it panics instead
+(`tocommit is out of range`). Nothing on a disk says that it is old.
+
+## Options
+
+**Remove the member, add it as a learner, promote it.** This is etcd's own way, and was measured first: 24 of 24
+rejoins kept everything, 16 in under 0.9 s and the worst in 6.9 s. It was not built into the product, for three reasons.
+Every restart changes the membership, so a second crash in the middle leaves a configuration of two that
+the guard would have to repair. etcd refuses the change until the survivors have been connected for 5 s. And
+a learner needed dummy writes in order not to spin.
+
+**Hold back votes until caught up.** This is the least work at run time, but etcd has no hook on raft messages.
+
+**Take the state before etcd starts (kept).** The member keeps its ID. It copies a peer's database and log,
+writes its own ID and a vote for itself into the log's header, and starts as if that had been its disk. It
+follows the idea of Viewstamped Replication's recovery.
+
+- With a quorum running, the donor first commits a write. The asker is not running, so that write follows every entry
+  that it once acknowledged, and no election that it once voted in can still be won.
+- Without one, enough members must be present for every old quorum to overlap them twice: 3 of 3, or 4 of 5. The
+  most complete log wins, in a new term. A test tries every quorum, bad disk and set of members present.
+- The new state is built aside and renamed into place, so a crash during it leaves nothing to undo.
+
+It costs a full copy at every restart, even of a good disk, and some knowledge of etcd's files (`member/disk.go`),
+which an etcd upgrade must recheck. The guard has to answer before etcd runs, so the member owns its port and does
+not use etcd's `embed` package. That also left one port where etcd has two.
+
+| Store | From start to ready |
+| --- | --- |
+| A few hundred rooms, on separate machines after power loss, 77 starts | 0.4 to 2.9 s, median 1.4 s, with the wait for the others |
+| 300,000 rooms and six minutes of peak writes (2.7 GB), from an empty disk | 50 s: 17 to copy, the rest in etcd's own start |
+
+We chose safety over availability in one case. With one of three down, a second that restarts waits for the first,
+though its disk is probably good: the two present could be the bad disk and the laggard. There is no override flag.
+A blank stand-in for the lost machine ends the wait, and is safe, since it is then the one bad disk.
+
+## Evidence
+
+`internal/lab/control` checks histories of HTTP calls with porcupine, and removes pupils in mid-call.
+
+| Run | Faults | Calls | Removals | Result |
+| --- | --- | --- | --- | --- |
+| 3 processes, 4 minutes | 128 | 67,958 | 331 | linearizable |
+| 5 processes, 4 minutes | 128 | 61,537 | 369 | linearizable |
+| The guard taken out, 3 runs | under 8 each | | | all failed: lost rooms once, etcd's panic twice |
+| 3 machines, real power loss and partitions | 44 | 82,748 | 415 | **one room not linearizable**: see [store-writes.md](store-writes.md) |
+| The same after the fix: 11 power losses of one node, 11 of all, 26 partitions | 48 | 237,401 | 1,428 | linearizable |
+
+The runs on separate machines came before the changes to hedging and to the election timers.
