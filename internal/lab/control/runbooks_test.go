@@ -25,11 +25,15 @@ type shell struct {
 	*target
 }
 
-func startShell(t *testing.T, nodes int) shell {
+func needsOwnCluster(t *testing.T) {
 	if *remoteURLs != "" {
 		t.Skip("needs a cluster of its own")
 	}
 	t.Parallel()
+}
+
+func startShell(t *testing.T, nodes int) shell {
+	needsOwnCluster(t)
 	return shell{t, startTarget(t, nodes)}
 }
 

@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"os/exec"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func freeAddress(t *testing.T) string {
+	address, release, err := harness.ReservePort()
+	must(t, err)
+	t.Cleanup(release)
+	return address.String()
+}
+
+func TestALessonOverTLSFailsOverOnAnExternalEtcd(t *testing.T) {
+	needsOwnCluster(t)
+	etcd := freeAddress(t)
+	keys := storetest.External(t, etcd)
+	nodes := map[string]*exec.Cmd{}
+	var urls []string
+	for _, name := range []string{"a", "b"} {
+		url := "https://" + freeAddress(t)
+		node := exec.CommandContext(t.Context(), harnesstest.Binary(t), "serve", "--name", name, "--url", url,
+			"--keys", keys.Dir, "--peer-listen", freeAddress(t), "--media-port", "0", "--shards", "1",
+			"--store-endpoints", etcd, "--store-ca", keys.Path(pki.CAFile),
+			"--store-cert", keys.Path(pki.NodeCertFile), "--store-key", keys.Path(pki.NodeKeyFile))
+		node.Stderr = t.Output()
+		must(t, node.Start())
+		t.Cleanup(func() { _ = node.Wait() })
+		nodes[name], urls = node, append(urls, url)
+	}
+	target := newTarget(t, urls, keys, nil)
+	lesson, err := startCall(t.Context(), target, "lesson")
+	defer lesson.end()
+	must(t, err)
+
+	var owner string
+	awaitRoom := func(test func(api.Room) bool) {
+		t.Helper()
+		must(t, target.insist(t.Context(), func(ctx context.Context, node *api.Client) error {
+			r, err := node.Room(ctx, "lesson")
+			if err == nil && !test(r) {
+				err = &api.Error{Code: api.CodePending, Message: "the owner is " + r.Owner}
+			}
+			return err
+		}))
+	}
+	awaitRoom(func(r api.Room) bool { owner = r.Owner; return r.Standby != "" })
+	must(t, nodes[owner].Process.Kill())
+	awaitRoom(func(r api.Room) bool { return r.Owner != owner })
+	must(t, lesson.awaitAudio(t.Context()))
+	must(t, lesson.removePupil(t.Context()))
+}
