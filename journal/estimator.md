@@ -15,8 +15,8 @@ Figures are from `sim` unless they name the yardstick.
 
 | Case | Before | Cause | After |
 | --- | --- | --- | --- |
-| 600 on a link half too small | 69% late, 39% dropped, fairness 0.40 | A full queue does not grow, so nobody cut, and each took it for a rival's and grew | Cut again while the queue is stuck, and wait 3 s before calling it a rival: 0.1% late, no drops, 0.97 |
-| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 730 against 1,100 |
+| 600 on a link half too small | 69% late, 39% dropped, fairness 0.40 | A full queue does not grow, so nobody cut, and each took it for a rival's and grew | Cut again while the queue is stuck, and wait longer before calling it a rival: 0.1% late, no drops, 0.97 |
+| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 680 against 1,150 |
 | 40 ms of jitter | 2.8% late | Jitter passed for a queue | Slack that follows measured jitter: 0 |
 | Loss jumps from 1% to 15% | 1.7% of the tutor's frames late | The policer test compared fresh losses with a stale calm sample | Both samples fade together: 0.76% |
 | A stalled receiver, under the yardstick | 18 pauses on clean links, 366 in the storm | A stall looks like a slow link until it catches up, and a 40 ms sample follows a few frames' sizes | Undo the cut when the queue clears, scale the usual rate by the stretch, and pause only for a lasting deficit: no pause in either |
@@ -31,10 +31,10 @@ loss of a run. A radio burst hits both alike. `thin` leaves no frame late behind
 
 ## Still missed
 
-- Against the download, about 19% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
+- Against the download, about 24% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
   some of our packets, and a 350 ms round trip leaves no time to repair them. Aiming at 0.4% loss made it worse: 33%
   late, at 370 kbit/s.
-- With round trips from 20 to 300 ms, the farthest subscriber gets about 1.7 times the nearest one's rate. Jain's index is 0.94.
+- With round trips from 20 to 300 ms, the farthest subscriber gets about 1.5 times the nearest one's rate. Jain's index is 0.96.
 
 ## Sharing a link among publishers that adapt
 
@@ -49,6 +49,21 @@ slowed stream never quite fitted. Subtracting it, and slowing publishers before 
 | Large shares raise their estimate from their own bursts | 0.84 |
 | The near cut more often: count every round trip as 250 ms at least | 0.87 |
 | Add 80 kbit/s a second, not 40 | 0.94 |
+
+That broke `crowd`: 10% late, and fairness 0.69. Seven variants of it then showed that it had passed by luck. Whoever joins
+behind a full queue takes the queue for the link's own delay, and keeps the full rate, while the early ones yield, take it for a
+rival's, and return at their floor.
+
+| Change | Late frames: link 0.3 of the need, a 300 ms buffer, joins over 8 s |
+| --- | --- |
+| None | 68 to 72%, 0 to 20%, 8 to 32% |
+| Young connections that see scattered loss dip together | 0, 20%, 18% |
+| That, and cutting a stuck queue by 30%, or waiting 5 s before calling it a rival's | 0, 0, 0 |
+
+We took the dip, 25% and 4.5 s. The dip costs a link with 15% of independent loss 0.2% of late frames in a 40 s run.
+
+Fairness in `crowd` was then 0.84, because those at the full rate rode out each short queue. Slowing them when queues recur gave
+0.87. Not regrowing fast until the publisher has obeyed gave 0.91, and 0.92 to 0.98 in the variants.
 
 ## The brief's second failure
 

@@ -9,6 +9,10 @@ const (
 	pauseAfter = 250 * ms
 	// shortDeficit slows the publishers sooner when the link has plainly shrunk.
 	shortDeficit = 40 * ms
+	// Queues that recur within recurringWithin, at under crowdedGain times the media rate,
+	// are a crowd's. Whoever still has the full rate must slow down too, or keep it at the others' cost.
+	recurringWithin = 8 * time.Second
+	crowdedGain     = 1.1
 	// pauseDeficit keeps a passing squeeze, met with a backlog, from pausing anything.
 	pauseDeficit = 150 * ms
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
@@ -29,6 +33,13 @@ type allocator struct {
 	short bool
 	// deficit is the media that has not fitted since the link was last large enough.
 	deficit time.Duration
+	// recurring says that the last congestion came soon after the one before.
+	recurring   bool
+	congestedAt time.Duration
+}
+
+func (a *allocator) onCongestion(now time.Duration) {
+	a.recurring, a.congestedAt = a.congestedAt != 0 && now-a.congestedAt < recurringWithin, now
 }
 
 // usable is the part of the estimate that repair leaves for media.
@@ -47,6 +58,9 @@ func (d *downlink) allocate(now time.Duration) {
 		for a.deficit > pauseDeficit && d.backlog > pauseAfter && d.demand > usable && d.pauseOne(now) {
 			d.measureDemand(now)
 		}
+	}
+	if e := &d.estimator; e.congested && a.recurring && e.estimate < d.demand*crowdedGain {
+		a.short = true
 	}
 	d.resumeOrProbe(now)
 	if a.short {

@@ -92,6 +92,8 @@ func (d *downlink) pace(now time.Duration) rate {
 	switch {
 	case d.prober.sending(now):
 		return d.prober.target
+	case now < d.estimator.dip.until:
+		return min(pace, d.demand.times(dipGain))
 	case d.ledger.reportedAt == 0:
 		return min(pace, max(d.peakDemand*unreportedGain, leastCarefulPace))
 	case d.silence.gentle():
@@ -148,6 +150,7 @@ func (d *downlink) afterReport(now time.Duration) {
 	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.peakDemand)
 	if d.estimator.congested && !wasCongested {
 		d.core.count(Congestions)
+		d.allocator.onCongestion(now)
 	}
 	d.pacer.limited = false
 	d.concludeProbe(now)

@@ -16,7 +16,7 @@ const (
 	// worstChance is the most loss that a link in service has by chance.
 	worstChance = 0.15
 	// leastOverload is a sender too small to be the cause of heavy loss. A queue can still slow it.
-	leastOverload = 500 * kbps
+	leastOverload = 300 * kbps
 	// deliveredMemory is the time over which the delivered rate fades by half.
 	deliveredMemory = 300 * ms
 )
@@ -82,7 +82,7 @@ func (m *dropMeter) add(s *send, arrived, follows, queued bool) {
 // limit reports whether the pace is what loses packets, and the rate to back off
 // from. The evidence then starts afresh.
 func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool) {
-	overloaded := m.overloaded()
+	overloaded := m.exceeds(worstChance, dropSigmas)
 	if !overloaded && !m.stressLoses() {
 		return 0, false
 	}
@@ -93,10 +93,11 @@ func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool
 	return pace, true
 }
 
-// overloaded is for a queue that was already full when the call began, and so looks like none.
-func (m *dropMeter) overloaded() bool {
+// exceeds reports whether runs of loss start more often than this, by so many standard deviations.
+func (m *dropMeter) exceeds(share, sigmas float64) bool {
+	const leastPackets = 20
 	all := m.overall
-	return all.all >= 20 && all.share() > worstChance+dropSigmas*math.Sqrt(worstChance*(1-worstChance)/all.all)
+	return all.all >= leastPackets && all.share() > share+sigmas*math.Sqrt(share*(1-share)/all.all)
 }
 
 func (m *dropMeter) stressLoses() bool {

@@ -26,6 +26,9 @@ const (
 	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
 	// on purpose, and to cut from there would punish the publishers who obey soonest.
 	wantedShare = 0.95
+	// stuckBackoff is the further cut if it does not: soon enough for a crowd to drain
+	// its queue before any of them takes it for a rival's.
+	stuckBackoff = 0.75
 	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
 	fairRTT = 250 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
@@ -40,6 +43,8 @@ const (
 	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
 	starvedGain   = 1.15
 	starvedGrowth = 0.6
+	// obeyedAfter is how long a publisher that was asked to slow down takes to show it.
+	obeyedAfter = 1000 * ms
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 80 * kbps
 )
@@ -51,6 +56,7 @@ type estimator struct {
 	delay    delayMeter
 	drops    dropMeter
 	rival    rival
+	dip      dip
 
 	congested bool
 	wanting   bool          // the media has been cut down to fit
@@ -98,6 +104,7 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	e.updatedAt = now
 	e.rival.observe(now, e.delay.queue, e.estimate)
 	e.estimate = max(e.estimate, e.rival.floor)
+	e.dip.observe(now, e.drops.exceeds(scatteredLoss, dropSigmas/2))
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
@@ -132,6 +139,9 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 		if e.lastQueue = queue; queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
+		if stuck && !growing {
+			delivered = delivered.times(stuckBackoff)
+		}
 		e.limit(now, max(delivered, e.rival.floor))
 	case settled:
 		e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
@@ -144,7 +154,7 @@ func (e *estimator) delivered(demand rate) (rate, bool) {
 	if !e.wanting {
 		return e.delay.busy.carries(min(demand, e.pace()))
 	}
-	carried, ok := e.delay.busy.carries(e.pace() * wantedShare)
+	carried, ok := e.delay.busy.carries(min(e.pace()*wantedShare, demand/shareMargin))
 	return min(carried, e.estimate), ok
 }
 
@@ -153,7 +163,7 @@ func (e *estimator) growth(now time.Duration, demand rate) rate {
 	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
 		return e.estimate.times(idleGrowth)
 	}
-	if e.estimate < demand*starvedGain {
+	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter) {
 		return e.estimate * starvedGrowth
 	}
 	ripe := min(1, float64(since)/float64(growthRamp))

@@ -5,7 +5,7 @@ import "time"
 const (
 	// rivalAfter is how long a queue may outlast this sender's backing off before it
 	// counts as a rival's. Senders like this one have all backed off by then.
-	rivalAfter = 3000 * ms
+	rivalAfter = 4500 * ms
 	// rivalShare is the most of its earlier estimate that the sender then keeps.
 	// Publishers are asked to fill less than all of it, which makes about half.
 	rivalShare = 0.55
@@ -30,11 +30,12 @@ type rival struct {
 	before   rate          // the estimate when the trouble began
 	since    time.Duration // start of the present queue, or zero
 	queuedAt time.Duration // the last sight of a queue
+	seenAt   time.Duration // the last sight of one that lasted
 }
 
 func (r *rival) observe(now, queue time.Duration, estimate rate) {
 	calm := now - r.queuedAt
-	if calm > rivalMemory {
+	if now-r.seenAt > rivalMemory {
 		r.floor = 0
 	}
 	if queue <= congestedQueue {
@@ -47,8 +48,11 @@ func (r *rival) observe(now, queue time.Duration, estimate rate) {
 	if r.queuedAt = now; r.since == 0 || queue > unbearableQueue {
 		r.since = now
 	}
-	if r.floor == 0 && now-r.since > rivalAfter {
-		r.floor = r.before * rivalShare
+	switch lasted := now - r.since; {
+	case r.floor == 0 && lasted > rivalAfter:
+		r.floor, r.seenAt = r.before*rivalShare, now
+	case lasted > rivalAfter/2:
+		r.seenAt = now
 	}
 }
 

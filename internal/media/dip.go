@@ -1,0 +1,38 @@
+package media
+
+import "time"
+
+const (
+	// scatteredLoss is more runs of loss than a link that loses in bursts has.
+	scatteredLoss = 0.05
+	// A connection dips in its first youngFor, at most once in a dipPeriod.
+	youngFor  = 10 * time.Second
+	dipPeriod = 2 * time.Second
+	// A dip sends dipGain of the media for dipLength. The backlog that it leaves is soon made up.
+	dipLength = 400 * ms
+	dipGain   = 0.4
+)
+
+// dip is for a call that begins behind a full queue, and so takes the queue for
+// its link's own delay. Scattered loss is the only sign. All of a relay's young
+// connections that see it slow down in the same instant, which drains the queue and shows it.
+type dip struct {
+	startedAt time.Duration
+	period    time.Duration
+	due       bool
+	until     time.Duration
+}
+
+// observe follows a report. scattered says that loss has lately been so.
+func (d *dip) observe(now time.Duration, scattered bool) {
+	if d.startedAt == 0 {
+		d.startedAt = now
+	}
+	d.due = (d.due || scattered) && now-d.startedAt < youngFor
+	if period := now / dipPeriod; period != d.period {
+		if d.due {
+			d.until = now + dipLength
+		}
+		d.period, d.due = period, false
+	}
+}
