@@ -20,6 +20,11 @@ const (
 	// rebalanceAfter is how long the peers must have been steady before standbys are
 	// evened out, one room a round. A room has no warm standby while it changes.
 	rebalanceAfter = 30 * time.Second
+	// Releasing idle rooms yields to a busy store, for this long at most. It doubles
+	// the writes when rooms are made ahead of their lessons.
+	releaseLatest = 10 * releaseAfter
+	// releasesPerRound fill a transaction, and keep a backlog from making the store busy again at once.
+	releasesPerRound = 25
 
 	// The sweep for expired rooms reads a page a second while it runs.
 	sweepPage      = 1000
@@ -29,14 +34,15 @@ const (
 // upkeep brings the records of this relay's rooms into line with what it sees.
 func (c *Cluster) upkeep(ctx context.Context) {
 	c.mu.Lock()
-	rooms := slices.Collect(maps.Values(c.rooms.held))
+	rooms := slices.AppendSeq(make([]held, 0, len(c.rooms.held)), maps.Values(c.rooms.held))
 	c.mu.Unlock()
 	standbys := c.newStandbys(rooms)
 
 	var changed, closed []string
+	release := c.roomsToRelease(rooms)
 	applied := map[string]uint64{}
 	tend := func(r *room.Room) bool {
-		didChange := c.tend(r, applied[r.ID])
+		didChange := c.tend(r, applied[r.ID], release[r.ID])
 		if standby, ok := standbys[r.ID]; ok && r.Owner == c.name {
 			r.Standby, didChange = standby, true
 		}
@@ -54,6 +60,23 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	}
 	c.write(ctx, changed, func(r *room.Room) { tend(r) })
 	c.deleteExpired(ctx, closed)
+}
+
+// roomsToRelease chooses the idle rooms that give up their relays in this round.
+func (c *Cluster) roomsToRelease(rooms []held) map[string]bool {
+	now, busy := time.Now(), c.config.Store.Busy()
+	release := map[string]bool{}
+	for i := range rooms {
+		r := &rooms[i].Room
+		if r.Owner != c.name || len(r.Clients) > 0 {
+			continue
+		}
+		idle := unusedFor(*r, now)
+		if idle > releaseLatest || idle > releaseAfter && !busy && len(release) < releasesPerRound {
+			release[r.ID] = true
+		}
+	}
+	return release
 }
 
 // newStandbys chooses this round's changes of standby, by room.
@@ -76,7 +99,7 @@ func (c *Cluster) newStandbys(rooms []held) map[string]string {
 			changes[r.ID] = pickStandby(r.ID, candidates)
 		}
 	}
-	if len(changes) == 0 && now-c.standbysSince > rebalanceAfter {
+	if len(changes) == 0 && now-c.standbysSince > rebalanceAfter && !c.config.Store.Busy() {
 		if id, standby := rebalance(settled, candidates); id != "" {
 			changes[id] = standby
 		}
@@ -94,14 +117,14 @@ func (c *Cluster) needsStandby(r room.Room, candidates []string) bool {
 }
 
 // tend edits a record, given the epoch that is in force here, and reports whether it did.
-func (c *Cluster) tend(r *room.Room, applied uint64) bool {
+func (c *Cluster) tend(r *room.Room, applied uint64, release bool) bool {
 	changed := dropFormer(r, c.name, applied)
 	if r.Owner != c.name || r.Epoch != applied {
 		return changed
 	}
 	now := c.config.Clock.Now()
 	changed = dropDeparted(r, c.config.Hub.Presence(r.ID), now) || changed
-	if len(r.Clients) == 0 && unusedFor(*r, now) > releaseAfter {
+	if release && len(r.Clients) == 0 && unusedFor(*r, now) > releaseAfter {
 		r.MoveTo("")
 		return true
 	}

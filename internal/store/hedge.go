@@ -29,6 +29,9 @@ func (s *Store) hedgeDelay() time.Duration {
 	return min(max(3*time.Duration(s.latency.Load()), minHedgeDelay), resendAfter)
 }
 
+// Busy reports whether answers have been slow, so that work that can wait should.
+func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
+
 func (s *Store) noteAnswer(endpoint int, took time.Duration) {
 	const weight = 8 // so that one call that sat through an election adds little
 	s.preferred.Store(int32(endpoint))
