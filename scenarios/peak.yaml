@@ -1,7 +1,7 @@
 # The whole service at its peak: 30,000 rooms, 74,000 people and 153,000 video streams, joining at
 # 2,000 people a second. It is for `bench --cluster` on many machines, against 40 relays. The media is
 # thinned to ten packets a second a person, so this loads signalling, the store and failover, and
-# not the packet path. Make the faults from outside, in the 20 s after each change.
+# not the packet path. Make the faults from outside, such as at 15, 40, 60, 85, 110 and 130 s.
 name: peak
 seed: 9
 duration: 150s
@@ -20,10 +20,10 @@ rooms:
   - {name: sixes, count: 500, join_over: 37s, people: [{count: 6, link: clean}]}
   - {name: eights, count: 900, join_over: 37s, people: [{count: 8, link: clean}]}
 events:
-  - {at: 2s, set_budget: audited, to: {ratio: 0.3}}
+  - {at: 2s, set_budget: audited, to: {ratio: 0.3}, over: 3s}
   - {at: 8s, remove_member: fours, share: 0.01}
-  - {at: 58s, set_budget: audited, to: {ratio: 0.4}}
-  - {at: 83s, remove_member: eights, share: 0.01}
+  - {at: 50s, set_budget: audited, to: {ratio: 0.4}, over: 3s}
+  - {at: 78s, remove_member: eights, share: 0.01}
 expect:
   total.failed_joins: {max: 0}
   total.resume_max_ms: {max: 3000}

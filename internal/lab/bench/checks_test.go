@@ -225,15 +225,15 @@ func TestARoomMustReadAsItWasAcknowledged(t *testing.T) {
 }
 
 func TestOneThreadsLagIsNotHiddenByTheOthers(t *testing.T) {
-	var all, prompt, stalled lagHistogram
+	var all, prompt, stalled histogram
 	for i := range 1000 {
 		prompt.add(0)
 		stalled.add(time.Duration(i/980) * 80 * time.Millisecond)
 	}
-	for _, h := range []lagHistogram{prompt, stalled, prompt} {
-		all.merge(h)
+	for _, h := range []histogram{prompt, stalled, prompt} {
+		all.keepWorse(h)
 	}
-	if got := all.p99(); got != 81 {
+	if got := all.percentile(99); got != 81 {
 		t.Errorf("the lag is %d ms, want 81", got)
 	}
 }

@@ -38,44 +38,12 @@ type Part struct {
 	Cost        Cost
 	Moves       int
 	Acks        []time.Duration
-	Lag         lagHistogram
+	Lag         histogram // of the worst thread
+	RoundTrips  histogram // over the real network, if there is one
+	Transit     time.Duration
 	SocketDrops uint64
 
 	Notes, Troubles, Crashes []string
-}
-
-// lagHistogram counts a worker's ticks by how many milliseconds after its time each was done.
-type lagHistogram []uint64
-
-func (h *lagHistogram) add(lag time.Duration) {
-	const longest = 10 * time.Second
-	h.count(int(min(lag, longest)/time.Millisecond), 1)
-}
-
-func (h *lagHistogram) count(ms int, n uint64) {
-	for len(*h) <= ms {
-		*h = append(*h, 0)
-	}
-	(*h)[ms] += n
-}
-
-func (h lagHistogram) p99() (ms int) {
-	var all, below uint64
-	for _, n := range h {
-		all += n
-	}
-	for ms < len(h) && 100*below < 99*all {
-		below += h[ms]
-		ms++
-	}
-	return ms
-}
-
-// merge keeps the worse of the two, so that one thread that fell behind cannot hide among many.
-func (h *lagHistogram) merge(other lagHistogram) {
-	if other.p99() > h.p99() {
-		*h = other
-	}
 }
 
 func (r *run) result(start time.Duration, cost Cost) *Result {
@@ -84,7 +52,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		Cost: cost, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
 	}
 	if attach := r.options.Attach; attach != nil {
-		part.Part, part.Parts = attach.Part, max(1, attach.Parts)
+		part.Part, part.Parts, part.Transit = attach.Part, max(1, attach.Parts), attach.Transit
 	} else {
 		for _, node := range r.relays.own.Nodes {
 			if err := node.Crash(); err != nil {
@@ -97,7 +65,10 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 	r.eachWorker(func(w *worker) {
 		mu.Lock()
 		defer mu.Unlock()
-		part.Lag.merge(w.lag)
+		part.Lag.keepWorse(w.lag)
+		if r.options.Attach != nil {
+			part.RoundTrips.merge(w.roundTrips)
+		}
 		part.SocketDrops += w.sockets.drops()
 		for _, l := range w.lessons {
 			part.Score.Merge(l.score())
@@ -133,10 +104,14 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	if r.Relay.Cores > 0 {
 		r.Relay.StreamsPerCore = streams / r.Relay.Cores
 	}
-	r.Harness = report.Harness{LagP99MS: float64(p.Lag.p99()), SocketDrops: p.SocketDrops}
+	r.Harness = report.Harness{LagP99MS: float64(p.Lag.percentile(99)), SocketDrops: p.SocketDrops}
 	r.Notes = slices.Concat(p.Crashes, p.Troubles, p.Notes)
 	if r.Promises.Age.Violations > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("The relays counted %.0f resends that expired inside their system call.", p.Cost.InGap))
+	}
+	if trips := p.RoundTrips; len(trips) > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("Checks took %d ms (median), %d ms (p99) and %d ms (p99.9) to the relays and back. "+
+			"The age check allows for %v.", trips.percentile(50), trips.percentile(99), trips.percentile(99.9), p.Transit))
 	}
 	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
 		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }
@@ -211,7 +186,9 @@ func (p *Part) add(other *Part) {
 	}
 	p.Moves += other.Moves
 	p.Acks = append(p.Acks, other.Acks...)
-	p.Lag.merge(other.Lag)
+	p.Lag.keepWorse(other.Lag)
+	p.RoundTrips.merge(other.RoundTrips)
+	p.Transit = max(p.Transit, other.Transit)
 	p.SocketDrops += other.SocketDrops
 	p.Notes = append(p.Notes, other.Notes...)
 	p.Troubles = append(p.Troubles, other.Troubles...)

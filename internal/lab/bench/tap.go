@@ -28,6 +28,8 @@ type tap struct {
 
 	lastHeard time.Duration
 	starts    []streamStart
+	check     transport.CheckID // the last one sent
+	checkSent time.Duration
 }
 
 func (t *tap) secured() bool {
@@ -57,8 +59,18 @@ func (t *tap) open(receiver *srtp.Receiver, datagram []byte) ([]byte, bool) {
 	return plain, err == nil || errors.Is(err, srtp.ErrReplayed)
 }
 
+func checkID(datagram []byte) (id transport.CheckID) {
+	const offset = 8 // in a STUN header
+	copy(id[:], datagram[min(offset, len(datagram)):])
+	return id
+}
+
 func (t *tap) toRelay(at time.Duration, datagram []byte) {
-	if transport.Classify(datagram) != transport.RTP || !t.secured() {
+	kind := transport.Classify(datagram)
+	if kind == transport.STUN {
+		t.check, t.checkSent = checkID(datagram), at
+	}
+	if kind != transport.RTP || !t.secured() {
 		return
 	}
 	if plain, ok := t.open(t.up, datagram); ok {
@@ -72,6 +84,8 @@ func (t *tap) fromRelay(at time.Duration, datagram []byte) {
 		t.lastHeard = at
 	}
 	switch {
+	case kind == transport.STUN && checkID(datagram) == t.check:
+		t.person.lesson.worker.roundTrips.add(max(0, at-t.checkSent))
 	case kind != transport.RTP:
 	case t.secured():
 		t.inspect(at, datagram)

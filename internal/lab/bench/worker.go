@@ -35,11 +35,11 @@ type worker struct {
 	buffers link.Buffers
 	load    float64
 
-	measured standin.Span
-	counted  int // of the measured time's ends that have passed
-	lag      lagHistogram
-	ended    time.Duration // zero until the lessons are over
-	stopped  bool
+	measured        standin.Span
+	counted         int           // of the measured time's ends that have passed
+	lag, roundTrips histogram     // the second is from the taps to the relays and back
+	ended           time.Duration // zero until the lessons are over
+	stopped         bool
 
 	mu       sync.Mutex
 	commands []func()

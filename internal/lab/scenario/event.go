@@ -97,6 +97,7 @@ type Event struct {
 	RTT          time.Duration   // CompetingFlow, without the queue
 	Share        float64         // Rebind, RemoveMember, SecondConnection: see Scenario.Chosen
 	Budget       BudgetChange    // SetBudget
+	Over         time.Duration   // SetBudget: bench spreads its calls evenly over this
 	Restarts     bool            // Kill
 	RestartAfter time.Duration   // Kill
 	Disk         Disk            // Kill

@@ -64,7 +64,7 @@ func (s *Scenario) eventFields(e *Event) (known fields, required []string) {
 		e.Share = 1
 		return fields{"share": number(&e.Share, 1e-6, 1)}, nil
 	case SetBudget:
-		return fields{"to": e.Budget.read}, []string{"to"}
+		return fields{"to": e.Budget.read, "over": duration(&e.Over, 0)}, []string{"to"}
 	case Kill:
 		e.Disk = DiskKept
 		return fields{
