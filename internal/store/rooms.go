@@ -110,14 +110,17 @@ func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	select {
-	case s.changes <- struct{}{}:
-		defer func() { <-s.changes }()
-	case <-time.After(maxQueueWait):
-		s.counters.unavailable.Add(1)
-		return room.Room{}, ErrUnavailable
-	case <-ctx.Done():
-		return room.Room{}, ErrUnavailable
+	giveUp := time.After(maxQueueWait)
+	for _, gate := range []chan struct{}{s.turns.of(id), s.changes} {
+		select {
+		case gate <- struct{}{}:
+			defer func() { <-gate }()
+		case <-giveUp:
+			s.counters.unavailable.Add(1)
+			return room.Room{}, ErrUnavailable
+		case <-ctx.Done():
+			return room.Room{}, ErrUnavailable
+		}
 	}
 	result := s.updateBatch(ctx, []string{id}, change)[0]
 	return result.Room, result.Err

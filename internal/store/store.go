@@ -76,6 +76,7 @@ type Store struct {
 	latest    atomic.Int64 // the highest revision in any answer
 	member    *member.Member
 	changes   chan struct{} // holds one for each that is in progress
+	turns     turns
 	failed    chan error
 	log       *slog.Logger
 	warning   rate.Sometimes
