@@ -114,6 +114,13 @@ func BenchmarkAPI(b *testing.B) {
 		_, err = node(i).SetBudget(ctx, id, api.BudgetChange{Ratio: new(0.4)})
 		return err
 	})
+	lesson, err := startCall(ctx, target, "running-lesson")
+	defer lesson.end()
+	must(b, err)
+	repeat(b, "change a running lesson's budget", 500, func(i int) error {
+		_, err := node(i).SetBudget(ctx, lesson.id, api.BudgetChange{BurstBytes: &i})
+		return err
+	})
 	repeat(b, "list all rooms", 5, func(i int) error {
 		return readPages(*rooms, func(after string) (int, string, error) {
 			page, err := node(i).Rooms(ctx, after, api.MaxPageSize)
