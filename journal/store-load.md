@@ -25,7 +25,7 @@ cost about as much as the calls themselves. Connections are now passed to gRPC b
 ## 2. Compaction
 
 We guessed that compacting every 30 s would keep each round small. But etcd reads every key in each round, whatever has
-changed, and holds up writes for each batch. With a million keys it was never done. Now it runs every 3 minutes in
+changed, and holds up writes for each batch. With a million keys, by our arithmetic, a round takes about as long as the interval. Now it runs every 3 minutes in
 smaller batches with longer pauses. We changed the interval and the pace together, so do not know each one's share.
 It still raises the p99 from about 110 ms to 540 ms while it runs, and history takes six times the space.
 The copies of each record under its relays are two thirds of the keys. Keeping only pointers there would shrink the file

@@ -67,7 +67,7 @@ A blank stand-in for the lost machine ends the wait, and is safe, since it is th
 | 3 processes, 4 minutes | 128 | 67,958 | 331 | linearizable |
 | 5 processes, 4 minutes | 128 | 61,537 | 369 | linearizable |
 | 3 processes, 5 minutes, with the final hedging and timers | 152 | 95,044 | 453 | linearizable |
-| The guard taken out, 3 runs | under 8 each | | | all failed: lost rooms once, etcd's panic twice |
+| The guard taken out, 3 runs | | | | all failed within 20 s: lost rooms once, etcd's panic twice |
 | 3 machines, real power loss and partitions | 44 | 82,748 | 415 | **one room not linearizable**: see [store-writes.md](store-writes.md) |
 | The same after the fix: 11 power losses of one node, 11 of all, 26 partitions | 48 | 237,401 | 1,428 | linearizable |
 
