@@ -20,9 +20,10 @@ type session struct {
 	dropped bool
 	media   *connection // from its first offer
 
-	people  []Person
-	paused  []string // members
-	unheard bool
+	people    []Person
+	paused    []string // members
+	readiness readiness
+	unheard   bool
 }
 
 func (c *Client) dial(url string) {
@@ -67,6 +68,7 @@ func (s *session) receive(m protocol.Message) {
 	case protocol.TypeToken:
 		c.token = m.Token
 	case protocol.TypePong:
+		s.readiness.awaitsPong = false
 		if s == c.standby() {
 			c.doubt.pong(c.now, m.ID)
 		}
@@ -105,6 +107,9 @@ func (s *session) answer(offer protocol.Message) {
 		return
 	}
 	s.socket.send(protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID, SDP: sdp})
+	if offer.ID > 1 && s == s.client.standby() {
+		s.ask()
+	}
 }
 
 func (s *session) sendState() {

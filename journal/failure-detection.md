@@ -43,6 +43,9 @@ takes 300 ms to sync will cause them.
   were dead for the whole 5 s. Shards now sum the time lost to very late ticks, and 0.7 s of it moves the
   rooms. My first version never fired: it barred any standby that was being passed over for any reason.
   Only one that was itself starved in the last minute is barred, so that overload is not passed in a circle.
+  My second version took all the rooms at once. On an overloaded machine it fired 3 to 4 s after a takeover,
+  while the new standbys were still connecting, and turned slow calls into cold reconnects. A starved relay
+  is now drained: 50 rooms a round, each when its clients are ready, and only until it has caught up.
 - *Unreachable, and so empty.* A relay that clients cannot reach loses its rooms, becomes the least loaded,
   and would get every new one. It is now passed over for a minute.
 - *One complaint for each room* moved most of 232 rooms in half a second, but the last few took seconds, each waiting on its own members'

@@ -25,7 +25,7 @@ sees a WebSocket message sooner than a change in `getStats`, and only the route 
 Not built: a data channel (it needs SCTP in the relay, for one message), and a beacon track (an m-line
 and a decoder for every standby session).
 
-**The same lesson, three more times.**
+**The same lesson, four more times.**
 
 - *The owner cannot tell a client that it is unheard.* I first sent `unheard` on the owner's socket.
   But where a client's packets are lost, so are TCP's acknowledgements. It now goes through the
@@ -34,6 +34,10 @@ and a decoder for every standby session).
 - *An answer can sit in TCP's back-off.* Traces had an offer at 0.2 s and DTLS at 9 s, so some clients
   had no standby at the next fault, 10 s on. A session that is not up 2 s after its welcome is now dialled
   again. Over all sessions on those links, dial to DTLS had been 0.44 s at the median and 3.0 s at p99.
+- *So can a later offer.* Of 7,055 later offers on those links, 22 went unanswered for over 2 s, and 2 for
+  over 8 s. A stream is then missing at the takeover, which fits one viewer's 3.9 s in six runs of `failover`
+  (the simulator puts the media's own start over 2 s once in 24,000). Clients now ping the standby after
+  such an answer, or while it lacks a stream, and replace the session if no pong comes in 2 s.
 - *A relay that is cut from the cluster looks healthy to its clients.* One with no standby session stayed
   on it for 5.7 s, until the cut healed, while its partner had moved. The relay now says `isolated`.
 

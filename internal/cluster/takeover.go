@@ -32,6 +32,10 @@ const (
 	complaint      cause = "complaint"
 )
 
+// gradual reports whether the owner still forwards, so that its rooms are drained:
+// a few at a time, each once its clients are ready, and never past this relay's capacity.
+func (why cause) gradual() bool { return why == ownerDraining || why == ownerStarved }
+
 // Complained implements signal.Directory.
 func (c *Cluster) Complained(roomID string) {
 	c.mu.Lock()
@@ -85,7 +89,7 @@ func (c *Cluster) roomsToTake(drainSeen map[string]time.Duration) map[string]cau
 	drained := 0
 	for _, r := range failing {
 		switch {
-		case r.cause != ownerDraining:
+		case !r.cause.gradual():
 			causes[r.ID] = r.cause
 		case drained < drainPerRound && c.readyToDrain(r.Room, drainSeen):
 			causes[r.ID] = r.cause
@@ -133,14 +137,13 @@ func (c *Cluster) troubledRooms() (failing []failingRoom, complaints []room.Room
 	if len(causes) == 0 {
 		return nil, complaints
 	}
-	// A drain can wait, so unlike a death it never takes this relay past its capacity.
 	space := c.config.Self.Capacity - c.rooms.running
 	for _, r := range c.rooms.held {
 		why := causes[r.Owner]
 		if r.Standby != c.name || why == "" {
 			continue
 		}
-		if why == ownerDraining && len(r.Clients) > 0 {
+		if why.gradual() && len(r.Clients) > 0 {
 			if cost(r.Room) > space {
 				continue
 			}

@@ -50,10 +50,12 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	}
 	for _, r := range rooms {
 		applied[r.ID] = r.Epoch
+		_, replacesStandby := standbys[r.ID]
 		switch {
 		case r.Owner != c.name && len(r.Former) == 0:
 		case r.Closed && silent(r.Room):
 			closed = append(closed, r.ID)
+		case silent(r.Room) && !release[r.ID] && !replacesStandby:
 		case tend(new(r.Clone())):
 			changed = append(changed, r.ID)
 		}
@@ -64,7 +66,7 @@ func (c *Cluster) upkeep(ctx context.Context) {
 
 // roomsToRelease chooses the idle rooms that give up their relays in this round.
 func (c *Cluster) roomsToRelease(rooms []held) map[string]bool {
-	now, busy := time.Now(), c.config.Store.Busy()
+	now, busy := c.config.Clock.Now(), c.config.Store.Busy()
 	release := map[string]bool{}
 	for i := range rooms {
 		r := &rooms[i].Room
