@@ -107,14 +107,16 @@ func (c *Cluster) Run(parent context.Context) error {
 	tasks.Go(func() { c.serveCalls(ctx) })
 	tasks.Go(func() { c.receiveHeartbeats(ctx) })
 
-	registryKnown := make(chan struct{})
+	registryKnown, roomsKnown := make(chan struct{}), make(chan struct{})
 	tasks.Go(func() { c.followRegistry(ctx, sync.OnceFunc(func() { close(registryKnown) }), fail) })
 	if wait(ctx, registryKnown) {
-		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(c.joined) })) })
+		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
 		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
 		tasks.Go(func() { every(ctx, probeStoreEvery, c.probeStore) })
 	}
-	if wait(ctx, c.joined) {
+	if wait(ctx, roomsKnown) {
+		c.yieldLessons(ctx)
+		close(c.joined)
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
 		tasks.Go(func() { every(ctx, signal.UnheardEvery, c.reportUnheard) })

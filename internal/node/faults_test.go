@@ -131,6 +131,16 @@ func TestARemovalIsAcknowledgedOnceThePausedRelayHasAppliedIt(t *testing.T) {
 	})
 }
 
+func TestARelayThatRestartsAtOnceLeavesItsLessonToTheStandby(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	l.owner.Kill()
+	if err := l.owner.Restart(harness.KeptDisk); err != nil {
+		t.Fatal(err)
+	}
+	l.switchOver("ann")
+}
+
 func TestForgettingADeadRelayEndsTheWaitForIt(t *testing.T) {
 	t.Parallel()
 	l := startLesson(t, false)

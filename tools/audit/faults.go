@@ -40,6 +40,7 @@ var faults = []fault{
 	{"kill, kept disk", false, restart(syscall.SIGKILL, lab.Kept)},
 	{"kill, old disk", false, restart(syscall.SIGKILL, lab.Old)},
 	{"kill, empty disk", false, restart(syscall.SIGKILL, lab.Empty)},
+	{"kill, back at once", false, (*saboteur).bounce},
 	{"kill, again as it rejoins", false, (*saboteur).killTwice},
 	{"SIGTERM", false, restart(syscall.SIGTERM, lab.Kept)},
 	{"drain", false, (*saboteur).drain},
@@ -234,6 +235,12 @@ func (s *saboteur) drain(node *lab.Node) error {
 	s.wait(3500, 4000)
 	s.school.api.insist(s.ctx, http.MethodDelete, "relays/"+node.Name+"/drain", nil)
 	return nil
+}
+
+// bounce has a node back before the others can miss it.
+func (s *saboteur) bounce(node *lab.Node) error {
+	node.Stop(syscall.SIGKILL)
+	return node.Start(pick(s.random, lab.Kept, lab.Empty))
 }
 
 func (s *saboteur) killTwice(node *lab.Node) error {
