@@ -78,7 +78,9 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 		s.advanceTo(now, seq, resent)
 	case seq < s.packets.first:
 		core.count(DroppedStale)
-		s.staleRun++
+		if !resent { // a backlog of late repairs is no restart
+			s.staleRun++
+		}
 		return
 	case s.packets.at(seq).state == held:
 		core.count(DroppedDuplicate)
