@@ -94,8 +94,7 @@ test("the pages", async (t) => {
     const { id, members } = await cluster.room({}, {});
     const tabs = await classOf(blocked, cluster, members);
     await failOver({ cluster, id, tabs }, "SIGSTOP");
-    const candidates = await tabs[0].stats("local-candidate");
-    assert.ok(candidates.length > 0 && candidates.every(({ relayProtocol }) => relayProtocol === "tcp"), JSON.stringify(candidates));
+    assert.deepEqual(await tabs[0].pathsUsed(), new Set(["relay tcp"]));
     await closeWithoutErrors(tabs);
   });
 

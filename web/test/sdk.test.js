@@ -126,8 +126,7 @@ test("the packed SDK on another origin", async (t) => {
   await t.test("someone held to relay candidates joins through TURN", async () => {
     const cy = await enter(members[2], { forceTurn: true });
     await Promise.all([cy.plays(2), bo.plays(2)]);
-    const candidates = await cy.stats("local-candidate");
-    assert.ok(candidates.length > 0 && candidates.every(({ relayProtocol }) => relayProtocol === "tcp"), JSON.stringify(candidates));
+    assert.deepEqual(await cy.pathsUsed(), new Set(["relay tcp"]));
     await within(cy, (lesson) => lesson.leave());
     await bo.shows("left Cy");
     await closeWithoutErrors([cy]);

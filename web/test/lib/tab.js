@@ -109,6 +109,13 @@ export class Tab {
     return all.filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
   }
 
+  /** The kinds of local candidate that packets have arrived by. Others may be gathered and never used. */
+  async pathsUsed() {
+    const used = (await this.stats("candidate-pair")).filter(({ bytesReceived }) => bytesReceived > 0);
+    const candidates = (await this.stats("local-candidate")).filter(({ id }) => used.some((pair) => pair.localCandidateId === id));
+    return new Set(candidates.map(({ candidateType, relayProtocol }) => `${candidateType} ${relayProtocol}`));
+  }
+
   /** The state of every connection that the page has made. */
   connections() {
     return this.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.connectionState));
