@@ -58,7 +58,7 @@ type Client struct {
 	dialler        dialler
 	doubt          suspicion
 	ownerlessSince time.Duration // when the route or the active session last changed
-	checkDue       time.Duration
+	checked        time.Duration
 	made           uint64 // connections so far
 }
 
@@ -110,11 +110,10 @@ func New(config Config, network Network) (*Client, error) {
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	c.now = now
 	c.mail.deliver()
-	if now >= c.checkDue && c.Status() != Closed {
-		c.checkDue = now + checkInterval
+	if now >= c.checked+checkInterval && c.Status() != Closed {
 		c.check()
 	}
-	next = c.checkDue
+	next = c.checked + checkInterval
 	for _, s := range c.sessions {
 		if s.media != nil {
 			next = min(next, s.media.tick(now))

@@ -132,6 +132,11 @@ func (c *Client) goLive() {
 
 // check runs the timers that watch the relays.
 func (c *Client) check() {
+	// A client that has itself stalled was silent too, so it starts its case afresh.
+	if c.now-c.checked >= protocol.SuspectAfter {
+		c.doubt.clear()
+	}
+	c.checked = c.now
 	for _, s := range c.sessions {
 		if s.relay == "" && c.now-s.dialled > welcomeTimeout {
 			s.fail(errNoWelcome)

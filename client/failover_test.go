@@ -14,7 +14,7 @@ import (
 
 // complainsAt plays five seconds of a lesson in made-up time, and returns when the
 // client first had its proof against the owner, or zero.
-func complainsAt(ownerHeard, standbyAnswers func(time.Duration) bool) time.Duration {
+func complainsAt(ownerHeard, standbyAnswers func(time.Duration) bool, checkEvery time.Duration) time.Duration {
 	const origin, step, roundTrip = time.Minute, 10 * time.Millisecond, 80 * time.Millisecond
 	c := &Client{joined: make(chan struct{}), route: protocol.Route{
 		Epoch: 1, Revision: 1, Owner: protocol.Relay{ID: "owner"}, Standby: &protocol.Relay{ID: "standby"},
@@ -37,7 +37,7 @@ func complainsAt(ownerHeard, standbyAnswers func(time.Duration) bool) time.Durat
 		for ; answered < len(pinged) && at >= pinged[answered]+roundTrip && standbyAnswers(at); answered++ {
 			c.sessions[1].receive(protocol.Message{Type: protocol.TypePong, ID: uint64(answered + 1)})
 		}
-		if at%checkInterval == 0 {
+		if at%checkEvery == 0 {
 			if c.check(); int(c.doubt.pings) > len(pinged) {
 				pinged = append(pinged, at)
 			}
@@ -54,7 +54,7 @@ func except(from, to time.Duration) func(time.Duration) bool {
 }
 
 func TestAnOwnerThatAloneFallsSilentIsComplainedOf(t *testing.T) {
-	at := complainsAt(except(time.Second, time.Hour), except(0, 0)) - time.Second
+	at := complainsAt(except(time.Second, time.Hour), except(0, 0), checkInterval) - time.Second
 	if least := protocol.SuspectAfter + protocol.ComplainAfter; at < least || at > time.Second {
 		t.Errorf("complained %v after the silence began, want %v to 1s", at, least)
 	}
@@ -64,9 +64,15 @@ func TestTheClientsOwnOutageIsNoCauseForComplaint(t *testing.T) {
 	for _, outage := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
 		// The owner's packets may come back well after the standby's burst of answers.
 		end := time.Second + outage
-		if at := complainsAt(except(time.Second, end+400*time.Millisecond), except(time.Second, end)); at != 0 {
+		if at := complainsAt(except(time.Second, end+400*time.Millisecond), except(time.Second, end), checkInterval); at != 0 {
 			t.Errorf("an outage of %v led to a complaint at %v", outage, at)
 		}
+	}
+}
+
+func TestAClientThatKeepsStallingBlamesNobody(t *testing.T) {
+	if at := complainsAt(except(time.Second, time.Hour), except(0, 0), 400*time.Millisecond); at != 0 {
+		t.Errorf("complained at %v", at)
 	}
 }
 
