@@ -33,6 +33,9 @@ scenario format prescribes even pacing.
 
 ## What went wrong
 
+- Repeats every 10 ms built a backlog of resends in the yardstick's publisher, which the stand-ins never showed. Over 100 stale resends
+  in a row then passed for a restarted numbering, and cost one to three of 80 publishers their connection. Now only originals count,
+  and each missing packet adds 1 ms between repeats: 5.5 and 6.7% late under the yardstick against 8.9 and 7.5%, for 5.2% against 4.9% in `sim`.
 - Those early NACKs broke the age promise under overload. The kernel had dropped an original, its resend came ahead of any
   later packet, and was dated at its own arrival. Now a packet that the relay may itself have dropped is dated from the
   last packet before the drop. The same rule covers packets dropped for their rate, after a pause, and from an unproved address.

@@ -11,6 +11,8 @@ const (
 	// resends once a round trip at most, so asking more often only makes up for
 	// lost NACKs.
 	upstreamRepeat = 10 * ms
+	// repeatPerMissing slows that for a large gap, whose resends take time to leave the publisher.
+	repeatPerMissing = 1 * ms
 	// An uplink that loses over quietLoss is taken to be in a burst once it has been
 	// quiet for longer than audio's interval, and to be muted or down after quietUntil.
 	quietLoss  = 0.04
@@ -140,7 +142,7 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 	maxAge, rtt := u.peer.room.budget.MaxAge, u.peer.down.ledger.rtt
 	repeat := rtt + upstreamRepeat
 	if max(u.peer.down.loss.expected(), u.loss.share) > lossyAbove {
-		repeat = upstreamRepeat
+		repeat = min(repeat, upstreamRepeat+time.Duration(s.missing)*repeatPerMissing)
 	}
 	if u.steering.congested() {
 		repeat = maxAge // More resends would only lengthen the queue that lost them.
