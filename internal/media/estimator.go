@@ -29,6 +29,9 @@ const (
 	// stuckBackoff is the further cut if it does not: soon enough for a crowd to drain
 	// its queue before any of them takes it for a rival's.
 	stuckBackoff = 0.75
+	// convincingQueue is the queue that may cut the estimate without limit. A shorter one,
+	// which a hiccup at the receiver can fake, cuts in proportion.
+	convincingQueue = 150 * ms
 	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
 	fairRTT = 250 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
@@ -141,6 +144,8 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 		}
 		if stuck && !growing {
 			delivered = delivered.times(stuckBackoff)
+		} else if !e.wanting {
+			delivered = max(delivered, e.estimate.times(1-float64(queue)/float64(convincingQueue)))
 		}
 		e.limit(now, max(delivered, e.rival.floor))
 	case settled:
