@@ -116,7 +116,13 @@ func (c *Client) handle(e event) bool {
 		if s.url == c.route.Standby.URL {
 			c.retryOwner()
 		}
+	case "offer":
+		s.streams, s.offered = len(e.Streams), time.Now()
+		if e.ID > 1 && s.url == c.route.Standby.URL {
+			s.probe()
+		}
 	case "pong":
+		s.ponged = time.Now()
 		c.doubt.pong(e.ID)
 	case "unheard", "heard":
 		c.trace(e.Type, s.url)

@@ -23,11 +23,13 @@ type session struct {
 	media  atomic.Pointer[media]
 
 	// The rest belongs to the client's loop.
-	dialled, welcomed time.Time
-	opened            bool
-	publishing        bool
-	switchedAt        int64
-	unheard           bool
+	dialled, welcomed       time.Time
+	opened                  bool
+	publishing              bool
+	switchedAt              int64
+	unheard                 bool
+	streams                 int // In its last offer.
+	offered, pinged, ponged time.Time
 }
 
 type event struct {

@@ -1,6 +1,9 @@
 package peer
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The times under "Failover" in docs/protocol.md.
 const (
@@ -9,6 +12,8 @@ const (
 	proofTime       = 500 * time.Millisecond
 	standbyPatience = time.Second
 	standbyWait     = 2500 * time.Millisecond
+	pongTimeout     = 2 * time.Second
+	laggingFor      = 10 * time.Second
 	searchInterval  = 500 * time.Millisecond
 )
 
@@ -63,6 +68,9 @@ func (c *Client) watchOwner() {
 	}
 	if !c.suspects(owner, standby) {
 		c.doubt = suspicion{}
+		if owner != nil && standby != nil {
+			c.watchStandby(owner, standby)
+		}
 		return
 	}
 	now := time.Now()
@@ -80,6 +88,24 @@ func (c *Client) watchOwner() {
 		if c.doubt.proven {
 			standby.send(message{Type: "complain", Epoch: c.route.Epoch})
 		}
+	}
+}
+
+// watchStandby replaces a session whose later offer or answer is stuck in TCP.
+func (c *Client) watchStandby(owner, standby *session) {
+	switch waited := time.Since(standby.pinged); {
+	case standby.pinged.After(standby.ponged) && waited > pongTimeout:
+		c.drop(standby, "no pong")
+	case standby.streams < owner.streams && waited > time.Second && time.Since(owner.offered) < laggingFor:
+		standby.probe()
+	}
+}
+
+// probe pings, unless an earlier probe is unanswered.
+func (s *session) probe() {
+	if !s.pinged.After(s.ponged) {
+		s.pinged = time.Now()
+		s.send(message{Type: "ping", ID: math.MaxInt32}) // No suspicion counts so far.
 	}
 }
 
