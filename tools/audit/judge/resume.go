@@ -99,8 +99,8 @@ func (t *trial) resume() *Check {
 			}
 			switch {
 			case took <= resumeLimit:
-			case name.kind == record.Video && !moved && fault.Kind == "" && next.relay != "":
-				freezes++ // Loss can freeze a picture, and no promise bounds that.
+			case name.kind == record.Video && !moved && fault.Node != last.relay && next.relay != "":
+				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
 			case took-t.stalled(gap) <= resumeLimit:
 				t.doubt("%v for %v, but the audit was stalled", name, took)
 			default:
@@ -111,7 +111,7 @@ func (t *trial) resume() *Check {
 	if c.Checked = len(times); c.Checked > 0 {
 		slices.Sort(times)
 		at := func(percent int) float64 { return times[(len(times)-1)*percent/100].Seconds() }
-		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; %d long freezes with no fault", at(50), at(99), at(100), freezes)
+		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; %d long freezes on a sound relay", at(50), at(99), at(100), freezes)
 	}
 	return c
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -134,7 +135,9 @@ func (m *media) answer(offer message) (string, error) {
 			codecs.repairs[stream.RTX] = stream.Video
 		}
 	})
-	if err := m.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer.SDP}); err != nil {
+	// pion never receives again on an m-line that two offers in a row called inactive.
+	sdp := strings.ReplaceAll(offer.SDP, "a=inactive", "a=sendonly")
+	if err := m.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: sdp}); err != nil {
 		return "", err
 	}
 	answer, err := m.connection.CreateAnswer(nil)
