@@ -16,3 +16,6 @@ func (s *Store) Receipts(ctx context.Context) (int, error) {
 	response, err := s.readPrefix(ctx, receiptPrefix)
 	return len(response.GetKvs()) - 1, err
 }
+
+// LoseOwnMember leaves the store with only the other members to ask.
+func (s *Store) LoseOwnMember() { _ = s.own.conn.Close() }

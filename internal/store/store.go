@@ -75,6 +75,7 @@ type Store struct {
 	latency   atomic.Int64 // the mean time to an answer, as a Duration
 	latest    atomic.Int64 // the highest revision in any answer
 	member    *member.Member
+	own       *endpoint     // the member's
 	changes   chan struct{} // holds one for each that is in progress
 	turns     turns
 	failed    chan error
@@ -144,6 +145,7 @@ func (s *Store) connect(c Config) error {
 		}
 		return nil
 	}
+	s.own = s.endpoints[s.home(c.Name)]
 	var err error
 	s.member, err = member.Start(member.Config{
 		Name: c.Name, Members: c.Members, Listener: c.Listener, Dir: memberDir(c.Dir),
@@ -178,15 +180,24 @@ func (s *Store) fail(err error) {
 // memberDir keeps a member, which replaces whole directories, away from anything else in dir.
 func memberDir(dir string) string { return filepath.Join(dir, "store") }
 
-// Ready returns nil if the store answers, and this node's member, if any, has caught up.
+// Ready returns nil if the store answers, and this node's member, if any, is in the quorum.
 func (s *Store) Ready(ctx context.Context) error {
 	if s.member != nil {
 		if err := s.member.Ready(); err != nil {
 			return err
 		}
 	}
-	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
-	return err
+	probe := &pb.RangeRequest{Key: []byte(sweepKey)}
+	if _, err := s.read(ctx, probe); err != nil || s.member == nil {
+		return err
+	}
+	// Any member may have answered that. Until this one does, the store cannot spare another.
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, probe); err != nil {
+		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
+	}
+	return nil
 }
 
 // Leader names the node whose embedded member leads, or is empty if none is known.
