@@ -47,3 +47,11 @@ The bare forwarder's frames have equal packets, which flatters it. A gain of abo
 9 ms on every frame, nor a second pacing mode.
 
 What stayed is free: audio is sent after video in a tick, so that it can end a run.
+
+## Where that leaves the target
+
+The aim was 75% of the bare forwarder's streams a core. Nine side-by-side runs gave 61 to 80%, with a
+median of 69%, so it is missed. The relay sends 9% more packets than the forwarder (reports and signs
+of life), and its core spends about a fifth of the CPU, spread over cache misses of 1 to 2% each. No
+single cost is left to remove. Prefetching a batch's sessions, and laying a peer's state out in fewer
+cache lines, are the next things to try.

@@ -65,3 +65,14 @@ Both were resends past the age limit, which no run at a healthy load had shown.
   simulator: the last resend is worth a lot. Instead a resend near its limit gets a system call of
   its own, which shrinks the window from a batch's 250 µs to a few. It does not close it, so such
   sends are still counted.
+
+## Still open
+
+One tick in a thousand starts 5 to 10 ms late at 4,500 streams, and the worst 10 to 20 ms. There were
+three collections in those 25 s, whose workers compete with the shards for cores, so they are the
+suspect. That was not traced, and the machine was a shared virtual one.
+
+In a 45-minute soak each relay's memory crept up by about 6 MB over 8,000 sessions. A heap profile
+taken two minutes after another 3,000 had come and gone showed 12 MB, half of it spare history pages
+and none of it sessions. So it looks like pools reaching their high-water marks, but only a longer
+run can show that it stops.
