@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -76,6 +77,12 @@ func (s *school) open(ctx, wires context.Context, count int) error {
 			s.startLedger(ctx, room, []time.Duration{callTimeout, hastyTimeout}[number%2])
 		}
 	}
+	// A room that nobody touches is the one that a wrong clock would expire.
+	idle := s.prefix + "idle"
+	if !s.api.createRoom(ctx, idle, defaultBudget) {
+		return fmt.Errorf("room %s could not be made", idle)
+	}
+	s.rooms = slices.Insert(s.rooms, 0, idle)
 	for _, url := range s.api.urls {
 		s.every(ctx, readPause, func() { s.api.read(ctx, url, s.rooms[rand.N(len(s.rooms))]) })
 	}
