@@ -5,7 +5,8 @@ info:
   description: >-
     Manages rooms, members, budgets and relays. Any node answers. A change is in force
     once it is answered with 2xx. Every call is safe to repeat, and should be repeated
-    after `pending`, `unavailable`, `busy` or no answer.
+    after `pending`, `unavailable`, `busy` or no answer. A call with a `Brightrelay-Deadline`
+    header (RFC 3339) is refused as `unavailable` after that time, so it cannot undo a later one.
 security: [{apiKey: []}]
 paths:
   /v1/rooms:

@@ -140,7 +140,10 @@ func (s *server) admit(r *http.Request, handle handler) (any, error) {
 	if err := validatePath(r); err != nil {
 		return nil, err
 	}
-	return handle(r)
+	if r.Method != http.MethodGet && !s.Clock.Settled() {
+		return nil, &Error{Code: CodeUnavailable, Message: "this node is starting"}
+	}
+	return s.byDeadline(r, handle)
 }
 
 func (s *server) authorized(r *http.Request) bool {

@@ -115,6 +115,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, probeStoreEvery, c.probeStore) })
 	}
 	if wait(ctx, roomsKnown) {
+		c.settleClock(ctx)
 		c.yieldLessons(ctx)
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")

@@ -9,6 +9,14 @@ import (
 // yieldWithin covers a standby's verdict and an election in the store.
 const yieldWithin = 2 * time.Second
 
+// settleClock gives the peers time to outvote this node's clock, which a restart may have reset.
+func (c *Cluster) settleClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	until(ctx, c.sureOfTime)
+	c.config.Clock.Settle()
+}
+
 // yieldLessons keeps a relay that has just started as good as dead, until standbys have
 // taken the lessons of its earlier process. If it were back before they noticed, it would
 // keep those rooms, and everyone would reconnect cold beside a warm session.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,7 +21,8 @@ const (
 
 // Clock is safe for concurrent use. A nil Clock is the system's.
 type Clock struct {
-	system func() time.Time
+	system  func() time.Time
+	settled atomic.Bool
 
 	mu    sync.Mutex
 	peers map[string]reading
@@ -41,6 +43,12 @@ func (c *Clock) Observe(peer string, said time.Time) {
 	defer c.mu.Unlock()
 	c.peers[peer] = reading{said, time.Now()}
 }
+
+// Settle says that the other nodes have had their chance to vote.
+func (c *Clock) Settle() { c.settled.Store(true) }
+
+// Settled reports whether Now may be written into a token or a record.
+func (c *Clock) Settled() bool { return c == nil || c.settled.Load() }
 
 // Now is this node's time, unless that is far from the median of all that it knows.
 func (c *Clock) Now() time.Time {

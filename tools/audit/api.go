@@ -62,6 +62,7 @@ func (a *api) call(ctx context.Context, method, url string, body any) (int, []by
 		return 0, nil
 	}
 	request.Header.Set("Authorization", "Bearer "+a.key)
+	request.Header.Set("Brightrelay-Deadline", time.Now().Add(a.client.Timeout).Format(time.RFC3339Nano))
 	response, err := a.client.Do(request)
 	if err != nil {
 		return 0, nil
@@ -165,13 +166,14 @@ func (a *api) relays(ctx context.Context) []relayState {
 	return list.Relays
 }
 
-func (a *api) ready(ctx context.Context) bool {
+// unready says why the first node that is not ready is not, or returns nothing.
+func (a *api) unready(ctx context.Context) string {
 	for _, url := range a.urls {
-		if status, _ := a.call(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
-			return false
+		if status, why := a.call(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
+			return url + ": " + string(why)
 		}
 	}
-	return true
+	return ""
 }
 
 func (a *api) scrape(ctx context.Context, relay relayState) {

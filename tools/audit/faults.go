@@ -100,10 +100,10 @@ func (s *saboteur) strike(f fault) (whole bool, err error) {
 func (s *saboteur) recover(after string) bool {
 	api := s.school.api
 	// Clients that have not yet noticed the fault still look settled, so it must hold twice.
-	steady := func() bool { return api.ready(s.ctx) && s.school.settled() }
+	steady := func() bool { return api.unready(s.ctx) == "" && s.school.settled() }
 	whole := await(s.ctx, recoveryLimit, func() bool { return steady() && s.wait(700, 700) && steady() })
 	if !whole && s.ctx.Err() == nil {
-		api.recorder.Mishap("not whole %v after %q: nodes ready %v, people settled %v", recoveryLimit, after, api.ready(s.ctx), s.school.settled())
+		api.recorder.Mishap("not whole %v after %q: people settled %v, %s", recoveryLimit, after, s.school.settled(), api.unready(s.ctx))
 	}
 	return whole
 }
@@ -204,10 +204,13 @@ func cut(cluster, people bool, port string) func(*saboteur, *lab.Node) error {
 	return func(s *saboteur, node *lab.Node) error {
 		ways := pick(s.random, "in", "out", "both", "both")
 		fmt.Printf("%10s(%s)\n", "", ways)
+		var err error
 		if people {
 			s.network.CutPeople(node, ways != "out", ways != "in")
 		}
-		var err error
+		if people && ways != "out" {
+			err = s.network.CutApplication(node)
+		}
 		for _, peer := range s.nodes {
 			for _, selector := range selectors {
 				if cluster && peer != node && ways != "out" {

@@ -199,7 +199,7 @@ func addressTowards(node string) (netip.Addr, error) {
 func (o *options) hold(ctx context.Context, load *school, trouble func() error) error {
 	api := load.api
 	load.random, load.removals = rand.New(rand.NewPCG(o.Seed, 0)), make(chan string)
-	if !await(ctx, recoveryLimit, func() bool { return api.ready(ctx) }) {
+	if !await(ctx, recoveryLimit, func() bool { return api.unready(ctx) == "" }) {
 		return errors.New("the cluster did not become ready")
 	}
 	open, closeSchool := context.WithCancel(ctx)

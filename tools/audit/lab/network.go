@@ -145,7 +145,16 @@ func (n *Network) CutPeople(node *Node, inbound, outbound bool) {
 
 // Cut silently drops what one node sends to another. Only is empty, or a selector of ip-rule(8).
 func (n *Network) Cut(from, to *Node, only string) error {
-	rule := fmt.Sprintf("pref 5 from %v to %v %s blackhole", from.Address, to.Address, only)
+	return n.drop(fmt.Sprintf("from %v to %v %s", from.Address, to.Address, only))
+}
+
+// CutApplication silently holds back the API calls to a node, which TCP then delivers late.
+func (n *Network) CutApplication(node *Node) error {
+	return n.drop(fmt.Sprintf("from %v to %v", node.Address.Prev(), node.Address))
+}
+
+func (n *Network) drop(selector string) error {
+	rule := "pref 5 " + selector + " blackhole"
 	n.cuts = append(n.cuts, rule)
 	return ip("", "rule add "+rule)
 }

@@ -2,11 +2,13 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+	"github.com/pion/webrtc/v4"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
@@ -77,7 +79,9 @@ func (c *Client) serve(s *session, token string, epoch int64) {
 			return
 		}
 		if err := c.negotiate(s, m); err != nil {
-			c.Recorder.Mishap("%v: stock pion cannot use the %s: %v", c.Person, m.Type, err)
+			if !errors.Is(err, webrtc.ErrConnectionClosed) { // As it is once the client has closed the tap.
+				c.Recorder.Mishap("%v: stock pion cannot use the %s: %v", c.Person, m.Type, err)
+			}
 			return
 		}
 		tell(m)
