@@ -54,7 +54,7 @@ func (l *ledger) patience() time.Duration { return l.rtt + l.reportGap + reportJ
 
 // overdue is how much longer than patience the oldest unreported packet has waited.
 func (l *ledger) overdue(now time.Duration) time.Duration {
-	if l.unreported >= l.sends.end {
+	if now-l.reportedAt < l.reportGap || l.unreported >= l.sends.end {
 		return 0
 	}
 	if l.unreported < l.sends.first {
