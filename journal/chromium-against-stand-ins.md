@@ -27,12 +27,14 @@ Chromium's test pattern is too still to need 1.5 Mbit/s, so the source is a gene
   simulator, bursts made things worse. The stand-in counted requests rather than keyframes, and also
   deferred a repeated request that Chromium ignores. Both were fixed.
 
-**What still differs** is `mobile15` on both legs, where Chromium is worse than the stand-ins
-(docs/performance.md). Bursty frames raised the simulator's late frames there from 5.0% to 6.7%, which is
-about the size of the gap, but the scenario format fixes smooth pacing.
+**On `mobile15` with both legs lossy, runs differ more than the two kinds of client do.** Chromium left 5.1, 5.9
+and 6.0% of frames undecoded at earlier commits, against 4.9, 4.4 and 4.3% late in the simulator. That looked like
+the price of its bursty frames, which had raised the simulator's figure from 5.0% to 6.7%. Then the last run
+(f4e394f) gave 3.7% against 4.6%. The core changed in between, and four streams for a minute are too few to tell
+which it was. Audio does differ: Chromium conceals 4% where 11% is late, since it lets its buffer grow to 250 ms.
 
 Undecoded and late frames are not the same thing. Undecoded frames include a few still in the buffer
 when the count ends (about 0.1%), and leave out frames that were decoded late.
 
 Chromium sent no PLI in any run, since the relay asks first. So these runs say nothing about `rtx-time=400`;
-stand-ins.md has that measurement.
+stand-ins.md has that measurement (1.2 s in place of 3 s).

@@ -115,6 +115,7 @@ export class Relays {
     const now = performance.now();
     this.#dropStuck(now);
     this.#watchOwner(now);
+    this.#watchStandby(now);
     this.#reconcile();
   }
 
@@ -293,6 +294,17 @@ export class Relays {
     this.#follow({ epoch: route.epoch + 1, owner: route.standby });
     this.#guessed = true;
     this.#reconcile();
+  }
+
+  /** @param {number} now */
+  #watchStandby(now) {
+    const standby = this.#sessionWith(this.#route?.standby);
+    if (!standby?.wasConnected) return;
+    if (this.#suspicion || !this.flowing) return standby.readiness.clear();
+    const streams = (/** @type {Session | undefined} */ session) => session?.connection?.receivers.size ?? 0;
+    const verdict = standby.readiness.check(now, streams(standby) < streams(this.owner));
+    if (verdict === "ping") standby.send({ type: "ping", id: ++this.#pings });
+    if (verdict === "stalled") this.#fail(standby, "the standby's signalling has stalled");
   }
 
   /** @param {number} now */

@@ -1,5 +1,6 @@
 import { Connection } from "./connection.js";
 import { PROTOCOL } from "./protocol.js";
+import { Readiness } from "./readiness.js";
 
 /** @import { Tracks } from "./connection.js" */
 /** @import { Message, Offer, RosterEntry, Welcome } from "./protocol.js" */
@@ -25,6 +26,7 @@ export class Session {
   /** This standby has passed on that our packets do not reach the owner. */
   unheard = false;
   wasConnected = false;
+  readiness = new Readiness();
   /** When it was dialled, and later when it was welcomed. */
   since = performance.now();
 
@@ -90,6 +92,9 @@ export class Session {
       case "resumed":
         this.paused.delete(message.member);
         break;
+      case "pong":
+        this.readiness.clear();
+        break;
       case "unheard":
       case "heard":
         this.unheard = message.type === "unheard";
@@ -116,6 +121,7 @@ export class Session {
     const sdp = await this.connection?.answer(offer);
     if (this.#closed) return;
     this.send({ type: "answer", id: offer.id, sdp });
+    this.readiness.answered();
     this.#hooks.changed(this);
   }
 

@@ -98,6 +98,16 @@ test("an isolated owner with no standby is left for the room's new owner", async
   assert.equal(world.relays.owner?.relay, "c");
 });
 
+for (const stuck of [false, true]) {
+  test(`a standby that lacks a stream is ${stuck ? "replaced if its signalling is stuck" : "kept if it answers"}`, async (t) => {
+    const world = await joined(t);
+    if (stuck) world.cut.add("b");
+    world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer" }] });
+    await world.pass(3000);
+    assert.equal(world.told("dial").length, stuck ? 3 : 2);
+  });
+}
+
 test("a bad token on the standby spares the lesson, but a removal does not", async (t) => {
   const world = await joined(t);
   for (const code of ["bad_token", "removed"]) {
