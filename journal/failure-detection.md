@@ -45,7 +45,8 @@ takes 300 ms to sync will cause them.
   Only one that was itself starved in the last minute is barred, so that overload is not passed in a circle.
   My second version took all the rooms at once. On an overloaded machine it fired 3 to 4 s after a takeover,
   while the new standbys were still connecting, and turned slow calls into cold reconnects. A starved relay
-  is now drained: 50 rooms a round, each when its clients are ready, and only until it has caught up.
+  is now drained: 50 rooms a round, each when its clients are ready, and only until it has kept up for a
+  second. Without that second, the relief of losing 50 rooms left the other 25 waiting until 2.6 s.
 - *Unreachable, and so empty.* A relay that clients cannot reach loses its rooms, becomes the least loaded,
   and would get every new one. It is now passed over for a minute.
 - *One complaint for each room* moved most of 232 rooms in half a second, but the last few took seconds, each waiting on its own members'
@@ -57,5 +58,6 @@ takes 300 ms to sync will cause them.
 later, ordinary freeze. The late-frame share gave it away: it was too low for such gaps.
 
 **Left as it is.** A client whose address changes is silent until its next ICE check, so it may complain and
-move its room once, to no purpose. A node whose heartbeat port is blocked but which reaches the store
+move its room once, to no purpose. In a 45-minute soak without faults, 9 of 597 lessons with a `mobile15` member
+were moved once by a complaint; the cause was not traced. A node whose heartbeat port is blocked but which reaches the store
 thinks its peers dead, and takes rooms from them.
