@@ -61,10 +61,12 @@ rival's, and return at their floor.
 | Young connections that see scattered loss dip together | 0, 20%, 18% |
 | That, and cutting a stuck queue by 30%, or waiting 5 s before calling it a rival's | 0, 0, 0 |
 
-We took the dip, 25% and 4.5 s. The dip costs a link with 15% of independent loss 0.2% of late frames in a 40 s run.
+We took the dip, 25% and 4.5 s. The dip costs a link with 15% of independent loss 0.5% of late frames in a 40 s run,
+all in its first 10 s. Allowing two dips at most, judged by unhurried packets alone, cut that to 0.1%, but left the smallest link 68% late again.
 
 Fairness in `crowd` was then 0.84, because those at the full rate rode out each short queue. Slowing them when queues recur gave
-0.87. Not regrowing fast until the publisher has obeyed gave 0.91, and 0.92 to 0.98 in the variants.
+0.87. Not regrowing fast until the publisher has obeyed gave 0.91, and 0.92 to 0.98 in the variants. It also slowed the recovery behind a
+lossy policer, so a backlog now overrides it, at some cost: 0.83 to 0.98.
 
 ## The brief's second failure
 

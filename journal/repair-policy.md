@@ -26,6 +26,7 @@ subscribers for 30 to 150 s, on other seeds than the scenarios'. Small runs vary
 | Suspect the resends next to a NACKed packet | 1.95 against 2.14 | | yes |
 | Two more searches, and ranking a packet's last chance higher | 1.7 | 4.8 | yes |
 | Assume the worst of a 250 ms silence, and ask for a keyframe | 1.65 against 1.73 | | yes |
+| Cut the estimate in proportion to the queue; rank insurance lower while new video waits | 1.5 to 1.6 | 5.2 | yes |
 
 These gained nothing, or lost:
 
@@ -39,6 +40,7 @@ These gained nothing, or lost:
 | Take losses from repeated reports too | 1.71 | 1.73 |
 | Plan for the last second's loss as well as the last ten's | 1.89 | 1.85 |
 | Ask for the keyframe at 220 ms of age, not 280 | 2.25, with 2.4 times the requests | 2.11 |
+| A tick of 2.5 ms, at the price of twice the wake-ups | 1.55 | 1.62 |
 | No insurance for audio | 1.94, with late audio at 5.7% | 2.20, and 2.5% |
 
 ## What limits it
@@ -46,10 +48,10 @@ These gained nothing, or lost:
 The link. With the classes policy, a link ten times as wide gave 1.15% where the real one gave 4.36%, and 0.53% with
 a large budget too. Repairing a 150 ms burst takes 75 ms of the link, which the next burst hits nearly half of the
 time. Every blind copy delays packets that are surely needed. That is why ranking beat thresholds, and why pacing at
-the link's true rate, given by an oracle, gained only another 10%.
+the link's true rate, given by an oracle, gained only another 3 to 10%.
 
-The failures that remain are two or three bursts in a row, mostly with the feedback lost too. The second target,
-1.6%, is met on some seeds and not at the median. Forward error correction would be the next attack, since a coded
+The failures that remain are two or three bursts in a row, mostly with the feedback lost too. Real sockets add about a tenth
+to the simulator's figure, so the second target, 1.6%, is missed, and one 30 s run in four or five misses 2% as well. Forward error correction would be the next attack, since a coded
 packet repairs whichever one is missing.
 
 One more lever was left alone. Browsers repeat NACKs once a round trip, and learn the round trip from the relay.

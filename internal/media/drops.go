@@ -9,6 +9,8 @@ const (
 	// The counts fade by half at twice these many packets.
 	comparedMemory = 150
 	overallMemory  = 60
+	// leastPackets is the smallest count that says anything.
+	leastPackets = 20
 	// stressedExcess is the least share of stressed packets that must be lost beyond chance.
 	stressedExcess = 0.04
 	// dropSigmas makes a false alarm rare at sixteen reports a second.
@@ -82,7 +84,7 @@ func (m *dropMeter) add(s *send, arrived, follows, queued bool) {
 // limit reports whether the pace is what loses packets, and the rate to back off
 // from. The evidence then starts afresh.
 func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool) {
-	overloaded := m.exceeds(worstChance, dropSigmas)
+	overloaded := m.overall.exceeds(worstChance, dropSigmas)
 	if !overloaded && !m.stressLoses() {
 		return 0, false
 	}
@@ -93,11 +95,14 @@ func (m *dropMeter) limit(now time.Duration, pace rate, queued bool) (rate, bool
 	return pace, true
 }
 
-// exceeds reports whether runs of loss start more often than this, by so many standard deviations.
-func (m *dropMeter) exceeds(share, sigmas float64) bool {
-	const leastPackets = 20
-	all := m.overall
-	return all.all >= leastPackets && all.share() > share+sigmas*math.Sqrt(share*(1-share)/all.all)
+// exceeds reports whether packets are lost more often than this, by so many standard deviations.
+func (t *lossTally) exceeds(share, sigmas float64) bool {
+	return t.all >= leastPackets && t.share() > share+sigmas*math.Sqrt(share*(1-share)/t.all)
+}
+
+// scattered reports loss in many short runs that spares no packet, as a policer's spares the calm.
+func (m *dropMeter) scattered() bool {
+	return m.overall.exceeds(scatteredLoss, dropSigmas/2) && (m.calm.all < leastPackets || m.calm.share() > scatteredLoss)
 }
 
 func (m *dropMeter) stressLoses() bool {

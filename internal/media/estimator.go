@@ -11,7 +11,7 @@ const (
 	minEstimate = 100 * kbps
 	// A link that has shown no limit is assumed to have startGain times the media
 	// rate, and is tested up to maxGain. Publishers pace at 2.5, and more than they send only fills queues.
-	startGain = 1.7
+	startGain = 1.6
 	maxGain   = 2.25
 	// limitMemory is how long a limit that was met is respected.
 	limitMemory = 30 * time.Second
@@ -35,14 +35,14 @@ const (
 	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
 	fairRTT = 250 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
-	lossBackoff = 0.85
+	lossBackoff = 0.92
 
 	// Growth a second: slow just after a limit was met, and fast once that is old
 	// news. With room for media and repair, it is better to stay near the limit.
 	slowGrowth = 0.03
 	fastGrowth = 1.0
 	growthRamp = 8000 * ms
-	idleGrowth = 0.01
+	idleGrowth = 0.004
 	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
 	starvedGain   = 1.15
 	starvedGrowth = 0.6
@@ -61,11 +61,12 @@ type estimator struct {
 	rival    rival
 	dip      dip
 
-	congested bool
-	wanting   bool          // the media has been cut down to fit
-	lastQueue time.Duration // when the present congestion was last judged
-	limitedAt time.Duration // when a limit was last met
-	updatedAt time.Duration
+	congested  bool
+	wanting    bool          // the media has been cut down to fit
+	backlogged bool          // and still waits in the pacer
+	lastQueue  time.Duration // when the present congestion was last judged
+	limitedAt  time.Duration // when a limit was last met
+	updatedAt  time.Duration
 }
 
 func (e *estimator) init() { e.estimate = minEstimate }
@@ -107,7 +108,7 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	e.updatedAt = now
 	e.rival.observe(now, e.delay.queue, e.estimate)
 	e.estimate = max(e.estimate, e.rival.floor)
-	e.dip.observe(now, e.drops.exceeds(scatteredLoss, dropSigmas/2))
+	e.dip.observe(now, e.drops.scattered())
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
@@ -168,7 +169,7 @@ func (e *estimator) growth(now time.Duration, demand rate) rate {
 	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
 		return e.estimate.times(idleGrowth)
 	}
-	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter) {
+	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter || e.backlogged) {
 		return e.estimate * starvedGrowth
 	}
 	ripe := min(1, float64(since)/float64(growthRamp))

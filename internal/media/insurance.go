@@ -47,7 +47,7 @@ const (
 	// When feedback is overdue, the packets are missing with silentGain times the
 	// link's loss, up to mostSilent. Each further copy sent into the silence leaves silentRepeat of that.
 	silentGain   = 4
-	mostSilent   = 0.3
+	mostSilent   = 0.4
 	silentRepeat = 0.12
 	// A try takes a round trip, within these bounds: word of a lost resend waits for a
 	// report, and insurance does not wait for a long round trip.

@@ -13,8 +13,9 @@ const (
 	// audioLead makes up for audio's earlier deadline.
 	audioLead = 130 * ms
 	// A copy that may not be needed takes the link from those that are. It waits
-	// blindHandicap, and riskHandicap more each time that its risk falls by e.
-	blindHandicap = 150 * ms
+	// blindHandicap, riskHandicap more each time that its risk falls by e, and half as
+	// long again as new video is waiting.
+	blindHandicap = 130 * ms
 	riskHandicap  = 50 * ms
 	// lastCallLead is for a packet that will have no other chance.
 	lastCallLead = 80 * ms
@@ -176,7 +177,8 @@ func (sub *subscription) insurance(now time.Duration, seq int64, record *deliver
 		return due, 0
 	}
 	sub.hedge(now, seq, risk)
-	rank = born + time.Duration(float64(blindHandicap)*min(1, (1-risk)/likelyLost)-float64(riskHandicap)*math.Log(risk))
+	handicap := float64(blindHandicap)*min(1, (1-risk)/likelyLost) - float64(riskHandicap)*math.Log(risk)
+	rank = born + time.Duration(handicap) + sub.down.waited/2
 	if deadline-now < 2*lastCall {
 		rank -= lastCallLead
 	}
