@@ -163,12 +163,12 @@ func (m *Member) startEtcd() error {
 }
 
 func (m *Member) routes() http.Handler {
-	mux, brake := http.NewServeMux(), &heartbeatBrake{}
+	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
-			etcd.raft.ServeHTTP(brake.wrap(w, r), r)
+			etcd.raft.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
 		}
