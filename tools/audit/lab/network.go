@@ -37,6 +37,7 @@ func Isolate() (int, error) {
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		Pdeathsig:   syscall.SIGKILL,
+		Setsid:      true, // Or the kernel hangs up a paused node when the caller's shell exits.
 	}
 	err := command.Run()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
