@@ -31,6 +31,7 @@ adapted to that libsrtp. Newer mediasoup releases, Galene and Janus were not run
 | 015cda8 | 0.12 | 1.8 | 6.9 | 1.32 | 1.2 | 178 |
 | ae11504 | 0.04 / 0.03 / 0.07 | 1.4 / 1.5 / 1.8 | 10.8 / 6.1 / 9.2 | 1.28 / 1.00 / 1.41 | 2.5 / 0.1 / 2.7 | 142 |
 | 0dc5e5c | not run | not run | not run | 1.16 / 1.14 | 1.2 / 5.5 | 145 |
+| aee6a14 | 0.09 / 0.00 / 0.08 | 1.7 / 1.5 / 1.6 | 4.9 / 4.5 / 5.0 | 0.99 / 1.12 / 1.44 | 0.0 / 0.1 / 0.2 | 142 |
 
 - **The first version paused video on clean links:** 18 times in 20 s, and it resent 2.7% with nothing lost.
 - **Lossy publishers were thrown out.** The 10.8% at ae11504 looked like an unlucky seed. The client's log showed
@@ -38,8 +39,8 @@ adapted to that libsrtp. Newer mediasoup releases, Galene and Janus were not run
   this client's pacer sends its whole backlog of repairs first. Counting only originals ended it (5.7 / 6.9 / 7.3%,
   nobody thrown out). The backlog was of our own making: 1.2 million numbers NACKed for 87,000 repaired. Repeating
   NACKs more slowly for a large gap (b76087f) gave the current figures.
-- **The storm's peak varies from run to run** far more than in the simulator, and has been as high as 1.41.
-  Brightrelay often takes longer than the peers to be back to normal, because it pauses some streams where they
+- **The storm's peak varies from run to run** far more than in the simulator, and has been as high as 1.44, against a target of 1.2.
+  In most runs Brightrelay took longer than the peers to be back to normal, because it pauses some streams where they
   overflow the queue.
 
 ## Reasons for distrust
