@@ -20,7 +20,7 @@ Figures are from `sim` unless they name the yardstick.
 | 40 ms of jitter | 2.8% late | Jitter passed for a queue | Slack that follows measured jitter: 0 |
 | Loss jumps from 1% to 15% | 1.7% of the tutor's frames late | The policer test compared fresh losses with a stale calm sample | Both samples fade together: 0.76% |
 | A stalled receiver, under the yardstick | 18 pauses on clean links, 366 in the storm | A stall looks like a slow link until it catches up, and a 40 ms sample follows a few frames' sizes | Undo the cut when the queue clears, scale the usual rate by the stretch, and pause only for a lasting deficit: no pause in either |
-| A 24 ms hiccup, under the yardstick | 3,415 cut to 1,422 kbit/s, and a pause | One short sample was believed whole | Cut in proportion to the queue. It also took `mobile15` from 1.64 to 1.55% late |
+| A 24 ms hiccup, under the yardstick | 3,415 cut to 1,422 kbit/s, and a pause | One short sample was believed whole | Cut in proportion to the queue. It also took `mobile15` from 1.64 to 1.55% late. A first guess gets no such protection, or `own-queue` goes from 0.68 to 0.78% |
 | Reports that queue, half of them lost | 6 to 21% of the tutor's frames late | Lost reports passed for outages | Measure their loss, and wait longer: 1.1% |
 | 12 resends into a 500 kbit/s link | 2% dropped | Thin media never tested the first guess of 2.5 Mbit/s | One probe when the media turns out thin: none |
 | A 190 kB keyframe on 2.6 Mbit/s | Found by reading: it would never play | It outlasts the 460 ms that a packet may queue | More patience behind a keyframe |

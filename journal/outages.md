@@ -31,6 +31,7 @@ spread the restarts over 62 ms.
 | The gentle pace only after that threshold | Blind copies before it made a peak of 1.54 in `storm-far`. It starts 80 ms sooner. |
 | The gentle pace in every silence | 2.05% late on `mobile15` against 1.74%. |
 | Ending it once the backlog is gone | A broken chain has no backlog, so keyframes and their repairs came at full pace: peak 1.43, recovery 2.4 s. It lasts a second at least, and the outage no longer counts as the link's loss. |
+| A full second of it after any outage | A link that has just turned bad passes for one: 0.68% late in `own-queue`. A brief outage now gets 450 ms, for 0.61%. With 100 ms, a 100 ms outage peaked at 1.35. |
 | No floor under it | Audio repair took all the pace of a still screen, and its keyframe never came. |
 | NACKing upstream after any outage | After 900 ms, the uplink dropped 1.7% and recovery took 1.8 s. Asking for a keyframe gives no drops and 0.38 s. At 450 ms repair is still better: 4.1% late against 4.8%. |
 

@@ -146,12 +146,21 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 		if stuck && !growing {
 			delivered = delivered.times(stuckBackoff)
 		} else if !e.wanting {
-			delivered = max(delivered, e.estimate.times(1-float64(queue)/float64(convincingQueue)))
+			delivered = max(delivered, e.tested(demand).times(1-float64(queue)/float64(convincingQueue)))
 		}
 		e.limit(now, max(delivered, e.rival.floor))
 	case settled:
 		e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
 	}
+}
+
+// tested is the part of the estimate that is more than a guess. Until a limit has
+// been met, only short bursts have gone at the rest.
+func (e *estimator) tested(demand rate) rate {
+	if e.limitedAt == 0 {
+		return min(e.estimate, demand*startGain)
+	}
+	return e.estimate
 }
 
 // delivered is what the present queue says of the link. For media that was cut down

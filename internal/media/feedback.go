@@ -61,7 +61,7 @@ func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, foll
 		d.loss.add(0, 1)
 		return
 	}
-	if !d.silence.outage { // An outage says nothing of the link that comes back.
+	if !d.silence.outage || d.silence.brief() { // A long outage says nothing of the link that comes back.
 		d.loss.add(1, 0)
 	}
 	if seq, record := s.open(); record != nil {

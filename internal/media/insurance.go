@@ -23,8 +23,8 @@ const (
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.0013
 	acceptedAudioRisk = 0.14
-	// A better link needs few copies and has room for them, so it accepts less: down to
-	// cheapInsurance times the video risk.
+	// A better link needs few copies and has room for them, so they are cheaper: down to
+	// cheapInsurance times the price.
 	cheapInsurance = 0.25
 	// plentiful is the media whose repair a bucket must hold for that. As it empties,
 	// the accepted risk rises up to scarcity times.
@@ -73,13 +73,14 @@ func (d *downlink) weighOdds() {
 	budget := &d.peer.room.budget
 	plenty := min(d.demand.bytesIn(plentiful), float64(budget.BurstBytes), budget.Ratio*float64(d.totals.MediaBytes)/2)
 	price := math.Pow(scarcity, 1-min(1, float64(max(0, d.bucket.bytes())+1)/(plenty+1)))
+	price *= min(1, max(loss*loss/(worstChance*worstChance), cheapInsurance))
 	trust := d.suspicions.trust()
 	d.odds = odds{
 		copyLoss:      loss * burstiness,
 		suspect:       trust * trust * min(1, d.loss.share/lossyAbove),
 		silent:        trust * min(loss*silentGain, mostSilent) * min(1, reportLossMargin*loss/max(d.reportLoss.share, leastLoss)),
 		reserve:       int(min(d.demand.bytesIn(blindReserve), plenty/2)),
-		acceptedVideo: acceptedVideoRisk * price * min(1, max(loss*loss/(worstChance*worstChance), cheapInsurance)),
+		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
 		fading:        float64(min(max(d.ledger.rtt, shortestTry), longestTry)) / -math.Log(loss),
 	}

@@ -27,6 +27,10 @@ const (
 	// The gentle pace lasts until the backlog is gone, within these bounds.
 	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second
+	// An outage that ends by briefOutage is more likely a link that has just turned
+	// bad. It leaves too little backlog for a storm, and gets only briefGentle.
+	briefOutage = 170 * ms
+	briefGentle = 450 * ms
 )
 
 // silence follows how long a subscriber's feedback has been overdue.
@@ -37,12 +41,15 @@ type silence struct {
 	outageAt  time.Duration // the last time that it did; zero once caught up
 	usualLoss float64       // before the silence
 	chance    float64       // of a silence that means nothing: the loss in the worse direction
+	longest   time.Duration // the most overdue in the present outage
 	heardAt   time.Duration // the first RTCP of any kind in the present darkness
 }
 
 func (s *silence) onHeard(now time.Duration) { s.heardAt = min(s.heardAt, now) }
 
 func (s *silence) dark() bool { return s.overdue > darkAfter }
+
+func (s *silence) brief() bool { return s.longest < briefOutage }
 
 // gentle reports whether the pace is held to gentlePace.
 func (s *silence) gentle() bool { return s.overdue > s.outageAfter()-gentleLead || s.outageAt != 0 }
@@ -81,10 +88,10 @@ func (d *downlink) watchSilence(now time.Duration) {
 		if s.outageAt == 0 {
 			d.core.count(Outages)
 		}
-		s.outageAt = now
-	case s.outageAt == 0 || since < minGentle:
-	case since > maxGentle || !d.estimator.congested && d.backlog < TickInterval:
-		s.outageAt = 0
+		s.outageAt, s.longest = now, max(s.longest, s.overdue)
+	case s.outageAt == 0:
+	case s.brief() && since > briefGentle, since > maxGentle, since > minGentle && !d.estimator.congested && d.backlog < TickInterval:
+		s.outageAt, s.longest = 0, 0
 	}
 	if s.dark() != wasDark {
 		d.switchVideo(now, wasDark)
