@@ -9,12 +9,6 @@ import (
 const (
 	// minEstimate carries one audio stream.
 	minEstimate = 100 * kbps
-	// A link that has shown no limit is assumed to have startGain times the media
-	// rate, and is tested up to maxGain. Publishers pace at 2.5, and more than they send only fills queues.
-	startGain = 1.6
-	maxGain   = 2.25
-	// limitMemory is how long a limit that was met is respected.
-	limitMemory = 30 * time.Second
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
 	congestedQueue = 22 * ms
@@ -23,33 +17,19 @@ const (
 	maxDrain  = 0.2
 	// stuckAfter is how long, beyond a round trip, a lower pace takes to show in the queue.
 	stuckAfter = 120 * ms
-	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
-	// on purpose, and to cut from there would punish the publishers who obey soonest.
-	wantedShare = 0.95
 	// stuckBackoff is the further cut if it does not: soon enough for a crowd to drain
 	// its queue before any of them takes it for a rival's.
 	stuckBackoff = 0.75
+	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
+	fairRTT = 250 * ms
+	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
+	// on purpose, and to cut from there would punish the publishers who obey soonest.
+	wantedShare = 0.95
 	// convincingQueue is the queue that may cut the estimate without limit. A shorter one,
 	// which a hiccup at the receiver can fake, cuts in proportion.
 	convincingQueue = 150 * ms
-	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
-	fairRTT = 250 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
 	lossBackoff = 0.92
-
-	// Growth a second: slow just after a limit was met, and fast once that is old
-	// news. With room for media and repair, it is better to stay near the limit.
-	slowGrowth = 0.03
-	fastGrowth = 1.0
-	growthRamp = 8000 * ms
-	idleGrowth = 0.004
-	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
-	starvedGain   = 1.15
-	starvedGrowth = 0.6
-	// obeyedAfter is how long a publisher that was asked to slow down takes to show it.
-	obeyedAfter = 1000 * ms
-	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
-	evenGrowth = 80 * kbps
 )
 
 // estimator finds the rate at which a subscriber's link may be sent to. It steers
@@ -70,13 +50,6 @@ type estimator struct {
 }
 
 func (e *estimator) init() { e.estimate = minEstimate }
-
-// expect makes room for new media on a link that has shown no limit lately.
-func (e *estimator) expect(now time.Duration, demand rate) {
-	if e.limitedAt == 0 || now-e.limitedAt > limitMemory {
-		e.estimate = max(e.estimate, demand*startGain)
-	}
-}
 
 func (e *estimator) onReported(s *send, arrival wire.Arrival, follows bool) {
 	if s.kind == repeated {
@@ -146,7 +119,7 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 		if stuck && !growing {
 			delivered = delivered.times(stuckBackoff)
 		} else if !e.wanting {
-			delivered = max(delivered, e.tested(demand).times(1-float64(queue)/float64(convincingQueue)))
+			delivered = max(delivered, e.proven(demand).times(1-float64(queue)/float64(convincingQueue)))
 		}
 		e.limit(now, max(delivered, e.rival.floor))
 	case settled:
@@ -154,9 +127,9 @@ func (e *estimator) followQueue(now, rtt time.Duration, demand rate) {
 	}
 }
 
-// tested is the part of the estimate that is more than a guess. Until a limit has
+// proven is the part of the estimate that is more than a guess. Until a limit has
 // been met, only short bursts have gone at the rest.
-func (e *estimator) tested(demand rate) rate {
+func (e *estimator) proven(demand rate) rate {
 	if e.limitedAt == 0 {
 		return min(e.estimate, demand*startGain)
 	}
@@ -171,18 +144,6 @@ func (e *estimator) delivered(demand rate) (rate, bool) {
 	}
 	carried, ok := e.delay.busy.carries(min(e.pace()*wantedShare, demand/shareMargin))
 	return min(carried, e.estimate), ok
-}
-
-func (e *estimator) growth(now time.Duration, demand rate) rate {
-	since := now - e.limitedAt
-	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
-		return e.estimate.times(idleGrowth)
-	}
-	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter || e.backlogged) {
-		return e.estimate * starvedGrowth
-	}
-	ripe := min(1, float64(since)/float64(growthRamp))
-	return e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
 }
 
 func (e *estimator) limit(now time.Duration, to rate) {

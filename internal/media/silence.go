@@ -83,19 +83,26 @@ func (d *downlink) watchSilence(now time.Duration) {
 	}
 
 	s.outage = s.overdue > s.outageAfter()
-	switch since := now - s.outageAt; {
+	switch {
 	case s.outage:
 		if s.outageAt == 0 {
 			d.core.count(Outages)
 		}
 		s.outageAt, s.longest = now, max(s.longest, s.overdue)
-	case s.outageAt == 0:
-	case s.brief() && since > briefGentle, since > maxGentle, since > minGentle && !d.estimator.congested && d.backlog < TickInterval:
+	case s.outageAt != 0 && d.caughtUp(now-s.outageAt):
 		s.outageAt, s.longest = 0, 0
 	}
 	if s.dark() != wasDark {
 		d.switchVideo(now, wasDark)
 	}
+}
+
+// caughtUp reports whether the gentle pace may end, this long after an outage.
+func (d *downlink) caughtUp(since time.Duration) bool {
+	if d.silence.brief() {
+		return since > briefGentle
+	}
+	return since > maxGentle || since > minGentle && !d.estimator.congested && d.backlog < TickInterval
 }
 
 func (d *downlink) switchVideo(now time.Duration, on bool) {
