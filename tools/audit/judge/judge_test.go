@@ -54,7 +54,7 @@ func lesson() *record.Record {
 		Refusals: []record.Refusal{{Person: guest, At: 2950 * ms, Code: "removed"}},
 		Replays:  []record.Replay{{Person: guest, At: 3100 * ms}},
 		Routes:   []record.Route{{Room: "r", Epoch: 1, Owner: "old"}, {Room: "r", Epoch: 2, Owner: "new"}},
-		Faults:   []record.Fault{{Kind: "kill", Span: record.Span{From: 5000 * ms, To: 7000 * ms}}},
+		Faults:   []record.Fault{{Kind: "kill", Node: "old", Span: record.Span{From: 5000 * ms, To: 7000 * ms}}},
 		Scrapes:  []record.Scrape{{Relay: "old", LateNACKs: 1}},
 	}
 	for _, session := range r.Sessions {
@@ -169,6 +169,13 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Faults = append(r.Faults, record.Fault{Kind: "pause", Node: "new", Span: record.Span{From: 8000 * ms, To: 9000 * ms}})
 			silence(r.Sessions[bobNew], record.Video, 8000*ms, 11500*ms)
 		}},
+		{"resume", "a late picture, with another fault before it is due", func(r *record.Record, _ *record.Session) {
+			r.Faults = append(r.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 7500 * ms, To: 9000 * ms}})
+			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
+		}},
+		{"resume", "one frame from the new relay, and then a freeze", func(r *record.Record, _ *record.Session) {
+			silence(r.Sessions[bobNew], record.Video, 6050*ms, 11000*ms)
+		}},
 		{"resume", "no sound ever again", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Audio, 0, never) }},
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
@@ -201,6 +208,21 @@ func TestEveryCheckCanFail(t *testing.T) {
 	for _, check := range Judge(lesson()).Checks {
 		if !shown[check.Name] {
 			t.Errorf("nothing shows that %s can fail", check.Name)
+		}
+	}
+}
+
+func TestAGapIsNotChargedToTheWrongFault(t *testing.T) {
+	double, lossy := lesson(), lesson()
+	double.Faults = append(double.Faults,
+		record.Fault{Kind: "cut", Node: "new", Span: record.Span{From: 7100 * ms, To: 8000 * ms}},
+		record.Fault{Kind: "kill all", Double: true, Span: record.Span{From: 8001 * ms, To: 12000 * ms}})
+	silence(double.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+	lossy.Faults = append(lossy.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 8200 * ms, To: 9000 * ms}})
+	silence(lossy.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
+	for name, r := range map[string]*record.Record{"just before a double fault": double, "a freeze on a sound relay": lossy} {
+		if v := Judge(r); v.Violated() {
+			t.Errorf("%s:\n%v", name, v)
 		}
 	}
 }

@@ -59,8 +59,8 @@ func (t *trial) feeds() map[feed][]showing {
 	return feeds
 }
 
-// cause finds the fault behind a gap, and the time from which the 3 s count.
-func (t *trial) cause(gap record.Span) (fault record.Fault, from record.Time) {
+// cause finds the fault behind a gap in what a relay sent, and the time from which the 3 s count.
+func (t *trial) cause(gap record.Span, relay string) (fault record.Fault, from record.Time) {
 	from = gap.From
 	for _, f := range t.Faults {
 		if !f.Overlaps(gap) {
@@ -68,6 +68,9 @@ func (t *trial) cause(gap record.Span) (fault record.Fault, from record.Time) {
 		}
 		if fault.Double || fault.Kind != "" && f.From-from > resumeLimit {
 			break // A later fault excuses nothing that was already late.
+		}
+		if fault.Kind != "" && fault.Node == relay && f.From-gap.From > drainTime {
+			break // Nor does it restart the clock for a feed that its own relay's fault had stopped.
 		}
 		if fault = f; f.From > gap.From-drainTime {
 			from = f.From
@@ -82,6 +85,7 @@ func (t *trial) resume() *Check {
 	var times []time.Duration
 	freezes := 0
 	for name, showings := range t.feeds() {
+		var resuming record.Time // Until then, a freeze is part of a failover.
 		for i, next := range showings[1:] {
 			last := showings[i]
 			gap := record.Span{From: last.at, To: next.at}
@@ -89,17 +93,17 @@ func (t *trial) resume() *Check {
 			if !moved && gap.To-gap.From < resumeLimit-drainTime {
 				continue
 			}
-			fault, from := t.cause(gap)
+			fault, from := t.cause(gap, last.relay)
 			if fault.Double {
 				continue
 			}
 			took := gap.To - from
 			if moved {
-				times = append(times, took)
+				times, resuming = append(times, took), from+resumeLimit
 			}
 			switch {
 			case took <= resumeLimit:
-			case name.kind == record.Video && !moved && fault.Node != last.relay && next.relay != "":
+			case name.kind == record.Video && !moved && fault.Node != last.relay && gap.From >= resuming && next.relay != "":
 				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
 			case took-t.stalled(gap) <= resumeLimit:
 				t.doubt("%v for %v, but the audit was stalled", name, took)
