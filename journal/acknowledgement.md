@@ -34,3 +34,29 @@ together with a relay that never returns leaves its room pending until `relays f
 **Placement has the same two steps.** A room reserves its streams when it is made, so that the API can refuse
 it. But rooms grow, and several nodes place at once, so the owner checks again at the first join. An empty
 room gives its reservation back after a minute; otherwise next week's lessons would fill today's cluster.
+
+## Calls that arrive late
+
+The audit saw TCP deliver an abandoned call after a partition, and undo an acknowledged removal. The node got an
+optional deadline header, but our own client did not send it. These options were also weighed by argument.
+
+| Deadline by | Why not |
+| --- | --- |
+| The caller's clock | One that is behind has every change refused. One that is ahead silently has no protection. |
+| A duration | The node cannot tell how long the request was on its way. |
+| The `Date` header | It has whole seconds, comes from the unvoted clock, and proxies write their own. |
+
+**Chosen: the node's time from its last answer,** carried forward on the caller's monotonic clock. The reading is old
+when it arrives, so the error is on the safe side. A client with no reading from the last minute first asks
+`/v1/time`, which costs a round trip and does not touch the store.
+
+It leaves a call that is cancelled before its deadline, a node's clock that steps back, and callers who send nothing.
+It also leaves a write that is already on its way inside the store. The next write to the room fails its comparison,
+but the removal of someone who is not there yet writes nothing. That was found by reading, and is open: the likely
+cure is that every acknowledged change writes, as a join does.
+
+## A second look at the audit's judge
+
+Its two changes each removed a false alarm, and each also let a real violation pass. A second fault within 3 s of a
+relay's death restarted the clock, so a resume of 5 s passed. And one frame from the new relay, then a freeze of 5 s,
+counted as a freeze on a sound relay. Both now fail. Four kept records, with 9,740 moved feeds, are judged as before.

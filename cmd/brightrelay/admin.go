@@ -19,9 +19,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/pki"
 )
 
-// adminCallTimeout is twice the longest that a node takes to answer.
-const adminCallTimeout = 12 * time.Second
-
 // admin holds the flags of every command that calls a running cluster.
 type admin struct {
 	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7440" help:"Any node."`
@@ -58,7 +55,6 @@ func (a *admin) connect() error {
 		key = keys[0]
 	}
 	a.client = &api.Client{URL: a.URL, Key: key, HTTP: &http.Client{
-		Timeout:   adminCallTimeout,
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}},
 	}}
 	return nil

@@ -12,16 +12,25 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
-// Client calls one node's API. Each method makes one request; see Retry.
+// Client calls one node's API. Each method makes one try; see Retry.
 // An answer that is not a success is returned as an *Error.
+//
+// A change carries the time at which the call times out, and the node refuses it after
+// that. If a call is cancelled or its connection breaks, it may take effect until then.
 type Client struct {
 	URL  string       // such as https://relay1.example:7440
 	Key  string       // the API key
 	HTTP *http.Client // nil means http.DefaultClient
+
+	nodeTime atomic.Pointer[timeReading]
 }
+
+// defaultCallTimeout is twice the longest that a node takes to answer.
+const defaultCallTimeout = 12 * time.Second
 
 // retryPause is short because the server has already waited before it refused.
 const retryPause = 100 * time.Millisecond
@@ -140,6 +149,9 @@ func request[T any](ctx context.Context, c *Client, method, path string, body an
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
+	client := cmp.Or(c.HTTP, http.DefaultClient)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(client.Timeout, defaultCallTimeout))
+	defer cancel()
 	var payload bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&payload).Encode(body); err != nil {
@@ -152,15 +164,17 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Key)
 	req.Header.Set("Content-Type", "application/json")
-	client := c.HTTP
-	if client == nil {
-		client = http.DefaultClient
+	if method != http.MethodGet {
+		if err := c.setDeadline(req); err != nil {
+			return err
+		}
 	}
 	resp, err := client.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
+	c.noteTime(resp)
 	data, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return &url.Error{Op: method, URL: req.URL.String(), Err: err}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -27,4 +29,62 @@ func TestACallIsNotCarriedOutTooLateOrTooSoon(t *testing.T) {
 	expect("past its deadline", in(-time.Millisecond), http.StatusServiceUnavailable)
 	expect("with a bad deadline", "soon", http.StatusBadRequest)
 	expect("in time, and the first to add the member", in(time.Hour), http.StatusCreated)
+}
+
+// slowLink holds a change until its caller has given up, as TCP does in a partition.
+type slowLink struct {
+	next http.RoundTripper
+	cut  bool
+	held *http.Request
+}
+
+func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !l.cut {
+		return l.next.RoundTrip(r)
+	}
+	l.held = r.Clone(context.WithoutCancel(r.Context()))
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestALateCallDoesNotUndoARemovalWhateverTheClocks(t *testing.T) {
+	for _, skew := range []time.Duration{0, 20 * time.Hour, -20 * time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			r, clock := newRig(t), wallclock.New(func() time.Time { return time.Now().Add(skew) })
+			clock.Settle()
+			r.handler = NewHandler(Config{Store: r.stores.Stores[0], Cluster: r.cluster, APIKeys: []string{r.Key}, Clock: clock})
+			link := &slowLink{next: r}
+			r.HTTP.Transport = link
+			r.lesson("a")
+
+			link.cut = true
+			brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			defer cancel()
+			if _, err := r.PutMember(brief, "a", Member{ID: "pupil"}); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("the held call: got %v", err)
+			}
+			link.cut = false
+			must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+
+			late := httptest.NewRecorder()
+			r.handler.ServeHTTP(late, link.held)
+			after, err := r.Room(t.Context(), "a")
+			must(t, err)
+			if late.Code != http.StatusServiceUnavailable || len(after.Members) != 1 {
+				t.Errorf("the late call got %d %s, and left %v", late.Code, late.Body, after.Members)
+			}
+		})
+	}
+}
+
+func TestAClientFollowsAJumpOfTheNodesClock(t *testing.T) {
+	var skew time.Duration
+	r, clock := newRig(t), wallclock.New(func() time.Time { return time.Now().Add(skew) })
+	r.handler = NewHandler(Config{Store: r.stores.Stores[0], Cluster: r.cluster, APIKeys: []string{r.Key}, Clock: clock})
+	wantCode(t, "before the peers have voted on the time", r.DeleteRoom(t.Context(), "a"), CodeUnavailable)
+	clock.Settle()
+	r.lesson("a")
+	skew = time.Hour
+	wantCode(t, "the first call after the jump", r.DeleteRoom(t.Context(), "a"), CodeUnavailable)
+	must(t, r.DeleteRoom(t.Context(), "a"))
 }

@@ -9,6 +9,16 @@ info:
     header (RFC 3339) is refused as `unavailable` after that time, so it cannot undo a later one.
 security: [{apiKey: []}]
 paths:
+  /v1/time:
+    get:
+      operationId: getTime
+      summary: Learn the node's time, from which to reckon a deadline
+      responses:
+        "204":
+          description: The time is in a header, which other answers have too.
+          headers:
+            Brightrelay-Time: {required: true, schema: {type: string, format: date-time}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms:
     get:
       operationId: listRooms

@@ -66,6 +66,7 @@ func (s *server) routes() map[string]handler {
 		"DELETE /v1/relays/{relay}/drain":              s.drain,
 		"GET /v1/backup":                               s.backup,
 		"POST /v1/restore":                             s.restore,
+		"GET /v1/time":                                 s.getTime,
 	}
 }
 
@@ -119,6 +120,7 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 		} else if made, ok := body.(created); ok {
 			body, status = made.body, http.StatusCreated
 		}
+		s.stampTime(w)
 		respond(w, status, body)
 		if s.Observe != nil {
 			s.Observe(route, code, time.Since(began))
@@ -141,7 +143,7 @@ func (s *server) admit(r *http.Request, handle handler) (any, error) {
 		return nil, err
 	}
 	if r.Method != http.MethodGet && !s.Clock.Settled() {
-		return nil, &Error{Code: CodeUnavailable, Message: "this node is starting"}
+		return nil, errStarting
 	}
 	return s.byDeadline(r, handle)
 }
