@@ -16,7 +16,7 @@ Figures are from `sim` unless they name the yardstick.
 | Case | Before | Cause | After |
 | --- | --- | --- | --- |
 | 600 on a link half too small | 69% late, 39% dropped, fairness 0.40 | A full queue does not grow, so nobody cut, and each took it for a rival's and grew | Cut again while the queue is stuck, and wait longer before calling it a rival: 0.1% late, no drops, 0.97 |
-| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 680 against 1,150 |
+| A download in a 300 ms queue | 99 kbit/s against its 1,772 | Behind a shared queue the delivered rate mirrors the pace, so following it starves | A floor at 0.55 of the earlier estimate, moved only by loss: 730 against 1,140 |
 | 40 ms of jitter | 2.8% late | Jitter passed for a queue | Slack that follows measured jitter: 0 |
 | Loss jumps from 1% to 15% | 1.7% of the tutor's frames late | The policer test compared fresh losses with a stale calm sample | Both samples fade together: 0.76% |
 | A stalled receiver, under the yardstick | 18 pauses on clean links, 366 in the storm | A stall looks like a slow link until it catches up, and a 40 ms sample follows a few frames' sizes | Undo the cut when the queue clears, scale the usual rate by the stretch, and pause only for a lasting deficit: no pause in either |
@@ -32,10 +32,10 @@ loss of a run. A radio burst hits both alike. `thin` leaves no frame late behind
 
 ## Still missed
 
-- Against the download, about 24% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
+- Against the download, 14 to 26% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
   some of our packets, and a 350 ms round trip leaves no time to repair them. Aiming at 0.4% loss made it worse: 33%
   late, at 370 kbit/s.
-- With round trips from 20 to 300 ms, the farthest subscriber gets about 1.5 times the nearest one's rate. Jain's index is 0.96.
+- With round trips from 20 to 300 ms, the farthest subscriber gets about twice the nearest one's rate. Jain's index is 0.92.
 
 ## Sharing a link among publishers that adapt
 

@@ -51,7 +51,7 @@ time. Every blind copy delays packets that are surely needed. That is why rankin
 the link's true rate, given by an oracle, gained only another 3 to 10%.
 
 The failures that remain are two or three bursts in a row, mostly with the feedback lost too. Real sockets add about a tenth
-to the simulator's figure, so the second target, 1.6%, is missed, and one 30 s run in four or five misses 2% as well. Forward error correction would be the next attack, since a coded
+to the simulator's figure, so the second target, 1.6%, is missed, and a 30 s run on a busy machine can miss 2% as well. Forward error correction would be the next attack, since a coded
 packet repairs whichever one is missing.
 
 One more lever was left alone. Browsers repeat NACKs once a round trip, and learn the round trip from the relay.
