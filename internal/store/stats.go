@@ -17,6 +17,7 @@ type Stats struct {
 	CaughtUp, Leading bool
 	HasLeader         bool
 	Bytes, QuotaBytes int64
+	Restarts          uint64 // times that it fell behind and started again
 }
 
 // Stats asks no other node.
@@ -32,6 +33,7 @@ func (s *Store) Stats() Stats {
 		stats.Embedded, stats.CaughtUp = true, s.member.Ready() == nil
 		stats.Leading, stats.HasLeader = state.Leading, state.HasLeader
 		stats.Bytes, stats.QuotaBytes = state.Bytes, state.QuotaBytes
+		stats.Restarts = state.Restarts
 	}
 	return stats
 }

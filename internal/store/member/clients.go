@@ -42,6 +42,7 @@ func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
 	}
 	return v3rpc.Server(etcd, nil, refuseLost,
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
+		grpc.WaitForHandlers(true),                              // none may be reading when the database closes
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }
@@ -58,6 +59,13 @@ type door struct {
 func newDoor(addr net.Addr) *door {
 	closed := make(chan struct{})
 	return &door{addr, make(chan net.Conn), closed, sync.OnceFunc(func() { close(closed) })}
+}
+
+// share returns a listener for the same connections, whose closing leaves the door open.
+func (d *door) share() net.Listener {
+	shared := newDoor(d.addr)
+	shared.conns = d.conns
+	return shared
 }
 
 // admit returns when gRPC is done with the connection, since the HTTP server then closes it.

@@ -4,7 +4,8 @@
 // a disk shows that it is an old copy. So a member of several never trusts its own
 // disk: before etcd starts, it takes a state that is known to hold every
 // acknowledged write (recover.go). Its identity and the membership stay as they
-// are, so a crash at any point of this leaves nothing to undo.
+// are, so a crash at any point of this leaves nothing to undo. A member that raft
+// fails to catch up starts again in the same way (stuck.go).
 package member
 
 import (
@@ -26,6 +27,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.uber.org/zap"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/brightbay/brightrelay/internal/pki"
@@ -49,6 +51,7 @@ type Member struct {
 	zap    *zap.Logger
 	peers  *http.Client
 	server *http.Server
+	conns  connections
 	door   *door
 	lock   *fileutil.LockedFile
 
@@ -58,6 +61,9 @@ type Member struct {
 	stopped  func() diskState // the disk as it was found, which lasts until etcd starts
 	etcd     atomic.Pointer[running]
 	notReady atomic.Pointer[error]
+
+	restarts     atomic.Uint64
+	restartLimit *rate.Limiter
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -82,11 +88,13 @@ func Start(c Config) (*Member, error) {
 		config: c, zap: newZap(c.Log), lock: lock, door: newDoor(c.Listener.Addr()),
 		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Keys.ClientTLS(), DisableKeepAlives: true}},
 		stop:  stop, done: make(chan struct{}),
+		restartLimit: rate.NewLimiter(rate.Every(restartInterval), restartBurst),
 	}
 	m.stopped = sync.OnceValue(m.inspectDisk)
 	m.setNotReady(errors.New("starting"))
 	m.server = &http.Server{
 		Handler:           m.routes(),
+		ConnState:         m.conns.track,
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 		// Clients speak gRPC, and so HTTP/2. Members speak HTTP/1.1.
@@ -118,24 +126,63 @@ func lockDir(dir string) (*fileutil.LockedFile, error) {
 
 // run returns only when ctx ends or the member fails.
 func (m *Member) run(ctx context.Context) error {
+	for {
+		err := m.runEtcd(ctx)
+		if !errors.Is(err, errStuck) {
+			return err
+		}
+		m.config.Log.Warn("store member is starting again", "reason", err)
+		m.setNotReady(errors.New("starting again"))
+		m.restarts.Add(1)
+		m.stopEtcd()
+	}
+}
+
+// runEtcd takes etcd through the guard, and leaves it to the caller to stop it.
+func (m *Member) runEtcd(ctx context.Context) error {
 	began := time.Now()
 	if err := m.recoverAndStart(ctx); err != nil {
 		return err
 	}
 	m.setNotReady(errors.New("waiting for a leader"))
 	etcd := m.etcd.Load()
+
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watcher.Go(func() {
+		if m.awaitStuck(ctx, etcd) {
+			cancel(errStuck)
+		}
+	})
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:
 			m.notReady.Store(nil)
-			go etcd.clients.Serve(m.door) //nolint:errcheck // ends with Stop
+			go etcd.clients.Serve(m.door.share()) //nolint:errcheck // ends with stopEtcd
 			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
 		case <-etcd.StopNotify():
 			return errors.New("etcd stopped")
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
+}
+
+// stopEtcd leaves the member as a new process would find it: silent in raft, and
+// with a disk that it does not trust.
+func (m *Member) stopEtcd() {
+	m.disk.Lock()
+	defer m.disk.Unlock()
+	etcd := m.etcd.Swap(nil)
+	if etcd == nil {
+		return
+	}
+	m.conns.closeAll() // etcd would wait for every stream and image that it is sending
+	etcd.clients.Stop()
+	etcd.HardStop()
+	m.stopped = sync.OnceValue(m.inspectDisk)
 }
 
 // startEtcd needs the disk lock.
@@ -165,6 +212,7 @@ func (m *Member) startEtcd() error {
 func (m *Member) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
+	mux.HandleFunc("GET "+readPath, m.serveRead)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
@@ -193,11 +241,12 @@ func (m *Member) setNotReady(reason error) {
 type State struct {
 	Leading, HasLeader bool
 	Bytes, QuotaBytes  int64
+	Restarts           uint64
 }
 
 // State asks no other member.
 func (m *Member) State() State {
-	state := State{QuotaBytes: quotaBytes}
+	state := State{QuotaBytes: quotaBytes, Restarts: m.restarts.Load()}
 	if etcd := m.etcd.Load(); etcd != nil {
 		state.Leading, state.HasLeader = etcd.Leader() == etcd.MemberID(), etcd.Lead() != 0
 		state.Bytes = etcd.Backend().Size()
@@ -210,18 +259,11 @@ func (m *Member) Stop() {
 	m.stop()
 	<-m.done
 	m.setNotReady(errors.New("stopped"))
-	etcd := m.etcd.Load()
-	if etcd != nil {
+	if etcd := m.etcd.Load(); etcd != nil {
 		handOver(etcd.EtcdServer)
 	}
 	_, _ = m.server.Close(), m.door.Close()
-	m.disk.Lock() // waits for an image that is being sent
-	defer m.disk.Unlock()
-	if etcd != nil {
-		etcd.clients.Stop()
-		m.etcd.Store(nil)
-		etcd.HardStop()
-	}
+	m.stopEtcd()
 	_ = m.lock.Close()
 }
 

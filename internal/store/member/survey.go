@@ -55,6 +55,8 @@ type decision struct {
 	term uint64
 }
 
+func quorumOf(members int) int { return members/2 + 1 }
+
 // decide picks a state that holds every acknowledged write, even if one disk is
 // old or empty, or says why there is none yet. answers includes this member's own.
 func decide(self string, members []string, answers map[string]status) (decision, error) {
@@ -80,7 +82,7 @@ func decide(self string, members []string, answers map[string]status) (decision,
 			best = name
 		}
 	}
-	quorum := len(members)/2 + 1
+	quorum := quorumOf(len(members))
 	// Any quorum that acknowledged a write must overlap those present in two
 	// members, so that one of the two may have lost it.
 	needed := min(len(members), len(members)-quorum+2)
