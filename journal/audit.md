@@ -28,7 +28,7 @@ an acknowledgement, serializable reads, no incarnation check, and a takeover 2.6
 | A change of role did not reach a connected member's stream. | By reading. | 6ff78ae. |
 | RTCP had no CNAME. | By reading. | 6ff78ae. |
 | pion loses an m-line that two offers in a row had inactive. | The relay sent, and nothing played, for up to 21 s, in 4 or 5 of 32 seeds. | pion's bug. The protocol page has a one-line way round. |
-| **A store member can stay out of the quorum for over 25 s after a cut of 5 s.** | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | **Open.** |
+| A store member could stay out of the quorum for over 25 s after a cut of 5 s. | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | It [starts again](store.md#a-member-that-does-not-catch-up). The cause inside raft remains. |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -46,8 +46,8 @@ makes a heartbeat. Cuts of the leader of five, under about 90 changes and 300 re
 | Heartbeats thinned out after a bulk write | 6 of 16 |
 | Both (8612ece) | 7 of 22 |
 
-None cures it, so none was kept, and the guess is unproven. How long it lasts was not measured. Next: count the
-messages by type and index. Or have a member that is far behind copy an image as it does at a start, which takes a second.
+None cures it, so none was kept, and the guess is unproven. How long it lasts was not measured. What worked was to
+have the member [copy an image](store.md#a-member-that-does-not-catch-up), as it does at a start.
 
 ## Changes to the judge
 
@@ -59,7 +59,8 @@ are now counted, and are no violation: the promise is to the subscribers of the 
 
 At 0cdcf76, 24 seeds of 140 s, each on a 4-core virtual machine: 382 faults, 28.4 million packets, 3.8 million resends,
 2.5 million reads, and 22,381 feeds moved, in 2.02 s at worst. 16 seeds passed. The other 8 ended early on the slow
-rejoin, with no other violation.
+rejoin, with no other violation. With its cure, seeds 1 to 3 passed with five nodes, run at once on 16 shared cores:
+73 faults, 4.3 million packets, 1.57 s to resume at worst, and two members started again. The 24 seeds were not run again.
 
 Across four machines, with 9 power losses, 6 partitions, a pause and clocks 8 days ahead or 20 hours behind: 3.0 million
 packets, and 1.45 s to resume at worst. That build had the 1 s stream timeout. 5 of 392,731 resends arrived 20 to 47 ms

@@ -58,6 +58,34 @@ We chose safety over availability in one case. With one of three down, a second 
 though its disk is probably good: the two present could be the bad disk and the laggard. There is no override flag.
 A blank stand-in for the lost machine ends the wait, and is safe, since it is then the one bad disk.
 
+## A member that does not catch up
+
+The audit found that [a member could stay behind for over 25 s](audit.md#the-slow-rejoin) after a cut. Three changes to
+raft's traffic had not cured it. The guard already catches a member up in about a second, so a stuck one now stops its
+etcd and goes through the guard again, inside the running node (`member/stuck.go`). That treats the symptom: the cause
+is still a guess. To the others it is a kill and a restart, so the guard's argument is unchanged.
+
+A needless restart can cost availability, so all of these must hold for 3 s, plus 1 s for each 50 MiB:
+
+- Its own linearizable read fails.
+- A quorum of the *others* each pass one. One answer is not enough: with one of three down, the stuck member's
+  heartbeats confirm the leader's reads, and its restart would stop the store until the third was back.
+- It hears a leader. Time without one does not count, since no copy mends a cut.
+
+A copy of the audit was changed to cut only the store's leader, both ways, for 5 to 6 s. Each time runs from the end
+of the cut until the cluster has been whole for 0.7 s. The machine was busy: runs shared 16 cores, up to three at once.
+
+| Build | Cuts | Whole again after | Restarts | Runs that passed |
+| --- | --- | --- | --- | --- |
+| Before, 5 nodes | 7 | 2.9 to 15.6 s; 2 not in 25 s | | 1 of 3 |
+| After, 5 nodes, the same seeds | 16 | 2.5 to 7.2 s | 13 | 3 of 3 |
+| After, 4 nodes | 6 | 2.0 to 6.5 s | 4 | 1 of 1 |
+| After, 3 nodes, 2 rooms, under the race detector | 5 | 2.2 to 11.5 s | 4 | 1 of 1, with no race |
+
+What is left: if a second of three members dies in the second that the copy takes, the store waits for it, as after any
+restart. A member that is stuck while the quorum needs it gets no help. The allowance for size comes from the 50 s start
+above, and no restart was tried with a large store or on separate machines.
+
 ## Evidence
 
 `internal/lab/control` checks histories of HTTP calls with porcupine, and removes pupils in mid-call.

@@ -107,9 +107,10 @@ func (m *Member) serveRead(w http.ResponseWriter, r *http.Request) {
 type connections struct{ open sync.Map }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {
-	if state == http.StateNew {
+	switch state {
+	case http.StateNew:
 		c.open.Store(conn, nil)
-	} else if state == http.StateClosed || state == http.StateHijacked {
+	case http.StateClosed, http.StateHijacked:
 		c.open.Delete(conn)
 	}
 }
