@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 // These ports lie below the range that systems give to outgoing sockets.
@@ -48,10 +49,13 @@ func (p *portBlock) release() {
 }
 
 // isFree keeps this process from forking meanwhile: until its exec, a child
-// would hold the trial sockets open.
+// would hold the trial sockets open. ForkLock holds off the commands that a test
+// runs itself. It cannot replace forking: macOS takes it again to open a socket.
 func isFree(address netip.AddrPort) bool {
 	forking.Lock()
 	defer forking.Unlock()
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	tcp, udp, err := listenBoth(address)
 	return err == nil && errors.Join(tcp.Close(), udp.Close()) == nil
 }
