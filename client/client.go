@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -37,7 +38,8 @@ type Client struct {
 	began   time.Duration
 
 	// Other goroutines reach the client through these.
-	mail     mailbox
+	mail     mailbox.Mailbox
+	work     chan struct{} // signals that Poll has some
 	outgoing outgoing
 	status   atomic.Int32
 	lastErr  atomic.Pointer[error]
@@ -96,11 +98,12 @@ func New(config Config, network Network) (*Client, error) {
 			return nil, fmt.Errorf("%q is not an http or https URL", base)
 		}
 	}
+	work := make(chan struct{}, 1)
 	return &Client{
 		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
 		dialler: dialler{known: slices.Clone(config.URLs)},
-		mail:    mailbox{wake: make(chan struct{}, 1)},
-		joined:  make(chan struct{}), done: make(chan struct{}),
+		mail:    mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
+		joined: make(chan struct{}), done: make(chan struct{}),
 	}, nil
 }
 
@@ -109,7 +112,7 @@ func New(config Config, network Network) (*Client, error) {
 // received, and when work is Pending. It is only for a client that New made.
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	c.now = now
-	c.mail.deliver()
+	c.mail.Run()
 	if now >= c.checked+checkInterval && c.Status() != Closed {
 		c.check()
 	}
@@ -127,14 +130,14 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 }
 
 // Pending reports whether another goroutine has left work for Poll.
-func (c *Client) Pending() bool { return c.mail.waiting.Load() || c.outgoing.waiting.Load() }
+func (c *Client) Pending() bool { return c.mail.Pending() || c.outgoing.waiting.Load() }
 
 func (c *Client) pollUntilDone() {
 	timer := time.NewTimer(0)
 	for c.Status() != Closed {
 		select {
 		case <-timer.C:
-		case <-c.mail.wake:
+		case <-c.work:
 		}
 		timer.Reset(c.Poll(Now()) - Now())
 	}
@@ -144,7 +147,7 @@ func (c *Client) pollUntilDone() {
 // screen. Media that is written to a muted track is not sent.
 func (c *Client) SetTrackState(state TrackState) {
 	c.outgoing.setState(state)
-	c.mail.post(func() {
+	c.mail.Post(func() {
 		unmuted := c.state.VideoMuted && !state.VideoMuted
 		c.state = state
 		for _, s := range c.sessions {
@@ -157,7 +160,7 @@ func (c *Client) SetTrackState(state TrackState) {
 }
 
 // Leave ends the stay without waiting.
-func (c *Client) Leave() { c.mail.post(func() { c.end(nil) }) }
+func (c *Client) Leave() { c.mail.Post(func() { c.end(nil) }) }
 
 // Close ends the stay, and waits up to a second for the relays to hear of it.
 // A callback must use Leave.
@@ -213,41 +216,4 @@ func (c *Client) end(err error) {
 	c.err = err
 	c.setStatus(Closed)
 	close(c.done)
-}
-
-// mailbox carries work from any goroutine to the one that polls.
-type mailbox struct {
-	waiting atomic.Bool
-	mu      sync.Mutex
-	work    []func()
-	wake    chan struct{}
-}
-
-func (m *mailbox) post(work func()) {
-	m.mu.Lock()
-	m.work = append(m.work, work)
-	m.waiting.Store(true)
-	m.mu.Unlock()
-	m.ring()
-}
-
-func (m *mailbox) ring() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (m *mailbox) deliver() {
-	if !m.waiting.Load() {
-		return
-	}
-	m.mu.Lock()
-	work := m.work
-	m.work = nil
-	m.waiting.Store(false)
-	m.mu.Unlock()
-	for _, do := range work {
-		do()
-	}
 }

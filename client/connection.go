@@ -106,8 +106,8 @@ func (c *connection) connect(offer *transport.Offer) error {
 	mail := &c.session.client.mail
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Identity: id, Peer: offer.Fingerprint, Workers: handshakeWorkers,
-		Send: func(datagram []byte) { mail.post(func() { c.send(datagram) }) },
-		Done: func(keys transport.Keys, err error) { mail.post(func() { c.secure(keys, err) }) },
+		Send: func(datagram []byte) { mail.Post(func() { c.send(datagram) }) },
+		Done: func(keys transport.Keys, err error) { mail.Post(func() { c.secure(keys, err) }) },
 	})
 	return nil
 }

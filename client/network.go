@@ -47,7 +47,7 @@ func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 			// Other errors are ICMP's, and say nothing of the next datagram.
 			if size, err := conn.Read(buffer); err == nil {
 				arrival, datagram := Now(), bytes.Clone(buffer[:size])
-				n.client.mail.post(func() { flow.Receive(arrival, datagram) })
+				n.client.mail.Post(func() { flow.Receive(arrival, datagram) })
 			} else if errors.Is(err, net.ErrClosed) {
 				return
 			}

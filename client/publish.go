@@ -28,7 +28,7 @@ func (c *Client) WriteVideo(timestamp uint32, frame []byte) {
 		o.add(queued{video: true, timestamp: timestamp, marker: i == len(payloads)-1}, payload)
 	}
 	o.mu.Unlock()
-	c.mail.ring()
+	c.mail.Wake()
 }
 
 // WriteVideoPacket publishes one VP8 RTP payload (RFC 7741), for callers that
@@ -50,7 +50,7 @@ func (c *Client) write(packet queued, payload []byte) error {
 	c.outgoing.mu.Lock()
 	c.outgoing.add(packet, payload)
 	c.outgoing.mu.Unlock()
-	c.mail.ring()
+	c.mail.Wake()
 	return nil
 }
 

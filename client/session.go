@@ -32,9 +32,9 @@ func (c *Client) dial(url string) {
 	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began), Epoch: c.route.Epoch}
 	c.sockets.Go(func() {
 		err := s.socket.run(c.network, c.config.TLS, url, join, func(m protocol.Message) {
-			c.mail.post(func() { s.receive(m) })
+			c.mail.Post(func() { s.receive(m) })
 		})
-		c.mail.post(func() { s.fail(err) })
+		c.mail.Post(func() { s.fail(err) })
 	})
 }
 

@@ -108,7 +108,7 @@ func nthPort(first netip.AddrPort, n int) netip.AddrPort {
 // Close stops the shards and releases their ports. It raises no events.
 func (e *Engine) Close() {
 	for _, s := range e.shards {
-		s.commands.post(func() { s.stopping = true })
+		s.commands.Post(func() { s.stopping = true })
 		<-s.stopped
 	}
 }

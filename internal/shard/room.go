@@ -35,7 +35,7 @@ func newRoom(s *shard, config RoomConfig) *Room {
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
-		s.commands.post(r.activate)
+		s.commands.Post(r.activate)
 	}
 	return r
 }
@@ -116,7 +116,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	defer r.mu.Unlock()
 	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now()}
 	// Nothing can reach the session before its offer, so this need not wait.
-	if r.closed || !r.shard.commands.post(s.open) {
+	if r.closed || !r.shard.commands.Post(s.open) {
 		return nil, ErrClosed
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })

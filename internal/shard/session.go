@@ -137,8 +137,8 @@ func (s *Session) startHandshake() {
 		Peer:     s.answer.Fingerprint,
 		Relay:    true,
 		Workers:  s.shard.engine.workers,
-		Send:     func(datagram []byte) { commands.post(func() { s.send(datagram, 0) }) },
-		Done:     func(keys transport.Keys, err error) { commands.post(func() { s.handshakeDone(keys, err) }) },
+		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram, 0) }) },
+		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
 	})
 }
 
@@ -248,7 +248,7 @@ func (s *Session) close() {
 
 func (s *Session) emit(event Event) {
 	if s.config.OnEvent != nil {
-		s.shard.events.post(func() { s.config.OnEvent(event) })
+		s.shard.events.Post(func() { s.config.OnEvent(event) })
 	}
 }
 
@@ -291,4 +291,4 @@ func (o output) VideoPaused(from *media.Peer, paused bool) {
 }
 
 // Desynced leaves the closing until the core has returned.
-func (o output) Desynced() { o.shard.commands.post(func() { o.fail(ErrDesynced) }) }
+func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }

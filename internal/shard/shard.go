@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
@@ -24,8 +25,8 @@ const (
 type shard struct {
 	engine     *Engine
 	candidates []netip.AddrPort
-	commands   mailbox // to the thread
-	events     mailbox // from it
+	commands   mailbox.Mailbox // to the thread
+	events     mailbox.Mailbox // from it
 	newEvents  chan struct{}
 	stopped    chan struct{}
 	shared     shared
@@ -76,13 +77,8 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 	}
 	s.shared.due.Store(int64(s.lastSweep))
 	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].unsent(size) }
-	s.commands.wake = waiter.Wake
-	s.events.wake = func() {
-		select {
-		case s.newEvents <- struct{}{}:
-		default:
-		}
-	}
+	s.commands.Wake = waiter.Wake
+	s.events.Wake = mailbox.Ring(s.newEvents)
 	return s, nil
 }
 
@@ -93,26 +89,21 @@ func (s *shard) release() {
 
 // call runs work on the thread and waits for it, unless the shard has stopped.
 // Commands run between ticks, when no media is waiting to be sent.
-func (s *shard) call(work func()) {
-	done := make(chan struct{})
-	if s.commands.post(func() { work(); close(done) }) {
-		<-done
-	}
-}
+func (s *shard) call(work func()) { s.commands.Call(work) }
 
 func (s *shard) run() {
 	runtime.LockOSThread()
 	go func() {
 		for range s.newEvents {
-			s.events.run()
+			s.events.Run()
 		}
 	}()
 	for !s.stopping {
 		s.sleep()
 		s.step()
 	}
-	s.commands.close()
-	s.commands.run()
+	s.commands.Close()
+	s.commands.Run()
 	for _, session := range s.byUfrag {
 		session.close()
 	}
@@ -141,7 +132,7 @@ func (s *shard) sleep() {
 func (s *shard) step() {
 	idle := len(s.active) == 0
 	s.outbox.Deadline = udp.Now() + maxHold
-	s.commands.run()
+	s.commands.Run()
 	now := udp.Now()
 	if idle {
 		s.nextTick = now

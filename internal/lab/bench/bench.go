@@ -195,7 +195,7 @@ func (r *run) admit(ctx context.Context, origin time.Duration, late bool) {
 		if late && l.JoinAt >= r.scenario.Duration || !sleepUntil(ctx, origin+l.JoinAt) {
 			return
 		}
-		l.worker.post(l.join)
+		l.worker.mail.Post(l.join)
 	}
 }
 

@@ -75,11 +75,11 @@ func (r *run) playEvent(ctx context.Context, e scenario.Event, chosen []*person)
 		return inParallel(chosen, func(p *person) error { return r.removeMember(ctx, p) })
 	case scenario.Rebind:
 		for _, p := range chosen {
-			p.lesson.worker.post(p.rebind)
+			p.lesson.worker.mail.Post(p.rebind)
 		}
 	case scenario.SecondConnection:
 		for _, p := range chosen {
-			p.lesson.worker.post(p.connectAgain)
+			p.lesson.worker.mail.Post(p.connectAgain)
 		}
 	default:
 		return r.playFault(ctx, e)
@@ -102,7 +102,7 @@ func (r *run) playFault(ctx context.Context, e scenario.Event) error {
 	// The workers hear of it before they can see its effect.
 	began := client.Now()
 	for _, w := range r.workers {
-		w.post(func() { w.fault(began, node.Name) })
+		w.mail.Post(func() { w.fault(began, node.Name) })
 	}
 	switch e.Kind {
 	case scenario.Kill:

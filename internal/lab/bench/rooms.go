@@ -83,7 +83,7 @@ func (r *run) createRoom(ctx context.Context, l *lesson) error {
 		p.token, p.urls = token.Token, token.URLs
 	}
 	l.record.created(created)
-	l.worker.post(func() { l.created(budgetOf(created.Budget)) })
+	l.worker.mail.Post(func() { l.created(budgetOf(created.Budget)) })
 	return nil
 }
 
@@ -108,7 +108,7 @@ func (r *run) setBudget(ctx context.Context, l *lesson, change scenario.BudgetCh
 	l.record.changing.Lock()
 	defer l.record.changing.Unlock()
 	wanted := change.Apply(l.record.beginChange())
-	l.worker.call(func() { l.checker.BudgetRequested(l.worker.now, check.Budget(wanted)) })
+	l.worker.mail.Call(func() { l.checker.BudgetRequested(l.worker.now, check.Budget(wanted)) })
 	asked := client.Now()
 	answer, err := ask(ctx, r.relays, func(ctx context.Context, c *api.Client) (api.Budget, error) {
 		return c.SetBudget(ctx, l.id, changeOf(change))
@@ -118,7 +118,7 @@ func (r *run) setBudget(ctx context.Context, l *lesson, change scenario.BudgetCh
 	}
 	acknowledged := client.Now()
 	r.log.acknowledged(acknowledged - asked)
-	l.worker.post(func() { l.checker.BudgetAcknowledged(acknowledged, check.Budget(wanted)) })
+	l.worker.mail.Post(func() { l.checker.BudgetAcknowledged(acknowledged, check.Budget(wanted)) })
 	l.record.budgetAcknowledged(l.Name, wanted, budgetOf(answer))
 	return nil
 }
@@ -127,7 +127,7 @@ func (r *run) setBudget(ctx context.Context, l *lesson, change scenario.BudgetCh
 func (r *run) removeMember(ctx context.Context, p *person) error {
 	l := p.lesson
 	l.record.beginChange()
-	l.worker.call(func() {
+	l.worker.mail.Call(func() {
 		p.removal.asked = true
 		p.fallSilent()
 	})
@@ -140,7 +140,7 @@ func (r *run) removeMember(ctx context.Context, p *person) error {
 	r.log.acknowledged(acknowledged - asked)
 	l.record.removalAcknowledged(p.member)
 	var epoch uint64
-	l.worker.call(func() { p.removal.acknowledged, epoch = acknowledged, l.epoch })
+	l.worker.mail.Call(func() { p.removal.acknowledged, epoch = acknowledged, l.epoch })
 	r.background.Go(func() { r.haunt(ctx, p, epoch) })
 	return nil
 }

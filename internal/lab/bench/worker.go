@@ -12,6 +12,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -41,9 +42,8 @@ type worker struct {
 	ended           time.Duration // zero until the lessons are over
 	stopped         bool
 
-	mu       sync.Mutex
-	commands []func()
-	done     chan struct{}
+	mail mailbox.Mailbox
+	done chan struct{}
 }
 
 // packetRate estimates what a lesson costs, in packets a second.
@@ -82,27 +82,10 @@ func (r *run) cast() error {
 	return nil
 }
 
-// post has the worker's thread do something soon.
-func (w *worker) post(command func()) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.commands = append(w.commands, command)
-}
-
-// call is post, and waits for it.
-func (w *worker) call(command func()) {
-	done := make(chan struct{})
-	w.post(func() {
-		command()
-		close(done)
-	})
-	<-done
-}
-
 func (r *run) eachWorker(command func(*worker)) {
 	var all sync.WaitGroup
 	for _, w := range r.workers {
-		all.Go(func() { w.call(func() { command(w) }) })
+		all.Go(func() { w.mail.Call(func() { command(w) }) })
 	}
 	all.Wait()
 }
@@ -123,7 +106,7 @@ func (w *worker) loop() {
 	for due := client.Now(); !w.stopped; {
 		udp.SleepUntil(due)
 		w.now = client.Now()
-		w.obey()
+		w.mail.Run()
 		w.step()
 		// A stall counts once for each tick that it swallowed.
 		for done := client.Now(); due <= w.now; due += tick {
@@ -131,16 +114,6 @@ func (w *worker) loop() {
 				w.lag.add(done - due)
 			}
 		}
-	}
-}
-
-func (w *worker) obey() {
-	w.mu.Lock()
-	commands := w.commands
-	w.commands = nil
-	w.mu.Unlock()
-	for _, command := range commands {
-		command()
 	}
 }
 
