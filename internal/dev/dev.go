@@ -19,6 +19,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/wait"
 	"github.com/brightbay/brightrelay/web"
 )
 
@@ -27,6 +28,7 @@ const (
 	startWithin = time.Minute
 	// restartAfter leaves time to watch a failover.
 	restartAfter = 5 * time.Second
+	checkEvery   = restartAfter / 20
 )
 
 // Config describes a dev cluster.
@@ -135,10 +137,8 @@ func keepRunning(ctx context.Context, cluster *harness.Cluster) {
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, checkEvery) {
 			return
-		case <-time.After(restartAfter / 20):
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
 // BeforeResolve is kong's hook. It adds the settings of the --config file, below
@@ -49,15 +49,14 @@ func (s *Settings) BeforeResolve(ctx *kong.Context) error {
 }
 
 // parseSettings returns each value as it would stand on the command line. It
-// takes the encodings, line endings and tabs that editors leave.
+// forgives tabs, since the file has too little structure for them to be ambiguous.
 func parseSettings(data []byte) (map[string]string, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text, err := textfile.Decode(data)
 	if err != nil {
 		return nil, err
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\t", "  ", "\u00a0", " ").Replace(string(decoded))
 	var parsed map[string]setting
-	if err := yaml.Unmarshal([]byte(text), &parsed); err != nil {
+	if err := yaml.Unmarshal([]byte(strings.ReplaceAll(text, "\t", "  ")), &parsed); err != nil {
 		return nil, err
 	}
 	values := map[string]string{}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/brightbay/brightrelay/internal/textfile"
 	"github.com/brightbay/brightrelay/internal/token"
 )
 
@@ -117,7 +118,11 @@ func ReadSecrets(path string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	secrets := strings.Fields(strings.TrimPrefix(string(data), "\ufeff"))
+	text, err := textfile.Decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	secrets := strings.Fields(text)
 	if len(secrets) == 0 {
 		return nil, fmt.Errorf("%s is empty", path)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -185,10 +186,8 @@ func (n *Node) await(ctx context.Context, try func(context.Context) error) error
 		if crash := n.Crash(); crash != nil {
 			return crash
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s is not ready: %w. Its log ends:\n%s", n.Name, err, n.LogTail())
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
 // Error says where a file is wrong.
@@ -43,13 +43,11 @@ type value struct {
 	line int
 }
 
-// parseYAML accepts UTF-8 and UTF-16, with or without a BOM, and any line ending.
 func parseYAML(data []byte) (value, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text, err := textfile.Decode(data)
 	if err != nil {
 		return value{}, &Error{Line: 1, Problem: "the file is not UTF-8 text"}
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ").Replace(string(decoded))
 	lines := strings.Split(text, "\n")
 	for i, line := range lines {
 		content := strings.TrimLeft(line, " \t")
