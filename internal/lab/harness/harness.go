@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/pki"
 )
@@ -197,54 +195,4 @@ func (c *Cluster) Usage() Usage {
 		total = total.plus(n.Usage())
 	}
 	return total
-}
-
-type socketKey struct {
-	network string
-	port    uint16
-}
-
-// ownerOf names the node that has a socket, by way of /proc. Nothing in a
-// connection from one node to another says who dialled it.
-func (c *Cluster) ownerOf(network string, port uint16) int {
-	if n := c.find(func(n *Node) bool { return network == "udp" && n.peer.listen.Port() == port }); n != nil {
-		return n.Index
-	}
-	asked := time.Now()
-	c.owners.Lock()
-	defer c.owners.Unlock()
-	if c.owners.read.Before(asked) { // those who queue here share one reading
-		c.owners.read, c.owners.ports = time.Now(), c.readOwners()
-	}
-	if node, ok := c.owners.ports[socketKey{network, port}]; ok {
-		return node
-	}
-	return Clients
-}
-
-func (c *Cluster) readOwners() map[socketKey]int {
-	nodeOf := map[uint64]int{}
-	for _, n := range c.Nodes {
-		if p := n.current(); p != nil {
-			for _, inode := range p.sockets() {
-				nodeOf[inode] = n.Index
-			}
-		}
-	}
-	ports := map[socketKey]int{}
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return ports
-	}
-	// A table that cannot be read leaves its sockets to Clients.
-	tcp, _ := fs.NetTCP() //nolint:staticcheck // its successor needs netlink
-	udp, _ := fs.NetUDP()
-	for network, table := range map[string]procfs.NetIPSocket{"tcp": procfs.NetIPSocket(tcp), "udp": procfs.NetIPSocket(udp)} {
-		for _, socket := range table {
-			if node, ok := nodeOf[socket.Inode]; ok {
-				ports[socketKey{network, uint16(socket.LocalPort)}] = node
-			}
-		}
-	}
-	return ports
 }

@@ -1,63 +1,24 @@
 package scenario
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/scenarios"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 const (
 	defaultWarmup = 5 * time.Second
-	maxPeople     = 8
+	maxPeople     = room.MaxMembers
 	maxRooms      = 1_000_000
 	maxRelays     = 1000
 	// maxAudioKbps fills the one packet that is sent every 20 ms.
 	maxAudioKbps = 400
 	maxVideoKbps = 50_000
 )
-
-// Load reads a file or, if there is none of that name, a built-in scenario.
-func Load(name string) (*Scenario, error) {
-	data, err := os.ReadFile(name)
-	if err != nil {
-		builtin, missing := scenarios.Files.ReadFile(strings.TrimSuffix(name, ".yaml") + ".yaml")
-		if missing != nil {
-			return nil, fmt.Errorf("%w (the built-in scenarios are %s)", err, strings.Join(Builtins(), ", "))
-		}
-		if errors.Is(err, fs.ErrPermission) {
-			return nil, err
-		}
-		data = builtin
-	}
-	s, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	if s.Name == "" {
-		s.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
-	}
-	return s, nil
-}
-
-// Builtins lists the scenarios that Load finds by name.
-func Builtins() []string {
-	names, _ := fs.Glob(scenarios.Files, "*.yaml") // the pattern is valid
-	for i, name := range names {
-		names[i] = strings.TrimSuffix(name, ".yaml")
-	}
-	return names
-}
 
 // Parse reads a file's content. Its errors are of type *Error.
 func Parse(data []byte) (*Scenario, error) {
@@ -238,40 +199,4 @@ func (s *Scenario) moment(into *time.Duration) func(value) {
 
 func (s *Scenario) hasRooms(name string) bool {
 	return slices.ContainsFunc(s.Rooms, func(r Rooms) bool { return r.Name == name })
-}
-
-// fieldsOf lists what the report has under a name, or nil if it has no such name.
-func (s *Scenario) fieldsOf(scope string) []string {
-	_, shared := s.Shared[scope]
-	switch {
-	case scope == report.ScopeTotal || s.hasRooms(scope):
-		return report.Fields(report.Calls{})
-	case scope == report.ScopeRelay:
-		return report.Fields(report.Relay{})
-	case scope == report.ScopeHarness:
-		return report.Fields(report.Harness{})
-	case shared:
-		return report.Fields(report.Shared{})
-	}
-	return nil
-}
-
-func (s *Scenario) readExpectation(v value) {
-	var e report.Expectation
-	e.Scope, e.Field, _ = strings.Cut(v.name, ".")
-	if known := s.fieldsOf(e.Scope); known == nil {
-		v.fail("%q is not total, relay, harness, or the name of rooms or of a shared link", e.Scope)
-	} else if !slices.Contains(known, e.Field) {
-		v.fail("unknown field; %s has %s", e.Scope, strings.Join(known, ", "))
-	}
-	v.read(fields{
-		"min": func(v value) { e.Min = new(float64); number(e.Min, 0, 1e15)(v) },
-		"max": func(v value) { e.Max = new(float64); number(e.Max, 0, 1e15)(v) },
-	})
-	if e.Min == nil && e.Max == nil {
-		v.fail("give min, max or both")
-	} else if e.Min != nil && e.Max != nil && *e.Min > *e.Max {
-		v.fail("min is above max")
-	}
-	s.Expect = append(s.Expect, e)
 }

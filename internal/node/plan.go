@@ -1,0 +1,216 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	defaultPeerPort  = "7441"
+	defaultStorePort = "7442"
+)
+
+// plan is Settings that have been checked, with every default filled in.
+type plan struct {
+	Settings
+	host           string // of the URL
+	https          bool   // this node ends TLS itself
+	mediaListen    netip.AddrPort
+	mediaAdvertise []netip.AddrPort
+	members        map[string]string
+}
+
+// wrong blames a setting.
+func wrong(key, format string, args ...any) error {
+	return fmt.Errorf("--%s: %w", key, fmt.Errorf(format, args...))
+}
+
+func newPlan(ctx context.Context, s Settings) (*plan, error) {
+	p := &plan{Settings: s}
+	if err := cmp.Or(p.checkValues(), p.planHTTP()); err != nil {
+		return nil, err
+	}
+	p.PeerListen = cmp.Or(p.PeerListen, p.everywhere(defaultPeerPort))
+	return p, cmp.Or(p.planMedia(ctx), p.planStore())
+}
+
+func (p *plan) checkValues() error {
+	if err := room.ValidateID("--name", p.Name); err != nil {
+		return err
+	}
+	const maxShards = 1024
+	switch {
+	case p.Capacity < 2:
+		return wrong("capacity", "must be at least 2, the streams of one pair")
+	case p.Shards < 0 || p.Shards > maxShards:
+		return wrong("shards", "must be from 1 to %d", maxShards)
+	case p.MaxConnections < 1:
+		return wrong("max-connections", "must be at least 1")
+	case p.DrainTimeout < 0:
+		return wrong("drain-timeout", "must not be negative")
+	case p.RoomExpiry < time.Second:
+		return wrong("room-expiry", "must be at least 1s")
+	case (p.TLSCert == "") != (p.TLSKey == ""):
+		return wrong("tls-cert", "goes with --tls-key; give both or neither")
+	}
+	return cmp.Or(
+		checkAdvertised("peer-advertise", p.PeerAdvertise),
+		checkAdvertised("turn-advertise", p.TURNAdvertise),
+		checkAdvertised("turn-tls-advertise", p.TURNTLSAdvertise))
+}
+
+// checkAdvertised checks an address, if there is one, that others must dial.
+func checkAdvertised(key, address string) error {
+	if address == "" {
+		return nil
+	}
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || isWildcard(host) {
+		return wrong(key, "%q is not a HOST:PORT that others can reach", address)
+	}
+	return nil
+}
+
+func (p *plan) planHTTP() error {
+	u, err := url.Parse(p.URL)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || isWildcard(u.Hostname()) || u.RawQuery != "" || u.Fragment != "" || u.User != nil {
+		return wrong("url", "%q is not like https://relay1.example.com:7440", p.URL)
+	}
+	p.URL, p.host = strings.TrimSuffix(u.String(), "/"), u.Hostname()
+	p.https = u.Scheme == "https" && !p.PlainHTTP
+	p.Listen = cmp.Or(p.Listen, p.everywhere(cmp.Or(u.Port(), u.Scheme)))
+	host, _, err := net.SplitHostPort(p.Listen)
+	switch {
+	case err != nil:
+		return wrong("listen", "%w", err)
+	case u.Scheme == "http" && p.TLSCert != "" && p.TURNTLSListen == "":
+		return wrong("url", "must start with https, since --tls-cert is set")
+	case !p.https && !p.PlainHTTP && !isLoopback(host):
+		return wrong("url", "http would send tokens and the API key in the clear; use https, or say --plain-http")
+	}
+	return nil
+}
+
+// everywhere is the default place to listen: all addresses, unless the URL is a loopback one.
+func (p *plan) everywhere(port string) string {
+	if isLoopback(p.host) {
+		return net.JoinHostPort(strings.Replace(p.host, "localhost", "127.0.0.1", 1), port)
+	}
+	return ":" + port
+}
+
+func (p *plan) planMedia(ctx context.Context) error {
+	for _, text := range p.MediaAdvertise {
+		addr, err := netip.ParseAddrPort(strings.TrimSpace(text))
+		if ip, ipErr := netip.ParseAddr(strings.TrimSpace(text)); ipErr == nil {
+			addr, err = netip.AddrPortFrom(ip, 0), nil
+		}
+		if err != nil || addr.Addr().IsUnspecified() {
+			return wrong("media-advertise", "%q is not an IP address that clients can reach", text)
+		}
+		p.mediaAdvertise = append(p.mediaAdvertise, addr)
+	}
+	if len(p.mediaAdvertise) == 0 {
+		host, _, _ := net.SplitHostPort(p.everywhere("0"))
+		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", cmp.Or(host, p.host))
+		if err != nil {
+			return wrong("media-advertise", "is needed, since the host of --url has no address: %w", err)
+		}
+		for _, ip := range ips {
+			if ip.IsLoopback() && host == "" {
+				return wrong("media-advertise", "is needed, since %s is a loopback address on this machine", p.host)
+			}
+			p.mediaAdvertise = append(p.mediaAdvertise, netip.AddrPortFrom(ip.Unmap(), 0))
+		}
+	}
+
+	ip := netip.IPv4Unspecified()
+	switch first := p.mediaAdvertise[0].Addr(); {
+	case p.MediaListen != "":
+		var err error
+		if ip, err = netip.ParseAddr(p.MediaListen); err != nil {
+			return wrong("media-listen", "%q is not an IP address", p.MediaListen)
+		}
+	case first.IsLoopback() && len(p.mediaAdvertise) == 1:
+		ip = first
+	case slices.ContainsFunc(p.mediaAdvertise, func(a netip.AddrPort) bool { return a.Addr().Is6() }):
+		ip = netip.IPv6Unspecified()
+	}
+	p.mediaListen = netip.AddrPortFrom(ip, p.MediaPort)
+	return nil
+}
+
+func (p *plan) planStore() error {
+	if len(p.StoreEndpoints) > 0 {
+		return p.checkExternalStore()
+	}
+	if p.StoreCA+p.StoreCert+p.StoreKey != "" {
+		return wrong("store-endpoints", "is needed with --store-ca, --store-cert and --store-key")
+	}
+	p.members = map[string]string{}
+	for _, entry := range p.StoreMembers {
+		name, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		if room.ValidateID("", name) != nil || address == "" || p.members[name] != "" {
+			return wrong("store-members", "%q is not NAME=HOST:PORT with a name of its own", entry)
+		}
+		if err := checkAdvertised("store-members", address); err != nil {
+			return err
+		}
+		p.members[name] = address
+	}
+	if n := len(p.members); n != 0 && n != 1 && n != 3 && n != 5 {
+		return wrong("store-members", "must list 1, 3 or 5 nodes, not %d", n)
+	}
+	address, isMember := p.members[p.Name]
+	switch {
+	case len(p.members) == 0:
+		p.StoreListen = cmp.Or(p.StoreListen, net.JoinHostPort("127.0.0.1", defaultStorePort))
+	case isMember:
+		_, port, _ := net.SplitHostPort(address)
+		p.StoreListen = cmp.Or(p.StoreListen, p.everywhere(port))
+	case p.StoreListen != "":
+		return wrong("store-listen", "is set, but --store-members does not list %s", p.Name)
+	}
+	if p.StoreListen != "" && p.DataDir == "" {
+		return wrong("data-dir", "is needed on a node that embeds the store")
+	}
+	return nil
+}
+
+func (p *plan) checkExternalStore() error {
+	if len(p.StoreMembers) > 0 || p.StoreListen != "" {
+		return wrong("store-endpoints", "cannot go with --store-members or --store-listen")
+	}
+	for _, address := range p.StoreEndpoints {
+		if err := checkAdvertised("store-endpoints", address); err != nil {
+			return err
+		}
+		host, _, _ := net.SplitHostPort(address)
+		given := []string{p.StoreCA, p.StoreCert, p.StoreKey}
+		if slices.Contains(given, "") && (!isLoopback(host) || cmp.Or(given...) != "") {
+			return errors.New("--store-ca, --store-cert and --store-key: all three are needed, unless the etcd is on loopback without TLS")
+		}
+	}
+	return nil
+}
+
+func isLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func isWildcard(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "" || err == nil && ip.IsUnspecified()
+}
