@@ -254,6 +254,20 @@ func TestRestoreAddsMissingRoomsAndUndoesNoRemoval(t *testing.T) {
 	}
 }
 
+func TestRestoreBringsBackARoomWhoseDeletionIsPending(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	lost := r.lesson("a")
+	backup, err := r.Backup(ctx, "")
+	must(t, err)
+	r.cluster.stuck.Store(true)
+	wantCode(t, "deletion", r.DeleteRoom(ctx, "a"), CodePending)
+	result, err := r.Restore(ctx, backup)
+	must(t, err)
+	if restored, err := r.Room(ctx, "a"); err != nil || result.Restored != 1 || !slices.Equal(restored.Members, lost.Members) {
+		t.Errorf("%+v left %+v, %v", result, restored, err)
+	}
+}
+
 func TestStatsListEveryMemberByName(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")

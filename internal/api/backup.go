@@ -18,8 +18,6 @@ const MaxRestoreRooms = 500
 // maxRestoreBody holds MaxRestoreRooms of the largest records.
 const maxRestoreBody = MaxRestoreRooms * (16 << 10)
 
-var errExists = errors.New("the room exists")
-
 // backup pages through one revision, which the cursor carries.
 func (s *server) backup(r *http.Request) (any, error) {
 	var revision int64
@@ -59,21 +57,21 @@ func (s *server) restore(r *http.Request) (any, error) {
 			ids, saved[record.ID] = append(ids, record.ID), record
 		}
 	}
+	kept := map[string]bool{}
 	var result RestoreResult
 	for _, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
-		if record.Revision != 0 {
-			return errExists
+		if kept[record.ID] = record.Revision != 0 && !record.Closed; !kept[record.ID] {
+			record.Restore(saved[record.ID], s.Clock.Now())
 		}
-		*record = saved[record.ID].Restored(s.Clock.Now())
 		return nil
 	}) {
 		switch {
-		case outcome.Err == nil:
-			result.Restored++
-		case errors.Is(outcome.Err, errExists):
+		case outcome.Err != nil:
+			return nil, outcome.Err
+		case kept[outcome.Room.ID]:
 			result.Kept++
 		default:
-			return nil, outcome.Err
+			result.Restored++
 		}
 	}
 	return result, nil

@@ -28,7 +28,7 @@ const (
 	defaultPageSize = 100
 	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
 	applyTimeout = 3 * time.Second
-	// usedPrecision spares the store a write for each repeat of a call that changes nothing.
+	// usedPrecision spares the store a write for each token.
 	usedPrecision = time.Minute
 )
 
@@ -196,7 +196,10 @@ func (s *server) openRoom(r *http.Request) (room.Room, error) {
 // For the same reason a closed room is "not found" only once its media has ended.
 func (s *server) update(r *http.Request, change store.Change) (room.Room, error) {
 	var wasClosed bool
-	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+		if record.Revision == 0 {
+			return store.ErrNotFound
+		}
 		if wasClosed = record.Closed; wasClosed {
 			return nil
 		}

@@ -20,18 +20,19 @@ func (r *Room) Reopen(now time.Time) {
 	r.Booked = time.Time{}
 }
 
-// Restored returns a room from a backup as it may be stored again, on no relay.
+// Restore fills a new or closed room from a backup, and leaves it on no relay. Those
+// that have yet to apply its closing stay on as former owners.
 //
 // Nobody knows what happened after the backup. So earlier tokens are void, as their
 // member may have been removed. And the epoch becomes the time in milliseconds,
 // which outruns every move since, and every earlier restore of any backup.
-func (r Room) Restored(now time.Time) Room {
-	restored := New(r.ID, r.Created)
-	restored.Budget, restored.Booked, restored.Used = r.Budget, r.Booked, now.UTC().Truncate(time.Second)
-	restored.Epoch = max(min(r.Epoch, maxEpoch)+leastJump, uint64(now.UnixMilli()))
-	for _, m := range r.Members {
+func (r *Room) Restore(saved Room, now time.Time) {
+	r.MoveTo("")
+	r.Reopen(saved.Created)
+	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
+	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, uint64(now.UnixMilli()))
+	for _, m := range saved.Members {
 		m.Incarnation = newIncarnation()
-		restored.Members = append(restored.Members, m)
+		r.Members = append(r.Members, m)
 	}
-	return restored
 }

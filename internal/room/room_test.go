@@ -70,12 +70,17 @@ func TestBadMembersNameTheField(t *testing.T) {
 
 func TestARestoredRoomVoidsTokensAndOutrunsEveryEpoch(t *testing.T) {
 	saved := lesson(t)
-	first := saved.Restored(now)
+	restored := func(saved Room, now time.Time) Room {
+		r := New(saved.ID, now)
+		r.Restore(saved, now)
+		return r
+	}
+	first := restored(saved, now)
 	moved := first.Epoch + 5000 // a move every 100 ms until the next restore
-	if second := saved.Restored(now.Add(500 * time.Second)); first.Epoch <= saved.Epoch || second.Epoch <= moved {
+	if second := restored(saved, now.Add(500*time.Second)); first.Epoch <= saved.Epoch || second.Epoch <= moved {
 		t.Errorf("epochs %d, %d, %d, %d", saved.Epoch, first.Epoch, moved, second.Epoch)
 	}
-	if early := first.Restored(time.Unix(0, 0)); early.Epoch <= first.Epoch {
+	if early := restored(first, time.Unix(0, 0)); early.Epoch <= first.Epoch {
 		t.Errorf("with a wrong clock, epoch %d became %d", first.Epoch, early.Epoch)
 	}
 	old := saved.Members[0]

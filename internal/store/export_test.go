@@ -11,10 +11,10 @@ func (s *Store) Sweep(ctx context.Context) (err error) {
 	return err
 }
 
-// Receipts counts those that are kept, apart from the last sweep's own.
+// Receipts counts those that are kept.
 func (s *Store) Receipts(ctx context.Context) (int, error) {
 	response, err := s.readPrefix(ctx, receiptPrefix)
-	return len(response.GetKvs()) - 1, err
+	return len(response.GetKvs()), err
 }
 
 // LoseOwnMember leaves the store with only the other members to ask.

@@ -26,8 +26,8 @@ type front struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	member *grpc.ClientConn
-	// beforeWrite runs before a write is passed on.
-	beforeWrite func(*pb.TxnRequest)
+	// beforeWrite runs before a write is passed on. Its error refuses the write.
+	beforeWrite func(*pb.TxnRequest) error
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
 	afterWrite func(*pb.TxnRequest) error
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -41,7 +41,9 @@ func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeR
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	isWrite := len(request.Compare) > 1
 	if isWrite && f.beforeWrite != nil {
-		f.beforeWrite(request)
+		if err := f.beforeWrite(request); err != nil {
+			return nil, err
+		}
 	}
 	response, err := pb.NewKVClient(f.member).Txn(ctx, request)
 	if err == nil && response.Succeeded && isWrite && f.afterWrite != nil {
@@ -141,6 +143,26 @@ func TestAWriteWhoseAnswerIsLostIsNotMadeAgainOverALaterOne(t *testing.T) {
 	}
 }
 
+func TestAnEarlierWritesReceiptDoesNotPassForThatOfOneThatLostItsRace(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	raise := func(r *room.Room) error { r.Epoch++; return nil }
+	var racing atomic.Bool
+	f := &front{beforeWrite: func(*pb.TxnRequest) (err error) {
+		if racing.Swap(false) {
+			_, err = c.Stores[0].Update(t.Context(), "room", raise)
+		}
+		return err
+	}}
+	s := external(t, f.serve(t, c))
+	first := put(t, s, "room", "", "")
+	racing.Store(true)
+	_, err := s.Update(t.Context(), "room", raise)
+	if last := get(t, s, "room"); err != nil || last.Epoch != first.Epoch+2 {
+		t.Errorf("two writes took the epoch from %d to %d; %v", first.Epoch, last.Epoch, err)
+	}
+}
+
 func TestAStrayCopyOfACreationDoesNotReviveADeletedRoom(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)
@@ -162,11 +184,12 @@ func TestAStrayCopyOfACreationThatLostItsRaceStaysLost(t *testing.T) {
 	c := storetest.NewCluster(t, 1)
 	var stray *pb.TxnRequest
 	var first sync.Once
-	f := &front{beforeWrite: func(request *pb.TxnRequest) {
+	f := &front{beforeWrite: func(request *pb.TxnRequest) error {
 		first.Do(func() {
 			stray = request
 			_, _ = c.Stores[0].Upsert(t.Context(), "room", func(*room.Room) error { return nil })
 		})
+		return nil
 	}}
 	put(t, external(t, f.serve(t, c)), "room", "", "")
 	must(t, c.Stores[0].Delete(t.Context(), "room", func(room.Room) bool { return true }))

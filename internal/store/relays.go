@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,6 +32,7 @@ type storedRelay struct {
 }
 
 // UpdateRelay changes a relay's entry. If there is none, change gets one with only Name set.
+// Like Upsert, it always writes.
 func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay) error) (Relay, error) {
 	if err := room.ValidateID("relay", name); err != nil {
 		return Relay{}, err
@@ -50,7 +50,7 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 			return nil, err
 		}
 		value, err := json.Marshal(storedRelay{relayVersion, relay})
-		if err != nil || bytes.Equal(value, current[0].GetValue()) {
+		if err != nil {
 			return nil, err
 		}
 		return []*pb.RequestOp{putOp(key, value)}, nil
@@ -61,11 +61,8 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 // DeleteRelay removes a relay's entry, if it has one.
 func (s *Store) DeleteRelay(ctx context.Context, name string) error {
 	key := relayPrefix + name
-	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		if current[0] == nil {
-			return nil, nil
-		}
-		return []*pb.RequestOp{deleteOp(key)}, nil
+	_, err := s.swap(ctx, []string{key}, func([]*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
 	})
 	return err
 }

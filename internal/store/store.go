@@ -36,17 +36,6 @@ var (
 	ErrCompacted = errors.New("the store no longer keeps that revision")
 )
 
-// The store's keys. A relay watches its own part of assignedPrefix, which holds
-// copies of its rooms, so its cost does not grow with the cluster.
-const (
-	keyPrefix      = "brightrelay/"
-	roomPrefix     = keyPrefix + "rooms/"    // + room
-	assignedPrefix = keyPrefix + "assigned/" // + relay + "/" + room
-	relayPrefix    = keyPrefix + "relays/"   // + relay
-	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
-	sweepKey       = keyPrefix + "sweep"
-)
-
 // Config says where the store is. Set either Members or External.
 type Config struct {
 	// Name is this node's. If it is among Members, this node embeds a member.
@@ -78,6 +67,7 @@ type Store struct {
 	own       *endpoint     // the member's
 	changes   chan struct{} // holds one for each that is in progress
 	turns     turns
+	receipts  receipts
 	failed    chan error
 	log       *slog.Logger
 	warning   rate.Sometimes
@@ -96,6 +86,7 @@ func Open(c Config) (*Store, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
 	s.changes, s.warning.Interval = make(chan struct{}, maxChanges), 10*time.Second
+	s.turns = newTurns()
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err

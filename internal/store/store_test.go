@@ -142,7 +142,7 @@ func missingRoomIsNotFound(t *testing.T, s *store.Store) {
 
 func idleChangeIsNoWrite(t *testing.T, s *store.Store) {
 	first := put(t, s, "idle", "x", "")
-	put(t, s, "idle", "x", "")
+	patiently(t, func() (room.Room, error) { return s.Update(t.Context(), "idle", func(*room.Room) error { return nil }) })
 	for name, change := range map[string]store.Change{
 		"an error":      func(r *room.Room) error { r.Owner = "y"; return errors.New("no") },
 		"a lower epoch": func(r *room.Room) error { r.Epoch--; return nil },

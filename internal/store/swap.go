@@ -2,10 +2,9 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
-	"slices"
+	"hash/crc32"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,7 +38,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 		}
 		s.counters.conflicts.Add(1)
 		// Writers of one room would otherwise collide round after round.
-		time.Sleep(mathrand.N(time.Millisecond << min(conflicts, 5)))
+		time.Sleep(rand.N(time.Millisecond << min(conflicts, 5)))
 	}
 }
 
@@ -65,34 +64,30 @@ func (s *Store) readKeys(ctx context.Context, keys []string) ([]*mvccpb.KeyValue
 // their revision, or zero if not.
 //
 // The transaction may be sent several times, and the copy that is answered need not
-// be the first to arrive, nor the last. So it leaves a receipt, which outlives later
-// writes to the same keys, and by which the other copies recognise their success.
+// be the first to arrive, nor the last. Once one copy has been tried, all others fail.
+// By the receipt they tell whether that one succeeded.
 func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
-	receipt := receiptsFrom(readAt) + "/" + rand.Text()[:16]
+	receipt := s.receipts.take(readAt)
 	request := &pb.TxnRequest{
-		Compare: []*pb.Compare{modified(receipt, pb.Compare_EQUAL, 0)},
-		Success: append(writes, putOp(receipt, nil)),
-		Failure: []*pb.RequestOp{getOp(receipt)},
+		Compare: []*pb.Compare{unwrittenSince(receipt.key, readAt)},
+		Success: append(writes, putOp(receipt.key, nil)),
+		Failure: []*pb.RequestOp{getOp(receipt.key)},
 	}
 	for i, key := range keys {
 		request.Compare = append(request.Compare, modified(key, pb.Compare_EQUAL, current[i].GetModRevision()))
-	}
-	if slices.Contains(current, nil) {
-		// A missing key can come and go, so a late copy could pass where this one
-		// failed. A failure therefore leaves a mark too. Once either mark may have
-		// been swept, the sweep itself stops the copy.
-		failed := receipt + "/failed"
-		request.Failure = append(request.Failure, putOp(failed, nil))
-		request.Compare = append(request.Compare, modified(failed, pb.Compare_EQUAL, 0), modified(sweepKey, pb.Compare_LESS, readAt+1))
+		if current[i] == nil {
+			request.Compare = append(request.Compare, unwrittenSince(fenceOf(key), readAt))
+		}
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
-		return 0, err
+		return 0, err // a copy may still write the receipt, so it is not used again
 	}
+	defer s.receipts.giveBack(receipt, response.Header.Revision)
 	if response.Succeeded {
 		return response.Header.Revision, nil
 	}
-	if found := response.Responses[0].GetResponseRange().Kvs; len(found) > 0 {
+	if found := response.Responses[0].GetResponseRange().Kvs; len(found) > 0 && found[0].ModRevision > readAt {
 		return found[0].ModRevision, nil
 	}
 	if ctx.Err() != nil { // after a long pause, the receipt may have been swept
@@ -101,31 +96,13 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 	return 0, nil
 }
 
-// receiptsFrom sorts before the receipts of writes planned at the revision or later.
-func receiptsFrom(revision int64) string { return fmt.Sprintf("%s%016x", receiptPrefix, revision) }
-
-func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {
-	return &pb.Compare{
-		Key: []byte(key), Target: pb.Compare_MOD, Result: result,
-		TargetUnion: &pb.Compare_ModRevision{ModRevision: revision},
-	}
+// fenceOf names the key that stands in for another while that is missing. A missing
+// key has no revision, so a late write could not tell that it has come and gone.
+// Keys share fences, which bounds their number and costs only a rare retry.
+func fenceOf(key string) string {
+	const fences = 1 << 14 // part of the stored format
+	return fmt.Sprintf("%s%04x", fencePrefix, crc32.ChecksumIEEE([]byte(key))%fences)
 }
 
-func getOp(key string) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
-}
-
-func putOp(key string, value []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
-}
-
-func deleteOp(key string) *pb.RequestOp { return deleteRangeOp(key, "") }
-
-func deleteRangeOp(from, to string) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
-		RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)},
-	}}
-}
-
-// prefixEnd is the first key after all those with a prefix that ends in a slash.
-func prefixEnd(prefix string) []byte { return []byte(prefix[:len(prefix)-1] + "0") }
+// fenceOp voids every write in flight that found the key missing. Each deletion needs it.
+func fenceOp(key string) *pb.RequestOp { return putOp(fenceOf(key), nil) }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"hash/crc32"
-	"sync"
 )
 
 // turnCount is far above the changes in flight, so that rooms seldom share a turn.
@@ -10,16 +9,14 @@ const turnCount = 4096
 
 // turns lets one node's changes of a room go one at a time. Its people join all at
 // once, and each swap that lost to another would cost a write and a read in vain.
-type turns struct {
-	once  sync.Once
-	gates [turnCount]chan struct{}
+type turns []chan struct{}
+
+func newTurns() turns {
+	t := make(turns, turnCount)
+	for i := range t {
+		t[i] = make(chan struct{}, 1)
+	}
+	return t
 }
 
-func (t *turns) of(id string) chan struct{} {
-	t.once.Do(func() {
-		for i := range t.gates {
-			t.gates[i] = make(chan struct{}, 1)
-		}
-	})
-	return t.gates[crc32.ChecksumIEEE([]byte(id))%turnCount]
-}
+func (t turns) of(id string) chan struct{} { return t[crc32.ChecksumIEEE([]byte(id))%turnCount] }

@@ -3,15 +3,19 @@ package member
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"runtime"
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 )
@@ -38,6 +42,9 @@ func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
 			case <-ctx.Done():
 			}
 		}()
+		if page, ok := request.(*pb.RangeRequest); ok && page.Limit > 0 {
+			return readPage(ctx, etcd, page)
+		}
 		return handle(ctx, request)
 	}
 	return v3rpc.Server(etcd, nil, refuseLost,
@@ -45,6 +52,20 @@ func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
 		grpc.WaitForHandlers(true),                              // none may be reading when the database closes
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
+}
+
+// readPage is etcd's Range, but with no Count. For that, etcd visits every key after
+// the page while writes wait, so that paging through the store would be quadratic.
+func readPage(ctx context.Context, etcd *etcdserver.EtcdServer, page *pb.RangeRequest) (*pb.RangeResponse, error) {
+	// After a linearizable read, this member holds all that was committed before the call.
+	if _, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(barrierKey)}); err != nil {
+		return nil, err
+	}
+	response, _, err := txn.Range(ctx, etcd.Logger(), etcd.KV(), page, false)
+	if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, mvcc.ErrFutureRev) {
+		err = rpctypes.ErrGRPCCompacted
+	}
+	return response, err
 }
 
 // door is a listener through which the port's HTTP server passes connections to

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// The store's keys. A relay watches its own part of assignedPrefix, which holds
+// copies of its rooms, so its cost does not grow with the cluster.
+const (
+	keyPrefix      = "brightrelay/"
+	roomPrefix     = keyPrefix + "rooms/"    // + room
+	assignedPrefix = keyPrefix + "assigned/" // + relay + "/" + room
+	relayPrefix    = keyPrefix + "relays/"   // + relay
+	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
+	fencePrefix    = keyPrefix + "fences/"   // + hash
+	sweepKey       = keyPrefix + "sweep"
+)
+
+func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {
+	return &pb.Compare{
+		Key: []byte(key), Target: pb.Compare_MOD, Result: result,
+		TargetUnion: &pb.Compare_ModRevision{ModRevision: revision},
+	}
+}
+
+func unwrittenSince(key string, revision int64) *pb.Compare {
+	return modified(key, pb.Compare_LESS, revision+1)
+}
+
+func getOp(key string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
+}
+
+func putOp(key string, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+func deleteOp(key string) *pb.RequestOp { return deleteRangeOp(key, "") }
+
+func deleteRangeOp(from, to string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
+		RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)},
+	}}
+}
+
+// prefixEnd is the first key after all those with a prefix that ends in a slash.
+func prefixEnd(prefix string) []byte { return []byte(prefix[:len(prefix)-1] + "0") }
+
+func readAll[T any](ctx context.Context, s *Store, prefix string, decode decoder[T]) ([]T, error) {
+	response, err := s.readPrefix(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(response.Kvs, decode)
+}
+
+func (s *Store) readPrefix(ctx context.Context, prefix string) (*pb.RangeResponse, error) {
+	return s.read(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: prefixEnd(prefix)})
+}
+
+type decoder[T any] func(*mvccpb.KeyValue) (T, error)
+
+func decodeAll[T any](kvs []*mvccpb.KeyValue, decode decoder[T]) ([]T, error) {
+	values := make([]T, len(kvs))
+	for i, kv := range kvs {
+		var err error
+		if values[i], err = decode(kv); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
