@@ -82,7 +82,12 @@ func (c *BudgetChange) read(v value) {
 	v.read(fields{
 		"ratio":       func(v value) { c.Ratio = new(float64); checked(v, number(c.Ratio, 0, 100)) },
 		"burst_bytes": func(v value) { c.BurstBytes = new(int); checked(v, integer(c.BurstBytes, 0, math.MaxInt32)) },
-		"max_age":     func(v value) { c.MaxAge = new(time.Duration); checked(v, duration(c.MaxAge, 0)) },
+		"max_age": func(v value) {
+			c.MaxAge = new(time.Duration)
+			if checked(v, duration(c.MaxAge, 0)); *c.MaxAge%time.Millisecond != 0 {
+				v.fail("want whole milliseconds, as the API does, not %q", v.text())
+			}
+		},
 	})
 }
 

@@ -32,6 +32,9 @@ func (s *Scenario) readEvents(v value) {
 		known["at"] = s.moment(&e.At)
 		known[string(e.Kind)] = func(v value) { s.checkTarget(v, e.Kind) }
 		item.read(known, append(required, "at")...)
+		if e.Kind == Kill && e.Disk != DiskKept && !e.Restarts {
+			item.fail("a node comes back with its disk only if it has restart_after")
+		}
 		s.Events = append(s.Events, e)
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })

@@ -38,7 +38,12 @@ func (v value) checkName(name string) string {
 
 func number(into *float64, low, high float64) func(value) {
 	return func(v value) {
-		n, err := strconv.ParseFloat(v.text(), 64)
+		text := v.text()
+		// Reports and the manual give shares in percent. An exponent keeps 7% exactly 0.07.
+		if percent, ok := strings.CutSuffix(text, "%"); ok {
+			text = strings.TrimSpace(percent) + "e-2"
+		}
+		n, err := strconv.ParseFloat(text, 64)
 		if err != nil || math.IsNaN(n) || n < low || n > high {
 			v.fail("want a number from %g to %g, not %q", low, high, v.text())
 			return
