@@ -3,12 +3,11 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
@@ -25,9 +24,9 @@ type backupFile struct {
 }
 
 type backupCommand struct {
-	Admin    admin  `embed:""`
-	File     string `arg:"" type:"path" help:"The file to write. An earlier one is replaced only by a complete backup."`
-	FromDisk string `type:"path" placeholder:"DIR" help:"Read a stopped node's --data-dir, for when the store's quorum is lost for good."`
+	Admin    admin      `embed:""`
+	File     outputFile `arg:"" help:"The file to write. An earlier one is replaced only by a complete backup."`
+	FromDisk string     `type:"path" placeholder:"DIR" help:"Read a stopped node's --data-dir, for when the store's quorum is lost for good."`
 }
 
 func (c *backupCommand) Run() error {
@@ -36,7 +35,7 @@ func (c *backupCommand) Run() error {
 	if backup.Rooms, err = c.read(); err != nil {
 		return err
 	}
-	if err := backup.write(c.File); err != nil {
+	if err := backup.write(string(c.File)); err != nil {
 		return err
 	}
 	return show(&c.Admin, map[string]int{"saved": len(backup.Rooms)}, func(w io.Writer, _ map[string]int) {
@@ -63,13 +62,13 @@ func (c *backupCommand) read() ([]room.Room, error) {
 
 // write leaves a file that only its owner can read, since it holds children's names.
 func (b backupFile) write(path string) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial")
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(json.NewEncoder(file).Encode(b), file.Sync(), file.Close()); err != nil {
+	defer file.Cleanup() //nolint:errcheck // it only removes an incomplete file
+	if err := json.NewEncoder(file).Encode(b); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return file.CloseAtomicallyReplace()
 }

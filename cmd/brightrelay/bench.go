@@ -1,16 +1,13 @@
 package main
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/bench"
@@ -37,7 +34,7 @@ type benchCommand struct {
 	Parts      int           `group:"A running cluster" default:"1" help:"How many machines share the rooms."`
 	StartAt    time.Time     `group:"A running cluster" placeholder:"RFC3339" help:"When the measured time starts, on every machine."`
 	Transit    time.Duration `group:"A running cluster" default:"10ms" help:"The longest round trip to a relay, which the age check allows for."`
-	SavePart   string        `group:"A running cluster" type:"path" placeholder:"FILE" help:"Save the raw result, for --merge."`
+	SavePart   outputFile    `group:"A running cluster" placeholder:"FILE" help:"Save the raw result, for --merge."`
 	Merge      []string      `group:"A running cluster" placeholder:"FILE" xor:"plot" help:"Play nothing, and judge these saved parts together."`
 }
 
@@ -59,7 +56,7 @@ func (c *benchCommand) Run() error {
 		exitWith(report.ExitInconclusive, err)
 	}
 	if c.SavePart != "" {
-		err = result.Part.Save(c.SavePart)
+		err = result.Part.Save(string(c.SavePart))
 	}
 	return c.conclude(result.Report, result.Timeline, err)
 }
@@ -78,9 +75,7 @@ func (c *benchCommand) play(s *scenario.Scenario) (*bench.Result, error) {
 	}
 	// A collection holds up the threads that play the people, so trade memory for fewer.
 	debug.SetGCPercent(300)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	return bench.Run(ctx, s, bench.Options{
+	return bench.Run(untilSignal(), s, bench.Options{
 		Cluster: harness.Config{Binary: self, Dir: c.Keep, Cores: c.RelayCores, Args: c.RelayArg}, Attach: attach,
 		Threads: c.Threads, Progress: os.Stderr, Plot: c.HTML != "", ProfileDir: c.Profile, Cold: c.Cold,
 	})

@@ -2,7 +2,11 @@
 package main
 
 import (
+	"context"
+	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 )
@@ -25,10 +29,21 @@ type commands struct {
 }
 
 func main() {
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	build, _ := debug.ReadBuildInfo() // every module build has it
 	ctx := kong.Parse(&commands{},
 		kong.Vars{"version": build.Main.Version},
 		kong.Name("brightrelay"),
-		kong.Description("A WebRTC media relay cluster for live tutoring."))
+		kong.Description("A WebRTC media relay cluster for live tutoring."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
 	ctx.FatalIfErrorf(ctx.Run())
+}
+
+// untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process at once.
+func untilSignal() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -54,9 +55,15 @@ func (m membersToken) Run(parent *membersCommand) error {
 	}, func(w io.Writer, t api.Token) {
 		fmt.Fprintf(w, "token\t%s\nexpires\t%s\n", t.Token, t.Expires.Format(time.RFC3339))
 		if len(t.URLs) > 0 {
-			fmt.Fprintf(w, "link\t%s/#token=%s\n", t.URLs[0], t.Token)
+			fmt.Fprintf(w, "link\t%s\n", classroomLink(t))
 		}
 	})
+}
+
+// classroomLink names every node of the token, so that a page which has loaded
+// can join though the node that served it has died.
+func classroomLink(t api.Token) string {
+	return t.URLs[0] + "/#" + url.Values{"token": {t.Token}, "url": t.URLs}.Encode()
 }
 
 func printMembers(w io.Writer, members ...api.Member) {

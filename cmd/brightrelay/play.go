@@ -12,10 +12,10 @@ import (
 
 // playFlags is what bench and sim have in common.
 type playFlags struct {
-	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
-	Seed     *uint64 `help:"Use this seed, not the file's."`
-	JSON     string  `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
-	HTML     string  `type:"path" placeholder:"FILE" xor:"plot" help:"Write a page of plots over time."`
+	Scenario string     `arg:"" help:"A scenario file, or the name of a built-in one."`
+	Seed     *uint64    `help:"Use this seed, not the file's."`
+	JSON     outputFile `placeholder:"FILE" help:"Write the report as JSON."`
+	HTML     outputFile `placeholder:"FILE" xor:"plot" help:"Write a page of plots over time."`
 }
 
 // load exits if the file is wrong.
@@ -34,10 +34,10 @@ func (f *playFlags) load() *scenario.Scenario {
 func (f *playFlags) conclude(r *report.Report, timeline *plot.Timeline, err error) error {
 	err = errors.Join(err, r.Print(os.Stdout))
 	if f.JSON != "" {
-		err = errors.Join(err, r.WriteJSON(f.JSON))
+		err = errors.Join(err, r.WriteJSON(string(f.JSON)))
 	}
 	if f.HTML != "" {
-		err = errors.Join(err, timeline.WriteHTML(f.HTML, r))
+		err = errors.Join(err, timeline.WriteHTML(string(f.HTML), r))
 	}
 	if err == nil {
 		os.Exit(r.Verdict.ExitCode())

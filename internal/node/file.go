@@ -2,7 +2,9 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -56,8 +58,12 @@ func parseSettings(data []byte) (map[string]string, error) {
 		return nil, err
 	}
 	var parsed map[string]setting
-	if err := yaml.Unmarshal([]byte(strings.ReplaceAll(text, "\t", "  ")), &parsed); err != nil {
+	documents := yaml.NewDecoder(strings.NewReader(strings.ReplaceAll(text, "\t", "  ")))
+	if err := documents.Decode(&parsed); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if more := map[string]any{}; documents.Decode(&more) == nil && len(more) > 0 {
+		return nil, errors.New("the settings after --- would be ignored; remove that line")
 	}
 	values := map[string]string{}
 	for key, value := range parsed {

@@ -63,6 +63,10 @@ func (p *plan) checkValues() error {
 		return wrong("room-expiry", "must be at least 1s")
 	case (p.TLSCert == "") != (p.TLSKey == ""):
 		return wrong("tls-cert", "goes with --tls-key; give both or neither")
+	case p.TURNAdvertise != "" && p.TURNListen == "":
+		return wrong("turn-listen", "is needed with --turn-advertise")
+	case p.TURNTLSAdvertise != "" && p.TURNTLSListen == "":
+		return wrong("turn-tls-listen", "is needed with --turn-tls-advertise")
 	}
 	return cmp.Or(
 		checkAdvertised("peer-advertise", p.PeerAdvertise),
@@ -76,7 +80,7 @@ func checkAdvertised(key, address string) error {
 		return nil
 	}
 	host, port, err := net.SplitHostPort(address)
-	if number, _ := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || isWildcard(host) {
+	if err != nil || !isPort(port) || isWildcard(host) {
 		return wrong(key, "%q is not a HOST:PORT that others can reach", address)
 	}
 	return nil
@@ -84,7 +88,7 @@ func checkAdvertised(key, address string) error {
 
 func (p *plan) planHTTP() error {
 	u, err := url.Parse(p.URL)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || isWildcard(u.Hostname()) || u.RawQuery != "" || u.Fragment != "" || u.User != nil {
+	if err != nil || !isBaseURL(u) {
 		return wrong("url", "%q is not like https://relay1.example.com:7440", p.URL)
 	}
 	p.URL, p.host = strings.TrimSuffix(u.String(), "/"), u.Hostname()
@@ -203,6 +207,16 @@ func (p *plan) checkExternalStore() error {
 		}
 	}
 	return nil
+}
+
+func isBaseURL(u *url.URL) bool {
+	reachable := !isWildcard(u.Hostname()) && (u.Port() == "" || isPort(u.Port()))
+	return reachable && (u.Scheme == "http" || u.Scheme == "https") && u.RawQuery == "" && u.Fragment == "" && u.User == nil
+}
+
+func isPort(text string) bool {
+	port, err := strconv.ParseUint(text, 10, 16)
+	return err == nil && port != 0
 }
 
 func isLoopback(host string) bool {

@@ -39,7 +39,7 @@ type Settings struct {
 	RoomExpiry     time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`
 
 	StoreMembers   []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
-	StoreListen    string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 7442."`
+	StoreListen    string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`
 	StoreEndpoints []string `env:"STORE_ENDPOINTS" group:"Store" placeholder:"HOST:PORT" help:"Use an external etcd instead."`
 	StoreCA        string   `env:"STORE_CA" group:"Store" placeholder:"FILE" help:"The external etcd's authority."`
 	StoreCert      string   `env:"STORE_CERT" group:"Store" placeholder:"FILE" help:"This node's certificate for the external etcd."`

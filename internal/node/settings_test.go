@@ -64,6 +64,7 @@ func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 		"BOM":    "\ufeff" + exampleFile,
 		"UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(exampleFile)),
 		"tabs":   strings.NewReplacer("  - ", "\t- ", ": ", ":\t").Replace(exampleFile),
+		"rulers": "---\n" + exampleFile + "---\n",
 		"a map":  strings.NewReplacer("- a=", "a: ", "- b=", "b: ").Replace(exampleFile),
 		"quotes": strings.NewReplacer("100", `"100"`, "5s", `'5s'`).Replace(exampleFile),
 	} {
@@ -84,6 +85,10 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		{"--keys", []string{"--keys", t.TempDir()}},
 		{"--name", []string{"--name", "two words"}},
 		{"--url", []string{"--url", "relay.example.com"}},
+		{"--url", []string{"--url", "http://127.0.0.1:99999", "--listen", "127.0.0.1:0"}},
+		{"--turn-listen", []string{"--turn-advertise", "127.0.0.1:3478"}},
+		{"--peer-advertise", []string{"--peer-advertise", "127.0.0.1:99999"}},
+		{"---", []string{"--config", fileWith(t, "zone: a\n---\ncapacity: 5")}},
 		{"--plain-http", []string{"--listen", ":0"}},
 		{"--tls-cert", []string{"--url", "https://127.0.0.1:1", "--tls-cert", "missing.crt", "--tls-key", "missing.key"}},
 		{"--capacity", []string{"--capacity", "0"}},

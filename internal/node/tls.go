@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -16,8 +18,15 @@ func (n *node) publicTLS() (*tls.Config, error) {
 	certFile := cmp.Or(n.TLSCert, n.keys.Path(pki.ServerCertFile))
 	keyFile := cmp.Or(n.TLSKey, n.keys.Path(pki.ServerKeyFile))
 	current, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if errors.Is(err, fs.ErrNotExist) && n.TLSCert == "" {
+		return nil, wrong("tls-cert", "is needed, since `brightrelay keys` made %s without --host", n.Keys)
+	}
 	if err != nil {
 		return nil, wrong("tls-cert", "%w", err)
+	}
+	// This is no error, since a proxy in front may have the certificate that clients see.
+	if err := current.Leaf.VerifyHostname(n.host); err != nil && n.https {
+		n.log.Warn("clients will refuse the certificate", "error", err)
 	}
 	var mu sync.Mutex
 	read := time.Now()

@@ -11,8 +11,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
+
+	"github.com/google/renameio/v2"
 )
 
 const (
@@ -28,6 +31,10 @@ const (
 // addresses) it adds an HTTPS certificate for them. It overwrites nothing.
 // The authority's key is not kept, so no later certificate can be signed by it.
 func Generate(dir string, hosts ...string) (*Keys, error) {
+	hosts, err := checkHosts(hosts)
+	if err != nil {
+		return nil, err
+	}
 	files, err := certificates(hosts)
 	if err != nil {
 		return nil, err
@@ -44,11 +51,25 @@ func Generate(dir string, hosts ...string) (*Keys, error) {
 		return nil, err
 	}
 	for name, data := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+		if err := renameio.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
 			return nil, err
 		}
 	}
 	return Load(dir)
+}
+
+var hostPattern = regexp.MustCompile(`^(\*\.)?([A-Za-z0-9_-]+\.)*[A-Za-z0-9_-]+$`)
+
+// checkHosts refuses what no client could match. Such a certificate cannot be
+// mended later, since the authority's key is gone.
+func checkHosts(given []string) (hosts []string, err error) {
+	for _, host := range given {
+		if host = strings.TrimSpace(host); net.ParseIP(host) == nil && !hostPattern.MatchString(host) {
+			return nil, fmt.Errorf("%q is not a host: give an ASCII name or an IP address, without a scheme or a port", host)
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
 }
 
 // RotateTokenKey turns the keys (signing, next, previous) into (next, a new one,
@@ -64,10 +85,7 @@ func RotateTokenKey(dir string) error {
 	if len(keys) > 1 {
 		rotated = []string{keys[1], newSecret(), keys[0]}
 	}
-	if err := os.WriteFile(path+".new", secretLines(rotated...), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return renameio.WriteFile(path, secretLines(rotated...), 0o600)
 }
 
 func newSecret() string { return rand.Text() + rand.Text() }

@@ -46,6 +46,24 @@ func TestOnlyTheClustersNodesGetThroughMutualTLS(t *testing.T) {
 	}
 }
 
+func TestACertificateIsMadeOnlyForHostsThatAClientCanMatch(t *testing.T) {
+	for _, host := range []string{"https://a.example", "a.example:7440", "a.example b.example", "bücher.example", "[::1]", ""} {
+		if _, err := Generate(t.TempDir(), host); err == nil || !strings.Contains(err.Error(), "not a host") {
+			t.Errorf("%q: %v", host, err)
+		}
+	}
+	keys := generate(t, "a.example", " b.example", "*.c.example", "::1")
+	https, err := tls.LoadX509KeyPair(keys.Path(ServerCertFile), keys.Path(ServerKeyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range []string{"a.example", "b.example", "relay.c.example", "::1"} {
+		if err := https.Leaf.VerifyHostname(host); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestKeysAreNeverOverwritten(t *testing.T) {
 	keys := generate(t)
 	if _, err := Generate(keys.Dir); err == nil {
@@ -81,7 +99,8 @@ func TestNodesOneRotationApartAcceptEachOthersTokens(t *testing.T) {
 func TestKeyFilesAsEditorsSaveThem(t *testing.T) {
 	keys := generate(t)
 	key := strings.Repeat("k", token.MinKeyLength)
-	for text, problem := range map[string]string{"\ufeff" + key + "\r\n\r\n": "", "\n": "empty", "password\n": "shorter"} {
+	utf16 := "\xff\xfe" + strings.Repeat("k\x00", token.MinKeyLength)
+	for text, problem := range map[string]string{"\ufeff" + key + "\r\n\r\n": "", utf16: "", "\n": "empty", "password\n": "shorter"} {
 		if err := os.WriteFile(keys.Path(APIKeyFile), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"fmt"
 	"os/exec"
 	"syscall"
 
@@ -17,5 +18,8 @@ func confine(cmd *exec.Cmd, cores []int) error {
 	for _, core := range cores {
 		set.Set(core)
 	}
-	return unix.SchedSetaffinity(0, &set)
+	if err := unix.SchedSetaffinity(0, &set); err != nil {
+		return fmt.Errorf("hold it to the cores %v: %w", cores, err)
+	}
+	return nil
 }

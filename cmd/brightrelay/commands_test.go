@@ -1,0 +1,50 @@
+package main
+
+import (
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/brightbay/brightrelay/internal/api"
+)
+
+func TestAFileThatCannotBeWrittenIsRefusedBeforeTheWork(t *testing.T) {
+	dir := t.TempDir()
+	for _, command := range []string{"sim lossy --json", "sim lossy --html", "bench lossy --save-part", "backup"} {
+		for path, fits := range map[string]bool{filepath.Join(dir, "file"): true, filepath.Join(dir, "missing", "file"): false, dir: false} {
+			if _, err := kong.Must(&commands{}).Parse(append(strings.Fields(command), path)); (err == nil) != fits {
+				t.Errorf("%s %s: %v", command, path, err)
+			}
+		}
+	}
+}
+
+func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rooms.json")
+	if err := os.WriteFile(path, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if err := (backupFile{Version: backupVersion}).write(path); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readBackup(path); err != nil {
+		t.Fatal(err)
+	}
+	if file, _ := os.Stat(path); file.Mode().Perm() != 0o600 {
+		t.Errorf("the mode is %v", file.Mode())
+	}
+}
+
+func TestAClassroomLinkNamesEveryNode(t *testing.T) {
+	token := api.Token{Token: "a.b-c_d", URLs: []string{"https://one.example:7440", "https://[::1]/relay"}}
+	page, fragment, _ := strings.Cut(classroomLink(token), "/#")
+	settings, err := url.ParseQuery(fragment)
+	if err != nil || page != token.URLs[0] || settings.Get("token") != token.Token || !slices.Equal(settings["url"], token.URLs) {
+		t.Errorf("the link is %s", classroomLink(token))
+	}
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
+)
+
+// outputFile is a path that a command writes last, so a mistake in it is caught first.
+type outputFile string
+
+func (f *outputFile) UnmarshalText(text []byte) error {
+	path := kong.ExpandPath(string(text))
+	if dir, err := os.Stat(filepath.Dir(path)); err != nil || !dir.IsDir() {
+		return fmt.Errorf("there is no directory %s", filepath.Dir(path))
+	}
+	if file, err := os.Stat(path); err == nil && file.IsDir() {
+		return fmt.Errorf("%s is a directory", path)
+	}
+	*f = outputFile(path)
+	return nil
+}
