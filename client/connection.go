@@ -131,12 +131,8 @@ func (c *connection) secure(keys transport.Keys, err error) {
 
 func (c *connection) secured() bool { return c.sender != nil }
 
-func tracksOf(s protocol.Stream) endpoint.Tracks {
-	return endpoint.Tracks{Audio: s.AudioSSRC, Video: s.VideoSSRC, VideoRTX: s.VideoRTXSSRC}
-}
-
-func ssrcsOf(s protocol.Stream) []uint32 {
-	return slices.DeleteFunc([]uint32{s.AudioSSRC, s.VideoSSRC, s.VideoRTXSSRC}, func(ssrc uint32) bool { return ssrc == 0 })
+func tracksOf(s protocol.Stream) wire.Tracks {
+	return wire.Tracks{Audio: s.AudioSSRC, Video: s.VideoSSRC, VideoRTX: s.VideoRTXSSRC}
 }
 
 // subscribe admits the offered streams.
@@ -145,7 +141,7 @@ func (c *connection) subscribe() {
 		return
 	}
 	for _, stream := range c.streams {
-		for _, ssrc := range ssrcsOf(stream) {
+		for _, ssrc := range tracksOf(stream).SSRCs() {
 			c.receiver.Expect(ssrc)
 		}
 		c.endpoint.Subscribe(tracksOf(stream), func(now time.Duration, p *endpoint.Packet) { c.deliver(now, stream.Member, p) })
@@ -156,7 +152,7 @@ func (c *connection) unsubscribe(stream protocol.Stream) {
 	if c.endpoint == nil {
 		return
 	}
-	for _, ssrc := range ssrcsOf(stream) {
+	for _, ssrc := range tracksOf(stream).SSRCs() {
 		c.receiver.Forget(ssrc)
 	}
 	c.endpoint.Unsubscribe(tracksOf(stream))
@@ -173,7 +169,7 @@ func (c *connection) startMedia() {
 	testing := client.config.Testing
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: endpoint.Tracks(c.local.Tracks), Output: c, Encoder: encoder{c.session},
+		Tracks: c.local.Tracks, Output: c, Encoder: encoder{c.session},
 		VideoBps: client.videoBitrate(), Adapts: client.config.OnBitrate != nil,
 		FirstSeq: testing.FirstSeq, Quirks: testing.Quirks, Seed: cmp.Or(testing.Seed, rand.Uint64()) + client.made,
 	})

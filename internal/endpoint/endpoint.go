@@ -17,9 +17,6 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// Tracks are the SSRCs of one publisher. Zero means not published.
-type Tracks struct{ Audio, Video, VideoRTX uint32 }
-
 // Output is the connection. A packet is valid only during the call.
 type Output interface {
 	// SendRTP encrypts under the given SRTP index. An index that repeats comes
@@ -45,7 +42,7 @@ type Quirks struct {
 
 // Config describes an Endpoint.
 type Config struct {
-	Tracks  Tracks
+	Tracks  wire.Tracks
 	Output  Output
 	Encoder Encoder // may be nil if no video is published
 	// VideoBps is the full rate of the video's payload, which sets the pace.
@@ -109,8 +106,8 @@ type Endpoint struct {
 // New returns an Endpoint that has sent nothing yet.
 func New(config Config) *Endpoint {
 	e := &Endpoint{config: config, rand: rand.New(rand.NewPCG(config.Seed, 1))}
-	e.audio.init(config.Tracks.Audio, wire.PayloadTypeOpus, audioClock, e.firstSeq())
-	e.video.init(config.Tracks.Video, wire.PayloadTypeVP8, videoClock, e.firstSeq())
+	e.audio.init(config.Tracks.Audio, wire.PayloadTypeOpus, wire.AudioClock, e.firstSeq())
+	e.video.init(config.Tracks.Video, wire.PayloadTypeVP8, wire.VideoClock, e.firstSeq())
 	e.pacer.rtxIndex = e.randomSeq()
 	e.rate.init(config.VideoBps)
 	return e
@@ -127,7 +124,7 @@ func (e *Endpoint) firstSeq() int64 {
 }
 
 // Subscribe starts delivering another publisher's packets. Repeating it does nothing.
-func (e *Endpoint) Subscribe(tracks Tracks, deliver func(now time.Duration, packet *Packet)) {
+func (e *Endpoint) Subscribe(tracks wire.Tracks, deliver func(now time.Duration, packet *Packet)) {
 	if tracks.Audio != 0 && e.stream(tracks.Audio) == nil {
 		e.streams = append(e.streams, &incoming{ssrc: tracks.Audio, deliver: deliver})
 	}
@@ -137,7 +134,7 @@ func (e *Endpoint) Subscribe(tracks Tracks, deliver func(now time.Duration, pack
 }
 
 // Unsubscribe forgets a publisher's streams.
-func (e *Endpoint) Unsubscribe(tracks Tracks) {
+func (e *Endpoint) Unsubscribe(tracks wire.Tracks) {
 	e.streams = slices.DeleteFunc(e.streams, func(s *incoming) bool {
 		return s.ssrc == tracks.Audio || s.ssrc == tracks.Video
 	})

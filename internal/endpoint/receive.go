@@ -83,9 +83,9 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 	n := wire.Extend(s.highest, p.Seq)
 	s.lastPacketAt = now
 	if !p.Resent {
-		clockRate := int64(audioClock)
+		clockRate := int64(wire.AudioClock)
 		if s.video {
-			clockRate = videoClock
+			clockRate = wire.VideoClock
 		}
 		s.reception.onArrival(now, p.Timestamp, clockRate)
 	}

@@ -16,8 +16,8 @@ import (
 const ms = time.Millisecond
 
 var (
-	own   = endpoint.Tracks{Audio: 11, Video: 12, VideoRTX: 13}
-	other = endpoint.Tracks{Audio: 21, Video: 22, VideoRTX: 23}
+	own   = wire.Tracks{Audio: 11, Video: 12, VideoRTX: 13}
+	other = wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23}
 
 	keyStart   = []byte{0x10, 0x00, 0, 0}
 	deltaStart = []byte{0x10, 0x01, 0, 0}

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	audioClock = 48_000
-	videoClock = 90_000
-
 	// MaxPayload leaves room for the header, the extensions and the RTX wrapper.
 	MaxPayload = wire.MaxPacket - wire.FixedHeaderSize - 12 - 2
 

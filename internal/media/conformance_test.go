@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/pion/rtcp"
+
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // compounds is an Output that keeps the RTCP.
@@ -34,10 +36,7 @@ func TestRegularReportsAreValidCompounds(t *testing.T) {
 
 func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {
 	p := newPair(t, DefaultBudget)
-	last, err := p.room.Join(p.now, PeerConfig{Tracks: Tracks{Video: 21, VideoRTX: 22}, Output: &recorder{}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	last := p.room.Join(p.now, PeerConfig{Tracks: wire.Tracks{Video: 21, VideoRTX: 22}, Output: &recorder{}})
 	p.viewer.Subscribe(p.now, last)
 	last.SetTutor(true)
 	down := &p.viewer.down

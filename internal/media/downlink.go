@@ -64,7 +64,7 @@ func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
 
 // reported says whether the subscriber's feedback covers a stream.
 func (d *downlink) reported(sub *subscription) bool {
-	return d.ledger.reportedAt != 0 && (sub.stream.video || !d.peer.config.UnreportedAudio)
+	return d.ledger.reportedAt != 0 && d.numbers(sub)
 }
 
 // tick sends what the pacer allows, in the order of need. New audio never waits,

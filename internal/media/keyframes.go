@@ -18,8 +18,8 @@ const (
 
 // requestEchoes is how often a request is repeated on a link with this loss.
 func requestEchoes(loss float64) int {
-	const lossPerEcho = 0.06
-	return min(int(loss/lossPerEcho), 3)
+	const lossPerEcho, mostEchoes = 0.06, 3
+	return min(int(loss/lossPerEcho), mostEchoes)
 }
 
 // keyframeLimiter is the one way to ask a publisher for a keyframe. It asks

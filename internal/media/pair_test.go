@@ -47,15 +47,11 @@ type pair struct {
 func newPair(t testing.TB, budget Budget) *pair {
 	p := &pair{core: NewCore(1), now: time.Second, seq: 1000, buffer: make([]byte, 0, wire.MaxPacket)}
 	p.room = p.core.NewRoom(budget)
-	join := func(tracks Tracks, out Output) *Peer {
-		peer, err := p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: out})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return peer
+	join := func(tracks wire.Tracks, out Output) *Peer {
+		return p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: out})
 	}
-	p.publisher = join(Tracks{Audio: videoSSRC - 1, Video: videoSSRC, VideoRTX: videoSSRC + 1}, &p.published)
-	p.viewer = join(Tracks{}, &p.viewed)
+	p.publisher = join(wire.Tracks{Audio: videoSSRC - 1, Video: videoSSRC, VideoRTX: videoSSRC + 1}, &p.published)
+	p.viewer = join(wire.Tracks{}, &p.viewed)
 	p.viewer.Subscribe(p.now, p.publisher)
 	p.publish(true)
 	return p

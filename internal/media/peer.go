@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -18,11 +19,6 @@ const (
 	maxPublishRate  = 8 * mbps
 	maxFeedbackRate = 2 * mbps
 )
-
-// Tracks are the SSRCs of one publisher. Audio or Video is zero if not published.
-type Tracks struct{ Audio, Video, VideoRTX uint32 }
-
-func (t Tracks) ssrcs() []uint32 { return without([]uint32{t.Audio, t.Video, t.VideoRTX}, 0) }
 
 // Output is one peer's connection. The slices are valid only during the call,
 // which must not call back into the Room.
@@ -41,7 +37,7 @@ type Output interface {
 type PeerConfig struct {
 	ID     string
 	Tutor  bool // a tutor's video is the last to be paused
-	Tracks Tracks
+	Tracks wire.Tracks
 	Output Output
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
@@ -54,7 +50,6 @@ type Peer struct {
 	desynced desyncState
 	config   PeerConfig
 	joinedAt time.Duration
-	number   uint64 // the room's count of joins, with this one
 
 	down    downlink
 	up      uplink
@@ -72,7 +67,7 @@ const (
 )
 
 func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
-	p := &Peer{room: r, config: config, joinedAt: now, number: r.joins, upkeepAt: now + r.core.upTo(upkeepInterval)}
+	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + r.core.upTo(upkeepInterval)}
 	p.up.init(p)
 	p.down.init(p)
 	return p
@@ -97,7 +92,7 @@ func (p *Peer) Leave() {
 	for len(p.down.subscriptions) > 0 {
 		p.down.subscriptions[0].end()
 	}
-	p.room.remove(p)
+	p.room.peers = without(p.room.peers, p)
 	p.room = nil
 }
 
@@ -187,8 +182,7 @@ func (p *Peer) desync() { p.desynced = max(p.desynced, desyncFound) }
 
 // sendRTCP charges the pacer, but does not wait for it: requests are small and urgent.
 func (p *Peer) sendRTCP(now time.Duration, packet []byte) {
-	const srtcpIndexSize = 4
 	p.down.sentAt = now
-	p.down.pacer.charge(len(packet) + srtcpIndexSize + wire.TagSize + wire.IPOverhead)
+	p.down.pacer.charge(len(packet) + srtp.RTCPOverhead + wire.IPOverhead)
 	p.config.Output.SendRTCP(packet)
 }

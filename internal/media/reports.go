@@ -11,6 +11,8 @@ const (
 	reportInterval = time.Second
 	// limitInterval is how soon a publisher's lowered limit is repeated, in case it was lost.
 	limitInterval = 200 * ms
+	// limitRepeats gets it through two bursts of loss.
+	limitRepeats = 3
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
 )
@@ -56,7 +58,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	r := &p.reports
 	limit := p.up.limit()
 	if limit < r.limit*limitStep {
-		r.urgent, r.sentAt = 3, 0
+		r.urgent, r.sentAt = limitRepeats, 0
 	}
 	interval := reportInterval
 	if r.urgent > 0 {
@@ -117,7 +119,7 @@ func (s *stream) report(now time.Duration) wire.Reception {
 
 func (s *stream) clockRate() float64 {
 	if s.video {
-		return 90_000
+		return wire.VideoClock
 	}
-	return 48_000
+	return wire.AudioClock
 }

@@ -1,17 +1,9 @@
 package media
 
 import (
-	"errors"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/wire"
 )
-
-// ErrSSRCTaken refuses a publisher who would share an SSRC. Streams are never
-// renumbered, so two under one SSRC would also share SRTP nonces.
-var ErrSSRCTaken = errors.New("an SSRC is already in use in this room")
 
 const (
 	// ageMargin is left between the core's last resend and the age limit, for the
@@ -31,18 +23,11 @@ type Room struct {
 	budget  Budget
 	history history
 	peers   []*Peer // in the order of joining
-
-	joins uint64
-	// ssrcs holds the SSRCs that a present peer has, or may have been sent, each
-	// with the count of joins when its publisher left.
-	ssrcs map[uint32]uint64
 }
-
-const stillPublished = ^uint64(0)
 
 // NewRoom returns an empty room.
 func (c *Core) NewRoom(b Budget) *Room {
-	return &Room{core: c, budget: b, history: history{pool: &c.pages}, ssrcs: map[uint32]uint64{}}
+	return &Room{core: c, budget: b, history: history{pool: &c.pages}}
 }
 
 // SetBudget binds at once, banked tokens and queued resends included.
@@ -71,34 +56,13 @@ func (r *Room) Close() {
 	r.history.forgetBefore(never)
 }
 
-// Join adds a peer with an empty bucket. It fails if one of the SSRCs is taken.
-func (r *Room) Join(now time.Duration, config PeerConfig) (*Peer, error) {
-	ssrcs := config.Tracks.ssrcs()
-	for i, ssrc := range ssrcs {
-		if r.ssrcs[ssrc] != 0 || ssrc == wire.RelaySSRC || slices.Contains(ssrcs[:i], ssrc) {
-			return nil, ErrSSRCTaken
-		}
-	}
-	if config.Tracks.Video != 0 && config.Tracks.VideoRTX == 0 {
-		return nil, errors.New("video needs an RTX SSRC")
-	}
-	for _, ssrc := range ssrcs {
-		r.ssrcs[ssrc] = stillPublished
-	}
-	r.joins++
+// Join adds a peer with an empty bucket. Video needs an RTX SSRC. No present peer may have
+// had or been sent any of the SSRCs: streams are never renumbered, so two under one
+// SSRC would share SRTP nonces.
+func (r *Room) Join(now time.Duration, config PeerConfig) *Peer {
 	p := newPeer(now, r, config)
 	r.peers = append(r.peers, p)
-	return p, nil
-}
-
-func (r *Room) remove(p *Peer) {
-	r.peers = without(r.peers, p)
-	for _, ssrc := range p.config.Tracks.ssrcs() {
-		r.ssrcs[ssrc] = r.joins
-	}
-	maps.DeleteFunc(r.ssrcs, func(_ uint32, leftAfter uint64) bool {
-		return len(r.peers) == 0 || leftAfter < r.peers[0].number
-	})
+	return p
 }
 
 // resendDeadline is the last time at which the core resends a packet.

@@ -76,7 +76,7 @@ func (u *uplink) limit() rate {
 	if u.video == nil || len(u.video.subscriptions) == 0 {
 		return u.steering.estimate
 	}
-	shares := make([]rate, 0, 8)
+	shares := make([]rate, 0, 8) // a full class stays on the stack
 	for _, sub := range u.video.subscriptions {
 		shares = append(shares, sub.share)
 	}

@@ -87,6 +87,7 @@ func (sub *subscription) next(now time.Duration) *packet {
 	s := sub.stream
 	for seq := sub.deliveries.end; seq < s.packets.end; seq++ {
 		if seq < s.packets.first {
+			sub.down.core.Counters[DroppedQueued] += uint64(s.packets.first - seq)
 			sub.breakAt(now, s.packets.first-1)
 			sub.skipTo(s.packets.first)
 			return sub.next(now)
@@ -173,10 +174,7 @@ func (sub *subscription) skipTo(seq int64) {
 // frame up to the next keyframe, so nothing more is spent on them.
 func (sub *subscription) breakAt(now time.Duration, seq int64) {
 	s := sub.stream
-	if !s.video {
-		return
-	}
-	if seq <= sub.brokenAt {
+	if !s.video || seq <= sub.brokenAt {
 		return
 	}
 	sub.brokenAt = seq
@@ -197,7 +195,7 @@ func (sub *subscription) breakAt(now time.Duration, seq int64) {
 		sub.skipTo(s.keyframe)
 		return
 	}
-	sub.flowing, sub.waitingSince = false, now
+	sub.stop(now)
 	sub.askForKeyframe(now)
 }
 

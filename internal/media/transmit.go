@@ -54,7 +54,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	header, payload := d.compose(sub, p, transportSeq)
 	size := udpSize(header, payload)
 	if s.video {
-		size += 2
+		size += 2 // RTX carries the original number
 	}
 	if !d.bucket.spend(size, reserve) {
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Config describes an Engine.
@@ -85,7 +86,7 @@ type Offer struct {
 type Stream struct {
 	ID                 string // the publisher's SessionConfig.ID
 	AudioMid, VideoMid string
-	Tracks             media.Tracks
+	Tracks             wire.Tracks
 }
 
 // Status is one shard's state. Reading it never waits for the shard.

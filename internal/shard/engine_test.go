@@ -18,14 +18,17 @@ func TestSSRCIsRefusedWhileAnyoneWhoSawItIsPresent(t *testing.T) {
 	if err := errors.Join(first.negotiate(), witness.negotiate(first)); err != nil {
 		t.Fatal(err)
 	}
-	try := func(tracks media.Tracks) error {
+	try := func(tracks wire.Tracks) error {
 		c := r.open(room, "second")
 		defer c.session.Close()
 		c.answer.Tracks = tracks
 		return c.negotiate()
 	}
-	stolen := media.Tracks{Audio: first.answer.Tracks.VideoRTX}
-	for _, tracks := range []media.Tracks{stolen, {Audio: 7, Video: 7}, {Audio: wire.RelaySSRC}} {
+	stolen := wire.Tracks{Audio: first.answer.Tracks.VideoRTX}
+	for _, tracks := range []wire.Tracks{
+		stolen, first.answer.Tracks, {Audio: first.answer.Tracks.Video}, {Video: 90, VideoRTX: first.answer.Tracks.Audio},
+		{Audio: 7, Video: 7}, {Audio: wire.RelaySSRC},
+	} {
 		if err := try(tracks); !errors.Is(err, ErrSSRCConflict) {
 			t.Errorf("%+v: %v", tracks, err)
 		}

@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // negotiation is a session's side of offer and answer. Its room's mu guards it.
@@ -16,7 +16,7 @@ type negotiation struct {
 	waiting bool              // for the answer to the last offer
 	slots   []*Session        // the last offer's publishers; nil marks a free slot
 	answer  *transport.Answer // the first one
-	tracks  media.Tracks      // the answer's, with an RTX SSRC for video in any case
+	tracks  wire.Tracks       // the answer's, with an RTX SSRC for video in any case
 }
 
 // Offer makes the next offer, with the tracks of those of publishers that have
@@ -25,7 +25,7 @@ func (s *Session) Offer(publishers []*Session) Offer {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	s.assignSlots(slices.DeleteFunc(slices.Clone(publishers), func(p *Session) bool {
-		return p == s || p == nil || p.room != s.room || p.ended.Load() || p.tracks == media.Tracks{}
+		return p == s || p == nil || p.room != s.room || p.ended.Load() || p.tracks == wire.Tracks{}
 	}))
 	s.version++
 	s.waiting = true
@@ -121,7 +121,7 @@ func continues(first, later *transport.Answer) bool {
 }
 
 // Tracks returns what the session publishes, once it has answered.
-func (s *Session) Tracks() (tracks media.Tracks, answered bool) {
+func (s *Session) Tracks() (tracks wire.Tracks, answered bool) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	return s.tracks, s.answer != nil

@@ -119,7 +119,7 @@ func (r *rig) open(room *Room, id string) *client {
 	r.lastSSRC += 3
 	c.answer = transport.Answer{
 		ICE: transport.NewCredentials(), Fingerprint: c.identity.Fingerprint,
-		Tracks: media.Tracks{Audio: r.lastSSRC, Video: r.lastSSRC + 1, VideoRTX: r.lastSSRC + 2},
+		Tracks: wire.Tracks{Audio: r.lastSSRC, Video: r.lastSSRC + 1, VideoRTX: r.lastSSRC + 2},
 	}
 	r.clients = append(r.clients, c)
 	return c

@@ -14,9 +14,6 @@ import (
 const (
 	// connectTimeout leaves time for ICE to fall back to TURN, and then for DTLS.
 	connectTimeout = 30 * time.Second
-	// maxHandshakes bounds a shard's unfinished handshakes, of about 60 KB each.
-	// Further sessions wait their turn.
-	maxHandshakes = 256
 	// heardResolution spares most packets an atomic write.
 	heardResolution = 20 * time.Millisecond
 )
@@ -110,82 +107,20 @@ func (s *Session) noteHeard() {
 	}
 }
 
-// connect starts DTLS once both its conditions hold.
-func (s *Session) connect() {
-	if s.phase == checking && s.answered && s.path.Current().IsValid() {
-		s.phase = handshaking
-		s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
-		s.shard.startHandshakes()
-	}
-}
-
-func (s *shard) startHandshakes() {
-	for len(s.awaitsHandshake) > 0 && s.handshakes < maxHandshakes {
-		session := s.awaitsHandshake[0]
-		s.awaitsHandshake[0], s.awaitsHandshake = nil, s.awaitsHandshake[1:]
-		if session.phase == handshaking {
-			s.handshakes++
-			session.startHandshake()
-		}
-	}
-}
-
-func (s *Session) startHandshake() {
-	commands := &s.shard.commands
-	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
-		Identity: s.shard.engine.identity,
-		Peer:     s.answer.Fingerprint,
-		Relay:    true,
-		Workers:  s.shard.engine.workers,
-		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram, 0) }) },
-		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
-	})
-}
-
-func (s *Session) handshakeDone(keys transport.Keys, err error) {
-	s.shard.handshakes--
-	s.shard.startHandshakes()
-	switch {
-	case s.phase == closed:
-	case err != nil:
-		s.shard.count(HandshakesFailed)
-		s.fail(err)
-	default:
-		s.shard.count(HandshakesCompleted)
-		s.phase, s.keys = connected, keys
-		s.path.Secure()
-		s.emit(Event{Kind: Connected})
-		s.join()
-	}
-}
-
-func (s *Session) freeHandshake() {
-	if s.handshake != nil {
-		s.handshake.Close()
-		s.handshake = nil
-	}
-}
-
 // join starts a connected session's media, if its room is active. Until then it
 // holds only the master keys.
 func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
 	}
-	peer, err := s.room.media.Join(udp.Now(), media.PeerConfig{
+	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio,
 	})
-	if err != nil {
-		s.fail(err)
-		return
-	}
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)
 	s.receiver.TryNextRollover = true
-	for _, ssrc := range []uint32{s.tracks.Audio, s.tracks.Video, s.tracks.VideoRTX} {
-		if ssrc != 0 {
-			s.receiver.Expect(ssrc)
-		}
+	for _, ssrc := range s.tracks.SSRCs() {
+		s.receiver.Expect(ssrc)
 	}
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
@@ -251,44 +186,3 @@ func (s *Session) emit(event Event) {
 		s.shard.events.Post(func() { s.config.OnEvent(event) })
 	}
 }
-
-func (s *Session) send(datagram []byte, expires time.Duration) {
-	if to := s.path.Current(); to.IsValid() {
-		s.shard.send(datagram, s.local, to, expires)
-		return
-	}
-	s.shard.count(SendsWithoutConsent)
-	if expires == 0 {
-		s.unsent(len(datagram))
-	}
-}
-
-// unsent keeps a packet that never left from earning tokens. Treating every
-// packet but a resend as media errs on the safe side.
-func (s *Session) unsent(size int) {
-	if s != nil && s.peer != nil {
-		s.peer.Unsent(size)
-	}
-}
-
-// output is a Session as the media core sees it.
-type output struct{ *Session }
-
-func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
-	o.send(o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index), expires)
-}
-
-func (o output) SendRTCP(packet []byte) {
-	o.send(o.sender.SealRTCP(o.shard.outbox.Buffer(), packet), 0)
-}
-
-func (o output) VideoPaused(from *media.Peer, paused bool) {
-	kind := VideoResumed
-	if paused {
-		kind = VideoPaused
-	}
-	o.emit(Event{Kind: kind, From: from.ID()})
-}
-
-// Desynced leaves the closing until the core has returned.
-func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -17,23 +16,23 @@ var reservedSSRCs = []uint32{wire.RelaySSRC, 1, 0xfa17fa17}
 type ssrcRegistry struct{ claims []ssrcClaim }
 
 type ssrcClaim struct {
-	ssrcs [3]uint32
+	ssrcs []uint32
 	// Once the publisher has gone, the sessions that were open then take its place.
 	publisher *Session
 	witnesses []*Session
 }
 
 // claim takes a publisher's SSRCs, and picks one for RTX if it has none.
-func (r *ssrcRegistry) claim(publisher *Session, tracks media.Tracks) (media.Tracks, error) {
+func (r *ssrcRegistry) claim(publisher *Session, tracks wire.Tracks) (wire.Tracks, error) {
 	for tracks.Video != 0 && tracks.VideoRTX == 0 {
 		if ssrc := rand.Uint32(); !r.taken(ssrc) && ssrc != tracks.Audio && ssrc != tracks.Video {
 			tracks.VideoRTX = ssrc
 		}
 	}
-	ssrcs := [3]uint32{tracks.Audio, tracks.Video, tracks.VideoRTX}
+	ssrcs := tracks.SSRCs()
 	for i, ssrc := range ssrcs {
-		if ssrc != 0 && (r.taken(ssrc) || slices.Contains(ssrcs[:i], ssrc)) {
-			return media.Tracks{}, ErrSSRCConflict
+		if r.taken(ssrc) || slices.Contains(ssrcs[:i], ssrc) {
+			return wire.Tracks{}, ErrSSRCConflict
 		}
 	}
 	r.claims = append(r.claims, ssrcClaim{ssrcs: ssrcs, publisher: publisher})
@@ -42,7 +41,7 @@ func (r *ssrcRegistry) claim(publisher *Session, tracks media.Tracks) (media.Tra
 
 func (r *ssrcRegistry) taken(ssrc uint32) bool {
 	return slices.Contains(reservedSSRCs, ssrc) ||
-		slices.ContainsFunc(r.claims, func(c ssrcClaim) bool { return slices.Contains(c.ssrcs[:], ssrc) })
+		slices.ContainsFunc(r.claims, func(c ssrcClaim) bool { return slices.Contains(c.ssrcs, ssrc) })
 }
 
 // update notes which publishers have gone, and frees the SSRCs that none of the

@@ -11,6 +11,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (
@@ -40,7 +41,7 @@ type session struct {
 	// The lesson's lock guards the rest.
 	claims    token.Claims
 	media     *shard.Session
-	tracks    media.Tracks
+	tracks    wire.Tracks
 	state     protocol.State
 	active    bool // it is the owner's, not the standby's
 	connected bool

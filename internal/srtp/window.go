@@ -1,5 +1,7 @@
 package srtp
 
+import "github.com/brightbay/brightrelay/internal/wire"
+
 // windowSize is how far behind a packet may be, as in Chromium.
 const windowSize = 1024
 
@@ -12,7 +14,7 @@ type window struct {
 
 // nearestIndex extends a sequence number to the index closest to the highest.
 func (w *window) nearestIndex(seq uint16) uint64 {
-	index := int64(w.highest) + int64(int16(seq-uint16(w.highest)))
+	index := wire.Extend(int64(w.highest), seq)
 	if !w.started || index < 0 {
 		return uint64(seq)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pion/sdp/v3"
 
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -125,12 +124,12 @@ func values(section *sdp.MediaDescription, key string) (found []string) {
 	return found
 }
 
-func parseTracks(audio, video *sdp.MediaDescription) (tracks media.Tracks, err error) {
+func parseTracks(audio, video *sdp.MediaDescription) (tracks wire.Tracks, err error) {
 	if tracks.Audio, _, err = parseSources(audio, wire.PayloadTypeOpus); err != nil {
-		return media.Tracks{}, fmt.Errorf("audio: %w", err)
+		return wire.Tracks{}, fmt.Errorf("audio: %w", err)
 	}
 	if tracks.Video, tracks.VideoRTX, err = parseSources(video, wire.PayloadTypeVP8); err != nil {
-		return media.Tracks{}, fmt.Errorf("video: %w", err)
+		return wire.Tracks{}, fmt.Errorf("video: %w", err)
 	}
 	return tracks, nil
 }

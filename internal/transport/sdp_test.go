@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 var (
@@ -14,14 +14,14 @@ var (
 		Version: 3, ICE: Credentials{"relay", "password"}, Fingerprint: "sha-256 AB:CD",
 		Candidates: []netip.AddrPort{addr(4000), netip.MustParseAddrPort("127.0.0.1:4000")},
 		Slots: []Slot{
-			{StreamID: "ana", Tracks: media.Tracks{Audio: 11, Video: 12, VideoRTX: 13}},
+			{StreamID: "ana", Tracks: wire.Tracks{Audio: 11, Video: 12, VideoRTX: 13}},
 			{},
-			{StreamID: "ben", Tracks: media.Tracks{Audio: 4294967295}},
+			{StreamID: "ben", Tracks: wire.Tracks{Audio: 4294967295}},
 		},
 	}
 	sampleAnswer = &Answer{
 		ICE: Credentials{"client", "secret"}, Fingerprint: "sha-256 01:EF",
-		Tracks: media.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
+		Tracks: wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
 	}
 )
 

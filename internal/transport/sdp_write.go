@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -24,7 +23,7 @@ type Offer struct {
 // Slot is a pair of m-lines for one publisher. The zero Slot is a free one.
 type Slot struct {
 	StreamID string // must be an SDP token
-	Tracks   media.Tracks
+	Tracks   wire.Tracks
 }
 
 // SlotMids returns the mids of a Slot's m-lines.
@@ -36,7 +35,7 @@ func SlotMids(slot int) (audio, video string) {
 type Answer struct {
 	ICE         Credentials
 	Fingerprint Fingerprint
-	Tracks      media.Tracks // what the client publishes
+	Tracks      wire.Tracks // what the client publishes
 	// UnreportedAudio says that a parsed answer's first Slot declines
 	// transport-wide numbers on audio.
 	UnreportedAudio bool

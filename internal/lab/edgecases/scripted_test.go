@@ -26,7 +26,7 @@ type script struct {
 
 type seat struct {
 	script   *script
-	tracks   media.Tracks
+	tracks   wire.Tracks
 	peer     *media.Peer
 	endpoint *endpoint.Endpoint
 
@@ -42,7 +42,7 @@ type clientOutput struct{ *seat }
 func newScript(t *testing.T) *script {
 	s := &script{t: t, now: time.Second, room: media.NewCore(1).NewRoom(media.DefaultBudget)}
 	s.publisher, s.viewer = s.join(10), s.join(20)
-	s.viewer.endpoint.Subscribe(endpoint.Tracks(s.publisher.tracks), func(time.Duration, *endpoint.Packet) {})
+	s.viewer.endpoint.Subscribe(s.publisher.tracks, func(time.Duration, *endpoint.Packet) {})
 	s.viewer.peer.Subscribe(s.now, s.publisher.peer)
 	s.wait(media.TickInterval)
 	return s
@@ -50,14 +50,11 @@ func newScript(t *testing.T) *script {
 
 func (s *script) join(ssrc uint32) *seat {
 	seat := &seat{
-		script: s, tracks: media.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2},
+		script: s, tracks: wire.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2},
 		sealed: map[[2]uint64][]byte{}, copies: map[uint16][][]byte{},
 	}
-	seat.endpoint = endpoint.New(endpoint.Config{Tracks: endpoint.Tracks(seat.tracks), Output: clientOutput{seat}})
-	var err error
-	if seat.peer, err = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks, Output: seat}); err != nil {
-		s.t.Fatal(err)
-	}
+	seat.endpoint = endpoint.New(endpoint.Config{Tracks: seat.tracks, Output: clientOutput{seat}})
+	seat.peer = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks, Output: seat})
 	s.seats = append(s.seats, seat)
 	return seat
 }
@@ -171,15 +168,8 @@ func TestNoSubscriberGetsTwoVersionsOfANumber(t *testing.T) {
 	}
 }
 
-func TestSSRCInUseIsRefusedAndCannotBeSpoofed(t *testing.T) {
+func TestAnothersSSRCCannotBeSpoofed(t *testing.T) {
 	s := newScript(t)
-	for _, tracks := range []media.Tracks{
-		s.publisher.tracks, {Audio: s.publisher.tracks.Video}, {Video: 90, VideoRTX: s.publisher.tracks.Audio}, {Audio: wire.RelaySSRC},
-	} {
-		if _, err := s.room.Join(s.now, media.PeerConfig{ID: "second", Tracks: tracks, Output: &seat{}}); err == nil {
-			t.Errorf("%+v was accepted", tracks)
-		}
-	}
 	spoofer := s.join(30)
 	s.viewer.peer.Subscribe(s.now, spoofer.peer)
 	s.publish(0, 10, true, 1)

@@ -30,7 +30,7 @@ func (d datagram) size() int {
 // connection is both ends of one session. It is the relay's media.Output.
 type connection struct {
 	person   *person
-	tracks   endpoint.Tracks
+	tracks   wire.Tracks
 	endpoint *endpoint.Endpoint
 	peer     *media.Peer
 	offered  []offer
@@ -58,18 +58,14 @@ func newConnection(p *person) *connection {
 	c := &connection{
 		person: p, port: p.port, provedPort: p.port, checkDue: l.now + checkInterval,
 		atRelay: rollovers{tryNext: true},
-		tracks:  endpoint.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
+		tracks:  wire.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
 	}
 	config := l.Endpoint(p.seat)
 	config.Tracks, config.Output = c.tracks, clientOutput{c}
 	c.endpoint = endpoint.New(config)
 	p.member.Tracks(c.tracks.Audio, c.tracks.Video, c.tracks.VideoRTX)
 
-	var err error
-	c.peer, err = l.room.Join(l.now, media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: media.Tracks(c.tracks), Output: c})
-	if err != nil {
-		panic("sim: the relay refused SSRCs that nobody has used: " + err.Error())
-	}
+	c.peer = l.room.Join(l.now, media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks, Output: c})
 	return c
 }
 

@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// maxHandshakes bounds a shard's unfinished handshakes, of about 60 KB each.
+// Further sessions wait their turn.
+const maxHandshakes = 256
+
+// connect starts DTLS once both its conditions hold.
+func (s *Session) connect() {
+	if s.phase == checking && s.answered && s.path.Current().IsValid() {
+		s.phase = handshaking
+		s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
+		s.shard.startHandshakes()
+	}
+}
+
+func (s *shard) startHandshakes() {
+	for len(s.awaitsHandshake) > 0 && s.handshakes < maxHandshakes {
+		session := s.awaitsHandshake[0]
+		s.awaitsHandshake[0], s.awaitsHandshake = nil, s.awaitsHandshake[1:]
+		if session.phase == handshaking {
+			s.handshakes++
+			session.startHandshake()
+		}
+	}
+}
+
+func (s *Session) startHandshake() {
+	commands := &s.shard.commands
+	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
+		Identity: s.shard.engine.identity,
+		Peer:     s.answer.Fingerprint,
+		Relay:    true,
+		Workers:  s.shard.engine.workers,
+		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram, 0) }) },
+		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
+	})
+}
+
+func (s *Session) handshakeDone(keys transport.Keys, err error) {
+	s.shard.handshakes--
+	s.shard.startHandshakes()
+	switch {
+	case s.phase == closed:
+	case err != nil:
+		s.shard.count(HandshakesFailed)
+		s.fail(err)
+	default:
+		s.shard.count(HandshakesCompleted)
+		s.phase, s.keys = connected, keys
+		s.path.Secure()
+		s.emit(Event{Kind: Connected})
+		s.join()
+	}
+}
+
+func (s *Session) freeHandshake() {
+	if s.handshake != nil {
+		s.handshake.Close()
+		s.handshake = nil
+	}
+}

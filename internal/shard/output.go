@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+func (s *Session) send(datagram []byte, expires time.Duration) {
+	if to := s.path.Current(); to.IsValid() {
+		s.shard.send(datagram, s.local, to, expires)
+		return
+	}
+	s.shard.count(SendsWithoutConsent)
+	if expires == 0 {
+		s.unsent(len(datagram))
+	}
+}
+
+// unsent keeps a packet that never left from earning tokens. Treating every
+// packet but a resend as media errs on the safe side.
+func (s *Session) unsent(size int) {
+	if s != nil && s.peer != nil {
+		s.peer.Unsent(size)
+	}
+}
+
+// output is a Session as the media core sees it.
+type output struct{ *Session }
+
+func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
+	o.send(o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index), expires)
+}
+
+func (o output) SendRTCP(packet []byte) {
+	o.send(o.sender.SealRTCP(o.shard.outbox.Buffer(), packet), 0)
+}
+
+func (o output) VideoPaused(from *media.Peer, paused bool) {
+	kind := VideoResumed
+	if paused {
+		kind = VideoPaused
+	}
+	o.emit(Event{Kind: kind, From: from.ID()})
+}
+
+// Desynced leaves the closing until the core has returned.
+func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }

@@ -1,0 +1,17 @@
+package wire
+
+import "slices"
+
+// The ticks a second of RTP timestamps.
+const (
+	AudioClock = 48_000
+	VideoClock = 90_000
+)
+
+// Tracks are the SSRCs of one publisher. Zero means not published.
+type Tracks struct{ Audio, Video, VideoRTX uint32 }
+
+// SSRCs lists those that are published.
+func (t Tracks) SSRCs() []uint32 {
+	return slices.DeleteFunc([]uint32{t.Audio, t.Video, t.VideoRTX}, func(ssrc uint32) bool { return ssrc == 0 })
+}
