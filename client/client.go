@@ -60,6 +60,7 @@ type Client struct {
 	dialler        dialler
 	doubt          suspicion
 	ownerlessSince time.Duration // when the route or the active session last changed
+	ownerRetries   int           // left before the owner counts as unreachable
 	checked        time.Duration
 	made           uint64 // connections so far
 }

@@ -107,7 +107,7 @@ func (c *Client) needsColdPath() bool {
 	if c.active == nil && c.standby() == nil {
 		return c.dialler.at(c.route.Owner.URL).pause != 0 || c.now-c.ownerlessSince >= protocol.RedialAfter
 	}
-	return c.doubt.since != 0 && c.doubt.firstPong == 0 && (c.standby() == nil || c.now-c.doubt.since >= coldAfter)
+	return c.doubt.since != 0 && c.doubt.ponged.first == 0 && (c.standby() == nil || c.now-c.doubt.since >= coldAfter)
 }
 
 // goLive starts the media once the owner's connection is ready.
@@ -148,6 +148,7 @@ func (c *Client) check() {
 			}
 		}
 	}
+	c.retryOwner()
 	suspect := c.suspectsOwner()
 	if !suspect && !c.config.Testing.Lies {
 		c.doubt.clear()
@@ -161,57 +162,4 @@ func (c *Client) check() {
 		c.setStatus(Reconnecting)
 	}
 	c.arrange()
-}
-
-func (c *Client) suspectsOwner() bool {
-	s := c.active
-	if s == nil {
-		return c.route.Owner.ID != "" && c.now-c.ownerlessSince >= protocol.UnreachableAfter
-	}
-	if standby := c.standby(); standby != nil && standby.unheard {
-		return true
-	}
-	return s == c.live && c.now-s.media.lastHeard >= protocol.SuspectAfter
-}
-
-// probe asks whether the standby can be reached, and complains once it alone has
-// answered for long enough. The client's own outage silences both relays.
-func (c *Client) probe() {
-	d := &c.doubt
-	if d.since == 0 {
-		d.since, d.firstPing = c.now, d.pings+1
-	}
-	standby := c.standby()
-	if standby == nil {
-		return
-	}
-	d.pings++
-	if d.firstPong != 0 && d.decisivePing == 0 && c.now-d.firstPong >= protocol.ComplainAfter {
-		d.decisivePing = d.pings
-	}
-	standby.socket.send(protocol.Message{Type: protocol.TypePing, ID: d.pings})
-	if d.proven {
-		standby.socket.send(protocol.Message{Type: protocol.TypeComplain, Epoch: c.route.Epoch})
-	}
-}
-
-// suspicion is the case against the owner. Pings are numbered across suspicions.
-type suspicion struct {
-	pings uint64
-
-	since, firstPong        time.Duration
-	firstPing, decisivePing uint64
-	proven                  bool
-}
-
-func (d *suspicion) clear() { *d = suspicion{pings: d.pings} }
-
-func (d *suspicion) pong(now time.Duration, ping uint64) {
-	if d.since == 0 || ping < d.firstPing {
-		return
-	}
-	if d.firstPong == 0 {
-		d.firstPong = now
-	}
-	d.proven = d.proven || d.decisivePing != 0 && ping >= d.decisivePing
 }

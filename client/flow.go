@@ -38,6 +38,9 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 			c.choose(f)
 			c.lastHeard = max(c.lastHeard, arrival)
 			c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
+			if client := c.session.client; c.session == client.standby() {
+				client.doubt.reply(arrival)
+			}
 		}
 	case transport.DTLS:
 		// The relay sends its handshake by the way that it has chosen, and that may beat its reply.
@@ -109,11 +112,16 @@ func (c *connection) keepAlive(now time.Duration) {
 		c.session.fail(errSilent)
 		return
 	}
-	_, check := transport.NewCheck(c.local.ICE, c.relayICE)
-	c.send(check)
-	c.lastCheck, c.checkDue = now, now+consentCheck
+	c.sendCheck(now)
+	c.checkDue = now + consentCheck
 	if !c.secured() {
 		// Slow down as a browser does, in case the relay is the one who is busy.
 		c.checkDue = now + min(consentCheck, max(connectingCheck, (now-c.lastHeard)/10))
 	}
+}
+
+func (c *connection) sendCheck(now time.Duration) {
+	_, check := transport.NewCheck(c.local.ICE, c.relayICE)
+	c.send(check)
+	c.lastCheck = now
 }

@@ -51,8 +51,7 @@ func (s *session) receive(m protocol.Message) {
 	case protocol.TypeOffer:
 		s.answer(m)
 	case protocol.TypeRoster:
-		s.people = m.People
-		c.showPeople()
+		s.setPeople(m.People)
 	case protocol.TypePaused, protocol.TypeResumed:
 		s.setPaused(m.Member, m.Type == protocol.TypePaused)
 	case protocol.TypeQuality:
@@ -88,7 +87,7 @@ func (s *session) welcome(relay string) {
 	}
 	if c.active == nil && s == c.standby() {
 		// The client's own outage may just have ended, so the owner gets a fresh chance.
-		c.ownerlessSince = c.now
+		c.ownerlessSince, c.ownerRetries = c.now, protocol.OwnerRetries
 		c.dialler.forgive(c.route.Owner.URL)
 	}
 	if !c.wants(relay) {
@@ -116,6 +115,15 @@ func (s *session) sendState() {
 	if state := s.client.state; s.relay != "" {
 		s.socket.send(protocol.Message{Type: protocol.TypeState, State: &state})
 	}
+}
+
+func (s *session) setPeople(people []Person) {
+	s.people = people
+	// A pause ends with its member's stay, and the relay does not say so.
+	for _, member := range slices.Clone(s.paused) {
+		s.setPaused(member, slices.ContainsFunc(people, func(p Person) bool { return p.Member == member }))
+	}
+	s.client.showPeople()
 }
 
 func (s *session) setPaused(member string, paused bool) {
@@ -174,8 +182,11 @@ func (c *Client) drop(s *session) {
 	if s.media != nil {
 		s.media.close()
 	}
+	if s == c.active {
+		c.ownerRetries = protocol.OwnerRetries
+	}
 	if s == c.live {
-		c.live = nil
+		c.live, c.ownerRetries = nil, 0 // the lesson is interrupted, and has no time for them
 		c.outgoing.setOpen(false)
 	}
 	if s == c.active {

@@ -28,6 +28,10 @@ const (
 	ComplainAfter = 500 * time.Millisecond
 )
 
+// OwnerRetries is how often a client that is joining dials the owner afresh before
+// it is suspected. With 15% loss, a few connections in a thousand stall for seconds.
+const OwnerRetries = 2
+
 // Type says which of a Message's fields are set.
 type Type string
 

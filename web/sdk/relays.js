@@ -11,6 +11,7 @@ import { Suspicion } from "./suspicion.js";
 const TICK_MS = 50;
 const SUSPECT_SILENCE_MS = 250;
 const SUSPECT_UNREACHED_MS = 2000;
+const OWNER_RETRIES = 2;
 const SEARCH_EVERY_MS = 500;
 /** When to ask another node for the route, if the new owner's word of a standby has not come. */
 const ASK_AFTER_TAKEOVER_MS = [2500, 3500, 4500];
@@ -57,6 +58,8 @@ export class Relays {
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #began = Date.now();
   #ownerlessSince = 0;
+  /** How many more times the owner is dialled afresh before it counts as unreachable. */
+  #ownerRetries = 0;
   #dialledAt = -Infinity;
   /** @type {number[]} */
   #askAt = [];
@@ -114,6 +117,7 @@ export class Relays {
   #tick() {
     const now = performance.now();
     this.#dropStuck(now);
+    this.#retryOwner(now);
     this.#watchOwner(now);
     this.#watchStandby(now);
     this.#reconcile();
@@ -244,8 +248,28 @@ export class Relays {
    */
   #giveOwnerAFreshStart(welcomed) {
     if (!this.#route || welcomed.relay === this.#route.owner.id) return;
-    const now = performance.now();
-    const url = this.#nodes.learn(this.#route.owner.url);
+    this.#ownerRetries = OWNER_RETRIES;
+    this.#redialOwner(performance.now(), this.#route.owner);
+  }
+
+  /**
+   * On a lossy link, one connection in TCP's back-off says nothing against the relay.
+   * @param {number} now
+   */
+  #retryOwner(now) {
+    const standby = this.#sessionWith(this.#route?.standby);
+    if (!this.#route || !standby || this.owner || this.#ownerRetries === 0) return;
+    if (now - this.#ownerlessSince < Math.max(SUSPECT_UNREACHED_MS, 2 * standby.openedInMs)) return;
+    this.#ownerRetries--;
+    this.#redialOwner(now, this.#route.owner);
+  }
+
+  /**
+   * @param {number} now
+   * @param {Relay} owner
+   */
+  #redialOwner(now, owner) {
+    const url = this.#nodes.learn(owner.url);
     this.#ownerlessSince = now;
     this.#nodes.hurry(url);
     for (const session of this.#sessions) {
@@ -273,7 +297,7 @@ export class Relays {
     const standby = this.#sessionWith(this.#route?.standby);
     const suspect = this.owner
       ? standby?.unheard || (this.#pulse?.silentMs ?? 0) >= SUSPECT_SILENCE_MS
-      : this.#route && now - this.#ownerlessSince >= SUSPECT_UNREACHED_MS;
+      : this.#route && !(standby && this.#ownerRetries > 0) && now - this.#ownerlessSince >= SUSPECT_UNREACHED_MS;
     this.#suspicion = suspect ? (this.#suspicion ?? new Suspicion(now)) : undefined;
 
     if (!this.#suspicion || !standby) return;
@@ -343,6 +367,7 @@ export class Relays {
     this.#sessions.delete(session);
     if (session !== this.owner) return;
     this.owner = this.#pulse = undefined;
+    this.#ownerRetries = session.wasConnected ? 0 : OWNER_RETRIES; // an interrupted lesson has no time for them
     if (this.#guessed && this.#route) this.#route = { ...this.#route, epoch: this.#route.epoch - 1 };
     this.#guessed = false;
     this.#ownerlessSince = performance.now();

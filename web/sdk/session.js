@@ -29,6 +29,8 @@ export class Session {
   readiness = new Readiness();
   /** When it was dialled, and later when it was welcomed. */
   since = performance.now();
+  /** From the dial to the welcome. */
+  openedInMs = 0;
 
   #socket;
   #hooks;
@@ -108,6 +110,7 @@ export class Session {
   #welcome(welcome) {
     const config = this.#hooks.configure(welcome);
     this.relay = welcome.relay;
+    this.openedInMs = performance.now() - this.since;
     this.since = performance.now();
     this.connection = new Connection(config, () => {
       this.wasConnected ||= this.connected;

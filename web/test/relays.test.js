@@ -70,6 +70,19 @@ for (const outage of [300, 900, 2500, 4500, 7000, 12_000]) {
   });
 }
 
+for (const [blocked, complains] of /** @type {const} */ ([[3000, false], [8000, true]])) {
+  test(`a joiner whose dials to the owner hang for ${blocked} ms ${complains ? "complains" : "gets in unaided"}`, async (t) => {
+    const world = new World(t);
+    world.route = { epoch: 1, owner: { id: "b", url: "http://b" }, standby: { id: "a", url: "http://a" } };
+    world.cut.add("b");
+    await world.pass(blocked);
+    world.cut.clear();
+    await world.pass(1500);
+    assert.equal(world.told("complain").length > 0, complains);
+    assert.ok(complains || world.relays.flowing);
+  });
+}
+
 test("when both relays are dead, a third node is found within 2 s", async (t) => {
   const world = await joined(t);
   world.cut = new Set(["a", "b"]);
