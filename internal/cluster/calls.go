@@ -15,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/signal"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -29,8 +30,8 @@ type call struct {
 	Room     *room.Room `json:"room,omitempty"`
 	Revision int64      `json:"revision,omitempty"`
 	Stats    bool       `json:"stats,omitempty"`
-	// Unheard lists, by room, the members whose packets do not reach the caller.
-	Unheard map[string][]string `json:"unheard,omitempty"`
+	// Silent is the caller's word on rooms that the callee stands by for.
+	signal.Silent
 }
 
 const callPath = "/peer/v1/call"
@@ -65,9 +66,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 }
 
 func (c *Cluster) answer(request call) []api.PersonStats {
-	for id, members := range request.Unheard {
-		c.config.Hub.TellUnheard(id, members)
-	}
+	c.config.Hub.TellSilent(request.Silent)
 	if request.Room == nil {
 		return nil
 	}
@@ -154,30 +153,4 @@ func (c *Cluster) Stats(ctx context.Context, r room.Room) ([]api.PersonStats, er
 		return nil, &api.Error{Code: api.CodeUnavailable, Message: "the room's relay, " + r.Owner + ", does not answer"}
 	}
 	return people, nil
-}
-
-// reportUnheard tells standbys which clients this relay does not hear. It cannot
-// tell the clients itself: where their packets are lost, so are TCP's acknowledgements.
-func (c *Cluster) reportUnheard(ctx context.Context) {
-	unheard := c.config.Hub.Unheard()
-	_, people := c.config.Hub.Sessions()
-	byStandby := map[string]map[string][]string{}
-	c.mu.Lock()
-	c.deaf = deaf(unheard, people)
-	for id, members := range unheard {
-		if standby := c.rooms.held[id].Standby; c.detector.verdict(c.now(), standby) == alive {
-			if byStandby[standby] == nil {
-				byStandby[standby] = map[string][]string{}
-			}
-			byStandby[standby][id] = members
-		}
-	}
-	c.mu.Unlock()
-	for standby, rooms := range byStandby {
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, deadAfter)
-			defer cancel()
-			_, _ = c.call(ctx, call{To: standby, Unheard: rooms}) // the next round repeats it
-		}()
-	}
 }

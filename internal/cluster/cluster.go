@@ -120,7 +120,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
-		tasks.Go(func() { every(ctx, signal.UnheardEvery, c.reportUnheard) })
+		tasks.Go(func() { every(ctx, signal.SilentEvery, c.reportSilent) })
 		tasks.Go(func() { every(ctx, warnEvery, c.warnIfIsolated) })
 		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })

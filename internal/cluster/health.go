@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/signal"
 )
 
 const (
@@ -77,5 +78,39 @@ func (c *Cluster) warnIfIsolated(context.Context) {
 	c.mu.Unlock()
 	if isolated {
 		c.config.Hub.TellIsolated()
+	}
+}
+
+// reportSilent tells standbys which clients this relay does not hear. It cannot
+// tell the clients itself: where their packets are lost, so are TCP's acknowledgements.
+func (c *Cluster) reportSilent(ctx context.Context) {
+	silent := c.config.Hub.Silent()
+	_, people := c.config.Hub.Sessions()
+	byStandby := map[string]signal.Silent{}
+	shareOf := func(id string) signal.Silent {
+		standby := c.rooms.held[id].Standby
+		if _, ok := byStandby[standby]; !ok {
+			byStandby[standby] = signal.NewSilent()
+		}
+		return byStandby[standby]
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deaf = deaf(silent.Unheard, people)
+	for id, members := range silent.Unheard {
+		shareOf(id).Unheard[id] = members
+	}
+	for id, members := range silent.Strayed {
+		shareOf(id).Strayed[id] = members
+	}
+	for standby, share := range byStandby {
+		if c.detector.verdict(c.now(), standby) != alive {
+			continue
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, deadAfter)
+			defer cancel()
+			_, _ = c.call(ctx, call{To: standby, Silent: share}) // the next round repeats it
+		}()
 	}
 }

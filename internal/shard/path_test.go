@@ -134,6 +134,33 @@ func TestMediaFollowsANewAddressButNotARecording(t *testing.T) {
 	}
 }
 
+func TestOnlyANewAuthenticPacketFromElsewhereShowsThatAClientHasStrayed(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	recording := bytes.Clone(b.audio(speech))
+	r.until("the recording", func() bool {
+		b.send(recording)
+		return r.counted(DroppedReplayed) > 0
+	})
+	r.until("silence", func() bool { return b.session.Silence() > 2*strayAfter })
+	b.conn = r.socket()
+	r.until("the forgeries", func() bool {
+		b.send(recording)
+		b.send(append(b.audio(speech), 0))
+		return r.counted(DroppedUnknownSender) > 10
+	})
+	if b.session.Strayed() {
+		t.Error("a recording or a forgery counted")
+	}
+	r.until("word of the new address", func() bool {
+		b.speak()
+		return b.session.Strayed()
+	})
+	b.send(b.check())
+	r.hears(a, b)
+	r.until("the end of it", func() bool { return !b.session.Strayed() })
+}
+
 func TestPacketsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))
@@ -172,7 +199,7 @@ func TestSilentSessionsTimeOutAndLeaveNothingBehind(t *testing.T) {
 	absent := r.open(room, "absent")
 	s.call(func() {
 		s.sweep(udp.Now() + time.Minute)
-		if left := len(s.byAddr) + len(s.byUfrag) + len(s.active) + len(room.open); left != 0 {
+		if left := len(s.byAddr) + len(s.bySSRC) + len(s.byUfrag) + len(s.active) + len(room.open); left != 0 {
 			t.Errorf("%d entries are left", left)
 		}
 	})

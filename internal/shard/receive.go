@@ -63,6 +63,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		switch {
 		case session == nil:
 			s.count(DroppedUnknownSender)
+			s.noteStray(p, kind)
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
 		default:
@@ -127,13 +128,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 		s.shard.count(DroppedInactive)
 		return
 	}
-	var packet []byte
-	var err error
-	if kind == transport.RTP {
-		packet, err = s.receiver.OpenRTP(s.shard.plain[:], p.Data)
-	} else {
-		packet, err = s.receiver.OpenRTCP(s.shard.plain[:], p.Data)
-	}
+	packet, err := s.unprotect(p, kind)
 	if err != nil {
 		s.shard.count(dropReason(err))
 		return
@@ -156,6 +151,13 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 	}
+}
+
+func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) {
+	if kind == transport.RTP {
+		return s.receiver.OpenRTP(s.shard.plain[:], p.Data)
+	}
+	return s.receiver.OpenRTCP(s.shard.plain[:], p.Data)
 }
 
 func dropReason(err error) Counter {

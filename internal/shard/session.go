@@ -34,8 +34,8 @@ type Session struct {
 	keys      transport.Keys
 	wanted    []*Session // the publishers in the last answered offer
 
-	heard atomic.Int64 // a time
-	ended atomic.Bool
+	heard, strayed atomic.Int64 // times
+	ended          atomic.Bool
 
 	room   *Room
 	config SessionConfig
@@ -121,6 +121,7 @@ func (s *Session) join() {
 	s.receiver.TryNextRollover = true
 	for _, ssrc := range s.tracks.SSRCs() {
 		s.receiver.Expect(ssrc)
+		s.shard.bySSRC[ssrc] = s
 	}
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
@@ -170,6 +171,11 @@ func (s *Session) close() {
 	if s.peer != nil {
 		s.peer.Leave()
 		s.room.addPeers(-1)
+		for _, ssrc := range s.tracks.SSRCs() {
+			if s.shard.bySSRC[ssrc] == s {
+				delete(s.shard.bySSRC, ssrc)
+			}
+		}
 	}
 	for addr := range s.path.Proved {
 		delete(s.shard.byAddr, addr)

@@ -39,6 +39,7 @@ type shard struct {
 	active    []*Room
 	byUfrag   map[string]*Session
 	byAddr    map[netip.AddrPort]*Session
+	bySSRC    map[uint32]*Session // of sessions with media; rooms may clash, and the later wins
 	responder transport.Responder
 	plain     [udp.MaxDatagram]byte // the packet just decrypted
 
@@ -73,6 +74,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		core:      media.NewCore(rand.Uint64()),
 		byUfrag:   map[string]*Session{},
 		byAddr:    map[netip.AddrPort]*Session{},
+		bySSRC:    map[uint32]*Session{},
 		lastSweep: udp.Now(),
 	}
 	s.shared.due.Store(int64(s.lastSweep))

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// UnheardEvery is how often Unheard must be called, and its result passed on.
-	UnheardEvery = 100 * time.Millisecond
+	// SilentEvery is how often Silent must be called, and its result passed on.
+	SilentEvery = 100 * time.Millisecond
 	// unheardAfter is longer than a burst of loss.
 	unheardAfter = 400 * time.Millisecond
 	// streamingStreak tells a client that sends media from one that sends only checks.
@@ -18,29 +18,47 @@ const (
 	// unheardLasts spans one late report. It is well below protocol.ComplainAfter,
 	// so a client whose own outage has ended is told in time.
 	unheardLasts = 250 * time.Millisecond
+	// strayedLasts covers the complaints that are still on their way when media comes back.
+	strayedLasts = time.Second
 )
 
-// Unheard lists, by room, the members who were sending media to this relay and
-// have fallen silent without muting. Only one goroutine may call it.
-func (h *Hub) Unheard() map[string][]string {
-	unheard := map[string][]string{}
+// Silent lists, by room, the members whose packets do not reach a relay by their path.
+type Silent struct {
+	// Unheard were sending media, and have fallen silent without muting.
+	Unheard map[string][]string `json:"unheard,omitempty"`
+	// Strayed are heard from an address that they have yet to prove. The fault is their own.
+	Strayed map[string][]string `json:"strayed,omitempty"`
+}
+
+// Silent looks through the members whose media this relay carries. Only one goroutine may call it.
+func (h *Hub) Silent() Silent {
+	silent := NewSilent()
 	for _, s := range h.activeSessions() {
 		switch silence := s.media.Silence(); {
-		case silence < UnheardEvery:
+		case silence < SilentEvery:
 			s.streak++
+		case s.media.Strayed():
+			s.lesson.mu.Lock()
+			silent.Strayed[s.lesson.id] = append(silent.Strayed[s.lesson.id], s.claims.Member)
+			s.lesson.mu.Unlock()
 		case s.streak < streamingStreak:
 			s.streak = 0
 		case silence >= unheardAfter:
 			s.lesson.mu.Lock()
 			if s.shouldStream() {
-				unheard[s.lesson.id] = append(unheard[s.lesson.id], s.claims.Member)
+				silent.Unheard[s.lesson.id] = append(silent.Unheard[s.lesson.id], s.claims.Member)
 			} else {
 				s.streak = 0
 			}
 			s.lesson.mu.Unlock()
 		}
 	}
-	return unheard
+	return silent
+}
+
+// NewSilent returns empty lists.
+func NewSilent() Silent {
+	return Silent{Unheard: map[string][]string{}, Strayed: map[string][]string{}}
 }
 
 // shouldStream is false for one who is muted, or shows only a screen, which may be still.
@@ -48,26 +66,48 @@ func (s *session) shouldStream() bool {
 	return s.tracks.Audio != 0 && !s.state.AudioMuted || s.tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
 }
 
-// TellUnheard passes the owner's word on to members who have a standby session here.
-func (h *Hub) TellUnheard(roomID string, members []string) {
-	h.with(roomID, func(l *lesson) {
-		for _, s := range l.sessions {
-			if s.active || !slices.Contains(members, s.claims.Member) {
-				continue
-			}
-			if s.unheardAt.IsZero() {
-				s.out.send(protocol.Message{Type: protocol.TypeUnheard})
-			}
-			said := time.Now()
-			s.unheardAt = said
-			l.after(unheardLasts, func() {
-				if s.unheardAt.Equal(said) {
-					s.unheardAt = time.Time{}
-					s.out.send(protocol.Message{Type: protocol.TypeHeard})
+// TellSilent takes an owner's word on members who have a standby session here.
+func (h *Hub) TellSilent(silent Silent) {
+	h.eachStandbyOf(silent.Unheard, (*session).tellUnheard)
+	h.eachStandbyOf(silent.Strayed, func(s *session) { s.strayedAt = time.Now() })
+}
+
+func (h *Hub) eachStandbyOf(members map[string][]string, do func(*session)) {
+	for id, members := range members {
+		h.with(id, func(l *lesson) {
+			for _, s := range l.sessions {
+				if !s.active && slices.Contains(members, s.claims.Member) {
+					do(s)
 				}
-			})
+			}
+		})
+	}
+}
+
+func (s *session) tellUnheard() {
+	if s.unheardAt.IsZero() {
+		s.out.send(protocol.Message{Type: protocol.TypeUnheard})
+	}
+	said := time.Now()
+	s.unheardAt = said
+	s.lesson.after(unheardLasts, func() {
+		if s.unheardAt.Equal(said) {
+			s.unheardAt = time.Time{}
+			s.out.send(protocol.Message{Type: protocol.TypeHeard})
 		}
 	})
+}
+
+// complain takes a member's word against the owner of an epoch, unless the owner has explained their silence.
+func (s *session) complain(epoch uint64) {
+	switch l := s.lesson; {
+	case s.active || epoch != l.record.Epoch:
+	case time.Since(s.strayedAt) < strayedLasts:
+		l.hub.count("complaints_of_strays")
+	default:
+		s.complainedOf, s.complainedAt = epoch, time.Now()
+		s.directory.Complained(l.id)
+	}
 }
 
 // TellIsolated tells everyone whose media this relay carries that it cannot reach the store.

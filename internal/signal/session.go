@@ -35,7 +35,7 @@ type session struct {
 	age       time.Duration
 	began     time.Time // when the client's stay did
 	lesson    *lesson
-	// streak is for Hub.Unheard alone: how many polls in a row found a fresh packet.
+	// streak is for Hub.Silent alone: how many polls in a row found a fresh packet.
 	streak int
 
 	// The lesson's lock guards the rest.
@@ -55,6 +55,7 @@ type session struct {
 	complainedOf uint64 // an epoch
 	complainedAt time.Time
 	unheardAt    time.Time // when the owner last said so; zero once the client knows better
+	strayedAt    time.Time // when the owner last heard the client from a new address
 
 	sampled   media.PeerStats
 	sampledAt time.Time
@@ -120,10 +121,7 @@ func (s *session) handle(m protocol.Message) {
 	case protocol.TypePing:
 		s.out.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
-		if !s.active && m.Epoch == l.record.Epoch {
-			s.complainedOf, s.complainedAt = m.Epoch, time.Now()
-			s.directory.Complained(l.id)
-		}
+		s.complain(m.Epoch)
 	case protocol.TypeSwitched:
 		l.departed(s, min(m.Epoch, l.record.Epoch))
 	case protocol.TypeLeave:
