@@ -147,6 +147,13 @@ events:
 	}
 }
 
+func TestTwoRelaysHaveSpaceForEveryRoomOfAScenarioAboveTheirDefault(t *testing.T) {
+	t.Parallel()
+	// Nobody joins, but play fails if a room is refused.
+	play(t, parse(t, "name: full\nrelays: 2\nwarmup: 0s\nduration: 1s\n"+
+		"rooms: [{name: eights, count: 83, start: 999ms, join_over: 1h, people: [{count: 8, link: clean}]}]"), Options{})
+}
+
 func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {
 	t.Parallel()
 	cluster := harnesstest.Start(t, 1, oneShard)

@@ -113,9 +113,14 @@ func (r *run) startRelays(ctx context.Context) (*relays, error) {
 
 // relayArgs leaves the relays on their defaults, but for a capacity that admits the scenario.
 func (r *run) relayArgs() []string {
-	streams := 0
+	streams, largest := 0, 0
 	for _, l := range r.scenario.Lessons() {
-		streams += len(l.People) * (len(l.People) - 1)
+		cost := max(2, len(l.People)*(len(l.People)-1))
+		streams, largest = streams+cost, max(largest, cost)
+	}
+	if relays := r.scenario.Relays; relays > 1 {
+		// Each keeps up to half of its capacity for a neighbour's death, and a room is never split.
+		streams = max(streams, 2*(streams/relays+1+largest))
 	}
 	const defaultCapacity = 4500
 	var args []string
