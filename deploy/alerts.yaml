@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: The store refuses writes at its quota. Delete old rooms, or shorten --room-expiry.
       - alert: ClusterNearlyFull
-        expr: sum(brightrelay_streams) / sum(brightrelay_capacity_streams) > 0.85
+        expr: sum(brightrelay_reserved_streams) / sum(brightrelay_limit_streams) > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:

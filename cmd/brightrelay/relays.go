@@ -56,7 +56,7 @@ func (r relaysForget) Run(parent *relaysCommand) error {
 }
 
 func printRelays(w io.Writer, list api.RelayList) {
-	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tURL")
+	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tRESERVED\tURL")
 	for _, r := range list.Relays {
 		state := "up"
 		if !r.Alive {
@@ -67,7 +67,7 @@ func printRelays(w io.Writer, list api.RelayList) {
 		if r.StoreLeader {
 			state += ", store leader"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%s\n",
-			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.URL)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%d/%d\t%s\n",
+			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL)
 	}
 }

@@ -249,7 +249,7 @@ components:
     Relay:
       type: object
       additionalProperties: false
-      required: [name, zone, url, alive, draining, store_leader, rooms, standby_rooms, people, streams, capacity]
+      required: [name, zone, url, alive, draining, store_leader, rooms, standby_rooms, people, streams, capacity, reserved, limit]
       properties:
         name: {$ref: "#/components/schemas/ID"}
         zone: {type: string}
@@ -262,6 +262,8 @@ components:
         people: {type: integer}
         streams: {type: integer, description: Outgoing video streams.}
         capacity: {type: integer, description: In outgoing video streams.}
+        reserved: {type: integer, description: The streams that its rooms would have with every member present.}
+        limit: {type: integer, description: "It takes new rooms until `reserved` reaches this: `capacity`, less the slack."}
     RelayList:
       type: object
       additionalProperties: false
@@ -288,12 +290,14 @@ components:
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: The oldest first.}
     Sample:
       description: >-
-        Rates and counts cover the time since the sample before. Fields without
+        Rates and counts cover `duration_ms`. Older samples are merged into longer
+        ones, which keep the worst of each level. Fields without
         `uplink` are of the direction from the relay to the person.
       type: object
       additionalProperties: false
       properties:
         time: {type: string, format: date-time}
+        duration_ms: {type: integer, description: How long the person was connected since the sample before.}
         estimate_bps: {type: integer}
         uplink_estimate_bps: {type: integer}
         media_bps: {type: integer}

@@ -78,6 +78,9 @@ type Relay struct {
 	// Streams and Capacity count outgoing video streams.
 	Streams  int `json:"streams"`
 	Capacity int `json:"capacity"`
+	// Reserved counts those of its rooms with every member present. It takes new rooms up to Limit.
+	Reserved int `json:"reserved"`
+	Limit    int `json:"limit"`
 }
 
 // RelayList holds every relay, by name.
@@ -99,10 +102,12 @@ type PersonStats struct {
 	Samples   []Sample `json:"samples"`
 }
 
-// Sample is the state of one person's link. Rates and counts cover the time since
-// the sample before. Fields without "uplink" are of the relay-to-person direction.
+// Sample is the state of one person's link. Rates and counts cover DurationMS: the
+// time since the sample before, less any in which the person was not connected.
+// Fields without "uplink" are of the relay-to-person direction.
 type Sample struct {
 	Time              time.Time `json:"time"`
+	DurationMS        int       `json:"duration_ms"`
 	EstimateBps       int       `json:"estimate_bps"`
 	UplinkEstimateBps int       `json:"uplink_estimate_bps"`
 	MediaBps          int       `json:"media_bps"`

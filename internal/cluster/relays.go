@@ -40,6 +40,7 @@ func describe(entry store.Relay, r report, isAlive bool) api.Relay {
 		Name: entry.Name, Zone: entry.Zone, URL: entry.URL, Capacity: entry.Capacity,
 		Alive: isAlive, Draining: entry.Draining || r.Draining,
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
+		Reserved: r.Reserved, Limit: r.Limit,
 	}
 }
 

@@ -119,8 +119,10 @@ func (s sink) load(relay api.Relay) {
 	s.gauge("rooms", "Rooms on this relay.", float64(relay.Rooms), "role", "owner")
 	s.gauge("rooms", "Rooms on this relay.", float64(relay.StandbyRooms), "role", "standby")
 	s.gauge("people", "People whose media this relay carries.", float64(relay.People))
-	s.gauge("streams", "Outgoing video streams that count against the capacity.", float64(relay.Streams))
+	s.gauge("streams", "Outgoing video streams that this relay carries.", float64(relay.Streams))
 	s.gauge("capacity_streams", "Outgoing video streams that this relay may carry.", float64(relay.Capacity))
+	s.gauge("reserved_streams", "Streams that this relay's rooms would have with every member present.", float64(relay.Reserved))
+	s.gauge("limit_streams", "Reserved streams up to which this relay takes new rooms.", float64(relay.Limit))
 	s.flag("draining", "Whether this relay is giving up its rooms.", relay.Draining)
 }
 

@@ -24,10 +24,13 @@ type Metrics struct {
 	apiCalls   *prometheus.CounterVec
 	apiSeconds *prometheus.HistogramVec
 
-	estimate, loss                 *prometheus.HistogramVec
+	estimate, loss                 bothWays
 	tokens, pacerDelay, queueDelay prometheus.Histogram
 	roundTrip                      prometheus.Histogram
 }
+
+// bothWays is a histogram with a series for each direction of a link.
+type bothWays struct{ down, up prometheus.Observer }
 
 // New returns metrics that include the Go runtime's and the process's.
 func New() *Metrics {
@@ -38,7 +41,10 @@ func New() *Metrics {
 		return prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets}
 	}
 	delays := []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5}
-	direction := []string{"direction"}
+	byDirection := func(opts prometheus.HistogramOpts) bothWays {
+		both := auto.NewHistogramVec(opts, []string{"direction"})
+		return bothWays{both.WithLabelValues("down"), both.WithLabelValues("up")}
+	}
 	return &Metrics{
 		registry: registry,
 		apiCalls: auto.NewCounterVec(prometheus.CounterOpts{
@@ -46,10 +52,10 @@ func New() *Metrics {
 		}, []string{"route", "code"}),
 		apiSeconds: auto.NewHistogramVec(histogram("api_call_seconds", "Time taken to answer an API call.", delays...),
 			[]string{"route"}),
-		estimate: auto.NewHistogramVec(histogram("link_estimate_bytes_per_second", "Samples of people's bandwidth estimates.",
-			prometheus.ExponentialBuckets(100_000/8, 2, 9)...), direction),
-		loss: auto.NewHistogramVec(histogram("link_loss_ratio", "Samples of people's packet loss before repair.",
-			0.005, 0.02, 0.05, 0.1, 0.15, 0.25, 0.5), direction),
+		estimate: byDirection(histogram("link_estimate_bytes_per_second", "Samples of people's bandwidth estimates.",
+			prometheus.ExponentialBuckets(100_000/8, 2, 9)...)),
+		loss: byDirection(histogram("link_loss_ratio", "Samples of people's packet loss before repair.",
+			0.005, 0.02, 0.05, 0.1, 0.15, 0.25, 0.5)),
 		tokens: auto.NewHistogram(histogram("link_tokens_bytes", "Samples of what people's repair buckets hold.",
 			prometheus.ExponentialBuckets(1<<10, 4, 7)...)),
 		pacerDelay: auto.NewHistogram(histogram("link_pacer_delay_seconds", "Samples of the wait in the relay's own queue.", delays...)),
@@ -66,10 +72,10 @@ func (m *Metrics) ObserveAPI(route string, code api.Code, took time.Duration) {
 
 // ObserveLink takes one periodic sample of one person's link.
 func (m *Metrics) ObserveLink(s media.PeerStats) {
-	m.estimate.WithLabelValues("down").Observe(float64(s.EstimateBps) / 8)
-	m.estimate.WithLabelValues("up").Observe(float64(s.UplinkEstimateBps) / 8)
-	m.loss.WithLabelValues("down").Observe(s.Loss)
-	m.loss.WithLabelValues("up").Observe(s.UplinkLoss)
+	m.estimate.down.Observe(float64(s.EstimateBps) / 8)
+	m.estimate.up.Observe(float64(s.UplinkEstimateBps) / 8)
+	m.loss.down.Observe(s.Loss)
+	m.loss.up.Observe(s.UplinkLoss)
 	m.tokens.Observe(float64(s.Tokens))
 	m.pacerDelay.Observe(s.PacerDelay.Seconds())
 	m.queueDelay.Observe(s.QueueDelay.Seconds())

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxSamples costs about 12 KB for each person.
-	maxSamples = 90
 	// Repair hides loss below fairLoss entirely, and begins to fail above poorLoss.
 	fairLoss = 0.05
 	poorLoss = 0.2
@@ -48,7 +46,7 @@ func (l *lesson) sample(s *session) {
 		l.histories[member] = &history{}
 	}
 	l.histories[member].add(api.Sample{
-		Time:        now.UTC().Truncate(time.Millisecond),
+		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
 		Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
@@ -77,50 +75,4 @@ func level(stats media.PeerStats) string {
 		return "fair"
 	}
 	return "good"
-}
-
-// history holds a whole lesson in bounded memory: the last minute sample by
-// sample, and what came before in ever longer steps.
-type history struct{ samples []api.Sample }
-
-func (h *history) add(sample api.Sample) {
-	const keptWhole = int(time.Minute / upkeepEvery)
-	if len(h.samples) == maxSamples {
-		// A sample covers the time since the one before, so merging i and i+1
-		// makes one that spans from i-1 to i+1. Make the shortest.
-		span := func(i int) time.Duration { return h.samples[i+1].Time.Sub(h.samples[i-1].Time) }
-		best := 1
-		for i := 2; i+1 < maxSamples-keptWhole; i++ {
-			if span(i) < span(best) {
-				best = i
-			}
-		}
-		share := float64(h.samples[best].Time.Sub(h.samples[best-1].Time)) / float64(max(span(best), 1))
-		h.samples[best+1] = merge(h.samples[best], h.samples[best+1], share)
-		h.samples = slices.Delete(h.samples, best, best+1)
-	}
-	h.samples = append(h.samples, sample)
-}
-
-// merge joins two samples, of which a covers the given share of the time. It
-// keeps the worse of each level, so that an old freeze can still be found.
-func merge(a, b api.Sample, share float64) api.Sample {
-	mean := func(a, b int) int { return int(float64(a)*share + float64(b)*(1-share)) }
-	return api.Sample{
-		Time:              b.Time,
-		EstimateBps:       min(a.EstimateBps, b.EstimateBps),
-		UplinkEstimateBps: min(a.UplinkEstimateBps, b.UplinkEstimateBps),
-		MediaBps:          mean(a.MediaBps, b.MediaBps),
-		ResentBps:         mean(a.ResentBps, b.ResentBps),
-		Loss:              max(a.Loss, b.Loss),
-		UplinkLoss:        max(a.UplinkLoss, b.UplinkLoss),
-		RTTMS:             max(a.RTTMS, b.RTTMS),
-		QueueDelayMS:      max(a.QueueDelayMS, b.QueueDelayMS),
-		PacerDelayMS:      max(a.PacerDelayMS, b.PacerDelayMS),
-		TokenBytes:        min(a.TokenBytes, b.TokenBytes),
-		Resends:           a.Resends + b.Resends,
-		Refusals:          a.Refusals + b.Refusals,
-		KeyframeRequests:  a.KeyframeRequests + b.KeyframeRequests,
-		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
-	}
 }

@@ -3,9 +3,10 @@
 import { percent, rate } from "./dom.js";
 
 /**
- * @typedef {{time: string, estimate_bps: number, uplink_estimate_bps: number, media_bps: number, resent_bps: number,
- *   loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number, pacer_delay_ms: number,
- *   token_bytes: number, resends: number, refusals: number, keyframe_requests: number, paused_streams: number}} Sample
+ * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number,
+ *   resent_bps: number, loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number,
+ *   pacer_delay_ms: number, token_bytes: number, resends: number, refusals: number, keyframe_requests: number,
+ *   paused_streams: number}} Sample
  */
 /** @typedef {{id: string, name: string, role: string, connected: boolean, samples: Sample[] | null}} PersonStats */
 /** @typedef {{cause: string, from: number, to: number, text: string}} Incident */
@@ -18,11 +19,23 @@ const LONG_QUEUE_MS = 150;
 const HEAVY_LOSS = 0.05;
 /** Half of a camera's full rate. */
 const SLOW_UPLINK_BPS = 750_000;
-/** Samples that are this close belong to one incident; further apart, some are missing. */
-const SAME_INCIDENT_MS = 5000;
+/** More than the 2 s that go unsampled when a connection ends, and than one healthy sample within an incident. */
+const NOTICEABLE_GAP_MS = 3000;
 
 /** @param {Sample} sample */
 export const timeOf = (sample) => Date.parse(sample.time);
+
+/**
+ * A sample covers 2 s at first, and minutes once the relay has merged it with others.
+ * @param {Sample} sample
+ */
+const startOf = (sample) => timeOf(sample) - sample.duration_ms;
+
+/**
+ * @param {Sample} a
+ * @param {Sample} b
+ */
+const overlap = (a, b) => startOf(a) <= timeOf(b) && startOf(b) <= timeOf(a);
 
 /**
  * The person's incidents, the newest first.
@@ -34,20 +47,20 @@ export function diagnose(person, everyone, maxAgeMs) {
   /** @type {Incident[]} */
   const incidents = [];
   const others = everyone.filter((other) => other !== person);
-  const joins = everyone.flatMap(({ samples }) => samples?.slice(0, 1).map(timeOf) ?? []);
+  const joins = everyone.flatMap(({ samples }) => samples?.slice(0, 1) ?? []);
   let previous = Infinity;
   for (const sample of person.samples ?? []) {
-    const time = timeOf(sample);
-    if (time - previous > SAME_INCIDENT_MS) {
-      incidents.unshift({ cause: "away", from: previous, to: time, text: "Not connected." });
+    const [from, to] = [startOf(sample), timeOf(sample)];
+    if (from - previous > NOTICEABLE_GAP_MS) {
+      incidents.unshift({ cause: "away", from: previous, to: from, text: "Not connected." });
     }
-    previous = time;
+    previous = to;
     for (const found of [receiving(sample, others, joins, maxAgeMs), sending(sample)]) {
       if (!found) continue;
       const [cause, text] = found;
-      const open = incidents.find((incident) => incident.cause === cause && time - incident.to <= SAME_INCIDENT_MS);
-      if (open) open.to = time;
-      else incidents.unshift({ cause, from: time, to: time, text });
+      const open = incidents.find((incident) => incident.cause === cause && from - incident.to <= NOTICEABLE_GAP_MS);
+      if (open) open.to = to;
+      else incidents.unshift({ cause, from, to, text });
     }
   }
   return incidents;
@@ -56,7 +69,7 @@ export function diagnose(person, everyone, maxAgeMs) {
 /**
  * @param {Sample} sample
  * @param {PersonStats[]} others
- * @param {number[]} joins when each person's samples begin
+ * @param {Sample[]} joins each person's first sample
  * @param {number} maxAgeMs
  * @returns {[string, string] | undefined}
  */
@@ -66,7 +79,7 @@ function receiving(sample, others, joins, maxAgeMs) {
   }
   const queue = sample.queue_delay_ms + sample.pacer_delay_ms;
   if (queue >= LONG_QUEUE_MS) return ["queue", `Their link was full: packets waited ${queue} ms.`];
-  if (sample.keyframe_requests === 0 || joins.some((at) => Math.abs(timeOf(sample) - at) < SAME_INCIDENT_MS / 2)) {
+  if (sample.keyframe_requests === 0 || joins.some((join) => overlap(join, sample))) {
     return undefined; // every join asks for keyframes
   }
 
@@ -78,10 +91,7 @@ function receiving(sample, others, joins, maxAgeMs) {
     return ["far", `${froze} a round trip of ${sample.rtt_ms} ms leaves little time for repair within ${maxAgeMs} ms.`];
   }
   const lossy = others.find((other) =>
-    other.samples?.some((theirs) =>
-      Math.abs(timeOf(theirs) - timeOf(sample)) < SAME_INCIDENT_MS / 2 &&
-      theirs.uplink_loss >= Math.max(HEAVY_LOSS, sample.loss * 2),
-    ),
+    other.samples?.some((theirs) => overlap(theirs, sample) && theirs.uplink_loss >= Math.max(HEAVY_LOSS, sample.loss * 2)),
   );
   if (lossy) return [`from ${lossy.id}`, `${froze} packets were lost on the way from ${lossy.name || lossy.id}, not on this link.`];
   if (sample.loss >= HEAVY_LOSS || sample.refusals > 0) {

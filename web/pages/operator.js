@@ -8,7 +8,7 @@ import { element, find, percent, rate } from "./dom.js";
 /** @import { Incident, PersonStats } from "./diagnosis.js" */
 /**
  * @typedef {{name: string, zone: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
- *   standby_rooms: number, people: number, streams: number, capacity: number}} Relay
+ *   standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number}} Relay
  * @typedef {{id: string, members: {id: string, name: string}[] | null, owner: string, standby: string, epoch: number,
  *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}}} Room
  */
@@ -16,12 +16,14 @@ import { element, find, percent, rate } from "./dom.js";
 const REFRESH_MS = 2000;
 const ROOMS_PER_PAGE = 25;
 const INCIDENTS_SHOWN = 6;
+/** As in the example alert. */
+const NEARLY_FULL = 0.85;
 
 /** @type {Chart[]} */
 const CHARTS = [
   { title: "Loss", least: 0.05, format: percent, lines: { loss: "to them", uplink_loss: "from them" } },
   {
-    title: "Repair", least: 10, format: String,
+    title: "Repair, a second", least: 5, perSecond: true, format: (count) => count.toFixed(1),
     lines: { resends: "resent", refusals: "refused", keyframe_requests: "keyframes" },
   },
   {
@@ -69,14 +71,20 @@ function fillTable(selector, headings, rows) {
   if (!fresh.isEqualNode(table)) table.replaceWith(fresh); // or a refresh would steal focus and clicks
 }
 
+/**
+ * @param {number} value
+ * @param {number} max
+ */
+function gauge(value, max) {
+  return element("span", {}, element("meter", { max, high: max * NEARLY_FULL, value }), ` ${value.toLocaleString()} of ${max.toLocaleString()}`);
+}
+
 /** @param {Relay} relay */
 function relayRow(relay) {
   const state = relay.alive ? (relay.draining ? "draining" : "up") : "down";
-  const load = element("meter", { max: relay.capacity, high: relay.capacity * 0.85, value: relay.streams });
   return [
     relay.name + (relay.store_leader ? " (store leader)" : ""), relay.zone, element("span", { className: state }, state),
-    relay.rooms, relay.standby_rooms, relay.people,
-    element("span", {}, load, ` ${relay.streams.toLocaleString()} of ${relay.capacity.toLocaleString()}`),
+    relay.rooms, relay.standby_rooms, relay.people, gauge(relay.streams, relay.capacity), gauge(relay.reserved, relay.limit),
   ];
 }
 
@@ -90,7 +98,8 @@ function roomRow(room) {
 function showCluster() {
   return Promise.all([
     get("relays").then(({ relays }) => {
-      fillTable("#relays", ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams"], (relays ?? []).map(relayRow));
+      const headings = ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams", "Reserved"];
+      fillTable("#relays", headings, (relays ?? []).map(relayRow));
     }),
     get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
       fillTable("#rooms", ["Room", "Members", "Relay", "Standby"], (page.rooms ?? []).map(roomRow));
@@ -102,7 +111,7 @@ function showCluster() {
 
 /** @param {Incident} incident */
 function incidentItem({ from, to, text }) {
-  return element("li", {}, element("time", {}, from === to ? clock(from) : `${clock(from)}–${clock(to)}`), text);
+  return element("li", {}, element("time", {}, `${clock(from)}–${clock(to)}`), text);
 }
 
 /**

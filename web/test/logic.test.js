@@ -39,13 +39,15 @@ test("a node's URL has one spelling", () => {
 /** @typedef {import("../pages/diagnosis.js").Sample} Sample */
 
 /**
- * Someone with a healthy link, but for the given changes to each second's sample.
+ * Someone with a healthy link, but for the given changes to each 2 s sample.
  * @param {string} id
  * @param {Partial<Sample>[]} changes
  */
 function person(id, changes) {
-  const samples = changes.map((change, second) => ({
-    time: new Date(second * 1000).toISOString(), estimate_bps: 3e6, uplink_estimate_bps: 2e6, media_bps: 1.6e6,
+  let now = 0;
+  const samples = changes.map((change) => ({
+    time: new Date((now += change.duration_ms ?? 2000)).toISOString(), duration_ms: 2000,
+    estimate_bps: 3e6, uplink_estimate_bps: 2e6, media_bps: 1.6e6,
     resent_bps: 0, loss: 0, uplink_loss: 0, rtt_ms: 40, queue_delay_ms: 0, pacer_delay_ms: 0, token_bytes: 100_000,
     resends: 0, refusals: 0, keyframe_requests: 0, paused_streams: 0, ...change,
   }));
@@ -69,4 +71,13 @@ test("a freeze is put down to its cause, and a join's keyframe is none", () => {
     const everyone = [person("student", [{ keyframe_requests: 1, loss: 0.3 }, {}, {}, theirs, theirs, {}]), person("tutor", [{}, {}, {}, tutors, tutors, {}])];
     assert.deepEqual(diagnose(everyone[0], everyone, 400).map(({ cause }) => cause), causes);
   }
+});
+
+test("the merged samples of a long lesson are no absence, and a gap between samples is one", () => {
+  const minute = { duration_ms: 60_000 };
+  const student = person("student", [{}, minute, { ...minute, paused_streams: 1 }, { ...minute, paused_streams: 1 }, minute, {}, {}]);
+  const spans = () => diagnose(student, [student], 400).map(({ cause, from, to }) => [cause, from, to]);
+  assert.deepEqual(spans(), [["paused", 62_000, 182_000]]);
+  student.samples.splice(4, 1);
+  assert.deepEqual(spans(), [["away", 182_000, 242_000], ["paused", 62_000, 182_000]]);
 });

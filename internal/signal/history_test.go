@@ -12,7 +12,7 @@ func TestAnHoursHistoryStaysSmallAndStillShowsAnEarlyFreeze(t *testing.T) {
 	var h history
 	start, samples := time.Now(), int(time.Hour/upkeepEvery)
 	for i := range samples {
-		sample := api.Sample{Time: start.Add(time.Duration(i) * upkeepEvery), Resends: 1, EstimateBps: 2000}
+		sample := api.Sample{Time: start.Add(time.Duration(i) * upkeepEvery), DurationMS: 2000, Resends: 1, EstimateBps: 2000}
 		if i == 150 {
 			sample.Loss, sample.EstimateBps = 0.4, 100
 		}
@@ -21,6 +21,9 @@ func TestAnHoursHistoryStaysSmallAndStillShowsAnEarlyFreeze(t *testing.T) {
 	resends := 0
 	for _, sample := range h.samples {
 		resends += sample.Resends
+		if sample.DurationMS != 2000*sample.Resends {
+			t.Errorf("%d merged samples cover %d ms", sample.Resends, sample.DurationMS)
+		}
 	}
 	if len(h.samples) != maxSamples || resends != samples {
 		t.Errorf("%d samples count %d resends, want %d and %d", len(h.samples), resends, maxSamples, samples)
