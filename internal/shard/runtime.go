@@ -4,13 +4,7 @@ import (
 	"cmp"
 	"os"
 	"runtime"
-	"runtime/debug"
 )
-
-// gcPercent is the collector's headroom, where Go's default is 100. Most of the
-// heap is packet history, which costs nothing to scan, and the packet path makes
-// no garbage, so collecting sooner costs little.
-const gcPercent = 25
 
 var (
 	// cores is how many the process may use, whatever TuneRuntime does later.
@@ -28,6 +22,6 @@ func TuneRuntime(shards int) {
 	runtime.GOMAXPROCS(max(cores, shards+max(2, shards/2)))
 	tuned = true
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		go paceCollector()
 	}
 }

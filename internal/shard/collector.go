@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// leanPercent is the collector's headroom on a plain relay. Most of its heap is packet
+	// history, which costs nothing to scan, and the packet path makes no garbage.
+	leanPercent = 25
+	// amplePercent is Go's default. A busy member of the store needs it: that heap
+	// is full of pointers, and every call leaves garbage.
+	amplePercent = 100
+	// scanBudget, in bytes a second, is about a twentieth of a core.
+	scanBudget = 25 << 20
+)
+
+// paceCollector gives the collector as little headroom as keeps it within scanBudget.
+func paceCollector() {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var before uint64
+	for percent := leanPercent; ; time.Sleep(time.Second) {
+		metrics.Read(samples)
+		allocated, scanned, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if next := gcPercent(allocated-before, scanned, live); next != percent || before == 0 {
+			percent = next
+			debug.SetGCPercent(percent) // it stops the world for a moment
+		}
+		before = allocated
+	}
+}
+
+// gcPercent is the headroom for a heap that allocates so many bytes a second, and of
+// whose live bytes each collection scans some.
+func gcPercent(perSecond, scanned, live uint64) int {
+	needed := 100 * float64(perSecond) * float64(scanned) / scanBudget / float64(max(live, 1))
+	return max(int(min(needed, amplePercent))/leanPercent, 1) * leanPercent
+}
