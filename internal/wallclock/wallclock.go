@@ -17,6 +17,8 @@ const (
 	tolerance = 5 * time.Second
 	// rememberFor keeps a dead peer's vote through the failover that its death causes.
 	rememberFor = 10 * time.Minute
+	// maxPeers outvote any few wrong clocks, and keep the cost of Now from growing with the cluster.
+	maxPeers = 16
 )
 
 // Clock is safe for concurrent use. A nil Clock is the system's.
@@ -42,6 +44,10 @@ func (c *Clock) Observe(peer string, said time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.peers[peer] = reading{said, time.Now()}
+	if len(c.peers) > maxPeers {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(c.peers)), func(a, b string) int { return c.peers[a].at.Compare(c.peers[b].at) })
+		delete(c.peers, oldest)
+	}
 }
 
 // Settle says that the other nodes have had their chance to vote.
