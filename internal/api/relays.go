@@ -36,10 +36,11 @@ func (s *server) lessonStats(r *http.Request) (any, error) {
 	defer cancel()
 	known, err := s.Cluster.Stats(ctx, record)
 	if err != nil {
-		return nil, &Error{Code: CodeUnavailable, Message: "the room's relay did not answer: " + err.Error()}
+		return nil, err
 	}
-	stats := LessonStats{Room: record.ID, Relay: record.Owner, People: []PersonStats{}}
-	for _, m := range roomOf(record).Members {
+	shown := s.roomOf(record)
+	stats := LessonStats{Room: record.ID, Relay: shown.Owner, People: []PersonStats{}}
+	for _, m := range shown.Members {
 		person := PersonStats{Member: m, Samples: []Sample{}}
 		if i := slices.IndexFunc(known, func(p PersonStats) bool { return p.ID == m.ID }); i >= 0 {
 			person.Connected, person.Samples = known[i].Connected, append(person.Samples, known[i].Samples...)

@@ -28,7 +28,7 @@ type fakeCluster struct {
 	applied               atomic.Int64
 }
 
-func (c *fakeCluster) Place(r *room.Room) error {
+func (c *fakeCluster) Reserve(r *room.Room) error {
 	if c.full.Load() {
 		return ErrClusterFull
 	}
@@ -42,6 +42,12 @@ func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 	}
 	c.applied.Store(max(c.applied.Load(), r.Revision))
 	return nil
+}
+
+func (c *fakeCluster) Placement(r room.Room) (owner, standby string) { return r.Owner, r.Standby }
+
+func (c *fakeCluster) AwaitSpace(_ context.Context, write func() (room.Room, error)) (room.Room, error) {
+	return write()
 }
 
 func (c *fakeCluster) JoinURLs(room.Room) []string { return []string{"https://n0.example"} }

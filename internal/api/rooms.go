@@ -46,7 +46,7 @@ func (s *server) listRooms(r *http.Request) (any, error) {
 	page := RoomPage{Rooms: make([]Room, 0, len(found.Rooms))}
 	for _, record := range found.Rooms {
 		if !record.Closed {
-			page.Rooms = append(page.Rooms, roomOf(record))
+			page.Rooms = append(page.Rooms, s.roomOf(record))
 		}
 	}
 	if found.More {
@@ -57,7 +57,7 @@ func (s *server) listRooms(r *http.Request) (any, error) {
 
 func (s *server) getRoom(r *http.Request) (any, error) {
 	record, err := s.openRoom(r)
-	return roomOf(record), err
+	return s.roomOf(record), err
 }
 
 func (s *server) getBudget(r *http.Request) (any, error) {
@@ -71,7 +71,7 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		return nil, err
 	}
 	var isNew bool
-	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+	put := func(record *room.Room) error {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
 			record.Reopen(s.Clock.Now())
 		}
@@ -80,17 +80,20 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		}
 		s.touch(record)
 		if isNew {
-			return s.Cluster.Place(record)
+			return s.Cluster.Reserve(record)
 		}
 		return nil
+	}
+	record, err := s.Cluster.AwaitSpace(r.Context(), func() (room.Room, error) {
+		return s.Store.Upsert(r.Context(), r.PathValue("room"), put)
 	})
 	if err != nil {
 		return nil, err
 	}
 	if isNew {
-		return created{roomOf(record)}, s.awaitApplied(r.Context(), record)
+		return created{s.roomOf(record)}, s.awaitApplied(r.Context(), record)
 	}
-	return roomOf(record), s.awaitApplied(r.Context(), record)
+	return s.roomOf(record), s.awaitApplied(r.Context(), record)
 }
 
 // deleteRoom keeps the record, closed, until its relays have applied that. So a
@@ -281,14 +284,15 @@ func (c BudgetChange) apply(b *media.Budget) error {
 	return cmp.Or(problems[:]...)
 }
 
-func roomOf(record room.Room) Room {
+func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
 		members[i] = Member{ID: m.ID, Name: m.Name, Role: m.Role}
 	}
+	owner, standby := s.Cluster.Placement(record)
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
-		Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
+		Owner: owner, Standby: standby, Epoch: record.Epoch,
 	}
 }
 

@@ -51,10 +51,11 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string)
 // join makes sure that a room has an owner, and stores the client if that is this relay.
 // Orphan, unless empty, is the room as it was when both of its relays were found dead.
 func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, orphan room.Room) (room.Room, error) {
-	return c.config.Store.Update(ctx, claims.Room, func(r *room.Room) error {
+	admit := func(r *room.Room) error {
 		if _, refusal := signal.Membership(*r, claims); refusal != nil {
 			return refusal
 		}
+		c.claimReservation(r)
 		isOrphan := r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && r.Standby == orphan.Standby
 		var declined string
 		if r.Owner == c.name && len(r.Clients) == 0 && !c.canStart(*r) {
@@ -78,7 +79,8 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 			}
 		}
 		return nil
-	})
+	}
+	return c.AwaitSpace(ctx, func() (room.Room, error) { return c.config.Store.Update(ctx, claims.Room, admit) })
 }
 
 // canStart is the owner's last word on capacity. A room may have grown since it

@@ -112,6 +112,7 @@ func (c *Cluster) call(ctx context.Context, request call) (people []api.PersonSt
 // AwaitApplied implements api.Cluster. It hands the record to every relay that
 // may carry the room, and waits until each has applied it or has dropped out of the record.
 func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
+	c.announceReservation(r)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waiting := carriers(r, r.Epoch)

@@ -56,14 +56,15 @@ type Cluster struct {
 	takeoverDue chan struct{}
 
 	// mu is taken under a lesson's lock, so the hub is never called with it held.
-	mu         sync.Mutex
-	detector   *detector
-	ring       *ring
-	addrs      map[string]netip.AddrPort
-	sampled    int // the place on the ring that was last pinged for its load
-	placer     *placer
-	rooms      *holdings
-	complaints map[string]bool // rooms
+	mu           sync.Mutex
+	detector     *detector
+	ring         *ring
+	addrs        map[string]netip.AddrPort
+	sampled      int // the place on the ring that was last pinged for its load
+	placer       *placer
+	rooms        *holdings
+	reservations reservations
+	complaints   map[string]bool // rooms
 	// unreached holds when a complaint last showed that no client reaches a peer.
 	unreached map[string]time.Duration
 	// When this relay last had time to spare, was starved, and was told that no client reaches it.
@@ -112,7 +113,7 @@ func (c *Cluster) Run(parent context.Context) error {
 	if wait(ctx, registryKnown) {
 		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
 		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
-		tasks.Go(func() { every(ctx, probeStoreEvery, c.probeStore) })
+		tasks.Go(func() { every(ctx, pingEvery, c.probeStore) })
 	}
 	if wait(ctx, roomsKnown) {
 		c.settleClock(ctx)

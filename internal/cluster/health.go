@@ -60,8 +60,8 @@ func (c *Cluster) report() report {
 	r := report{
 		Stall: h.stall, Starved: c.now()-c.lastStarved < starvedLasts, Storeless: c.now() - c.storeSeen,
 		Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
-		Reserved: c.rooms.reserved, Limit: c.limit,
-		Rooms: c.rooms.owned, StandbyRooms: c.rooms.standbys, Streams: h.streams,
+		Reserved: c.rooms.reserved + c.reservations.streams, Limit: c.limit,
+		Rooms: c.rooms.owned + c.reservations.rooms, StandbyRooms: c.rooms.standbys, Streams: h.streams,
 	}
 	if c.now()-c.lastSpare > busyFor {
 		r.Limit = min(r.Limit, r.Reserved)

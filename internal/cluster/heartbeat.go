@@ -10,8 +10,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/store"
 )
 
 const (
@@ -40,6 +38,8 @@ type heartbeat struct {
 	Report    *report       `json:"report,omitempty"`
 	Clock     time.Time     `json:"clock,omitzero"` // in a pong
 	Testimony testimony     `json:"testimony,omitzero"`
+	// Reservation makes this neither a ping nor a pong.
+	Reservation *reservation `json:"reservation,omitempty"`
 }
 
 // sealer authenticates heartbeats with the cluster's secret.
@@ -128,6 +128,8 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 		switch h, ok := c.sealer.open(packet[:max(n, 0)]); {
 		case !ok || h.To != c.name:
 			c.count("heartbeats_rejected", 1)
+		case h.Reservation != nil:
+			c.keepReservation(*h.Reservation)
 		case h.Report != nil:
 			c.onPong(h)
 		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
@@ -161,19 +163,18 @@ func (c *Cluster) onPong(h heartbeat) {
 	}
 }
 
-// probeStore makes a linearizable read, which only a quorum can answer.
+// probeStore notes when a quorum of the store last answered.
 func (c *Cluster) probeStore(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	began := c.now()
-	_, err := c.config.Store.Get(ctx, "probe")
-	answered := err == nil || errors.Is(err, store.ErrNotFound)
+	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-pingEvery/2)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	c.detector.storeProbed(now, answered && now-began < promptStore)
-	if answered {
-		c.storeSeen = now
+	if err == nil {
+		c.storeSeen = max(c.storeSeen, now-ago)
 	}
+	c.detector.storeProbed(c.storeSeen, err == nil && now-began < promptStore)
 }

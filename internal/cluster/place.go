@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,35 +23,42 @@ const (
 	maxJoinURLs = 4
 )
 
-// Place implements api.Cluster.
-func (c *Cluster) Place(r *room.Room) error {
-	if r.Owner != "" || !c.hasJoined() {
-		return nil // the first join places it
+// errSpaceSoon rests on placements that no report shows yet, and that may never be stored.
+var errSpaceSoon = fmt.Errorf("%w", api.ErrClusterFull)
+
+// AwaitSpace implements api.Cluster. It waits outside the write, where it holds up no other.
+func (c *Cluster) AwaitSpace(ctx context.Context, write func() (room.Room, error)) (room.Room, error) {
+	r, err := write()
+	if errors.Is(err, errSpaceSoon) && wait(ctx, time.After(reportLag)) {
+		r, err = write()
 	}
-	return c.place(r, "")
+	if errors.Is(err, api.ErrClusterFull) {
+		c.count("refused_full", 1)
+	}
+	return r, err
 }
 
 // place gives a room an owner, other than the relay that declined it, and a standby.
-func (c *Cluster) place(r *room.Room, declined string) error {
-	for waited := false; ; waited = true {
-		c.mu.Lock()
-		candidates := c.candidates()
-		others := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.name == declined })
-		owner, soon := c.placer.choose(c.now(), r.ID, cost(*r), others)
-		standby := pickStandby(r.ID, c.standbysOf(owner, c.mayAccept))
-		c.mu.Unlock()
-		switch {
-		case owner != "":
-			r.Owner, r.Standby = owner, standby
-			return nil
-		case len(candidates) == 0:
-			return fmt.Errorf("no relay takes new rooms now: %w", store.ErrUnavailable)
-		case !soon || waited:
-			c.count("refused_full", 1)
-			return api.ErrClusterFull
-		}
-		time.Sleep(reportLag)
+func (c *Cluster) place(r *room.Room, declined string) (err error) {
+	r.Owner, r.Standby, err = c.chooseRelays(*r, declined)
+	return err
+}
+
+func (c *Cluster) chooseRelays(r room.Room, declined string) (owner, standby string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	candidates := c.candidates()
+	if len(candidates) == 0 {
+		return "", "", fmt.Errorf("no relay takes new rooms now: %w", store.ErrUnavailable)
 	}
+	others := slices.DeleteFunc(candidates, func(c candidate) bool { return c.name == declined })
+	switch owner, soon := c.placer.choose(c.now(), r.ID, cost(r), others); {
+	case owner != "":
+		return owner, pickStandby(r.ID, c.standbysOf(owner, c.mayAccept)), nil
+	case soon:
+		return "", "", errSpaceSoon
+	}
+	return "", "", api.ErrClusterFull
 }
 
 // candidates lists the relays in view that take new rooms. It needs mu held.
@@ -104,9 +113,10 @@ func (c *Cluster) mayAccept(name string) bool {
 
 // JoinURLs implements api.Cluster.
 func (c *Cluster) JoinURLs(r room.Room) (urls []string) {
+	owner, standby := c.Placement(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, name := range slices.Concat([]string{r.Owner, r.Standby, c.name}, c.standbysOf(c.name, c.accepts)) {
+	for _, name := range slices.Concat([]string{owner, standby, c.name}, c.standbysOf(c.name, c.accepts)) {
 		if relay, ok := c.ring.relay(name); ok && len(urls) < maxJoinURLs && !slices.Contains(urls, relay.URL) {
 			urls = append(urls, relay.URL)
 		}

@@ -54,6 +54,9 @@ func (c *Cluster) apply(r room.Room) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.rooms.put(c.now(), r)
+	if r.Revision > c.reservations.byRoom[r.ID].Revision && r.Reserved.Owner != c.name {
+		c.reservations.drop(r.ID)
+	}
 	if r.Owner == c.name {
 		c.placer.reported(r.ID)
 	}

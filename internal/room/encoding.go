@@ -9,7 +9,7 @@ import (
 )
 
 // Version is that of the stored form. It rises with any change that an older
-// node would lose or misread by rewriting a record.
+// node would misread, or do harm by losing when it rewrites a record.
 const Version = 1
 
 // fields is Room without its methods, so that encoding it does not recurse.

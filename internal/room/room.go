@@ -48,6 +48,13 @@ type Former struct {
 	Clients []string `json:"clients"`
 }
 
+// Reservation names the relays that a new room is to get, if someone joins it soon.
+// It lapses without a write, and those relays do not hold the room.
+type Reservation struct {
+	Owner   string `json:"owner"`
+	Standby string `json:"standby,omitempty"`
+}
+
 // Room is the stored record.
 type Room struct {
 	ID      string       `json:"id"`
@@ -58,6 +65,8 @@ type Room struct {
 	// Owner carries the media, and Standby takes over from it. Either may be empty.
 	Owner   string `json:"owner,omitempty"`
 	Standby string `json:"standby,omitempty"`
+	// Reserved is set only while there is no Owner.
+	Reserved Reservation `json:"reserved,omitzero"`
 	// Former lists earlier owners that may still carry media. They go on
 	// receiving the record until they are taken off this list.
 	Former []Former `json:"former,omitempty"`

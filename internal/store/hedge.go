@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -139,7 +140,7 @@ func final(err error) error {
 func ordered[T interface{ GetHeader() *pb.ResponseHeader }](
 	ctx context.Context, s *Store, call func(context.Context, pb.KVClient) (T, error),
 ) (T, error) {
-	floor := s.latest.Load()
+	floor, began := s.latest.Load(), time.Since(s.opened)
 	answer, err := hedged(ctx, s, call)
 	if err != nil {
 		return answer, err
@@ -149,8 +150,15 @@ func ordered[T interface{ GetHeader() *pb.ResponseHeader }](
 		s.fail(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
 		return answer, ErrUnavailable
 	}
-	s.latest.CompareAndSwap(floor, revision) // if this fails, another answer has raised it
+	raise(&s.latest, revision)
+	raise(&s.confirmed, int64(began))
 	return answer, nil
+}
+
+func raise(highest *atomic.Int64, to int64) {
+	for seen := highest.Load(); seen < to && !highest.CompareAndSwap(seen, to); {
+		seen = highest.Load()
+	}
 }
 
 func (s *Store) read(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {

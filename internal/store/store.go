@@ -63,6 +63,8 @@ type Store struct {
 	preferred atomic.Int32 // the endpoint that answered last
 	latency   atomic.Int64 // the mean time to an answer, as a Duration
 	latest    atomic.Int64 // the highest revision in any answer
+	opened    time.Time
+	confirmed atomic.Int64 // when the latest call that was answered began, as a Duration since opened
 	member    *member.Member
 	own       *endpoint     // the member's
 	changes   chan struct{} // holds one for each that is in progress
@@ -86,7 +88,7 @@ func Open(c Config) (*Store, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
 	s.changes, s.warning.Interval = make(chan struct{}, maxChanges), 10*time.Second
-	s.turns = newTurns()
+	s.turns, s.opened = newTurns(), time.Now()
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err
@@ -189,6 +191,16 @@ func (s *Store) Ready(ctx context.Context) error {
 		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
 	}
 	return nil
+}
+
+// Probe shows that a quorum answers this node, and returns how long ago it did. Any
+// call that began within fresh shows that, so a busy node adds no load by probing.
+func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, error) {
+	if began := time.Duration(s.confirmed.Load()); began > 0 && time.Since(s.opened)-began < fresh {
+		return time.Since(s.opened) - began, nil
+	}
+	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
+	return 0, err
 }
 
 // Leader names the node whose embedded member leads, or is empty if none is known.

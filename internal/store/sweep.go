@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // sweepInterval is the least time for which history and receipts are kept. It is
@@ -23,7 +25,7 @@ func (s *Store) keepSweeping(ctx context.Context) {
 		if err == nil {
 			seen = mark
 		}
-		if !sleep(ctx, sweepInterval) {
+		if !wait.Sleep(ctx, sweepInterval) {
 			return
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -33,7 +35,7 @@ type Batch[T any] struct {
 // watch follows a prefix on a majority of the members at once. A paused member is
 // silent and nothing more, but any majority includes one that is in the quorum.
 func watch[T any](ctx context.Context, s *Store, prefix string, decode decoder[T], apply func(Batch[T])) {
-	for ; ctx.Err() == nil; sleep(ctx, rewatchPause) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
 		snapshot, err := s.readPrefix(ctx, prefix)
 		if err != nil {
 			continue
@@ -67,7 +69,7 @@ func (w *watcher[T]) follow(ctx context.Context) {
 	endpoints, first := w.store.endpoints, int(w.store.preferred.Load())
 	for i := range len(endpoints)/2 + 1 {
 		streams.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, rewatchPause) {
+			for ; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
 				_ = w.stream(ctx, endpoints[(first+i)%len(endpoints)], responses) // any failure is retried
 			}
 		})
@@ -120,7 +122,7 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 
 func askForProgress(ctx context.Context, stream pb.Watch_WatchClient) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for sleep(ctx, progressInterval) && stream.Send(request) == nil {
+	for wait.Sleep(ctx, progressInterval) && stream.Send(request) == nil {
 	}
 }
 
@@ -165,14 +167,4 @@ func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
 	}
 	w.apply(batch)
 	w.seen.Store(batch.Revision)
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const audioInterval = 20 * time.Millisecond
@@ -90,7 +92,7 @@ func (c *call) awaitAudio(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for before := c.spoken.Load(); c.heard.Load() <= before; {
-		if !sleep(ctx, audioInterval) {
+		if !wait.Sleep(ctx, audioInterval) {
 			return fmt.Errorf("%s: no audio; the tutor is %v, and the pupil %v: %w",
 				c.id, c.tutor.Status(), c.pupil.Status(), errors.Join(ctx.Err(), c.tutor.Err(), c.pupil.Err()))
 		}
@@ -110,7 +112,7 @@ func (c *call) removePupil(ctx context.Context) error {
 		_, err := node.PutMember(ctx, c.id, api.Member{ID: "pupil"})
 		return err
 	})
-	sleep(ctx, 10*audioInterval)
+	wait.Sleep(ctx, 10*audioInterval)
 	attempt, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if again, refusal := c.joinPupil(attempt); refusal == nil {

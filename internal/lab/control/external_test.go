@@ -47,7 +47,7 @@ func TestALessonOverTLSFailsOverOnAnExternalEtcd(t *testing.T) {
 		must(t, target.insist(t.Context(), func(ctx context.Context, node *api.Client) error {
 			r, err := node.Room(ctx, "lesson")
 			if err == nil && !test(r) {
-				err = &api.Error{Code: api.CodePending, Message: "the owner is " + r.Owner}
+				err = notYet("the owner is %s", r.Owner)
 			}
 			return err
 		}))

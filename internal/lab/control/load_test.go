@@ -17,6 +17,7 @@ import (
 
 var (
 	rooms = flag.Int("rooms", 30_000, "rooms in a benchmark")
+	first = flag.Int("first-room", 0, "the number of the first room, for one of several generators")
 	rate  = flag.Int("rate", 2000, "changes a second in a benchmark")
 )
 
@@ -40,6 +41,10 @@ func (s *timings) add(took time.Duration, err error) {
 func (s *timings) print(b *testing.B, what string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.took) == 0 {
+		b.Errorf("%s: never done", what)
+		return
+	}
 	slices.Sort(s.took)
 	at := func(share float64) time.Duration {
 		return s.took[int(share*float64(len(s.took)-1))].Round(100 * time.Microsecond)
@@ -96,16 +101,13 @@ func class(i int) []api.Member {
 	return members
 }
 
-func lessonID(i int) string { return fmt.Sprintf("lesson-%08x", uint32(i)*2654435761) }
+func lessonID(i int) string { return fmt.Sprintf("lesson-%08x", uint32(*first+i)*2654435761) }
 
 // BenchmarkAPI makes, changes, lists and saves rooms through the nodes in turn.
 func BenchmarkAPI(b *testing.B) {
 	target, ctx := startTarget(b, *size, "--capacity", "1000000"), b.Context()
-	node := func(i int) *api.Client { return target.nodes[i%len(target.nodes)] }
-	atRate(b, "create a room", *rooms, func(i int) error {
-		_, err := node(i).PutRoom(ctx, lessonID(i), api.RoomChange{Members: class(i)})
-		return err
-	})
+	node := target.node
+	createRooms(b, target)
 	atRate(b, "change a budget or remove a member", min(*rooms, 30**rate), func(i int) (err error) {
 		id := lessonID(*rooms - 1 - i)
 		if i%2 == 0 {
@@ -121,7 +123,10 @@ func BenchmarkAPI(b *testing.B) {
 		_, err := node(i).SetBudget(ctx, lesson.id, api.BudgetChange{BurstBytes: &i})
 		return err
 	})
-	repeat(b, "list all rooms", 5, func(i int) error {
+	if *first > 0 { // another generator reads them all
+		return
+	}
+	repeat(b, "list all rooms", 3, func(i int) error {
 		return readPages(*rooms, func(after string) (int, string, error) {
 			page, err := node(i).Rooms(ctx, after, api.MaxPageSize)
 			return len(page.Rooms), page.Next, err
@@ -139,6 +144,13 @@ func BenchmarkAPI(b *testing.B) {
 	})
 	repeat(b, "scrape the metrics", 20, func(i int) error {
 		_, err := scrape(ctx, node(i))
+		return err
+	})
+}
+
+func createRooms(b *testing.B, target *target) {
+	atRate(b, "create a room", *rooms, func(i int) error {
+		_, err := target.node(i).PutRoom(b.Context(), lessonID(i), api.RoomChange{Members: class(i)})
 		return err
 	})
 }

@@ -58,6 +58,9 @@ func newTarget(t testing.TB, urls []string, keys *pki.Keys, local *harness.Clust
 	return target
 }
 
+// node gives each node its turn.
+func (c *target) node(i int) *api.Client { return c.nodes[i%len(c.nodes)] }
+
 // insist repeats a call at one node after another until it is answered for good.
 func (c *target) insist(ctx context.Context, call func(context.Context, *api.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -67,7 +70,7 @@ func (c *target) insist(ctx context.Context, call func(context.Context, *api.Cli
 		next++
 		attempt, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return call(attempt, c.nodes[next%len(c.nodes)])
+		return call(attempt, c.node(next))
 	})
 }
 
@@ -75,15 +78,5 @@ func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

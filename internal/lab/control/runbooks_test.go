@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,6 +20,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
+
+var previous = flag.String("previous", "", "the absolute path of an earlier program, from which to upgrade")
 
 // shell runs the program as an operator does.
 type shell struct {
@@ -161,8 +165,24 @@ func TestRunbookForALostQuorum(t *testing.T) {
 	s.call("lesson")
 }
 
+// startPrevious starts three nodes of the -previous program, or else of this one.
+func startPrevious(t *testing.T) (s shell, replaceBinary func()) {
+	if *previous == "" {
+		return startShell(t, 3), func() {}
+	}
+	needsOwnCluster(t)
+	installed := filepath.Join(t.TempDir(), "brightrelay")
+	must(t, os.Symlink(*previous, installed))
+	local, err := harness.Start(t.Context(), harness.Config{Binary: installed, Nodes: 3})
+	must(t, err)
+	t.Cleanup(local.Close)
+	return shell{t, newTarget(t, local.URLs(), local.Keys, local)}, func() {
+		must(t, errors.Join(os.Remove(installed), os.Symlink(harnesstest.Binary(t), installed)))
+	}
+}
+
 func TestRunbookForARollingUpgrade(t *testing.T) {
-	s := startShell(t, 3)
+	s, replaceBinary := startPrevious(t)
 	var lessons []*call
 	for i := range 9 {
 		lessons = append(lessons, s.call(fmt.Sprint("lesson-", i)))
@@ -175,6 +195,7 @@ func TestRunbookForARollingUpgrade(t *testing.T) {
 	for i := range 4 {
 		running.Go(func() { w.run(ctx, seeded(i)) })
 	}
+	replaceBinary()
 	for _, node := range s.local.Nodes {
 		limited, cancel := context.WithTimeout(ctx, patience)
 		must(t, node.Terminate(limited))
@@ -183,6 +204,11 @@ func TestRunbookForARollingUpgrade(t *testing.T) {
 		s.awaitReady()
 		for _, lesson := range lessons {
 			must(t, lesson.awaitAudio(ctx))
+		}
+		for i := range len(s.nodes) { // each node makes a room, while their versions differ
+			id := fmt.Sprint("after-", node.Name, "-at-", i)
+			must(t, api.Retry(ctx, func() error { _, err := s.nodes[i].PutRoom(ctx, id, api.RoomChange{}); return err }))
+			must(t, s.call(id).removePupil(ctx))
 		}
 	}
 	stop()

@@ -14,6 +14,8 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/brightbay/brightrelay/internal/api"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -52,7 +54,7 @@ func newWorkload(target *target) *workload {
 
 // run is one caller. It gives up on some calls early, as an application's timeout would.
 func (w *workload) run(ctx context.Context, random *rand.Rand) {
-	for sleep(ctx, time.Duration(random.IntN(20))*time.Millisecond) {
+	for wait.Sleep(ctx, time.Duration(random.IntN(20))*time.Millisecond) {
 		room, in := w.next(random)
 		timeout := callTimeout
 		if random.IntN(2) == 0 {

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// The sweep for expired rooms reads a page a second while it runs.
+	sweepPage      = 1000
+	sweepPageEvery = time.Second
+)
+
+func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	inParallel(ids, func(id string) {
+		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return expired(r, c.config.Clock.Now(), c.config.RoomExpiry) })
+		if err != nil {
+			c.count("writes_failed", 1)
+		}
+	})
+}
+
+// expireRooms deletes the rooms that nobody has used for RoomExpiry. No relay
+// watches those, so one node pages through the store now and then.
+func (c *Cluster) expireRooms(ctx context.Context) {
+	// A tenth of the expiry is precise enough.
+	every(ctx, min(c.config.RoomExpiry/10, time.Minute), func(ctx context.Context) {
+		if !c.sweeps(ctx) || !c.sureOfTime() {
+			return
+		}
+		for after := ""; ; {
+			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
+			var ids []string
+			for _, r := range page.Rooms {
+				if after = r.ID; expired(r, c.config.Clock.Now(), c.config.RoomExpiry) {
+					ids = append(ids, r.ID)
+				}
+			}
+			c.deleteExpired(ctx, ids)
+			if err != nil || !page.More || !wait(ctx, time.After(sweepPageEvery)) {
+				return
+			}
+		}
+	})
+}
+
+// sureOfTime reports whether a second node, if there is any, confirms the time of day.
+func (c *Cluster) sureOfTime() bool {
+	_, agreeing := c.config.Clock.Vote()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return agreeing >= min(2, len(c.ring.relays))
+}
+
+// sweeps reports whether this is the first relay on the ring that answers.
+// Two nodes that both think so only repeat each other's work.
+func (c *Cluster) sweeps(ctx context.Context) bool {
+	c.mu.Lock()
+	relays := c.ring.relays
+	c.mu.Unlock()
+	for _, relay := range relays {
+		if relay.Name == c.name {
+			return true
+		}
+		if len(c.reports(ctx, relay.Name)) > 0 {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,175 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/wait"
+)
+
+// visitFor ends before a relay gives up on a client that never connects its media.
+const visitFor = 3 * time.Second
+
+// visit is a member's signalling without their media: a session to the owner, and one to the standby.
+type visit struct {
+	join    protocol.Join
+	client  *http.Client
+	sockets []*websocket.Conn
+	route   protocol.Route
+}
+
+// enter returns once the room's owner has welcomed the member.
+func (v *visit) enter(ctx context.Context, url string) error {
+	for {
+		relay, err := v.dial(ctx, url)
+		if err != nil || relay == v.route.Owner.ID {
+			return err
+		}
+		url = v.route.Owner.URL
+	}
+}
+
+// dial returns the relay that welcomed the member, or none if it sent them elsewhere.
+func (v *visit) dial(ctx context.Context, url string) (relay string, err error) {
+	//nolint:bodyclose // the connection owns it
+	socket, _, err := websocket.Dial(ctx, v.join.URL(url), &websocket.DialOptions{Subprotocols: v.join.Subprotocols(), HTTPClient: v.client})
+	if err != nil {
+		return "", err
+	}
+	v.sockets = append(v.sockets, socket)
+	for routed := false; relay == "" || !routed; {
+		var m protocol.Message
+		switch err := wsjson.Read(ctx, socket, &m); {
+		case routed && (err != nil || m.Error != nil) && ctx.Err() == nil:
+			return "", nil
+		case err != nil:
+			return "", err
+		case m.Error != nil:
+			return "", m.Error
+		case m.Type == protocol.TypeRoute:
+			v.route, routed = *m.Route, true
+		case m.Type == protocol.TypeWelcome:
+			relay = m.Relay
+		}
+	}
+	return relay, nil
+}
+
+func (v *visit) leave(ctx context.Context) {
+	for _, socket := range v.sockets {
+		_ = wsjson.Write(ctx, socket, protocol.Message{Type: protocol.TypeLeave})
+		_ = socket.CloseNow()
+	}
+}
+
+func newVisit(token api.Token, node *api.Client) *visit {
+	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text()}, client: node.HTTP}
+}
+
+// BenchmarkJoins takes two people through each room that BenchmarkAPI has made in a
+// running cluster, or makes them first. So the store also sees them leave, and the
+// rooms give up their relays. Every tenth visit changes the budget of its running room.
+func BenchmarkJoins(b *testing.B) {
+	target, ctx := startTarget(b, *size, "--capacity", "1000000"), b.Context()
+	if target.local != nil {
+		createRooms(b, target)
+	}
+	var tokens, changes timings
+	var visits sync.WaitGroup
+	atRate(b, "get a token and join", min(2**rooms, int(cmp.Or(*duration, time.Minute).Seconds())**rate), func(i int) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		id, node, began := lessonID(i/2), target.node(i), time.Now()
+		token, err := node.Token(ctx, id, class(i / 2)[i%2].ID, 0)
+		tokens.add(time.Since(began), err)
+		v := newVisit(token, node)
+		if err == nil {
+			err = v.enter(ctx, token.URLs[0])
+		}
+		visits.Go(func() {
+			defer cancel()
+			defer v.leave(ctx)
+			if err != nil {
+				return
+			}
+			if v.route.Standby != nil {
+				_, _ = v.dial(ctx, v.route.Standby.URL) // only its load matters here
+			}
+			if began := time.Now(); i%10 == 0 {
+				_, err := target.node(i/10).SetBudget(ctx, id, api.BudgetChange{BurstBytes: &i})
+				changes.add(time.Since(began), err)
+			}
+			wait.Sleep(ctx, visitFor)
+		})
+		return err
+	})
+	visits.Wait()
+	tokens.print(b, "get a token")
+	changes.print(b, "change a running lesson's budget")
+}
+
+func TestANewRoomIsCountedAndJoinedWhereItWasReserved(t *testing.T) {
+	s, ctx := startShell(t, 3), t.Context()
+	var made []api.Room
+	for i := range 12 {
+		must(t, s.insist(ctx, func(ctx context.Context, _ *api.Client) error {
+			r, err := s.nodes[0].PutRoom(ctx, lessonID(i), api.RoomChange{Members: class(0)})
+			made = append(made[:i], r)
+			return err
+		}))
+	}
+	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error { return node.DeleteRoom(ctx, made[0].ID) }))
+	join := func(id string) (owner string) {
+		must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error {
+			token, err := node.Token(ctx, id, class(0)[0].ID, 0)
+			if err != nil {
+				return err
+			}
+			v := newVisit(token, node)
+			defer v.leave(ctx)
+			if err := v.enter(ctx, node.URL); err != nil {
+				return notYet("the join: %v", err)
+			}
+			owner = v.route.Owner.ID
+			return nil
+		}))
+		return owner
+	}
+	if reserved, owner := s.room(made[1].ID).Owner, join(made[1].ID); owner != reserved {
+		t.Errorf("reserved on %s, but joined on %s", reserved, owner)
+	}
+	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error {
+		relays, err := node.Relays(ctx)
+		total := 0
+		for _, relay := range relays {
+			total += relay.Rooms
+		}
+		if err == nil && total != len(made)-1 {
+			return notYet("the relays count %d rooms", total)
+		}
+		return err
+	}))
+	lost := s.local.Named(made[2].Owner)
+	lost.Kill()
+	must(t, s.insist(ctx, func(context.Context, *api.Client) error {
+		if join(made[2].ID) == lost.Name {
+			return notYet("it is still on the dead relay")
+		}
+		return nil
+	}))
+}
+
+// notYet is an error for which insist tries again.
+func notYet(format string, args ...any) error {
+	return &api.Error{Code: api.CodePending, Message: fmt.Sprintf(format, args...)}
+}
