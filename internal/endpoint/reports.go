@@ -27,16 +27,12 @@ type reception struct {
 
 // onArrival follows the interarrival jitter of RFC 3550.
 func (r *reception) onArrival(now time.Duration, timestamp uint32, clockRate int64) {
-	transit := int32(ticks(now, clockRate) - timestamp)
+	transit := int32(wire.Ticks(now, clockRate) - timestamp)
 	if change := transit - r.transit; r.received > 0 {
 		r.jitter += max(change, -change) - (r.jitter+8)>>4
 	}
 	r.transit = transit
 	r.received++
-}
-
-func ticks(t time.Duration, clockRate int64) uint32 {
-	return uint32(t.Microseconds() * (clockRate / 1000) / 1000)
 }
 
 func (r *reception) report(now time.Duration, ssrc uint32, highest int64) wire.Reception {
@@ -73,7 +69,7 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing, interval tim
 	}
 	o.reportDue = now + e.around(interval)
 	e.config.Output.SendRTCP(wire.AppendSenderReport(e.scratch[:0], wire.SenderReport{
-		SSRC: o.ssrc, NTP: wire.NTP(now), Timestamp: o.lastTimestamp + ticks(now-o.lastWritten, o.clockRate),
+		SSRC: o.ssrc, NTP: wire.NTP(now), Timestamp: o.lastTimestamp + wire.Ticks(now-o.lastWritten, o.clockRate),
 		Packets: o.packets, Octets: o.octets,
 	}))
 }

@@ -1,12 +1,20 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The ticks a second of RTP timestamps.
 const (
 	AudioClock = 48_000
 	VideoClock = 90_000
 )
+
+// Ticks gives a time as an RTP timestamp.
+func Ticks(t time.Duration, clockRate int64) uint32 {
+	return uint32(t.Microseconds() * (clockRate / 1000) / 1000)
+}
 
 // Tracks are the SSRCs of one publisher. Zero means not published.
 type Tracks struct{ Audio, Video, VideoRTX uint32 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 const (
@@ -149,7 +151,7 @@ func newTimedPipe(pipe *Pipe, path Path, deliver func([]byte)) *timedPipe {
 func (t *timedPipe) send(data []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.pipe.Send(t.path.now(), Packet{Data: data, Published: isRTP(data)})
+	t.pipe.Send(t.path.now(), Packet{Data: data, Published: transport.Classify(data) == transport.RTP})
 	t.release()
 }
 
@@ -161,9 +163,4 @@ func (t *timedPipe) release() {
 	if next := t.pipe.Next(); next != Never {
 		t.timer.Reset(next - now)
 	}
-}
-
-// isRTP tells RTP from STUN, DTLS and RTCP on one port (RFC 7983, RFC 5761).
-func isRTP(data []byte) bool {
-	return len(data) >= 2 && data[0]>>6 == 2 && (data[1] < 192 || data[1] > 223)
 }

@@ -4,12 +4,11 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (
-	audioClock = 48_000
-	videoClock = 90_000
-
 	// audioLevel is ordinary speech, in -dBov.
 	audioLevel = 30
 
@@ -123,7 +122,7 @@ func (c *camera) nextSize(key bool, deviation float64) float64 {
 func (p *Person) sendFrame(now time.Duration) {
 	p.settle(now)
 	c := &p.camera
-	timestamp := rtpTime(c.due, videoClock)
+	timestamp := wire.Ticks(c.due, wire.VideoClock)
 	c.due += c.interval
 	key := c.keyframeWanted
 	c.keyframeWanted = false
@@ -161,7 +160,7 @@ func (m *microphone) init(media Media) {
 func (p *Person) sendAudio(now time.Duration) {
 	p.settle(now)
 	m := &p.microphone
-	timestamp := rtpTime(m.due, audioClock)
+	timestamp := wire.Ticks(m.due, wire.AudioClock)
 	m.due += m.interval
 	number := m.log.add(sentFrame{at: now})
 	if p.sink == nil {
@@ -171,8 +170,4 @@ func (p *Person) sendAudio(now time.Duration) {
 	m.payload[0] = opusFullBand20ms
 	stamp{source: uint8(p.index), frame: number}.writeTo(m.payload)
 	p.sink.WriteAudio(now, timestamp, audioLevel, m.payload)
-}
-
-func rtpTime(t time.Duration, clockRate int64) uint32 {
-	return uint32(t.Microseconds() * (clockRate / 1000) / 1000)
 }

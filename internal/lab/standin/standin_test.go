@@ -206,7 +206,7 @@ func TestJitterBufferHidesARepairOnceItHasSeenAFew(t *testing.T) {
 
 func TestStreamThatNeverStartsIsLateAndFrozenThroughout(t *testing.T) {
 	l := newLesson()
-	l.tutor.Disconnect()
+	l.tutor.Connect(nil)
 	if tally := l.play(); tally.All().Frames.Value() != 1 || tally.Audio.Value() != 1 || tally.Frozen.Value() != 1 {
 		t.Errorf("%+v", tally)
 	}

@@ -1,0 +1,72 @@
+package link
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+)
+
+// SharedReport gives a shared link's load and drops in the measured time.
+// RecoveryMS and RateFloor are for the caller to fill in from the playout.
+func (n *Network) SharedReport(name string) report.Shared {
+	var r report.Shared
+	shared := n.shared[name]
+	shared.Down.withPlan(func(p *plan) {
+		r.PeakLoad, r.QueueDrops = slices.Max(append(p.load.loads(), 0)), p.load.dropShare()
+	})
+	shared.Up.withPlan(func(p *plan) { r.UpQueueDrops = p.load.dropShare() })
+	return r
+}
+
+// SharedLoad gives a shared link's downstream load in each LoadWindow of the measured time.
+func (n *Network) SharedLoad(name string) []float64 {
+	var windows []float64
+	n.shared[name].Down.withPlan(func(p *plan) {
+		loads := p.load.loads()
+		for i := stepsInWindow - 1; i < len(loads); i += stepsInWindow {
+			windows = append(windows, loads[i])
+		}
+	})
+	return windows
+}
+
+// LastOutageEnd is when, in the measured time, the last outage of a link or a
+// shared link ends. It is zero if there is none.
+func (n *Network) LastOutageEnd(name string) time.Duration {
+	var end time.Duration
+	for _, e := range n.scenario.Events {
+		if e.Kind == scenario.Outage && e.Target == name {
+			end = max(end, e.At+e.For)
+		}
+	}
+	return end
+}
+
+// CompetingKbps is the mean rate of a competing flow while it ran. Call it at
+// the end of the measured time.
+func (n *Network) CompetingKbps() float64 {
+	var bytes, seconds float64
+	for _, access := range slices.AppendSeq(slices.Clone(n.people), maps.Values(n.shared)) {
+		access.Down.withPlan(func(p *plan) {
+			for _, r := range p.rivals {
+				if flow, ok := r.(*competingFlow); ok {
+					bytes += float64(flow.delivered)
+					seconds += (min(flow.now, flow.runs.to) - flow.runs.from).Seconds()
+				}
+			}
+		})
+	}
+	if seconds == 0 {
+		return 0
+	}
+	return bytes * 8 / 1000 / seconds
+}
+
+func (l *Link) withPlan(read func(*plan)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	read(l.plan)
+}
