@@ -107,6 +107,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	stopProfile := sync.OnceFunc(r.profileSelf())
 	defer stopProfile()
 
+	began := client.Now()
 	start, err := r.warmUp(playing)
 	if err != nil {
 		return nil, err
@@ -132,6 +133,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	defer cancel()
 	r.awaitChanges(settling)
 	r.auditRecords(playing)
+	r.hearAppeals(playing, began)
 	stop()
 	r.background.Wait()
 	return r.result(start, cost), ctx.Err()

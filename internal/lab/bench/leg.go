@@ -41,7 +41,7 @@ func (p *person) DialContext(ctx context.Context, network, address string) (net.
 func (p *person) Open(relay netip.AddrPort, flow *client.Flow) (client.Path, error) {
 	w := p.lesson.worker
 	l := &leg{person: p, tag: uint64(len(p.legs)), flow: flow, relay: relay, node: w.run.relays.named(flow.Relay())}
-	l.tap = tap{person: p, keys: flow.Keys, opened: w.sockets.opened}
+	l.tap = tap{person: p, relay: relay.Addr(), keys: flow.Keys, opened: w.sockets.opened}
 	if err := w.sockets.bind(l); err != nil {
 		w.run.log.trouble(fmt.Errorf("the load generator has no socket: %w", err))
 		return nil, err

@@ -21,6 +21,7 @@ type lesson struct {
 	record record
 
 	checker  *check.Room
+	appeals  appeals
 	promises report.Promises // those that the checker does not judge
 	bytes    [2]cast.Checked // at each end of the measured time
 
@@ -50,6 +51,9 @@ func newLesson(w *worker, plan *cast.Lesson) *lesson {
 // created starts the checker on the budget that the API says is in force.
 func (l *lesson) created(budget media.Budget) {
 	l.checker = check.NewRoom(l.Name, check.Budget(budget))
+	if l.worker.run.options.Attach.witnessed() {
+		l.checker.OnLate = l.appeals.lodge
+	}
 	for _, p := range l.people {
 		p.checked = l.checker.Member(p.member)
 	}

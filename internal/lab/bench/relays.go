@@ -35,6 +35,9 @@ type Attach struct {
 	// Transit is the longest round trip to a relay. The taps are not at the relays
 	// then, so the checks of a packet's age and of a removal allow this much more.
 	Transit time.Duration
+	// WitnessPort, if set, is where a witness answers on each relay's machine.
+	// The check of age then allows nothing for transit.
+	WitnessPort uint16
 }
 
 func (a *Attach) check(s *scenario.Scenario) error {
@@ -52,6 +55,8 @@ func (a *Attach) check(s *scenario.Scenario) error {
 }
 
 func (a *Attach) plays(l scenario.Lesson) bool { return a == nil || l.Index%max(1, a.Parts) == a.Part }
+
+func (a *Attach) witnessed() bool { return a != nil && a.WitnessPort != 0 }
 
 func (a *Attach) transit() time.Duration {
 	if a == nil {

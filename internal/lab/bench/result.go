@@ -17,7 +17,7 @@ import (
 )
 
 // partVersion changes with any change to what a Part's fields mean.
-const partVersion = 1
+const partVersion = 2
 
 // Result is a judged run.
 type Result struct {
@@ -38,9 +38,10 @@ type Part struct {
 	Cost        Cost
 	Moves       int
 	Acks        []time.Duration
-	Lag         histogram // of the worst thread
-	RoundTrips  histogram // over the real network, if there is one
-	Transit     time.Duration
+	Lag         histogram     // of the worst thread
+	RoundTrips  histogram     // over the real network, if there is one
+	Transit     time.Duration // that the age check allowed
+	Appealed    Appealed
 	SocketDrops uint64
 
 	Notes, Troubles, Crashes []string
@@ -52,7 +53,10 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		Cost: cost, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
 	}
 	if attach := r.options.Attach; attach != nil {
-		part.Part, part.Parts, part.Transit = attach.Part, max(1, attach.Parts), attach.Transit
+		part.Part, part.Parts = attach.Part, max(1, attach.Parts)
+		if !attach.witnessed() {
+			part.Transit = attach.Transit
+		}
 	} else {
 		for _, node := range r.relays.own.Nodes {
 			if err := node.Crash(); err != nil {
@@ -71,6 +75,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		}
 		part.SocketDrops += w.sockets.drops()
 		for _, l := range w.lessons {
+			part.Appealed.merge(l.appeals.judge(&l.promises.Age))
 			part.Score.Merge(l.score())
 			part.Moves += l.moves
 			for _, p := range l.people {
@@ -112,6 +117,10 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	if trips := p.RoundTrips; len(trips) > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("Checks took %d ms (median), %d ms (p99) and %d ms (p99.9) to the relays and back. "+
 			"The age check allows for %v.", trips.percentile(50), trips.percentile(99), trips.percentile(99.9), p.Transit))
+	}
+	if a := p.Appealed; a.Count > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("Witnesses timed %d resends that came too old. The oldest had left at the age of %v.",
+			a.Count, a.Oldest.Round(time.Microsecond)))
 	}
 	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
 		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }
@@ -189,6 +198,7 @@ func (p *Part) add(other *Part) {
 	p.Lag.keepWorse(other.Lag)
 	p.RoundTrips.merge(other.RoundTrips)
 	p.Transit = max(p.Transit, other.Transit)
+	p.Appealed.merge(other.Appealed)
 	p.SocketDrops += other.SocketDrops
 	p.Notes = append(p.Notes, other.Notes...)
 	p.Troubles = append(p.Troubles, other.Troubles...)

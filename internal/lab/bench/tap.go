@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const maxEarly = 1 << 14
 // tap sits at the relay's end of a leg, and shows the checker each RTP packet.
 type tap struct {
 	person   *person
+	relay    netip.Addr
 	keys     func() (transport.Keys, bool)
 	opened   []byte
 	down, up *srtp.Receiver
@@ -73,8 +75,15 @@ func (t *tap) toRelay(at time.Duration, datagram []byte) {
 	if kind != transport.RTP || !t.secured() {
 		return
 	}
-	if plain, ok := t.open(t.up, datagram); ok {
-		t.person.checked.Arrived(at+t.person.lesson.worker.run.options.Attach.transit(), plain)
+	plain, ok := t.open(t.up, datagram)
+	if !ok {
+		return
+	}
+	l := t.person.lesson
+	if attach := l.worker.run.options.Attach; !attach.witnessed() {
+		t.person.checked.Arrived(at+attach.transit(), plain)
+	} else if number, ok := t.person.checked.Arrived(at, plain); ok {
+		l.appeals.arrived(at, number, datagram)
 	}
 }
 
@@ -102,6 +111,7 @@ func (t *tap) inspect(at time.Duration, datagram []byte) {
 		p.lesson.promises.Identical.Violate("%s, at %v: a packet does not decrypt", p, at)
 		return
 	}
+	p.lesson.appeals.inspecting = inspected{t.relay, datagram}
 	kind := p.checked.Sent(at, plain, len(datagram))
 	if kind != check.Probe {
 		p.lastMedia = max(p.lastMedia, at)

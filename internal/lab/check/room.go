@@ -4,6 +4,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,11 +17,27 @@ const maxMembers = 64
 // Room checks the identical, budget and age promises in one room, as packets
 // come. It is for one goroutine at a time, and all its times are on one clock.
 type Room struct {
+	// OnLate, if set, gets each resend that is over the age limit, and counts the violation itself.
+	OnLate func(LateResend)
+
 	name     string
 	members  []*Member
 	sources  []source
 	budgets  budgetHistory
 	promises report.Promises
+}
+
+// Number names a published packet, also when it travels as RTX.
+type Number struct {
+	SSRC uint32
+	Seq  uint16
+}
+
+// LateResend is a resend that was too old by the times that the Room was given.
+type LateResend struct {
+	Number
+	Age, Limit  time.Duration
+	Description string
 }
 
 // source is an SSRC that a member has announced.
@@ -102,16 +119,18 @@ func (r *Room) source(ssrc uint32) *source {
 // Arrived takes a plain RTP packet of the member's, original or RTX, with the
 // time at which it reaches the relay. Packets that the uplink lost are left out.
 // Call it before Sent sees the relay's copy; the order of calls is otherwise free.
-func (m *Member) Arrived(at time.Duration, plain []byte) {
+// It reports which packet this is, if any.
+func (m *Member) Arrived(at time.Duration, plain []byte) (Number, bool) {
 	p, ok := parse(plain)
 	if !ok {
-		return
+		return Number{}, false
 	}
 	from := m.room.source(p.ssrc)
 	if from == nil || from.stream.publisher != m || from.rtx && !p.unwrapRTX(from.stream.ssrc) {
-		return
+		return Number{}, false
 	}
 	from.stream.arrived(at, p.seq, p.fingerprint())
+	return Number{p.ssrc, p.seq}, true
 }
 
 // Kind is what a packet from the relay turned out to be.
@@ -148,7 +167,12 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 	}
 	count(&promises.Age)
 	if age := at - rec.origin; age > budget.MaxAge {
-		m.violate(&promises.Age, at, p, "resent at the age of %v, over %v", age, budget.MaxAge)
+		description := m.describe(at, p, "resent at the age of %v, over %v", age, budget.MaxAge)
+		if m.room.OnLate != nil {
+			m.room.OnLate(LateResend{Number{p.ssrc, p.seq}, age, budget.MaxAge, description})
+		} else {
+			promises.Age.Violate("%s", description)
+		}
 	}
 	return Resend
 }
@@ -192,6 +216,9 @@ func count(promise *report.Promise) {
 }
 
 func (m *Member) violate(promise *report.Promise, at time.Duration, p packet, format string, args ...any) {
-	promise.Violate("room %s, to %s, at %v, SSRC %d, number %d: "+format,
-		append([]any{m.room.name, m.id, at, p.ssrc, p.seq}, args...)...)
+	promise.Violate("%s", m.describe(at, p, format, args...))
+}
+
+func (m *Member) describe(at time.Duration, p packet, format string, args ...any) string {
+	return fmt.Sprintf("room %s, to %s, at %v, SSRC %d, number %d: ", m.room.name, m.id, at, p.ssrc, p.seq) + fmt.Sprintf(format, args...)
 }

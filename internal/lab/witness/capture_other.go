@@ -1,0 +1,13 @@
+//go:build !linux
+
+package witness
+
+import (
+	"context"
+	"errors"
+)
+
+// Watch needs Linux.
+func Watch(context.Context, string, uint16, uint16) (*Log, error) {
+	return nil, errors.New("a witness needs Linux")
+}
