@@ -60,7 +60,7 @@ func (c *Client) probe() {
 	}
 	standby.socket.send(protocol.Message{Type: protocol.TypePing, ID: d.pings})
 	if d.proven() {
-		standby.socket.send(protocol.Message{Type: protocol.TypeComplain, Epoch: c.route.Epoch})
+		standby.socket.send(protocol.Message{Type: protocol.TypeComplain, Epoch: c.route.Epoch, ID: d.lastPong})
 	}
 }
 
@@ -68,8 +68,8 @@ func (c *Client) probe() {
 type suspicion struct {
 	pings uint64
 
-	since                   time.Duration
-	firstPing, decisivePing uint64
+	since                             time.Duration
+	firstPing, decisivePing, lastPong uint64
 	// The standby answers pings over TCP, and checks over UDP. Only the second
 	// shows that the link carries what the owner is blamed for not sending.
 	ponged, replied answers
@@ -98,6 +98,7 @@ func (d *suspicion) proven() bool { return d.ponged.enough && d.replied.enough }
 
 func (d *suspicion) pong(now time.Duration, ping uint64) {
 	if d.since != 0 && ping >= d.firstPing {
+		d.lastPong = ping
 		d.ponged.add(now, d.decisivePing != 0 && ping >= d.decisivePing)
 	}
 }

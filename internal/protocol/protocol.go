@@ -58,7 +58,7 @@ const (
 	TypeState    Type = "state"    // State
 	TypeSwitched Type = "switched" // Epoch
 	TypePing     Type = "ping"     // ID
-	TypeComplain Type = "complain" // Epoch
+	TypeComplain Type = "complain" // Epoch, ID
 	TypeLeave    Type = "leave"
 )
 

@@ -18,7 +18,7 @@ const (
 	// unheardLasts spans one late report. It is well below protocol.ComplainAfter,
 	// so a client whose own outage has ended is told in time.
 	unheardLasts = 250 * time.Millisecond
-	// strayedLasts covers the complaints that are still on their way when media comes back.
+	// strayedLasts covers the time that media takes to come back.
 	strayedLasts = time.Second
 )
 
@@ -98,11 +98,20 @@ func (s *session) tellUnheard() {
 	})
 }
 
-// complain takes a member's word against the owner of an epoch, unless the owner has explained their silence.
-func (s *session) complain(epoch uint64) {
+func (s *session) strayed() bool { return time.Since(s.strayedAt) < strayedLasts }
+
+func (s *session) pinged(id uint64) {
+	if s.strayed() {
+		s.strayedPing = max(s.strayedPing, id)
+	}
+}
+
+// complain takes a member's word against the owner of an epoch, unless the owner has explained
+// their silence. TCP can hold a complaint up for seconds, so it is dated by the last pong before it.
+func (s *session) complain(epoch, pong uint64) {
 	switch l := s.lesson; {
 	case s.active || epoch != l.record.Epoch:
-	case time.Since(s.strayedAt) < strayedLasts:
+	case s.strayed() || pong != 0 && pong <= s.strayedPing:
 		l.hub.count("complaints_of_strays")
 	default:
 		s.complainedOf, s.complainedAt = epoch, time.Now()

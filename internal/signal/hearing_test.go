@@ -24,14 +24,19 @@ func TestAMemberWhoseAddressChangedCannotBlameTheOwnerForIt(t *testing.T) {
 		hub.lessons[l.id], l.sessions = l, []*session{ann, bob}
 
 		hub.TellSilent(Silent{Strayed: map[string][]string{"maths": {"ann"}}})
-		if ann.complain(0); heeded.count != 0 {
+		ann.pinged(7)
+		if ann.complain(0, 0); heeded.count != 0 {
 			t.Error("her complaint was heeded")
 		}
-		if bob.complain(0); heeded.count != 1 {
+		if bob.complain(0, 7); heeded.count != 1 {
 			t.Error("another member's complaint was not heeded")
 		}
 		time.Sleep(strayedLasts)
-		if ann.complain(0); heeded.count != 2 {
+		ann.pinged(8)
+		if ann.complain(0, 7); heeded.count != 1 {
+			t.Error("a complaint that TCP had held up was heeded")
+		}
+		if ann.complain(0, 8); heeded.count != 2 {
 			t.Error("she is still not heeded once the owner has stopped excusing itself")
 		}
 	})

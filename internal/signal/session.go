@@ -56,6 +56,7 @@ type session struct {
 	complainedAt time.Time
 	unheardAt    time.Time // when the owner last said so; zero once the client knows better
 	strayedAt    time.Time // when the owner last heard the client from a new address
+	strayedPing  uint64    // the last one that came meanwhile
 
 	sampled   media.PeerStats
 	sampledAt time.Time
@@ -119,9 +120,10 @@ func (s *session) handle(m protocol.Message) {
 	case protocol.TypeState:
 		l.setState(s, *m.State)
 	case protocol.TypePing:
+		s.pinged(m.ID)
 		s.out.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
-		s.complain(m.Epoch)
+		s.complain(m.Epoch, m.ID)
 	case protocol.TypeSwitched:
 		l.departed(s, min(m.Epoch, l.record.Epoch))
 	case protocol.TypeLeave:

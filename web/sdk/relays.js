@@ -303,7 +303,7 @@ export class Relays {
     if (!this.#suspicion || !standby) return;
     this.#suspicion.pinged(++this.#pings, now);
     standby.send({ type: "ping", id: this.#pings });
-    if (this.#suspicion.proven) standby.send({ type: "complain", epoch: this.#route?.epoch });
+    if (this.#suspicion.proven) standby.send({ type: "complain", epoch: this.#route?.epoch, id: this.#suspicion.lastPong });
     this.#noticeTakeover(standby);
   }
 

@@ -13,6 +13,8 @@ export class Suspicion {
   #lastPongAt;
   /** The standby has been answering for long enough to blame the owner. */
   proven = false;
+  /** The id of the last pong, which dates a complaint. */
+  lastPong = 0;
 
   /** @param {number} now */
   constructor(now) {
@@ -37,6 +39,7 @@ export class Suspicion {
     this.#sentAt.delete(id);
     this.#firstPongAt = Math.min(this.#firstPongAt, now);
     this.#lastPongAt = now;
+    this.lastPong = id;
     this.proven ||= sentAt - this.#firstPongAt >= COMPLAIN_AFTER_MS;
   }
 
