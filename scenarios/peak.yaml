@@ -28,3 +28,8 @@ expect:
   total.failed_joins: {max: 0}
   total.resume_max_ms: {max: 3000}
   pairs.join_p99_ms: {max: 1000}
+  threes.join_p99_ms: {max: 1000}
+  fours.join_p99_ms: {max: 1000}
+  sixes.join_p99_ms: {max: 1000}
+  eights.join_p99_ms: {max: 1000}
+  relay.change_p99_ms: {max: 100}

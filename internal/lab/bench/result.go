@@ -124,6 +124,7 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	}
 	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
 		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }
+		r.Relay.ChangeP99MS = float64(at(99).Milliseconds())
 		r.Notes = append(r.Notes, fmt.Sprintf("%d API changes were acknowledged after %v (median), %v (p99) and %v (longest).",
 			len(acks), at(50), at(99), at(100)))
 	}

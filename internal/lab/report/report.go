@@ -134,6 +134,7 @@ type Relay struct {
 	RSSMB          float64 `json:"rss_mb"`
 	LateNacks      uint64  `json:"late_nacks"`
 	RoomsMoved     int     `json:"rooms_moved"`
+	ChangeP99MS    float64 `json:"change_p99_ms"`
 }
 
 // Harness says whether the load generator kept up.

@@ -112,7 +112,11 @@ func (l *Log) take(socket int, block []byte) bool {
 	} else if stats.Drops > 0 {
 		l.blind = fmt.Errorf("it missed %d packets", stats.Drops)
 	}
-	if atomic.LoadUint32(&header.Block_status)&unix.TP_STATUS_USER == 0 {
+	l.checkClock()
+	if now := timeOfDay(); atomic.LoadUint32(&header.Block_status)&unix.TP_STATUS_USER == 0 {
+		if atomic.LoadUint32(&header.Num_pkts) == 0 {
+			l.through = now
+		}
 		return false
 	}
 	frame := block[header.Offset_to_first_pkt:]
@@ -129,6 +133,7 @@ func (l *Log) take(socket int, block []byte) bool {
 // addPacket takes an IPv4 packet with one UDP datagram, or with a run of them of a size.
 func (l *Log) addPacket(packet []byte, segment int, at time.Duration) {
 	const rtpHeader = 12
+	l.through = max(l.through, at)
 	payload := packet[min(len(packet), 4*int(packet[0]&0x0f)+udpHeader):]
 	if segment == 0 {
 		segment = len(packet)

@@ -50,14 +50,11 @@ func TestEveryCopyOfEveryPacketOnTheWatchedPortIsTimed(t *testing.T) {
 	time.Sleep(pause)
 	send(relay, person, 2, 4)
 	marks := []Mark{MarkOf(packet(1)), MarkOf(packet(2)), MarkOf(packet(3)), MarkOf(packet(4)), MarkOf(packet(5))}
-	var seen map[Mark]Sighting
-	for deadline := time.Now().Add(10 * time.Second); seen[marks[3]].Last == 0 && time.Now().Before(deadline); time.Sleep(blockAge) {
-		testimony, err := Ask(t.Context(), server.Listener.Addr().String(), marks)
-		if err != nil {
-			t.Fatal(err)
-		}
-		seen = testimony.Seen
+	testimony, err := Ask(t.Context(), server.Listener.Addr().String(), marks)
+	if err != nil {
+		t.Fatal(err)
 	}
+	seen := testimony.Seen
 	if _, strangers := seen[marks[4]]; len(seen) != 4 || strangers {
 		t.Errorf("saw %v, want all but the last of %v", seen, marks)
 	}

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -54,7 +56,9 @@ type Log struct {
 	mu    sync.Mutex
 	began time.Time
 	pages [][]entry
-	// blind says why a packet may be missing. Such a log proves nothing.
+	// through is the time of day, since 1970, up to which the log has every packet.
+	through time.Duration
+	// blind says why a packet may be missing or mistimed. Such a log proves nothing.
 	blind error
 }
 
@@ -70,12 +74,38 @@ func (l *Log) add(mark Mark, at time.Duration) {
 	*page = append(*page, entry{mark, at})
 }
 
-func (l *Log) testify(marks []Mark) (Testimony, error) {
-	l.mu.Lock()
-	pages, blind := slices.Clone(l.pages), l.blind // entries never change, so the search needs no lock
-	l.mu.Unlock()
-	if blind != nil {
-		return Testimony{}, blind
+func timeOfDay() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// checkClock notices a step of the clock that the kernel stamps packets by.
+func (l *Log) checkClock() {
+	stepped := func() bool {
+		now := time.Now()
+		return (now.Sub(l.began) - now.Round(0).Sub(l.began)).Abs() > time.Millisecond
+	}
+	// Now reads two clocks, and may be preempted between them.
+	if once := stepped(); once && stepped() {
+		l.blind = errors.New("its clock was stepped")
+	}
+}
+
+// upToNow waits until the log has caught up, or a repeat could pass for its first copy.
+func (l *Log) upToNow(ctx context.Context) ([][]entry, error) {
+	const every = 10 * time.Millisecond
+	for now := timeOfDay(); wait.Sleep(ctx, every); {
+		l.mu.Lock()
+		pages, through, blind := slices.Clone(l.pages), l.through, l.blind // entries never change
+		l.mu.Unlock()
+		if blind != nil || through >= now {
+			return pages, blind
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (l *Log) testify(ctx context.Context, marks []Mark) (Testimony, error) {
+	pages, err := l.upToNow(ctx)
+	if err != nil {
+		return Testimony{}, err
 	}
 	wanted := map[Mark]bool{}
 	for _, mark := range marks {
@@ -104,7 +134,7 @@ func (l *Log) Handler() http.Handler {
 		var marks []Mark
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxQuestion)).Decode(&marks); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		} else if testimony, err := l.testify(marks); err != nil {
+		} else if testimony, err := l.testify(r.Context(), marks); err != nil {
 			http.Error(w, err.Error(), http.StatusGone)
 		} else {
 			_ = json.NewEncoder(w).Encode(testimony) // the caller sees a broken answer
