@@ -34,7 +34,7 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 	}
 	switch transport.Classify(datagram) {
 	case transport.STUN:
-		if _, signed := transport.ParseReply(datagram, c.relayICE); signed {
+		if transport.IsReply(datagram, c.relayICE) {
 			c.choose(f)
 			c.lastHeard = max(c.lastHeard, arrival)
 			c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
@@ -121,7 +121,6 @@ func (c *connection) keepAlive(now time.Duration) {
 }
 
 func (c *connection) sendCheck(now time.Duration) {
-	_, check := transport.NewCheck(c.local.ICE, c.relayICE)
-	c.send(check)
+	c.send(transport.NewCheck(c.local.ICE, c.relayICE))
 	c.lastCheck = now
 }

@@ -209,8 +209,10 @@ func (e *Endpoint) ReceiveRTCP(now time.Duration, compound []byte) {
 		case wire.KindNACK:
 			e.onNACK(now, p)
 		case wire.KindKeyframeRequest:
-			if p.MediaSSRC() == e.video.ssrc && e.config.Encoder != nil {
-				e.config.Encoder.RequestKeyframe(now)
+			for ssrc := range p.KeyframeSSRCs {
+				if ssrc == e.video.ssrc && e.config.Encoder != nil {
+					e.config.Encoder.RequestKeyframe(now)
+				}
 			}
 		case wire.KindREMB:
 			e.rate.remb = float64(p.REMB())

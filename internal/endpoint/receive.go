@@ -87,7 +87,8 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		if s.video {
 			clockRate = wire.VideoClock
 		}
-		s.reception.onArrival(now, p.Timestamp, clockRate)
+		s.reception.jitter.add(wire.Ticks(now, clockRate), p.Timestamp)
+		s.reception.received++
 	}
 	if n <= max(0, s.highest-window) || s.mark(n) != 0 {
 		e.stats.Duplicates++

@@ -136,7 +136,7 @@ func TestReceiverReportTellsLossAndEchoesTheSender(t *testing.T) {
 	}
 	r.wait(time.Second)
 	block := sent[*rtcp.ReceiverReport](r)[0].packet.Reports[0]
-	if block.TotalLost != 1 || block.FractionLost != 63 || block.LastSequenceNumber != 65537 || block.LastSenderReport != 0x5678_9abc {
+	if block.TotalLost != 1 || block.FractionLost != 64 || block.LastSequenceNumber != 65537 || block.LastSenderReport != 0x5678_9abc {
 		t.Errorf("%+v", block)
 	}
 }

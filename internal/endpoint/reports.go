@@ -19,30 +19,37 @@ type reception struct {
 	first, received            int64
 	expectedThen, receivedThen int64 // at the last report
 
-	jitter, transit int32 // in timestamp units; jitter is scaled by 16
+	jitter jitter
 
 	senderNTP      uint64
 	senderReportAt time.Duration
 }
 
-// onArrival follows the interarrival jitter of RFC 3550.
-func (r *reception) onArrival(now time.Duration, timestamp uint32, clockRate int64) {
-	transit := int32(wire.Ticks(now, clockRate) - timestamp)
-	if change := transit - r.transit; r.received > 0 {
-		r.jitter += max(change, -change) - (r.jitter+8)>>4
-	}
-	r.transit = transit
-	r.received++
+// jitter follows a stream's interarrival jitter (RFC 3550, 6.4.1).
+type jitter struct {
+	sixteenths, transit int32
+	started             bool
 }
+
+// add takes a packet that did not come as RTX: its arrival, in ticks, and its timestamp.
+func (j *jitter) add(arrival, timestamp uint32) {
+	const largest = 1 << 26 // a leap of the timestamps must not overflow the sum
+	transit := int32(arrival - timestamp)
+	if change := int64(transit - j.transit); j.started {
+		j.sixteenths += int32(min(max(change, -change), largest)) - (j.sixteenths+8)>>4
+	}
+	j.transit, j.started = transit, true
+}
+
+func (j *jitter) ticks() uint32 { return uint32(j.sixteenths >> 4) }
 
 func (r *reception) report(now time.Duration, ssrc uint32, highest int64) wire.Reception {
 	expected := highest - r.first + 1
+	lately := expected - r.expectedThen
 	block := wire.Reception{
 		SSRC: ssrc, TotalLost: uint32(max(0, expected-r.received)),
-		HighestSeq: uint32(highest - firstCycle), Jitter: uint32(r.jitter >> 4),
-	}
-	if lately := expected - r.expectedThen; lately > 0 {
-		block.FractionLost = uint8(max(0, lately-(r.received-r.receivedThen)) * 255 / lately)
+		HighestSeq: uint32(highest - firstCycle), Jitter: r.jitter.ticks(),
+		FractionLost: wire.FractionLost(lately-(r.received-r.receivedThen), lately),
 	}
 	r.expectedThen, r.receivedThen = expected, r.received
 	if r.senderReportAt != 0 {
@@ -59,7 +66,7 @@ func (e *Endpoint) sendReceiverReport(now time.Duration) {
 			blocks = append(blocks, s.reception.report(now, s.ssrc, s.highest))
 		}
 	}
-	report := wire.AppendReceiverReport(e.scratch[:0], e.ssrc(), blocks)
+	report := wire.AppendName(wire.AppendReceiverReport(e.scratch[:0], e.ssrc(), blocks), e.ssrc(), e.config.Tracks.Name())
 	e.config.Output.SendRTCP(wire.AppendReferenceTime(report, e.ssrc(), wire.NTP(now)))
 }
 
@@ -68,10 +75,11 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing, interval tim
 		return
 	}
 	o.reportDue = now + e.around(interval)
-	e.config.Output.SendRTCP(wire.AppendSenderReport(e.scratch[:0], wire.SenderReport{
+	report := wire.AppendSenderReport(e.scratch[:0], wire.SenderReport{
 		SSRC: o.ssrc, NTP: wire.NTP(now), Timestamp: o.lastTimestamp + wire.Ticks(now-o.lastWritten, o.clockRate),
 		Packets: o.packets, Octets: o.octets,
-	}))
+	})
+	e.config.Output.SendRTCP(wire.AppendName(report, o.ssrc, e.config.Tracks.Name()))
 }
 
 func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {

@@ -10,27 +10,123 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// compounds is an Output that keeps the RTCP.
-type compounds struct {
+// capture is an Output that keeps the RTCP.
+type capture struct {
 	recorder
-	sent [][]byte
+	rtcp [][]byte
 }
 
-func (c *compounds) SendRTCP(packet []byte) { c.sent = append(c.sent, slices.Clone(packet)) }
+func (c *capture) SendRTCP(packet []byte) { c.rtcp = append(c.rtcp, slices.Clone(packet)) }
 
-func TestRegularReportsAreValidCompounds(t *testing.T) {
-	p, out := newPair(t, DefaultBudget), &compounds{}
-	p.publisher.config.Output = out
-	p.play(3 * time.Second)
-	valid := 0
-	for _, datagram := range out.sent {
-		var compound rtcp.CompoundPacket
-		if compound.Unmarshal(datagram) == nil {
-			valid++
+func captured(p *Peer) *capture {
+	c := &capture{}
+	p.config.Output = c
+	return c
+}
+
+// packetsOf returns the captured RTCP packets of one type, as pion reads them.
+func packetsOf[T rtcp.Packet](t *testing.T, c *capture) (found []T) {
+	t.Helper()
+	packets, err := rtcp.Unmarshal(slices.Concat(c.rtcp...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, packet := range packets {
+		if packet, ok := packet.(T); ok {
+			found = append(found, packet)
 		}
 	}
-	if valid < 2 {
-		t.Errorf("%d of %d RTCP packets start with a report and a CNAME", valid, len(out.sent))
+	return found
+}
+
+func isCompound(datagram []byte) bool { return new(rtcp.CompoundPacket).Unmarshal(datagram) == nil }
+
+func TestOnlyRequestsAreOfReducedSizeAndNotBeforeACompound(t *testing.T) {
+	for _, declined := range []bool{false, true} {
+		p := newPair(t, DefaultBudget)
+		p.publisher.config.CompoundRTCP = declined
+		out := captured(p.publisher)
+		for range 3 {
+			p.seq++
+			p.play(time.Second)
+		}
+		reduced := 0
+		for i, datagram := range out.rtcp {
+			if isCompound(datagram) {
+				continue
+			}
+			reduced++
+			if first, _, _ := wire.NextRTCP(datagram); declined || i == 0 || first.Kind == wire.KindReceiverReport {
+				t.Fatalf("declined %v: packet %d is no compound: %x", declined, i, datagram)
+			}
+		}
+		if len(packetsOf[*rtcp.TransportLayerNack](t, out)) == 0 || !declined && reduced == 0 {
+			t.Errorf("declined %v: no request was made, or none of reduced size", declined)
+		}
+	}
+}
+
+func TestEveryStreamOfAFullClassHasASenderReportAndItsPublishersName(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	out, want := captured(p.viewer), map[uint32]string{}
+	for ssrc := uint32(100); ssrc < 170; ssrc += 10 {
+		tracks := wire.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2}
+		peer := p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: &recorder{}})
+		p.viewer.Subscribe(p.now, peer)
+		for stream, payloadType := range map[uint32]uint8{ssrc: wire.PayloadTypeOpus, ssrc + 1: wire.PayloadTypeVP8} {
+			peer.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: payloadType, SSRC: stream}), 0x10, 0))
+			peer.ReceiveRTCP(p.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: stream, NTP: 1 << 40}))
+			want[stream] = tracks.Name().String()
+		}
+	}
+	p.viewer.ReceiveRTCP(p.now, wire.AppendReferenceTime(nil, 1, 1<<40))
+	p.play(2 * time.Second)
+
+	reported, names := map[uint32]bool{}, map[uint32]string{}
+	for _, report := range packetsOf[*rtcp.SenderReport](t, out) {
+		reported[report.SSRC] = true
+	}
+	for _, description := range packetsOf[*rtcp.SourceDescription](t, out) {
+		names[description.Chunks[0].Source] = description.Chunks[0].Items[0].Text
+	}
+	for stream, name := range want {
+		if !reported[stream] || names[stream] != name {
+			t.Errorf("stream %d: reported %v, under the name %q", stream, reported[stream], names[stream])
+		}
+	}
+}
+
+func TestEveryEntryOfAFullIntraRequestIsHeeded(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(2 * time.Second)
+	out := captured(p.publisher)
+	request, _ := (&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 999}, {SSRC: videoSSRC}}}).Marshal()
+	p.viewer.ReceiveRTCP(p.now, request)
+	p.play(100 * ms)
+	if len(packetsOf[*rtcp.PictureLossIndication](t, out)) == 0 {
+		t.Error("the publisher was not asked")
+	}
+}
+
+// Each report here starts one packet back, as a browser's does after reordering.
+func TestWrapOfTheSubscribersClockShowsNoQueueAndHidesNone(t *testing.T) {
+	const period, perReport, standing = 64 * ms << 24, 10, 80 * ms
+	for _, wrap := range []time.Duration{period / 2, period} {
+		p := newPair(t, DefaultBudget)
+		down, offset := &p.viewer.down, wrap-p.now-2*time.Second
+		for start := p.now; p.now < start+2300*ms; {
+			p.play(perReport * TickInterval)
+			queue := min(max(0, p.now-start-1600*ms)/4, standing)
+			report := wire.ArrivalReport{Base: uint16(max(0, down.ledger.unreported-1))}
+			for n := int64(report.Base); n < down.ledger.sends.end; n++ {
+				report.Arrivals = append(report.Arrivals, down.ledger.sends.at(n).at+offset+queue)
+			}
+			packet, _ := wire.AppendArrivalReport(nil, report)
+			p.viewer.ReceiveRTCP(p.now, packet)
+			if got := down.estimator.delay.queue; (got - queue).Abs() > standing/2 {
+				t.Fatalf("%v from the wrap at %v, a queue of %v shows as %v", p.now+offset-wrap, wrap, queue, got)
+			}
+		}
 	}
 }
 

@@ -10,12 +10,15 @@ import (
 // as news; a later one can still confirm it.
 func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
 	l := &d.ledger
-	base, arrivals, ok := feedback.TransportFeedback(d.core.arrivals[:])
+	base, arrivals, ok := feedback.TransportFeedback(d.core.arrivals[:], now+l.farLead)
 	first := wire.Extend(l.sends.end-1, base)
 	end := first + int64(len(arrivals))
 	if !ok || end > l.sends.end || end <= l.sends.first {
 		d.core.count(DroppedFeedback)
 		return
+	}
+	if l.reportedAt == 0 && len(arrivals) > 0 {
+		l.farLead = arrivals[0].At - now
 	}
 	whole := first <= l.unreported
 	for n := max(l.unreported, l.sends.first); n < first; n++ {

@@ -22,6 +22,7 @@ type ledger struct {
 	reportedAt time.Duration // zero until the first report
 	reportGap  time.Duration
 	rtt        time.Duration
+	farLead    time.Duration // roughly, of the subscriber's clock
 }
 
 type send struct {

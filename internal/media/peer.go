@@ -41,6 +41,8 @@ type PeerConfig struct {
 	Output Output
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
+	// CompoundRTCP is set if it declined reduced-size RTCP.
+	CompoundRTCP bool
 }
 
 // Peer is one person's connection to a Room.
@@ -98,11 +100,18 @@ func (p *Peer) Leave() {
 
 // Subscribe starts forwarding another peer's tracks to p. Repeating it does nothing.
 func (p *Peer) Subscribe(now time.Duration, from *Peer) {
+	for _, s := range from.up.streams {
+		p.SubscribeTrack(now, from, s.ssrc)
+	}
+}
+
+// SubscribeTrack is Subscribe for one of the tracks.
+func (p *Peer) SubscribeTrack(now time.Duration, from *Peer, ssrc uint32) {
 	if p.room == nil || from.room != p.room || from == p {
 		return
 	}
 	for _, s := range from.up.streams {
-		if !slices.ContainsFunc(s.subscriptions, func(sub *subscription) bool { return sub.down == &p.down }) {
+		if s.ssrc == ssrc && !slices.ContainsFunc(s.subscriptions, func(sub *subscription) bool { return sub.down == &p.down }) {
 			p.down.subscribe(now, s)
 		}
 	}
@@ -139,7 +148,9 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 		case wire.KindNACK:
 			p.down.onNACK(arrival, packet)
 		case wire.KindKeyframeRequest:
-			p.down.onKeyframeRequest(arrival, packet.MediaSSRC())
+			for ssrc := range packet.KeyframeSSRCs {
+				p.down.onKeyframeRequest(arrival, ssrc)
+			}
 		case wire.KindSenderReport:
 			p.onSenderReport(arrival, packet.SenderReport())
 		case wire.KindExtendedReport:
@@ -162,7 +173,7 @@ func (p *Peer) tick(now time.Duration) {
 		p.up.sendRequests(now)
 	}
 	if now-p.down.sentAt > signOfLifeAfter {
-		p.sendRTCP(now, wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, nil))
+		p.sendRTCP(now, p.beginCompound(nil))
 	}
 }
 

@@ -75,11 +75,25 @@ func (p *Peer) sendReports(now time.Duration) {
 			blocks = append(blocks, s.report(now))
 		}
 	}
-	packet := wire.AppendRelayName(wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks))
+	packet := p.beginCompound(blocks)
 	if p.up.video != nil {
 		packet = wire.AppendREMB(packet, wire.RelaySSRC, p.up.video.ssrc, int64(limit))
 	}
 	p.sendRTCP(now, p.appendSenderReports(now, packet))
+}
+
+// beginCompound returns, in scratch space, the report and the name that a compound starts with.
+func (p *Peer) beginCompound(blocks []wire.Reception) []byte {
+	return wire.AppendName(wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks), wire.RelaySSRC, wire.RelayName)
+}
+
+// beginRequests returns what must come before feedback. That is nothing once a
+// compound has gone to a peer that takes reduced-size RTCP (RFC 5506).
+func (p *Peer) beginRequests() []byte {
+	if p.config.CompoundRTCP || p.reports.sentAt == 0 {
+		return p.beginCompound(nil)
+	}
+	return p.room.core.rtcp
 }
 
 // appendSenderReports passes on each publisher's pairing of clock and timestamp,
@@ -93,9 +107,9 @@ func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
 		}
 		report, held := s.reception.senderReport, max(0, now-s.reception.senderReportAt)
 		report.NTP += wire.NTP(held)
-		report.Timestamp += uint32(int64(held.Seconds() * s.clockRate()))
+		report.Timestamp += wire.Ticks(held, s.clockRate())
 		report.Packets, report.Octets = sub.sentPackets, sub.sentOctets
-		packet = wire.AppendSenderReport(packet, report)
+		packet = wire.AppendName(wire.AppendSenderReport(packet, report), s.ssrc, s.up.peer.config.Tracks.Name())
 		// Chromium takes an echo only from an SSRC that it receives.
 		if s.video && r.referenceAt != 0 {
 			packet = wire.AppendReferenceEcho(packet, s.ssrc, r.referenceSSRC, wire.NewEcho(r.referenceNTP, max(0, now-r.referenceAt)))
@@ -106,9 +120,9 @@ func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
 
 func (s *stream) report(now time.Duration) wire.Reception {
 	r := &s.reception
-	block := wire.Reception{SSRC: s.ssrc, TotalLost: r.lost, HighestSeq: uint32(s.packets.end - 1 - firstCycle)}
-	if expected := r.expected - r.expectedThen; expected > 0 {
-		block.FractionLost = uint8(min(255, 256*(r.lost-r.lostThen)/expected))
+	block := wire.Reception{
+		SSRC: s.ssrc, HighestSeq: uint32(s.packets.end - 1 - firstCycle), TotalLost: r.lost,
+		FractionLost: wire.FractionLost(int64(r.lost-r.lostThen), int64(r.expected-r.expectedThen)),
 	}
 	r.expectedThen, r.lostThen = r.expected, r.lost
 	if r.senderReportAt != 0 {
@@ -117,7 +131,7 @@ func (s *stream) report(now time.Duration) wire.Reception {
 	return block
 }
 
-func (s *stream) clockRate() float64 {
+func (s *stream) clockRate() int64 {
 	if s.video {
 		return wire.VideoClock
 	}

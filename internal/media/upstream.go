@@ -28,7 +28,8 @@ const (
 // sendRequests asks the publisher for missing packets and for a keyframe.
 func (u *uplink) sendRequests(now time.Duration) {
 	u.dueAt = never
-	packet := u.core.rtcp
+	packet := u.peer.beginRequests()
+	empty := len(packet)
 	for _, s := range u.streams {
 		if seqs := u.dueNACKs(now, s); len(seqs) > 0 {
 			u.core.Counters[UplinkNACKed] += uint64(len(seqs))
@@ -43,7 +44,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
 	}
 	u.dueAt = min(u.dueAt, u.keyframes.dueAt())
-	if len(packet) > 0 {
+	if len(packet) > empty {
 		u.peer.sendRTCP(now, packet)
 	}
 }

@@ -105,11 +105,31 @@ func (s *Session) Answer(sdp string) error {
 	s.waiting = false
 	s.shard.call(func() {
 		s.answered = true
-		s.wanted = remove(slices.Clone(s.slots), nil)
+		s.wanted = s.accepted(answer)
 		s.connect()
 		s.subscribe()
 	})
 	return nil
+}
+
+// track is one of a publisher's streams.
+type track struct {
+	publisher *Session
+	ssrc      uint32
+}
+
+// accepted returns the last offer's tracks, but for those that the answer declines.
+func (n *negotiation) accepted(answer *transport.Answer) (tracks []track) {
+	for i, p := range n.slots {
+		audio, video := transport.SlotMids(i)
+		if p != nil && !slices.Contains(answer.Declined, audio) {
+			tracks = append(tracks, track{p, p.tracks.Audio})
+		}
+		if p != nil && !slices.Contains(answer.Declined, video) {
+			tracks = append(tracks, track{p, p.tracks.Video})
+		}
+	}
+	return tracks
 }
 
 // continues reports whether a later answer is of the same connection. It may

@@ -33,7 +33,11 @@ func (o output) SendRTP(header, payload []byte, index uint64, expires time.Durat
 }
 
 func (o output) SendRTCP(packet []byte) {
-	o.send(o.sender.SealRTCP(o.shard.outbox.Buffer(), packet), 0)
+	if sealed := o.sender.SealRTCP(o.shard.outbox.Buffer(), packet); len(sealed) > 0 {
+		o.send(sealed, 0)
+	} else {
+		o.Desynced() // the key is spent
+	}
 }
 
 func (o output) VideoPaused(from *media.Peer, paused bool) {

@@ -66,7 +66,7 @@ func TestBadPacketsAreCountedAndDisturbNobody(t *testing.T) {
 		{DroppedUnknownSender, func() { a.sendFrom(stranger, a.audio(speech)) }},
 		{DroppedUnauthenticated, func() { a.send(append(a.audio(speech), 0)) }},
 		{DroppedUnauthenticated, func() {
-			_, check := transport.NewCheck(a.answer.ICE, transport.Credentials{Ufrag: a.offer.ICE.Ufrag, Password: "wrong"})
+			check := transport.NewCheck(a.answer.ICE, transport.Credentials{Ufrag: a.offer.ICE.Ufrag, Password: "wrong"})
 			a.sendFrom(stranger, check)
 		}},
 		{DroppedReplayed, func() {

@@ -75,7 +75,9 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 func (s *shard) handleCheck(p *udp.Packet) {
 	ufrag, ok := s.responder.Parse(p.Data)
 	if !ok {
-		s.count(DroppedMalformed)
+		if !transport.IsKeepalive(p.Data) {
+			s.count(DroppedMalformed)
+		}
 		return
 	}
 	session := s.byUfrag[string(ufrag)]
@@ -83,11 +85,18 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		s.count(DroppedUnknownSender)
 		return
 	}
-	reply, nominated := s.responder.Reply(session.ice, p.From)
-	if reply == nil {
+	reply, verdict := s.responder.Reply(session.ice, p.From)
+	switch verdict {
+	case transport.Unsigned:
 		s.count(DroppedUnauthenticated)
 		return
+	case transport.Refused:
+		s.count(DroppedMalformed)
+		s.send(reply, p.Local, p.From, 0)
+		return
+	case transport.Accepted, transport.Nominated:
 	}
+	nominated := verdict == transport.Nominated
 	if !s.claim(p.From, session, p.Arrival) {
 		s.count(DroppedAddressInUse)
 		return

@@ -126,17 +126,20 @@ func (r *rig) open(room *Room, id string) *client {
 }
 
 func (c *client) negotiate(publishers ...*client) error {
+	c.takeOffer(publishers...)
+	return c.session.Answer(c.answer.Marshal(c.offer))
+}
+
+func (c *client) takeOffer(publishers ...*client) {
 	var sessions []*Session
 	for _, p := range publishers {
 		sessions = append(sessions, p.session)
 	}
 	c.offer = must(transport.ParseOffer(c.session.Offer(sessions).SDP))
-	return c.session.Answer(c.answer.Marshal(c.offer))
 }
 
 func (c *client) check() []byte {
-	_, check := transport.NewCheck(c.answer.ICE, c.offer.ICE)
-	return check
+	return transport.NewCheck(c.answer.ICE, c.offer.ICE)
 }
 
 // attempt runs ICE and DTLS, and returns the relay's verdict.

@@ -32,7 +32,7 @@ type Session struct {
 	phase     phase
 	answered  bool // answer and tracks no longer change
 	keys      transport.Keys
-	wanted    []*Session // the publishers in the last answered offer
+	wanted    []track // those of the last offer that its answer accepted
 
 	heard, strayed atomic.Int64 // times
 	ended          atomic.Bool
@@ -115,7 +115,7 @@ func (s *Session) join() {
 	}
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks,
-		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio,
+		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)
 	s.receiver.TryNextRollover = true
@@ -130,9 +130,9 @@ func (s *Session) join() {
 }
 
 func (s *Session) subscribe() {
-	for _, publisher := range s.wanted {
-		if s.peer != nil && publisher.peer != nil {
-			s.peer.Subscribe(udp.Now(), publisher.peer)
+	for _, t := range s.wanted {
+		if s.peer != nil && t.publisher.peer != nil {
+			s.peer.SubscribeTrack(udp.Now(), t.publisher.peer, t.ssrc)
 		}
 	}
 }

@@ -36,8 +36,10 @@ type Receiver struct {
 }
 
 type source struct {
-	ssrc     uint32
-	lastUsed uint64
+	ssrc uint32
+	// returning marks one that took another's place: it may itself have been forgotten before.
+	returning bool
+	lastUsed  uint64
 	window
 }
 
@@ -116,7 +118,7 @@ func (r *Receiver) OpenRTCP(buffer, packet []byte) ([]byte, error) {
 }
 
 func (r *Receiver) accept(s *source, index uint64) error {
-	r.newest = !s.started || index > s.highest
+	r.newest = !s.returning && (!s.started || index > s.highest)
 	if !s.add(index) {
 		return ErrReplayed
 	}
@@ -137,7 +139,7 @@ func (r *Receiver) rtcpSource(ssrc uint32) *source {
 				s = &r.rtcpSources[i]
 			}
 		}
-		*s = source{ssrc: ssrc}
+		*s = source{ssrc: ssrc, returning: s.started}
 	}
 	r.rtcpClock++
 	s.lastUsed = r.rtcpClock

@@ -105,11 +105,15 @@ func (s *Sender) SealRTP(dst, header, payload []byte, index uint64) []byte {
 	return s.rtp.aead.Seal(append(dst, header...), nonce, payload, header)
 }
 
-// SealRTCP appends the protected packet to dst, which must not overlap it.
+// SealRTCP appends the protected packet to dst, which must not overlap it. It
+// appends nothing once the key has had its 2^31 packets (RFC 7714, 9.4).
 func (s *Sender) SealRTCP(dst, packet []byte) []byte {
-	s.rtcpIndex++
+	if s.rtcpIndex == encryptedFlag {
+		return dst
+	}
 	flagged := s.rtcpIndex | encryptedFlag
 	nonce := s.rtcp.nonceFor(binary.BigEndian.Uint32(packet[4:]), uint64(s.rtcpIndex))
+	s.rtcpIndex++
 	dst = append(dst, packet[:rtcpHeaderSize]...)
 	dst = s.rtcp.aead.Seal(dst, nonce, packet[rtcpHeaderSize:], s.associated.set(packet, flagged))
 	return binary.BigEndian.AppendUint32(dst, flagged)

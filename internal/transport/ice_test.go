@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -15,18 +16,18 @@ func TestCheckIsAnsweredWithTheSendersAddress(t *testing.T) {
 	client, relay := NewCredentials(), NewCredentials()
 	var responder Responder
 	for _, from := range []netip.AddrPort{addr(5), netip.MustParseAddrPort("127.0.0.1:9")} {
-		id, check := NewCheck(client, relay)
+		check := NewCheck(client, relay)
 		if ufrag, ok := responder.Parse(check); !ok || string(ufrag) != relay.Ufrag || Classify(check) != STUN {
 			t.Fatalf("ufrag %q", ufrag)
 		}
-		if reply, _ := responder.Reply(client, from); reply != nil {
-			t.Error("a wrong password was accepted")
+		if reply, verdict := responder.Reply(client, from); reply != nil || verdict != Unsigned {
+			t.Error("a wrong password was answered")
 		}
-		reply, nominated := responder.Reply(relay, from)
-		if got, ok := ParseReply(reply, relay); !ok || got != id || !nominated {
+		reply, verdict := responder.Reply(relay, from)
+		if !IsReply(reply, relay) || !bytes.Equal(reply[8:20], check[8:20]) || verdict != Nominated {
 			t.Error("the reply does not answer the check")
 		}
-		if _, ok := ParseReply(reply, client); ok {
+		if IsReply(reply, client) {
 			t.Error("a reply with another's signature was accepted")
 		}
 		var m stun.Message
@@ -34,6 +35,51 @@ func TestCheckIsAnsweredWithTheSendersAddress(t *testing.T) {
 		if stun.Decode(reply, &m) != nil || m.Check(stun.Fingerprint) != nil || mapped.GetFrom(&m) != nil || mapped.String() != from.String() {
 			t.Errorf("mapped to %v", mapped)
 		}
+	}
+}
+
+func TestSignedCheckThatCannotBeObeyedGetsASignedError(t *testing.T) {
+	relay := NewCredentials()
+	integrity := stun.NewShortTermIntegrity(relay.Password)
+	for attribute, want := range map[stun.AttrType]stun.ErrorCode{
+		stun.AttrICEControlled: stun.CodeRoleConflict,
+		0x7777:                 stun.CodeUnknownAttribute,
+		0xc777:                 0, // may be ignored
+	} {
+		var responder Responder
+		responder.Parse(stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(relay.Ufrag+":x"),
+			stun.RawAttribute{Type: attribute, Value: make([]byte, 8)}, integrity, stun.Fingerprint).Raw)
+		reply, verdict := responder.Reply(relay, addr(1))
+		var m stun.Message
+		if !decode(reply, &m) || integrity.Check(&m) != nil {
+			t.Fatalf("%v: the reply is not signed", attribute)
+		}
+		var got stun.ErrorCodeAttribute
+		var unknown stun.UnknownAttributes
+		_, _ = got.GetFrom(&m), unknown.GetFrom(&m)
+		if got.Code != want || (verdict == Refused) != (want != 0) || IsReply(reply, relay) != (want == 0) ||
+			slices.Contains(unknown, attribute) != (want == stun.CodeUnknownAttribute) {
+			t.Errorf("%v: verdict %d, error %v, unknown %v", attribute, verdict, got, unknown)
+		}
+	}
+}
+
+func TestOnlyWhatIsSignedAndHasTheRightFingerprintCounts(t *testing.T) {
+	relay := NewCredentials()
+	var responder Responder
+	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(relay.Ufrag+":x"),
+		stun.NewShortTermIntegrity(relay.Password), stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.Fingerprint).Raw
+	responder.Parse(check)
+	if _, verdict := responder.Reply(relay, addr(1)); verdict != Accepted {
+		t.Errorf("a nomination after the signature gave the verdict %d", verdict)
+	}
+	check[len(check)-1]++
+	if _, ok := responder.Parse(check); ok {
+		t.Error("a wrong fingerprint was accepted")
+	}
+	keepalive := stun.MustBuild(stun.NewType(stun.MethodBinding, stun.ClassIndication), stun.TransactionID, stun.Fingerprint).Raw
+	if !IsKeepalive(keepalive) || IsKeepalive(check) {
+		t.Error("a keepalive is not told from a check")
 	}
 }
 
@@ -84,12 +130,12 @@ func TestConsentExpires(t *testing.T) {
 
 func FuzzResponder(f *testing.F) {
 	relay := Credentials{Ufrag: "relay", Password: "a password of 22 bytes"}
-	_, check := NewCheck(NewCredentials(), relay)
-	f.Add(check)
+	f.Add(NewCheck(NewCredentials(), relay))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		var responder Responder
 		Classify(datagram)
-		ParseReply(datagram, relay)
+		IsReply(datagram, relay)
+		IsKeepalive(datagram)
 		if _, ok := responder.Parse(datagram); ok {
 			if reply, _ := responder.Reply(relay, addr(1)); len(reply) > 2*len(datagram) {
 				t.Error("the reply amplifies")

@@ -34,7 +34,7 @@ func ParseOffer(text string) (*Offer, error) {
 	}
 	for pair := range slices.Chunk(d.MediaDescriptions[2:], 2) {
 		var slot Slot
-		if slot.Tracks, err = parseTracks(pair[0], pair[1]); err != nil {
+		if slot.Tracks, err = d.tracks(pair[0], pair[1]); err != nil {
 			return nil, fmt.Errorf("SDP offer: %w", err)
 		}
 		for _, msid := range append(values(pair[0], "msid"), values(pair[1], "msid")...) {
@@ -64,17 +64,42 @@ func parseAnswer(text string, slots int) (*Answer, error) {
 	if got, want := len(d.MediaDescriptions), 2+2*slots; got != want {
 		return nil, fmt.Errorf("it has %d m-lines, and the offer has %d", got, want)
 	}
-	if d.attribute("setup") != "passive" {
-		return nil, errors.New("need a=setup:passive, because the relay starts DTLS")
+	if err := d.checkTransport(); err != nil {
+		return nil, err
 	}
-	tracks, err := parseTracks(d.MediaDescriptions[0], d.MediaDescriptions[1])
+	sections := d.MediaDescriptions
+	tracks, err := d.tracks(sections[0], sections[1])
 	answer := &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Tracks: tracks}
+	answer.CompoundRTCP = !has(sections[0], "rtcp-rsize") && !has(sections[1], "rtcp-rsize")
+	for i, section := range sections[2:] {
+		payloadType := [2]int{wire.PayloadTypeOpus, wire.PayloadTypeVP8}[i%2]
+		if !d.flows(section, "recvonly") || !lists(section, payloadType) {
+			answer.Declined = append(answer.Declined, strconv.Itoa(2+i))
+		}
+	}
 	if slots > 0 {
-		answer.UnreportedAudio = !slices.ContainsFunc(values(d.MediaDescriptions[2], "extmap"), func(extension string) bool {
+		answer.UnreportedAudio = !slices.ContainsFunc(values(sections[2], "extmap"), func(extension string) bool {
 			return strings.HasSuffix(extension, transportSeqURI)
 		})
 	}
 	return answer, err
+}
+
+// checkTransport refuses an answer that would never connect, or only in part.
+func (d *description) checkTransport() error {
+	first := d.MediaDescriptions[0]
+	bundled := slices.ContainsFunc(d.shared("group"), func(group string) bool { return strings.HasPrefix(group, "BUNDLE ") })
+	switch setup := d.attribute("setup"); {
+	case setup != "passive" && setup != "": // the default in an answer
+		return errors.New("need a=setup:passive, because the relay starts DTLS")
+	case d.shared("ice-lite") != nil:
+		return errors.New("need full ICE, because the relay is lite")
+	case rejected(first):
+		return errors.New("mid 0 carries the connection: answer it as inactive, and not with port 0")
+	case !bundled || !has(first, "rtcp-mux"):
+		return errors.New("need a=group:BUNDLE and a=rtcp-mux")
+	}
+	return nil
 }
 
 // description is what offers and answers have in common.
@@ -101,19 +126,46 @@ func parseDescription(text string) (d *description, err error) {
 	if d.ice.Ufrag == "" || d.ice.Password == "" {
 		return nil, errors.New("need a=ice-ufrag and a=ice-pwd")
 	}
-	d.fingerprint, err = parseFingerprint(d.attribute("fingerprint"))
+	d.fingerprint, err = parseFingerprints(d.shared("fingerprint"))
 	return d, err
 }
 
-// attribute finds a property of the bundled transport. It returns a copy, so that
-// keeping it does not keep the whole text.
-func (d *description) attribute(key string) string {
-	value, ok := d.MediaDescriptions[0].Attribute(key)
-	if !ok {
-		value, _ = d.Attribute(key)
+// shared finds a property of the bundled transport, in the first m-line or else the session.
+func (d *description) shared(key string) []string {
+	if found := values(d.MediaDescriptions[0], key); found != nil {
+		return found
 	}
-	return strings.Clone(value)
+	return values(&sdp.MediaDescription{Attributes: d.Attributes}, key)
 }
+
+// attribute returns a copy of a shared property, so that keeping it does not keep the whole text.
+func (d *description) attribute(key string) string {
+	if found := d.shared(key); found != nil {
+		return strings.Clone(found[0])
+	}
+	return ""
+}
+
+// flows reports whether an m-line has this direction, or both.
+func (d *description) flows(section *sdp.MediaDescription, direction string) bool {
+	for _, attribute := range slices.Concat(section.Attributes, d.Attributes) {
+		switch attribute.Key {
+		case "sendonly", "recvonly", "sendrecv", "inactive":
+			return !rejected(section) && (attribute.Key == direction || attribute.Key == "sendrecv")
+		}
+	}
+	return !rejected(section)
+}
+
+func rejected(section *sdp.MediaDescription) bool {
+	return section.MediaName.Port.Value == 0 && !has(section, "bundle-only")
+}
+
+func lists(section *sdp.MediaDescription, payloadType int) bool {
+	return slices.Contains(section.MediaName.Formats, strconv.Itoa(payloadType))
+}
+
+func has(section *sdp.MediaDescription, key string) bool { return values(section, key) != nil }
 
 func values(section *sdp.MediaDescription, key string) (found []string) {
 	for _, attribute := range section.Attributes {
@@ -124,23 +176,22 @@ func values(section *sdp.MediaDescription, key string) (found []string) {
 	return found
 }
 
-func parseTracks(audio, video *sdp.MediaDescription) (tracks wire.Tracks, err error) {
-	if tracks.Audio, _, err = parseSources(audio, wire.PayloadTypeOpus); err != nil {
+func (d *description) tracks(audio, video *sdp.MediaDescription) (tracks wire.Tracks, err error) {
+	if tracks.Audio, _, err = d.sources(audio, wire.PayloadTypeOpus); err != nil {
 		return wire.Tracks{}, fmt.Errorf("audio: %w", err)
 	}
-	if tracks.Video, tracks.VideoRTX, err = parseSources(video, wire.PayloadTypeVP8); err != nil {
+	if tracks.Video, tracks.VideoRTX, err = d.sources(video, wire.PayloadTypeVP8); err != nil {
 		return wire.Tracks{}, fmt.Errorf("video: %w", err)
 	}
 	return tracks, nil
 }
 
-// parseSources returns the SSRCs that an m-line sends, or zeros if it sends nothing.
-func parseSources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uint32, err error) {
-	has := func(key string) bool { return values(section, key) != nil }
-	if has("inactive") || has("recvonly") || section.MediaName.Port.Value == 0 && !has("bundle-only") {
+// sources returns the SSRCs that an m-line sends, or zeros if it sends nothing.
+func (d *description) sources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uint32, err error) {
+	if !d.flows(section, "sendonly") {
 		return 0, 0, nil
 	}
-	if !slices.Contains(section.MediaName.Formats, strconv.Itoa(payloadType)) {
+	if !lists(section, payloadType) {
 		return 0, 0, fmt.Errorf("need payload type %d", payloadType)
 	}
 	var sources []uint32 // a group's come first, since only it tells which is RTX
@@ -166,7 +217,7 @@ func parseSources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uin
 	switch {
 	case err != nil:
 		return 0, 0, err
-	case len(sources) == 0 && !has("msid"):
+	case len(sources) == 0 && !has(section, "msid"):
 		return 0, 0, nil // pion answers sendonly even when it has no track
 	case len(sources) == 1:
 		return sources[0], 0, nil

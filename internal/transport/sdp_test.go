@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,7 +24,8 @@ var (
 	}
 	sampleAnswer = &Answer{
 		ICE: Credentials{"client", "secret"}, Fingerprint: "sha-256 01:EF",
-		Tracks: wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
+		Tracks:   wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
+		Declined: []string{"4", "5", "7"}, // those that the offer leaves empty
 	}
 )
 
@@ -36,9 +40,11 @@ func TestAnswersAsClientsWriteThem(t *testing.T) {
 		"unchanged":        strings.NewReplacer(),
 		"bare line feeds":  strings.NewReplacer("\r\n", "\n"),
 		"other case":       strings.NewReplacer("sha-256 01:EF", "SHA-256 01:ef"),
+		"default role":     strings.NewReplacer("a=setup:passive\r\n", ""),
+		"weak hash first":  strings.NewReplacer("a=fingerprint:", "a=fingerprint:sha-1 99:99\r\na=fingerprint:"),
 		"RTX listed first": strings.NewReplacer("ssrc:22", "ssrc:23", "ssrc:23", "ssrc:22"),
 	} {
-		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), 3); err != nil || *got != *sampleAnswer {
+		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), 3); err != nil || !reflect.DeepEqual(got, sampleAnswer) {
 			t.Errorf("%s: %+v, %v", name, got, err)
 		}
 	}
@@ -51,10 +57,55 @@ func TestAnswerMayDeclineTransportNumbersOnAudio(t *testing.T) {
 	}
 }
 
+func TestAnswerMayDeclineStreamsAndReducedSize(t *testing.T) {
+	sections := strings.Split(sampleAnswer.Marshal(sampleOffer), "m=")
+	const firstSlotsVideo = 4
+	for _, edit := range [][2]string{{"recvonly", "inactive"}, {"video 9", "video 0"}, {"SAVPF 96", "SAVPF 100"}} {
+		edited := slices.Clone(sections)
+		edited[firstSlotsVideo] = strings.Replace(edited[firstSlotsVideo], edit[0], edit[1], 1)
+		if got, err := ParseAnswer(strings.Join(edited, "m="), 3); err != nil || !slices.Equal(got.Declined, []string{"3", "4", "5", "7"}) {
+			t.Errorf("%s: %+v, %v", edit[1], got, err)
+		}
+	}
+	text := strings.ReplaceAll(sampleAnswer.Marshal(sampleOffer), "a=rtcp-rsize\r\n", "")
+	if got, err := ParseAnswer(text, 3); err != nil || !got.CompoundRTCP {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestCertificateMayMatchAnyFingerprintOfTheBestHash(t *testing.T) {
+	certificate := []byte("a certificate")
+	strong, _ := digestOf(certificate, "sha-512")
+	weak, _ := digestOf(certificate, "sha-256")
+	for lines, want := range map[string]bool{
+		"sha-256 00,sha-512 00,sha-512 " + strong: true,
+		"sha-512 00,sha-256 " + weak:              false,
+	} {
+		if got, err := parseFingerprints(strings.Split(lines, ",")); err != nil || got.matches(certificate) != want {
+			t.Errorf("%.30s: want %v, %v", lines, want, err)
+		}
+	}
+}
+
+func TestOfferKeepsItsDTLSIdentifierAndNamesPublishersAsRTCPDoes(t *testing.T) {
+	later := *sampleOffer
+	later.Version, later.Slots = 4, nil
+	id := regexp.MustCompile(`a=tls-id:\w{20,255}\r\n`).FindString(later.Marshal())
+	for _, want := range []string{cmp.Or(id, "a=tls-id"), "a=ice-options:ice2", "a=end-of-candidates", "a=ssrc:13 cname:0000000b"} {
+		if !strings.Contains(sampleOffer.Marshal(), want) {
+			t.Errorf("the offer lacks %s", want)
+		}
+	}
+}
+
 func TestBadAnswerIsRefusedWithItsCause(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"v=0", "hello", "SDP answer"},
 		{"setup:passive", "setup:active", "a=setup:passive"},
+		{"a=setup", "a=ice-lite\r\na=setup", "full ICE"},
+		{"m=audio 9", "m=audio 0", "mid 0"},
+		{"group:BUNDLE", "group:LS", "BUNDLE"},
+		{"a=rtcp-mux", "a=other", "rtcp-mux"},
 		{"sha-256", "sha-1", "fingerprint"},
 		{"a=ice-pwd", "a=other", "ice-pwd"},
 		{"m=audio", "m=video", "m-line 0 is not audio"},

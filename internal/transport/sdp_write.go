@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
 	"net/netip"
@@ -36,9 +37,11 @@ type Answer struct {
 	ICE         Credentials
 	Fingerprint Fingerprint
 	Tracks      wire.Tracks // what the client publishes
-	// UnreportedAudio says that a parsed answer's first Slot declines
-	// transport-wide numbers on audio.
-	UnreportedAudio bool
+
+	// The rest is set by ParseAnswer, and says what the client declined.
+	Declined        []string // the mids of Slots' m-lines on which it receives nothing
+	UnreportedAudio bool     // transport-wide numbers on audio
+	CompoundRTCP    bool     // reduced-size RTCP
 }
 
 const (
@@ -119,7 +122,7 @@ func (w *sdpWriter) session(offer *Offer) {
 		mids = append(mids, audio, video)
 	}
 	w.line("a=group:BUNDLE %s", strings.Join(mids, " "))
-	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s", w.ice.Ufrag, w.ice.Password)
+	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=ice-options:ice2", w.ice.Ufrag, w.ice.Password)
 	w.line("a=fingerprint:%s\r\na=setup:%s", w.fingerprint, w.setup)
 }
 
@@ -132,7 +135,7 @@ func (w *sdpWriter) pair(l leg, audioDirection, videoDirection string, slot Slot
 	w.line("a=rtpmap:%d opus/48000/2", opus)
 	w.line("a=fmtp:%d minptime=10;useinbandfec=1", opus)
 	w.line("a=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d %[2]s", opus, l.feedback)
-	w.sources(slot.StreamID, slot.Tracks.Audio, 0)
+	w.sources(slot, slot.Tracks.Audio, 0)
 
 	// A payload type's parameters must be the same on all bundled m-lines.
 	w.line("m=video 9 UDP/TLS/RTP/SAVPF %d %d", vp8, rtx)
@@ -142,7 +145,7 @@ func (w *sdpWriter) pair(l leg, audioDirection, videoDirection string, slot Slot
 	w.line("a=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli\r\na=rtcp-fb:%[1]d %[2]s", vp8, l.feedback)
 	w.line("a=rtpmap:%d rtx/90000", rtx)
 	w.line("a=fmtp:%d apt=%d;rtx-time=%d", rtx, vp8, rtxTimeMs)
-	w.sources(slot.StreamID, slot.Tracks.Video, slot.Tracks.VideoRTX)
+	w.sources(slot, slot.Tracks.Video, slot.Tracks.VideoRTX)
 }
 
 func (w *sdpWriter) section(l leg, direction string) {
@@ -154,22 +157,25 @@ func (w *sdpWriter) section(l leg, direction string) {
 		for i, addr := range w.candidates {
 			w.line("a=candidate:%d 1 udp %d %s %d typ host", i+1, hostPriority-i<<8, addr.Addr(), addr.Port())
 		}
+		w.line("a=end-of-candidates")
+		// Like the password, it is random and lasts as long as the connection.
+		w.line("a=tls-id:%.16x", sha256.Sum256([]byte(w.ice.Password)))
 	}
 	w.line("a=extmap:%d %s", l.extensionID, l.extensionURI)
 	w.mid++
 }
 
-func (w *sdpWriter) sources(streamID string, ssrc, rtx uint32) {
+func (w *sdpWriter) sources(slot Slot, ssrc, rtx uint32) {
 	if ssrc == 0 {
 		return
 	}
-	w.line("a=msid:%s %d", streamID, ssrc)
+	w.line("a=msid:%s %d", slot.StreamID, ssrc)
 	if rtx != 0 {
 		w.line("a=ssrc-group:FID %d %d", ssrc, rtx)
 	}
 	for _, source := range []uint32{ssrc, rtx} {
 		if source != 0 {
-			w.line("a=ssrc:%d cname:%s", source, streamID)
+			w.line("a=ssrc:%d cname:%s", source, slot.Tracks.Name())
 		}
 	}
 }

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/pion/stun/v4"
 )
@@ -11,28 +13,51 @@ import (
 // CheckID is a connectivity check's transaction id.
 type CheckID = [stun.TransactionIDSize]byte
 
-// hostPriority is the ICE priority of a best host candidate.
-const hostPriority = 126<<24 | 65535<<8 | 255
+// The ICE priorities of a best host candidate, and of the peer-reflexive one that a check may reveal.
+const (
+	hostPriority      = 126<<24 | 65535<<8 | 255
+	reflexivePriority = 110<<24 | 65535<<8 | 255
+)
 
 // NewCheck builds a client's connectivity check, which also nominates its path
 // and renews consent. Send one every few seconds.
-func NewCheck(client, relay Credentials) (CheckID, []byte) {
-	m := stun.MustBuild(stun.BindingRequest, stun.TransactionID,
+func NewCheck(client, relay Credentials) []byte {
+	tiebreaker := sha256.Sum256([]byte(client.Ufrag)) // random, and the same in each check
+	return stun.MustBuild(stun.BindingRequest, stun.TransactionID,
 		stun.NewUsername(relay.Ufrag+":"+client.Ufrag),
-		stun.RawAttribute{Type: stun.AttrICEControlling, Value: make([]byte, 8)},
-		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, hostPriority)},
+		stun.RawAttribute{Type: stun.AttrICEControlling, Value: tiebreaker[:8]},
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
 		stun.RawAttribute{Type: stun.AttrUseCandidate},
-		stun.NewShortTermIntegrity(relay.Password), stun.Fingerprint)
-	return m.TransactionID, m.Raw
+		stun.NewShortTermIntegrity(relay.Password), stun.Fingerprint).Raw
 }
 
-// ParseReply returns the check that a datagram answers, if the relay signed it.
-func ParseReply(datagram []byte, relay Credentials) (CheckID, bool) {
+// IsReply reports whether a datagram is the relay's signed yes to a check.
+func IsReply(datagram []byte, relay Credentials) bool {
 	var m stun.Message
-	ok := stun.Decode(datagram, &m) == nil && m.Type == stun.BindingSuccess &&
-		stun.NewShortTermIntegrity(relay.Password).Check(&m) == nil
-	return m.TransactionID, ok
+	return decode(datagram, &m) && m.Type == stun.BindingSuccess && stun.NewShortTermIntegrity(relay.Password).Check(&m) == nil
 }
+
+// decode also drops the attributes after the signature, which does not cover them.
+func decode(datagram []byte, m *stun.Message) bool {
+	return stun.Decode(datagram, m) == nil && stun.Fingerprint.Check(m) == nil
+}
+
+// IsKeepalive reports whether a STUN datagram is a binding indication, which asks for nothing.
+func IsKeepalive(datagram []byte) bool {
+	return stun.IsMessage(datagram) &&
+		binary.BigEndian.Uint16(datagram) == stun.NewType(stun.MethodBinding, stun.ClassIndication).Value()
+}
+
+// Verdict is what became of a check.
+type Verdict int
+
+// A check that is Unsigned gets no reply, so that the port sends nothing to strangers.
+const (
+	Unsigned  Verdict = iota
+	Refused           // with an error reply; it proves no address
+	Accepted          // it proves its address
+	Nominated         // and asks that this one be used
+)
 
 // Responder answers connectivity checks for the relay, one at a time, in memory
 // that it reuses.
@@ -45,7 +70,7 @@ type Responder struct {
 // Parse reads a check and returns the relay's ufrag in it, or false if the
 // datagram is no check.
 func (r *Responder) Parse(datagram []byte) (ufrag []byte, ok bool) {
-	if stun.Decode(datagram, &r.request) != nil || r.request.Type != stun.BindingRequest {
+	if !decode(datagram, &r.request) || r.request.Type != stun.BindingRequest {
 		return nil, false
 	}
 	username, _ := r.request.Get(stun.AttrUsername)
@@ -53,28 +78,54 @@ func (r *Responder) Parse(datagram []byte) (ufrag []byte, ok bool) {
 	return ufrag, ok
 }
 
-// Reply authenticates the parsed check, and returns the reply to it or nil. The
-// reply is valid until the next call.
-func (r *Responder) Reply(relay Credentials, from netip.AddrPort) (reply []byte, nominated bool) {
+// Reply authenticates the parsed check. The reply is valid until the next call.
+func (r *Responder) Reply(relay Credentials, from netip.AddrPort) ([]byte, Verdict) {
 	r.password = append(r.password[:0], relay.Password...)
-	integrity := stun.MessageIntegrity(r.password)
-	if integrity.Check(&r.request) != nil {
-		return nil, false
+	if stun.MessageIntegrity(r.password).Check(&r.request) != nil {
+		return nil, Unsigned
 	}
-	for _, attribute := range r.request.Attributes {
-		if attribute.Type == stun.AttrMessageIntegrity {
-			break // what follows it is not signed
-		}
-		nominated = nominated || attribute.Type == stun.AttrUseCandidate
+	// No attribute below can fail to be added: only a bad address or a late signature does.
+	if unknown := r.unknownAttributes(); unknown != nil {
+		r.begin(stun.BindingError)
+		_, _ = stun.CodeUnknownAttribute.AddTo(&r.reply), unknown.AddTo(&r.reply)
+		return r.sign(), Refused
 	}
-
-	r.reply.Reset()
-	r.reply.Type, r.reply.TransactionID = stun.BindingSuccess, r.request.TransactionID
-	r.reply.WriteHeader()
+	if r.request.Contains(stun.AttrICEControlled) { // a lite agent cannot take the other role
+		r.begin(stun.BindingError)
+		_ = stun.CodeRoleConflict.AddTo(&r.reply)
+		return r.sign(), Refused
+	}
+	r.begin(stun.BindingSuccess)
 	r.ip = from.Addr().As16()
-	mapped := stun.XORMappedAddress{IP: r.ip[:], Port: int(from.Port())}
-	if mapped.AddTo(&r.reply) != nil || integrity.AddTo(&r.reply) != nil || stun.Fingerprint.AddTo(&r.reply) != nil {
-		return nil, false
+	_ = stun.XORMappedAddress{IP: r.ip[:], Port: int(from.Port())}.AddTo(&r.reply)
+	if r.request.Contains(stun.AttrUseCandidate) {
+		return r.sign(), Nominated
 	}
-	return r.reply.Raw, nominated
+	return r.sign(), Accepted
+}
+
+var understood = []stun.AttrType{
+	stun.AttrUsername, stun.AttrPriority, stun.AttrUseCandidate, stun.AttrMessageIntegrity, stun.AttrMessageIntegritySHA256,
+}
+
+// unknownAttributes returns those of the request that must be understood, and are not.
+func (r *Responder) unknownAttributes() (unknown stun.UnknownAttributes) {
+	for _, attribute := range r.request.Attributes {
+		if attribute.Type.Required() && !slices.Contains(understood, attribute.Type) {
+			unknown = append(unknown, attribute.Type)
+		}
+	}
+	return unknown
+}
+
+func (r *Responder) begin(kind stun.MessageType) {
+	r.reply.Reset()
+	r.reply.Type, r.reply.TransactionID = kind, r.request.TransactionID
+	r.reply.WriteHeader()
+}
+
+func (r *Responder) sign() []byte {
+	_ = stun.MessageIntegrity(r.password).AddTo(&r.reply)
+	_ = stun.Fingerprint.AddTo(&r.reply)
+	return r.reply.Raw
 }

@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/pion/dtls/v4/pkg/crypto/fingerprint"
@@ -54,32 +56,39 @@ func NewCredentials() Credentials {
 	return Credentials{Ufrag: rand.Text()[:ufragLength], Password: rand.Text()}
 }
 
-// Fingerprint names a certificate as SDP does: "sha-256 AB:CD:...".
+// Fingerprint names a certificate as SDP does: "sha-256 AB:CD:...". One that was
+// read may have further digests, for a peer with a choice of certificates.
 type Fingerprint string
 
-// parseFingerprint accepts only hashes that are still safe.
-func parseFingerprint(text string) (Fingerprint, error) {
-	hash, digest, _ := strings.Cut(strings.TrimSpace(text), " ")
-	hash = strings.ToLower(hash)
-	if digest == "" || hash != "sha-256" && hash != "sha-384" && hash != "sha-512" {
-		return "", fmt.Errorf("need a sha-256, sha-384 or sha-512 fingerprint, not %.20q", text)
+// parseFingerprints keeps those with the best of the hashes that are still safe (RFC 8122, 5.1).
+func parseFingerprints(lines []string) (Fingerprint, error) {
+	for _, hashName := range []string{"sha-512", "sha-384", "sha-256"} {
+		found := []string{hashName}
+		for _, line := range lines {
+			if fields := strings.Fields(line); len(fields) == 2 && strings.EqualFold(fields[0], hashName) {
+				found = append(found, strings.ToUpper(fields[1]))
+			}
+		}
+		if len(found) > 1 {
+			return Fingerprint(strings.Join(found, " ")), nil
+		}
 	}
-	return Fingerprint(hash + " " + strings.ToUpper(digest)), nil
+	return "", errors.New("need a sha-256, sha-384 or sha-512 fingerprint")
 }
 
-func fingerprintOf(certificate []byte, hashName string) (Fingerprint, error) {
+func digestOf(certificate []byte, hashName string) (string, error) {
 	hash, err := fingerprint.HashFromString(hashName)
 	if err != nil {
 		return "", err
 	}
 	digest, err := fingerprint.Fingerprint(&x509.Certificate{Raw: certificate}, hash)
-	return Fingerprint(hashName + " " + strings.ToUpper(digest)), err
+	return strings.ToUpper(digest), err
 }
 
 func (f Fingerprint) matches(certificate []byte) bool {
-	hashName, _, _ := strings.Cut(string(f), " ")
-	actual, err := fingerprintOf(certificate, hashName)
-	return err == nil && actual == f
+	hashName, digests, _ := strings.Cut(string(f), " ")
+	actual, err := digestOf(certificate, hashName)
+	return err == nil && slices.Contains(strings.Fields(digests), actual)
 }
 
 // Identity is a self-signed certificate, which any number of connections may
@@ -95,6 +104,6 @@ func NewIdentity() (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a DTLS certificate: %w", err)
 	}
-	sum, err := fingerprintOf(certificate.Certificate[0], "sha-256")
-	return &Identity{Fingerprint: sum, certificate: certificate}, err
+	digest, err := digestOf(certificate.Certificate[0], "sha-256")
+	return &Identity{Fingerprint: Fingerprint("sha-256 " + digest), certificate: certificate}, err
 }

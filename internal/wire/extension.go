@@ -105,9 +105,13 @@ func AbsSendTime(t time.Duration) uint32 {
 
 // ExtendAbsSendTime returns the time nearest to reference that encodes as ticks.
 func ExtendAbsSendTime(reference time.Duration, ticks uint32) time.Duration {
-	ahead := (time.Duration(ticks)*time.Second>>absSendTimeShift - reference) % absSendTimePeriod
-	const half = absSendTimePeriod / 2
-	return reference + (ahead+absSendTimePeriod+half)%absSendTimePeriod - half
+	return nearest(reference, time.Duration(ticks)*time.Second>>absSendTimeShift, absSendTimePeriod)
+}
+
+// nearest moves a reading of a clock that wraps by whole periods, to lie nearest to reference.
+func nearest(reference, reading, period time.Duration) time.Duration {
+	ahead, half := (reading-reference)%period, period/2
+	return reference + (ahead+period+half)%period - half
 }
 
 // growBlock makes the extension block's length one word more, and starts a block if there is none.

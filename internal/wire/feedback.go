@@ -29,15 +29,16 @@ type Arrival struct {
 }
 
 // TransportFeedback reads a KindTransportFeedback packet into buf, whose
-// element i is about number base+i. It fails if buf is too short.
-func (p RTCP) TransportFeedback(buf []Arrival) (base uint16, arrivals []Arrival, ok bool) {
+// element i is about number base+i. It fails if buf is too short. The receiver's
+// clock wraps every 12 days, and is read as the time nearest to the given one.
+func (p RTCP) TransportFeedback(buf []Arrival, near time.Duration) (base uint16, arrivals []Arrival, ok bool) {
 	b := p.bytes[feedbackHeaderSize:]
 	base = binary.BigEndian.Uint16(b)
 	count := int(binary.BigEndian.Uint16(b[2:]))
 	if count > len(buf) {
 		return 0, nil, false
 	}
-	at := time.Duration(uint24(b[4:])) * feedbackReferenceUnit
+	at := nearest(near, time.Duration(uint24(b[4:]))*feedbackReferenceUnit, feedbackReferenceUnit<<24)
 	chunks, deltas := b[8:], b[8:]
 	for covered := 0; covered < count; deltas = deltas[2:] {
 		if len(deltas) < 2 {

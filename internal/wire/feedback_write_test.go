@@ -69,7 +69,7 @@ func readByPion(t *testing.T, packet []byte, base uint16, want []time.Duration) 
 func readByWire(t *testing.T, packet []byte, base uint16, want []time.Duration) {
 	t.Helper()
 	p, _, _ := wire.NextRTCP(packet)
-	gotBase, got, ok := p.TransportFeedback(make([]wire.Arrival, len(want)))
+	gotBase, got, ok := p.TransportFeedback(make([]wire.Arrival, len(want)), 0)
 	if !ok || gotBase != base || len(got) != len(want) {
 		t.Fatalf("read %d numbers from %d, ok %v", len(got), gotBase, ok)
 	}

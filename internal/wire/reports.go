@@ -8,6 +8,7 @@ import (
 const (
 	senderInfoSize = 20
 	receptionSize  = 24
+	maxTotalLost   = 1<<23 - 1 // the field is signed
 
 	// Extended report blocks (RFC 3611), which give a receiver its round-trip time.
 	blockReferenceTime = 4
@@ -26,10 +27,18 @@ type SenderReport struct {
 type Reception struct {
 	SSRC         uint32
 	FractionLost uint8
-	TotalLost    uint32 // 24 bits
+	TotalLost    uint32 // at most maxTotalLost is written
 	HighestSeq   uint32
 	Jitter       uint32
 	Echo         Echo // of the last sender report
+}
+
+// FractionLost is a Reception's, from the counts since the last report.
+func FractionLost(lost, expected int64) uint8 {
+	if lost <= 0 || expected <= 0 {
+		return 0
+	}
+	return uint8(min(255, 256*lost/expected))
 }
 
 // Echo returns a report's time to its sender, which learns the round trip from it.
@@ -96,17 +105,10 @@ func AppendReceiverReport(dst []byte, sender uint32, blocks []Reception) []byte 
 	start := len(dst)
 	dst = beginRTCP(dst, typeReceiverReport, byte(len(blocks)), sender)
 	for _, r := range blocks {
-		dst = appendWords(dst, r.SSRC, uint32(r.FractionLost)<<24|r.TotalLost&0xffffff,
+		dst = appendWords(dst, r.SSRC, uint32(r.FractionLost)<<24|min(r.TotalLost, maxTotalLost),
 			r.HighestSeq, r.Jitter, r.Echo.Last, r.Echo.Delay)
 	}
 	return endRTCP(dst, start)
-}
-
-// AppendRelayName appends the CNAME that a regular compound must have (RFC 3550, 6.1).
-// Publishers' CNAMEs are in the offers.
-func AppendRelayName(dst []byte) []byte {
-	const item = "\x01\x05relay\x00" // type, length and name, ended at a word's boundary
-	return endRTCP(append(beginRTCP(dst, typeSourceDescription, 1, RelaySSRC), item...), len(dst))
 }
 
 // ReferenceTime reads the RRTR block of an extended report.

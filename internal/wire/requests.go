@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	firEntrySize = 8
+
 	rembName         = "REMB"
 	rembSize         = feedbackHeaderSize + 8
 	rembMantissaBits = 18
@@ -35,6 +37,20 @@ func AppendNACK(dst []byte, sender, media uint32, seqs []uint16) []byte {
 		dst = appendWords(dst, uint32(first)<<16|following)
 	}
 	return endRTCP(dst, start)
+}
+
+// KeyframeSSRCs yields the streams that a keyframe request is about: a PLI's one,
+// or that of each entry in a FIR (RFC 5104).
+func (p RTCP) KeyframeSSRCs(yield func(ssrc uint32) bool) {
+	if p.bytes[0]&0x1f == formatPLI {
+		yield(p.MediaSSRC())
+		return
+	}
+	for entries := p.bytes[feedbackHeaderSize:]; len(entries) >= firEntrySize; entries = entries[firEntrySize:] {
+		if !yield(binary.BigEndian.Uint32(entries)) {
+			return
+		}
+	}
 }
 
 // AppendPLI appends a request for a keyframe.

@@ -80,7 +80,7 @@ func classify(b []byte) (RTCPKind, int) {
 	case packetType == typePayloadFeedback && format == formatPLI:
 		return KindKeyframeRequest, feedbackHeaderSize
 	case packetType == typePayloadFeedback && format == formatFIR:
-		return KindKeyframeRequest, feedbackHeaderSize + 8
+		return KindKeyframeRequest, feedbackHeaderSize + firEntrySize
 	case packetType == typePayloadFeedback && format == formatApplication &&
 		len(b) >= rembSize && string(b[feedbackHeaderSize:][:4]) == rembName:
 		return KindREMB, rembSize
@@ -91,13 +91,8 @@ func classify(b []byte) (RTCPKind, int) {
 // Sender is the SSRC that sent a packet of any kind but KindOther.
 func (p RTCP) Sender() uint32 { return binary.BigEndian.Uint32(p.bytes[4:]) }
 
-// MediaSSRC is the stream that a NACK or a keyframe request is about.
-func (p RTCP) MediaSSRC() uint32 {
-	if p.Kind == KindKeyframeRequest && p.bytes[0]&0x1f == formatFIR {
-		return binary.BigEndian.Uint32(p.bytes[feedbackHeaderSize:])
-	}
-	return binary.BigEndian.Uint32(p.bytes[rtcpHeaderSize:])
-}
+// MediaSSRC is the stream that a NACK is about.
+func (p RTCP) MediaSSRC() uint32 { return binary.BigEndian.Uint32(p.bytes[rtcpHeaderSize:]) }
 
 // beginRTCP appends a header whose length endRTCP fills in.
 func beginRTCP(dst []byte, packetType, format byte, sender uint32) []byte {

@@ -156,8 +156,8 @@ func TestRequestsThatPionWritesAreRead(t *testing.T) {
 	if got := slices.Collect(nack.NACKed); !ok || nack.Kind != KindNACK || nack.MediaSSRC() != 2 || !slices.Equal(got, want) {
 		t.Errorf("the NACK names %v", got)
 	}
-	fir, _, ok := NextRTCP(marshal(t, &rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 2}}}))
-	if !ok || fir.Kind != KindKeyframeRequest || fir.MediaSSRC() != 2 {
+	fir, _, ok := NextRTCP(marshal(t, &rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 2}, {SSRC: 3}}}))
+	if !ok || fir.Kind != KindKeyframeRequest || !slices.Equal(slices.Collect(fir.KeyframeSSRCs), []uint32{2, 3}) {
 		t.Errorf("the FIR reads as %+v", fir)
 	}
 }
@@ -180,9 +180,9 @@ func FuzzNoRTCPPanics(f *testing.F) {
 			case KindNACK:
 				_ = slices.Collect(p.NACKed)
 			case KindTransportFeedback:
-				p.TransportFeedback(make([]Arrival, 64))
+				p.TransportFeedback(make([]Arrival, 64), 0)
 			case KindKeyframeRequest:
-				p.MediaSSRC()
+				_ = slices.Collect(p.KeyframeSSRCs)
 			case KindREMB:
 				p.REMB()
 			case KindOther:
