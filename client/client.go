@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/rtp/codecs"
+
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/udp"
@@ -94,6 +96,9 @@ func New(config Config, network Network) (*Client, error) {
 	if len(config.URLs) == 0 || config.Token == "" {
 		return nil, errors.New("a client needs URLs and a Token")
 	}
+	if !protocol.TokenPattern.MatchString(config.Token) {
+		return nil, protocol.NewError(CodeBadToken, "a token has only letters, digits, and . _ -")
+	}
 	for _, base := range config.URLs {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not an http or https URL", base)
@@ -104,7 +109,8 @@ func New(config Config, network Network) (*Client, error) {
 		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
 		dialler: dialler{known: slices.Clone(config.URLs)},
 		mail:    mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
-		joined: make(chan struct{}), done: make(chan struct{}),
+		outgoing: outgoing{payloader: codecs.VP8Payloader{EnablePictureID: true}},
+		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil
 }
 

@@ -59,7 +59,7 @@ type Testing struct {
 	Seed uint64
 	// FirstSeq, if set, starts the numbering of each stream.
 	FirstSeq *uint16
-	// Quirks change how the client asks for repair.
+	// Quirks change how the client asks for repair. Only this module can name them.
 	Quirks endpoint.Quirks
 	// NoStandby keeps no session with the standby, so that every failover is cold.
 	NoStandby bool

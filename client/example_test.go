@@ -16,7 +16,7 @@ func Example() {
 	frames := map[string]int{}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	lesson, err := client.Join(ctx, client.Config{
-		URLs:  []string{"https://relay1.example.com:7880"},
+		URLs:  []string{"https://relay1.example.com:7440"},
 		Token: os.Getenv("TOKEN"),
 		Audio: true,
 		OnPacket: func(p *client.Packet) {

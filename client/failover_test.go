@@ -132,6 +132,13 @@ func TestAnOwnerThatResetsALessonGetsNoRetries(t *testing.T) {
 	}
 }
 
+func TestATokenWithALineBreakIsRefusedAtOnce(t *testing.T) {
+	_, err := New(Config{URLs: []string{"http://relay"}, Token: "token\n"}, offline{})
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeBadToken {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAPauseEndsWhenItsMemberLeaves(t *testing.T) {
 	c := seated(t, "owner")
 	var told []bool

@@ -85,7 +85,6 @@ func (o *outgoing) setOpen(open bool) {
 	defer o.mu.Unlock()
 	o.open, o.packets, o.payloads = open, o.packets[:0], o.payloads[:0]
 	o.waiting.Store(false)
-	o.payloader.EnablePictureID = true
 }
 
 func (o *outgoing) add(packet queued, payload []byte) {

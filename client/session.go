@@ -29,7 +29,7 @@ type session struct {
 func (c *Client) dial(url string) {
 	s := &session{client: c, url: url, socket: newSocket(), dialled: c.now}
 	c.sessions = append(c.sessions, s)
-	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began), Epoch: c.route.Epoch}
+	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began)}
 	c.sockets.Go(func() {
 		err := s.socket.run(c.network, c.config.TLS, url, join, func(m protocol.Message) {
 			c.mail.Post(func() { s.receive(m) })

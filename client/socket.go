@@ -3,10 +3,9 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"net"
 	"net/http"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -28,11 +27,7 @@ type socket struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.Mutex
-	conn    *websocket.Conn
-	unsent  []protocol.Message
-	writing bool
-	closing bool
+	out atomic.Pointer[protocol.Outbox] // once the connection is open
 }
 
 func newSocket() *socket {
@@ -58,9 +53,7 @@ func (s *socket) run(network Network, security *tls.Config, url string, join pro
 	}
 	defer conn.CloseNow() //nolint:errcheck // it has already failed, or been closed
 	conn.SetReadLimit(protocol.MaxMessageBytes)
-	s.mu.Lock()
-	s.conn = conn
-	s.mu.Unlock()
+	s.out.Store(protocol.NewOutbox(conn, maxUnsent))
 	for {
 		_, data, err := conn.Read(s.ctx)
 		if err != nil {
@@ -115,54 +108,18 @@ func dialEagerly(ctx context.Context, network Network, kind, address string) (ne
 // send queues a message. The relay speaks first, so there is nothing to say
 // before the connection is open.
 func (s *socket) send(message protocol.Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.unsent) == maxUnsent {
-		s.cancel()
-	} else if s.conn != nil && !s.closing {
-		s.unsent = append(s.unsent, message)
-		s.startWriting()
+	if out := s.out.Load(); out != nil {
+		out.Send(message)
 	}
 }
 
 // close ends the connection once what is queued has left.
 func (s *socket) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.conn == nil {
+	out := s.out.Load()
+	if out == nil {
 		s.cancel()
 		return
 	}
-	s.closing = true
-	s.startWriting()
+	out.Close(0)
 	time.AfterFunc(farewellTimeout, s.cancel)
-}
-
-// startWriting uses a goroutine only while there is work, since most sockets are idle.
-func (s *socket) startWriting() {
-	if !s.writing {
-		s.writing = true
-		go s.write()
-	}
-}
-
-func (s *socket) write() {
-	for {
-		s.mu.Lock()
-		batch, closing := s.unsent, s.closing
-		s.unsent, s.writing = nil, len(batch) > 0
-		s.mu.Unlock()
-		if len(batch) == 0 {
-			if closing {
-				_ = s.conn.Close(websocket.StatusNormalClosure, "") // run sees the end either way
-			}
-			return
-		}
-		for _, message := range batch {
-			data, err := json.Marshal(message)
-			if err != nil || s.conn.Write(s.ctx, websocket.MessageText, data) != nil {
-				s.cancel()
-			}
-		}
-	}
 }

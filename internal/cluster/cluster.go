@@ -47,7 +47,7 @@ type Config struct {
 type Cluster struct {
 	config   Config
 	name     string
-	origin   time.Time
+	origin   time.Time // of now: an hour before the start, so that a time of zero is long ago
 	sealer   sealer
 	peerHTTP *http.Client
 	// joined is closed once the node is registered and knows its rooms.
@@ -96,7 +96,12 @@ func New(config Config) *Cluster {
 	for _, why := range []cause{ownerDead, ownerStarved, ownerStoreless, ownerDeaf, ownerDraining, complaint} {
 		c.counters["takeovers_"+string(why)] = 0
 	}
-	c.counters["refused_full"], c.counters["orphans_claimed"], c.counters["changes_pending"] = 0, 0, 0
+	for _, name := range []string{
+		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "complaints_ignored",
+		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved",
+	} {
+		c.counters[name] = 0
+	}
 	return c
 }
 
@@ -157,33 +162,4 @@ func (c *Cluster) hasJoined() bool {
 	default:
 		return false
 	}
-}
-
-// wait reports whether the channel yielded before ctx ended.
-func wait[T any](ctx context.Context, channel <-chan T) bool {
-	select {
-	case <-channel:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// every runs do at once, and then at each interval until ctx ends.
-func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ok := true; ok; ok = wait(ctx, ticker.C) {
-		do(ctx)
-	}
-}
-
-// until polls, at first as fast as a peer can answer, and reports whether done came true.
-func until(ctx context.Context, done func() bool) bool {
-	for pause := time.Millisecond; !done(); pause = min(2*pause, pingEvery/4) {
-		if !wait(ctx, time.After(pause)) {
-			return false
-		}
-	}
-	return true
 }

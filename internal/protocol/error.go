@@ -22,6 +22,12 @@ const (
 	CodeReconnect    Code = "reconnect"
 )
 
+// Codes lists them all.
+var Codes = []Code{
+	CodeBadToken, CodeBadMessage, CodeBadVersion, CodeNoRoom, CodeRemoved, CodeReplaced, CodeFull,
+	CodeElsewhere, CodeUnavailable, CodeSSRCConflict, CodeReconnect,
+}
+
 // Error is the last message of a session.
 type Error struct {
 	Code    Code   `json:"code"`

@@ -22,7 +22,11 @@ const (
 	tokenPrefix = "token."
 )
 
-var clientPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,40}$`)
+var (
+	clientPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,40}$`)
+	// TokenPattern fits every token, and nothing that a subprotocol cannot hold.
+	TokenPattern = regexp.MustCompile(`^[\w.-]+$`)
+)
 
 // Join is what a client says in its WebSocket handshake.
 type Join struct {
@@ -31,8 +35,6 @@ type Join struct {
 	Client string
 	// Age is the time since that stay began. Of a member's clients, the youngest stays.
 	Age time.Duration
-	// Epoch is the highest that the client has seen, or zero.
-	Epoch uint64
 }
 
 // URL returns the address to dial at the node with the given http or https base URL.
@@ -40,7 +42,6 @@ func (j Join) URL(base string) string {
 	query := url.Values{
 		"client": {j.Client},
 		"age":    {strconv.FormatInt(j.Age.Milliseconds(), 10)},
-		"epoch":  {strconv.FormatUint(j.Epoch, 10)},
 	}
 	if rest, ok := strings.CutPrefix(base, "http"); ok {
 		base = "ws" + rest
@@ -76,8 +77,5 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "age must be a whole number of milliseconds")
 	}
 	join.Age = time.Duration(age) * time.Millisecond
-	if join.Epoch, err = strconv.ParseUint(cmp.Or(query.Get("epoch"), "0"), 10, 64); err != nil {
-		return Join{}, NewError(CodeBadMessage, "epoch must be a whole number")
-	}
 	return join, nil
 }

@@ -14,7 +14,7 @@ func handshake(query, subprotocols string) *http.Request {
 }
 
 func TestAJoinSurvivesTheHandshake(t *testing.T) {
-	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Epoch: 7}
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond}
 	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
 	if address != "wss://relay.example.com/v1/signal" {
 		t.Errorf("address = %s", address)
@@ -31,7 +31,6 @@ func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
 		{"client=12345678", "brightrelay.v1", "bad_token"},
 		{"client=a/b/c/d/e", offered, "bad_message: client"},
 		{"client=12345678&age=1.5", offered, "bad_message: age"},
-		{"client=12345678&epoch=-1", offered, "bad_message: epoch"},
 	} {
 		_, refusal := ParseJoin(handshake(test.query, test.subprotocols))
 		if refusal == nil || !refusal.Final || !strings.HasPrefix(refusal.Error(), test.want) {

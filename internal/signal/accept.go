@@ -53,7 +53,7 @@ func (h *Hub) Handler(directory Directory) http.Handler {
 		}
 		if refusal != nil {
 			h.count("refused_" + string(refusal.Code))
-			s.out.finish(refusal, 0)
+			s.hangUp(refusal, 0)
 		}
 		// Returning frees the request, its buffers and the stack that admission grew.
 		go func() {
@@ -96,7 +96,7 @@ func (h *Hub) admit(s *session, signed string) *protocol.Error {
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
 	if !h.serves(record) {
-		s.out.send(protocol.Message{Type: protocol.TypeRoute, Route: &route})
+		s.out.Send(protocol.Message{Type: protocol.TypeRoute, Route: &route})
 		return errElsewhere
 	}
 	return l.attach(s)

@@ -86,14 +86,14 @@ func (h *Hub) eachStandbyOf(members map[string][]string, do func(*session)) {
 
 func (s *session) tellUnheard() {
 	if s.unheardAt.IsZero() {
-		s.out.send(protocol.Message{Type: protocol.TypeUnheard})
+		s.out.Send(protocol.Message{Type: protocol.TypeUnheard})
 	}
 	said := time.Now()
 	s.unheardAt = said
 	s.lesson.after(unheardLasts, func() {
 		if s.unheardAt.Equal(said) {
 			s.unheardAt = time.Time{}
-			s.out.send(protocol.Message{Type: protocol.TypeHeard})
+			s.out.Send(protocol.Message{Type: protocol.TypeHeard})
 		}
 	})
 }
@@ -122,7 +122,7 @@ func (s *session) complain(epoch, pong uint64) {
 // TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
 func (h *Hub) TellIsolated() {
 	for _, s := range h.activeSessions() {
-		s.out.send(protocol.Message{Type: protocol.TypeIsolated})
+		s.out.Send(protocol.Message{Type: protocol.TypeIsolated})
 	}
 }
 

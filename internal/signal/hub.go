@@ -49,7 +49,12 @@ type Hub struct {
 
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
-	return &Hub{config: config, lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: map[string]uint64{}}
+	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
+	counters := map[string]uint64{"sessions_opened": 0, "bad_handshakes": 0, "complaints_of_strays": 0}
+	for _, code := range protocol.Codes {
+		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
+	}
+	return &Hub{config: config, lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters}
 }
 
 // Apply makes a room's sessions and media follow its record, unless a later one

@@ -139,7 +139,7 @@ func (l *lesson) repeatNotice(epoch uint64, until time.Time, waiting []*session)
 	l.after(noticeEvery, func() {
 		waiting = slices.DeleteFunc(waiting, func(s *session) bool { return s.ended || s.switched >= epoch })
 		for _, s := range waiting {
-			s.out.send(l.routeMessage())
+			s.out.Send(l.routeMessage())
 		}
 		if len(waiting) > 0 && time.Now().Before(until) {
 			l.repeatNotice(epoch, until, waiting)
@@ -197,8 +197,8 @@ func (l *lesson) attach(s *session) *protocol.Error {
 	if config.ICEServers != nil {
 		welcome.ICEServers = config.ICEServers(l.id + "/" + member.ID)
 	}
-	s.out.send(l.routeMessage())
-	s.out.send(welcome)
+	s.out.Send(l.routeMessage())
+	s.out.Send(welcome)
 	l.sendRoster()
 	l.offer(s)
 	l.renewToken(s)
@@ -262,7 +262,7 @@ func (l *lesson) endAll(reason *protocol.Error) {
 func (l *lesson) close(s *session, reason *protocol.Error) {
 	s.ended = true
 	s.media.Close()
-	s.out.finish(reason, lastWordsWithin)
+	s.hangUp(reason, lastWordsWithin)
 	l.lastBusy = time.Now()
 	l.hub.sessions.Add(-1)
 	l.hub.setActive(s, false)
@@ -285,6 +285,6 @@ func (l *lesson) routeMessage() protocol.Message {
 
 func (l *lesson) broadcast(m protocol.Message) {
 	for _, s := range l.sessions {
-		s.out.send(m)
+		s.out.Send(m)
 	}
 }

@@ -27,7 +27,7 @@ func (l *lesson) offer(s *session) {
 			AudioSSRC: stream.Tracks.Audio, VideoSSRC: stream.Tracks.Video, VideoRTXSSRC: stream.Tracks.VideoRTX,
 		})
 	}
-	s.out.send(m)
+	s.out.Send(m)
 }
 
 func (l *lesson) offerToOthers(s *session) {

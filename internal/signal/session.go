@@ -22,6 +22,8 @@ const (
 	// Only answers are large, and they come one for each join and leave.
 	bytesPerSecond = 128 << 10
 	byteBurst      = 2 << 20
+	// maxUnsent is several times a takeover's repeated notices. A client beyond it has stopped reading.
+	maxUnsent = 512
 	// lastWordsWithin is how long an ended session is still read, for its "leave".
 	lastWordsWithin = 2 * time.Second
 )
@@ -29,7 +31,7 @@ const (
 // session is one client's WebSocket and media connection.
 type session struct {
 	conn      *websocket.Conn
-	out       *outbox
+	out       *protocol.Outbox
 	directory Directory
 	client    string // a room.ClientKey, once the token is checked
 	age       time.Duration
@@ -64,7 +66,7 @@ type session struct {
 
 func newSession(conn *websocket.Conn, directory Directory, join protocol.Join) *session {
 	return &session{
-		conn: conn, out: &outbox{conn: conn}, directory: directory,
+		conn: conn, out: protocol.NewOutbox(conn, maxUnsent), directory: directory,
 		client: join.Client, age: join.Age, began: time.Now().Add(-join.Age),
 	}
 }
@@ -99,6 +101,16 @@ func (s *session) serve(admitted bool) {
 	}
 }
 
+// hangUp closes the WebSocket: at once if there is no reason to give, or else after the delay.
+func (s *session) hangUp(reason *protocol.Error, delay time.Duration) {
+	if reason == nil {
+		s.out.Close(0)
+		return
+	}
+	s.out.Send(protocol.Message{Type: protocol.TypeError, Error: reason})
+	s.out.Close(delay)
+}
+
 func (s *session) end(reason *protocol.Error) {
 	s.lesson.mu.Lock()
 	defer s.lesson.mu.Unlock()
@@ -121,7 +133,7 @@ func (s *session) handle(m protocol.Message) {
 		l.setState(s, *m.State)
 	case protocol.TypePing:
 		s.pinged(m.ID)
-		s.out.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
+		s.out.Send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
 		s.complain(m.Epoch, m.ID)
 	case protocol.TypeSwitched:
@@ -144,8 +156,8 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.Failed:
 		l.end(s, protocol.NewError(protocol.CodeReconnect, event.Err.Error()))
 	case shard.VideoPaused:
-		s.out.send(protocol.Message{Type: protocol.TypePaused, Member: event.From})
+		s.out.Send(protocol.Message{Type: protocol.TypePaused, Member: event.From})
 	case shard.VideoResumed:
-		s.out.send(protocol.Message{Type: protocol.TypeResumed, Member: event.From})
+		s.out.Send(protocol.Message{Type: protocol.TypeResumed, Member: event.From})
 	}
 }

@@ -61,5 +61,5 @@ func (l *lesson) renewToken(s *session) {
 		l.hub.config.Log.Error("cannot renew a token", "error", err)
 		return
 	}
-	s.out.send(protocol.Message{Type: protocol.TypeToken, Token: signed})
+	s.out.Send(protocol.Message{Type: protocol.TypeToken, Token: signed})
 }

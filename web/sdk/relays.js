@@ -178,7 +178,6 @@ export class Relays {
     const query = new URLSearchParams({
       client: this.#client,
       age: String(Math.max(0, Date.now() - this.#began)),
-      epoch: String(this.#route?.epoch ?? 0),
     });
     const session = new Session(url, { token: this.#token, query }, {
       configure: (welcome) => this.#configure(welcome),

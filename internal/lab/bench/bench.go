@@ -10,7 +10,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/plot"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -203,43 +203,5 @@ func (r *run) admit(ctx context.Context, origin time.Duration, late bool) {
 
 // sleepUntil reports whether the time came before ctx ended.
 func sleepUntil(ctx context.Context, t time.Duration) bool {
-	timer := time.NewTimer(t - client.Now())
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// runLog collects what goroutines other than the workers find.
-type runLog struct {
-	mu       sync.Mutex
-	notes    []string
-	troubles []string        // each of which keeps the run from being judged
-	acks     []time.Duration // how long each change to a running room took
-}
-
-func (l *runLog) note(format string, args ...any) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.notes = append(l.notes, fmt.Sprintf(format, args...))
-}
-
-// trouble records that the scenario was not played as written.
-func (l *runLog) trouble(err error) {
-	if err == nil || errors.Is(err, context.Canceled) {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !slices.Contains(l.troubles, err.Error()) {
-		l.troubles = append(l.troubles, err.Error())
-	}
-}
-
-func (l *runLog) acknowledged(took time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.acks = append(l.acks, took)
+	return wait.Sleep(ctx, t-client.Now())
 }

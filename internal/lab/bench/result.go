@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -136,72 +133,12 @@ func (p *Part) judge(r *report.Report, s *scenario.Scenario) {
 	switch {
 	case len(p.Crashes) > 0:
 		r.Verdict = report.Fail
-	case len(p.Troubles) > 0 && r.Verdict == report.Pass:
+	case (len(p.Troubles) > 0 || p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)) && r.Verdict == report.Pass:
 		r.Verdict = report.Inconclusive
 	}
 }
 
-// Save writes the part for Merge.
-func (p *Part) Save(path string) error {
-	data, err := json.Marshal(p)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o644)
-}
-
-// Merge judges a scenario from the saved parts of all the machines that played it.
-func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
-	all := &Part{Version: partVersion, Scenario: s.Name, Seed: s.Seed, Parts: 1}
-	seen := map[int]bool{}
-	for _, path := range paths {
-		part, err := loadPart(path)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("%s: %w", path, err)
-		case part.Scenario != s.Name || part.Seed != s.Seed:
-			return nil, fmt.Errorf("%s is of %q with seed %d, not of %q with seed %d", path, part.Scenario, part.Seed, s.Name, s.Seed)
-		case part.Parts != len(paths):
-			return nil, fmt.Errorf("%s is one of %d parts, and %d are given", path, part.Parts, len(paths))
-		case seen[part.Part]:
-			return nil, fmt.Errorf("%s: part %d is given twice", path, part.Part)
-		}
-		seen[part.Part] = true
-		all.add(part)
-	}
-	judged := all.figures(s)
-	all.judge(judged, s)
-	return &Result{Report: judged, Part: all}, nil
-}
-
-func loadPart(path string) (*Part, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	part := &Part{}
-	if err := json.Unmarshal(data, part); err != nil {
-		return nil, err
-	}
-	if part.Version != partVersion || slices.Contains(slices.Collect(maps.Values(part.Score.Rooms)), nil) {
-		return nil, errors.New("this version of bench did not save it with --save-part")
-	}
-	return part, nil
-}
-
-func (p *Part) add(other *Part) {
-	p.Score.Merge(&other.Score)
-	if other.Part == 0 {
-		p.Cost = other.Cost
-	}
-	p.Moves += other.Moves
-	p.Acks = append(p.Acks, other.Acks...)
-	p.Lag.keepWorse(other.Lag)
-	p.RoundTrips.merge(other.RoundTrips)
-	p.Transit = max(p.Transit, other.Transit)
-	p.Appealed.merge(other.Appealed)
-	p.SocketDrops += other.SocketDrops
-	p.Notes = append(p.Notes, other.Notes...)
-	p.Troubles = append(p.Troubles, other.Troubles...)
-	p.Crashes = append(p.Crashes, other.Crashes...)
+// boundsCost reports whether an expectation would be met by relays that were never measured.
+func boundsCost(e report.Expectation) bool {
+	return e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "rss_mb", "late_nacks"}, e.Field)
 }

@@ -89,7 +89,7 @@ func (p *Promises) each() []namedPromise {
 	}
 }
 
-// Calls is what the people in some rooms saw. docs/scenarios.md defines each field.
+// Calls is what the people in some rooms saw. docs/report.md defines each field.
 type Calls struct {
 	LateFrames      float64 `json:"late_frames"`
 	LateFrames250   float64 `json:"late_frames_250"`

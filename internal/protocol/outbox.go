@@ -1,4 +1,4 @@
-package signal
+package protocol
 
 import (
 	"context"
@@ -7,33 +7,33 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
-
-	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
-const (
-	// maxQueued is several times a takeover's repeated notices. The queue grows
-	// only once the kernel's buffer is full, so a client beyond it has stopped reading.
-	maxQueued   = 512
-	writeWithin = 20 * time.Second
-)
+// writeWithin is longer than any outage that a session survives.
+const writeWithin = 20 * time.Second
 
-// outbox sends messages in order, and never makes its caller wait. It has a
+// Outbox sends messages in order, and never makes its caller wait. It has a
 // goroutine only while it has messages, since most sessions are idle.
-type outbox struct {
-	conn *websocket.Conn
+type Outbox struct {
+	limit int
+	conn  *websocket.Conn
 
 	mu       sync.Mutex
-	queue    []protocol.Message
+	queue    []Message
 	writing  bool
 	finished bool
 	closeDue bool
 }
 
-func (o *outbox) send(m protocol.Message) {
+// NewOutbox returns an Outbox that breaks the connection off if more than limit
+// messages wait. They wait only once the kernel's buffer is full.
+func NewOutbox(conn *websocket.Conn, limit int) *Outbox { return &Outbox{conn: conn, limit: limit} }
+
+// Send queues a message, unless the Outbox is closed.
+func (o *Outbox) Send(m Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.queue) >= maxQueued && !o.finished {
+	if len(o.queue) >= o.limit && !o.finished {
 		o.finished, o.queue = true, nil
 		go o.conn.CloseNow() //nolint:errcheck // the reader sees it, and ends the session
 	}
@@ -47,20 +47,15 @@ func (o *outbox) send(m protocol.Message) {
 	}
 }
 
-// finish sends the reason, if there is one, and closes the WebSocket after the delay.
-func (o *outbox) finish(reason *protocol.Error, delay time.Duration) {
-	if reason != nil {
-		o.send(protocol.Message{Type: protocol.TypeError, Error: reason})
-	} else {
-		delay = 0
-	}
+// Close takes no more messages, and ends the WebSocket once they have left and the delay has passed.
+func (o *Outbox) Close(delay time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.finished = true
 	time.AfterFunc(delay, o.closeWhenWritten)
 }
 
-func (o *outbox) closeWhenWritten() {
+func (o *Outbox) closeWhenWritten() {
 	o.mu.Lock()
 	writing := o.writing
 	o.closeDue = true
@@ -70,7 +65,7 @@ func (o *outbox) closeWhenWritten() {
 	}
 }
 
-func (o *outbox) write() {
+func (o *Outbox) write() {
 	for {
 		o.mu.Lock()
 		batch, closeDue := o.queue, o.closeDue

@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"context"
+	"time"
+)
+
+// wait reports whether the channel yielded before ctx ended.
+func wait[T any](ctx context.Context, channel <-chan T) bool {
+	select {
+	case <-channel:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// every runs do at once, and then at each interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ok := true; ok; ok = wait(ctx, ticker.C) {
+		do(ctx)
+	}
+}
+
+// until polls, at first as fast as a peer can answer, and reports whether done came true.
+func until(ctx context.Context, done func() bool) bool {
+	for pause := time.Millisecond; !done(); pause = min(2*pause, pingEvery/4) {
+		if !wait(ctx, time.After(pause)) {
+			return false
+		}
+	}
+	return true
+}
