@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // Client calls one node's API. Each method makes one try; see Retry.
@@ -44,10 +46,8 @@ func Retry(ctx context.Context, call func() error) error {
 		if code := CodeOf(err); !noAnswer && code != CodePending && code != CodeUnavailable && code != CodeBusy {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryPause) {
 			return err
-		case <-time.After(retryPause):
 		}
 	}
 }

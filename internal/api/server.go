@@ -38,8 +38,7 @@ type Config struct {
 
 type server struct {
 	Config
-	keyHashes [][sha256.Size]byte
-	calls     chan struct{}
+	calls chan struct{}
 }
 
 // handler returns the body of a success, which is nil for 204.
@@ -74,9 +73,6 @@ func (s *server) routes() map[string]handler {
 func NewHandler(c Config) http.Handler {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	s := &server{Config: c, calls: make(chan struct{}, maxCalls)}
-	for _, key := range c.APIKeys {
-		s.keyHashes = append(s.keyHashes, sha256.Sum256([]byte(key)))
-	}
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for route, handle := range s.routes() {
@@ -130,9 +126,10 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 
 // admit runs the handler if the caller, the node's load and the path allow it.
 func (s *server) admit(r *http.Request, handle handler) (any, error) {
-	if !s.authorized(r) {
-		return nil, &Error{Code: CodeUnauthorized, Message: "send the API key as `Authorization: Bearer KEY`"}
+	if err := Authorize(r, s.APIKeys); err != nil {
+		return nil, err
 	}
+	socketOf(r).dropWhenCut()
 	select {
 	case s.calls <- struct{}{}:
 		defer func() { <-s.calls }()
@@ -148,13 +145,19 @@ func (s *server) admit(r *http.Request, handle handler) (any, error) {
 	return s.byDeadline(r, handle)
 }
 
-func (s *server) authorized(r *http.Request) bool {
-	scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	hash, matches := sha256.Sum256([]byte(strings.TrimSpace(key))), 0
-	for _, known := range s.keyHashes {
-		matches |= subtle.ConstantTimeCompare(hash[:], known[:])
+// Authorize returns an *Error unless the request bears one of the keys.
+func Authorize(r *http.Request, keys []string) error {
+	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return &Error{Code: CodeUnauthorized, Message: "send the API key as `Authorization: Bearer KEY`"}
 	}
-	return matches == 1 && strings.EqualFold(scheme, "Bearer")
+	hash := sha256.Sum256([]byte(strings.TrimSpace(given))) // so that the time taken does not show a key's length
+	for _, key := range keys {
+		if known := sha256.Sum256([]byte(key)); subtle.ConstantTimeCompare(hash[:], known[:]) == 1 {
+			return nil
+		}
+	}
+	return &Error{Code: CodeUnauthorized, Message: "the API key is wrong"}
 }
 
 func respond(w http.ResponseWriter, status int, body any) {

@@ -70,7 +70,7 @@ type Relay struct {
 	URL      string `json:"url"`
 	Alive    bool   `json:"alive"`
 	Draining bool   `json:"draining"`
-	// StoreLeader is filled in by the Server.
+	// StoreLeader is filled in by the handler.
 	StoreLeader  bool `json:"store_leader"`
 	Rooms        int  `json:"rooms"`
 	StandbyRooms int  `json:"standby_rooms"`

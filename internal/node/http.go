@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -60,7 +58,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	metricsMux.Handle("GET /metrics", n.metrics.Handler(sources))
 
-	listener := netutil.LimitListener(sockets.http, n.MaxConnections+spareConnections)
+	listener := netutil.LimitListener(api.Listener(sockets.http), n.MaxConnections+spareConnections)
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
@@ -109,11 +107,10 @@ func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
 
 func (n *node) forAPIKey(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		given := []byte(r.Header.Get("Authorization"))
-		if slices.ContainsFunc(n.keys.APIKeys, func(key string) bool { return subtle.ConstantTimeCompare(given, []byte("Bearer "+key)) == 1 }) {
-			next(w, r)
-		} else {
-			http.Error(w, "this needs the API key", http.StatusUnauthorized)
+		if err := api.Authorize(r, n.keys.APIKeys); err != nil {
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+			return
 		}
+		next(w, r)
 	}
 }

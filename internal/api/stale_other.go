@@ -1,0 +1,11 @@
+//go:build !linux
+
+package api
+
+import (
+	"net"
+	"time"
+)
+
+// sinceLastData is known only on Linux.
+func sinceLastData(*net.TCPConn) time.Duration { return 0 }
