@@ -10,7 +10,10 @@ import (
 	pion "github.com/pion/turn/v5"
 )
 
-var errOnlyUDP = errors.New("only UDP is forwarded")
+var (
+	errOnlyUDP = errors.New("only UDP is forwarded")
+	errFamily  = errors.New("no media port has that address family")
+)
 
 // mediaPorts makes the relay sockets, and holds them to the node's media ports.
 // TURN's own permissions name only a host, so the port is checked on each packet.
@@ -27,13 +30,19 @@ func (m *mediaPorts) permits(_ net.Addr, peer net.IP) bool {
 
 func (m *mediaPorts) Validate() error { return nil }
 
+// first finds a media port that is advertised in one address family.
+func (m *mediaPorts) first(ipv4 bool) int {
+	return slices.IndexFunc(m.ports, func(port MediaPort) bool { return port.Advertised.Addr().Unmap().Is4() == ipv4 })
+}
+
 func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	first := slices.IndexFunc(m.ports, func(port MediaPort) bool {
-		return port.Advertised.Addr().Unmap().Is4() == (config.Network == "udp4")
-	})
-	// A client reaches the node in one address family, and the media ports may be in the other.
-	port := m.ports[max(first, 0)]
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(port.Local.Addr(), 0)))
+	i := m.first(config.Network == "udp4")
+	if i < 0 {
+		return nil, nil, errFamily
+	}
+	port := m.ports[i]
+	local := netip.AddrPortFrom(port.Local.Addr(), uint16(config.RequestedPort))
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local))
 	if err != nil {
 		return nil, nil, err
 	}

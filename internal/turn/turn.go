@@ -30,8 +30,8 @@ const (
 	realm = "brightrelay"
 	// credentialLife covers a slow join. Every new session gets new credentials.
 	credentialLife = 2 * time.Minute
-	// maxConnections is twice the people that a full relay and its standbys have.
-	maxConnections = 8000
+	// maxConnections allows TCP and TLS to a full relay's 4,500 people, and as many on standby.
+	maxConnections = 18_000
 	// maxAllocationsPerUser allows TCP and TLS on a few interfaces, across a reconnect.
 	maxAllocationsPerUser = 16
 	// allocateWithin is how long a connection may stay without an allocation.
@@ -121,6 +121,9 @@ func Start(config Config) (*Server, error) {
 		LoggerFactory:   silent,
 		AuthHandler:     s.authenticate,
 		QuotaHandler:    s.withinQuota,
+		// Browsers name no family, and pion would go by how they came. A client that
+		// came over IPv6 could then not reach media ports that have only IPv4.
+		StrictAddressFamily: s.ports.first(true) >= 0,
 		EventHandler: pion.EventHandler{
 			OnAllocationCreated: func(from, to net.Addr, _, user, _ string, _ net.Addr, _ int) {
 				s.conns.keep(from, to)

@@ -50,13 +50,15 @@ type fixture struct {
 	roots             *x509.CertPool
 }
 
-func start(t *testing.T) *fixture {
+func start(t *testing.T) *fixture { return startOn(t, listenTCP(t)) }
+
+func startOn(t *testing.T, tcp net.Listener) *fixture {
 	https := httptest.NewTLSServer(nil) // for its certificate
 	https.Close()
 	f := &fixture{media: listenUDP(t), advertised: listenUDP(t), roots: x509.NewCertPool()}
 	f.roots.AddCert(https.Certificate())
 	f.config = Config{
-		TCP: listenTCP(t), TLS: listenTCP(t),
+		TCP: tcp, TLS: listenTCP(t),
 		TLSConfig: &tls.Config{Certificates: https.TLS.Certificates},
 		Media:     []MediaPort{{Advertised: addrPort(f.advertised.LocalAddr()), Local: addrPort(f.media.LocalAddr())}},
 	}
@@ -70,15 +72,17 @@ func (f *fixture) client(t *testing.T, credentials Credentials, secure bool) *pi
 	if secure {
 		conn = must(tls.Dial("tcp4", f.config.TLSAddress, &tls.Config{RootCAs: f.roots}))
 	} else {
-		conn = must(net.Dial("tcp4", f.config.TCPAddress))
+		conn = must(net.Dial("tcp", f.config.TCPAddress))
 	}
 	client := must(pion.NewClient(&pion.ClientConfig{
 		TURNServerAddr: closeAtEnd(t, conn).RemoteAddr().String(),
 		Conn:           pion.NewSTUNConn(conn),
 		Username:       credentials.Username,
 		Password:       credentials.Credential,
-		RTO:            time.Second,
-		LoggerFactory:  &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled},
+		// This one is not named in the request, as a browser names none.
+		RequestedAddressFamily: pion.RequestedAddressFamilyIPv4,
+		RTO:                    time.Second,
+		LoggerFactory:          &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled},
 	}))
 	t.Cleanup(client.Close)
 	if err := client.Listen(); err != nil {
@@ -109,6 +113,32 @@ func TestForwardsBothWaysOverTCPAndTLS(t *testing.T) {
 				t.Errorf("the answer came from %v, not the advertised address", from)
 			}
 		})
+	}
+}
+
+func TestClientThatComesOverIPv6ReachesIPv4Media(t *testing.T) {
+	listener, err := net.Listen("tcp6", "[::1]:0")
+	if err != nil {
+		t.Skip("no IPv6:", err)
+	}
+	f := startOn(t, listener)
+	relay := must(f.client(t, f.Credentials("ada"), false).Allocate())
+	if _, err := relay.WriteTo([]byte("to the relay"), f.advertised.LocalAddr()); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, f.media, "to the relay")
+}
+
+func TestAllocationHasTheFamilyAndPortAskedForOrFails(t *testing.T) {
+	ports := start(t).ports
+	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{Network: "udp6"}); err == nil {
+		t.Errorf("asked for IPv6, and got %v", addr)
+		_ = conn.Close()
+	}
+	taken := int(addrPort(listenUDP(t).LocalAddr()).Port())
+	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{Network: "udp4", RequestedPort: taken}); err == nil {
+		t.Errorf("asked for port %d, and got %v", taken, addr)
+		_ = conn.Close()
 	}
 }
 
