@@ -32,14 +32,6 @@ type Encoder interface {
 	SetTarget(bps int)
 }
 
-// Quirks are ways to behave worse than a browser, for testing a relay.
-type Quirks struct {
-	NACKDelay      time.Duration // NACKs leave this late
-	NACKEverything int           // each packet is NACKed this many times, received or not
-	NoFeedback     bool          // no arrival is reported
-	KeyframeEvery  time.Duration // keyframes are asked for this often, needed or not
-}
-
 // Config describes an Endpoint.
 type Config struct {
 	Tracks  wire.Tracks

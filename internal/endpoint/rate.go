@@ -56,9 +56,10 @@ func (r *rateControl) update(now time.Duration) {
 	r.target = int(min(limit*videoShare, r.full))
 }
 
-// reportInterval is how often a video sender reports: once for each 360 kbit.
+// reportInterval is how often a video sender reports.
 func (r *rateControl) reportInterval() time.Duration {
-	return min(reportInterval, time.Duration(360_000/r.allowed*float64(time.Second)))
+	const bitsPerReport = 360_000
+	return min(reportInterval, time.Duration(bitsPerReport/r.allowed*float64(time.Second)))
 }
 
 func (e *Endpoint) adapt(now time.Duration) {

@@ -59,7 +59,7 @@ func (r *reception) report(now time.Duration, ssrc uint32, highest int64) wire.R
 }
 
 func (e *Endpoint) sendReceiverReport(now time.Duration) {
-	var space [31]wire.Reception
+	var space [wire.MaxReceptions]wire.Reception
 	blocks := space[:0]
 	for _, s := range e.streams {
 		if s.highest != 0 && len(blocks) < len(space) {

@@ -45,12 +45,6 @@ type missing struct {
 	tries          int
 }
 
-type delayedNACK struct {
-	due  time.Duration
-	ssrc uint32
-	seqs []uint16
-}
-
 func (r *requests) find(n int64) (int, bool) {
 	return slices.BinarySearchFunc(r.missing, n, func(m missing, n int64) int { return cmp.Compare(m.n, n) })
 }
@@ -162,51 +156,9 @@ func (e *Endpoint) checkStall(now time.Duration, s *incoming) {
 	}
 }
 
-// pester makes the needless requests of the Quirks.
-func (e *Endpoint) pester(now time.Duration, s *incoming) {
-	quirks, r := &e.config.Quirks, &s.requests
-	if quirks.KeyframeEvery > 0 && s.video && now >= r.spamDue {
-		r.spamDue = following(r.spamDue, now, quirks.KeyframeEvery)
-		e.requestKeyframe(s)
-	}
-	if quirks.NACKEverything == 0 {
-		return
-	}
-	for len(r.recent) < quirks.NACKEverything {
-		r.recent = append(r.recent, s.reception.first-1)
-	}
-	e.seqs = e.seqs[:0]
-	for n := max(r.recent[0], r.newest-mostMissing) + 1; n <= r.newest; n++ {
-		e.seqs = append(e.seqs, uint16(n))
-	}
-	r.recent = append(slices.Delete(r.recent, 0, 1), r.newest)
-	e.request(now, s.ssrc, e.seqs)
-}
-
 func (e *Endpoint) requestKeyframe(s *incoming) {
 	e.stats.PLIsSent++
 	e.config.Output.SendRTCP(wire.AppendPLI(e.scratch[:0], e.ssrc(), s.ssrc))
-}
-
-func (e *Endpoint) request(now time.Duration, ssrc uint32, seqs []uint16) {
-	if delay := e.config.Quirks.NACKDelay; delay > 0 && len(seqs) > 0 {
-		e.delayed = append(e.delayed, delayedNACK{now + delay, ssrc, slices.Clone(seqs)})
-		e.timersDue = min(e.timersDue, now+delay)
-		return
-	}
-	e.sendNACK(ssrc, seqs)
-}
-
-// sendDelayedNACKs returns when the next one is due.
-func (e *Endpoint) sendDelayedNACKs(now time.Duration) time.Duration {
-	for ; len(e.delayed) > 0; e.delayed = e.delayed[1:] {
-		nack := e.delayed[0]
-		if nack.due > now {
-			return nack.due
-		}
-		e.sendNACK(nack.ssrc, nack.seqs)
-	}
-	return never
 }
 
 func (e *Endpoint) sendNACK(ssrc uint32, seqs []uint16) {

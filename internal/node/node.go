@@ -202,5 +202,5 @@ func (n *node) iceServers(user string) []protocol.ICEServer {
 	if n.turn == nil {
 		return nil
 	}
-	return []protocol.ICEServer{protocol.ICEServer(n.turn.Credentials(user))}
+	return []protocol.ICEServer{n.turn.Credentials(user)}
 }

@@ -75,7 +75,7 @@ func StartHandshake(config HandshakeConfig) *Handshake {
 // Receive takes a copy of a DTLS datagram without waiting, or returns false.
 func (h *Handshake) Receive(datagram []byte) bool {
 	if len(h.inbound) == cap(h.inbound) {
-		return false
+		return false // before a flood costs a copy
 	}
 	select {
 	case h.inbound <- bytes.Clone(datagram):

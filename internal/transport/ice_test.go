@@ -128,6 +128,28 @@ func TestConsentExpires(t *testing.T) {
 	}
 }
 
+// FuzzSignedCheck gets past the fingerprint and the signature, which stop FuzzResponder.
+func FuzzSignedCheck(f *testing.F) {
+	relay := NewCredentials()
+	f.Add(uint16(stun.AttrUseCandidate), uint16(0x7777), []byte{})
+	f.Add(uint16(stun.AttrMessageIntegrity), uint16(stun.AttrUsername), []byte("a:b"))
+	f.Fuzz(func(t *testing.T, first, second uint16, value []byte) {
+		check, err := stun.Build(stun.BindingRequest, stun.NewUsername(relay.Ufrag+":x"),
+			stun.RawAttribute{Type: stun.AttrType(first), Value: value}, stun.RawAttribute{Type: stun.AttrType(second), Value: value},
+			stun.NewShortTermIntegrity(relay.Password), stun.Fingerprint)
+		var responder Responder
+		if err != nil {
+			return
+		} else if _, ok := responder.Parse(check.Raw); !ok {
+			return
+		}
+		reply, verdict := responder.Reply(relay, addr(1))
+		if IsReply(reply, relay) != (verdict == Accepted || verdict == Nominated) || len(reply) > 2*len(check.Raw) {
+			t.Errorf("verdict %d came with the reply %x", verdict, reply)
+		}
+	})
+}
+
 func FuzzResponder(f *testing.F) {
 	relay := Credentials{Ufrag: "relay", Password: "a password of 22 bytes"}
 	f.Add(NewCheck(NewCredentials(), relay))

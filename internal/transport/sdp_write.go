@@ -52,7 +52,8 @@ const (
 	// startKbps spares a publisher the slow climb from Chromium's 300 kbit/s,
 	// which it would otherwise repeat after each failover.
 	startKbps = 1500
-	// rtxTimeMs tells a receiver how long a resend is worth asking for.
+	// rtxTimeMs tells a receiver how long a resend is worth waiting for. A higher age
+	// limit does not change that: later resends come too late for their frame.
 	rtxTimeMs = 400
 )
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
@@ -9,6 +10,15 @@ import (
 
 	"github.com/pion/stun/v4"
 )
+
+// Credentials are one side's ICE username fragment and password.
+type Credentials struct{ Ufrag, Password string }
+
+// NewCredentials returns random Credentials.
+func NewCredentials() Credentials {
+	const ufragLength = 12 // 60 bits, so that no two of a relay's sessions share one
+	return Credentials{Ufrag: rand.Text()[:ufragLength], Password: rand.Text()}
+}
 
 // CheckID is a connectivity check's transaction id.
 type CheckID = [stun.TransactionIDSize]byte

@@ -24,6 +24,8 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/stun/v4"
 	pion "github.com/pion/turn/v5"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 const (
@@ -56,13 +58,6 @@ type Config struct {
 	TLSConfig              *tls.Config
 	// Media is all that clients may reach.
 	Media []MediaPort
-}
-
-// Credentials is an RTCIceServer.
-type Credentials struct {
-	URLs       []string `json:"urls"`
-	Username   string   `json:"username"`
-	Credential string   `json:"credential"`
 }
 
 // Stats counts what a Server holds and what it has refused.
@@ -143,14 +138,14 @@ func Start(config Config) (*Server, error) {
 
 // Credentials lets one member open allocations for the next two minutes. The
 // user is any string that is the same for all of a member's sessions.
-func (s *Server) Credentials(user string) Credentials {
+func (s *Server) Credentials(user string) protocol.ICEServer {
 	return s.credentialsUntil(user, time.Now().Add(credentialLife))
 }
 
-func (s *Server) credentialsUntil(user string, expiry time.Time) Credentials {
+func (s *Server) credentialsUntil(user string, expiry time.Time) protocol.ICEServer {
 	// Plain TURN sends the user name in the clear, so it is a pseudonym.
 	username := fmt.Sprintf("%d:%s", expiry.Unix(), s.sign("user "+user))
-	return Credentials{URLs: s.urls, Username: username, Credential: s.sign(username)}
+	return protocol.ICEServer{URLs: s.urls, Username: username, Credential: s.sign(username)}
 }
 
 func (s *Server) sign(text string) string {

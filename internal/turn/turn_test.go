@@ -15,6 +15,8 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/stun/v4"
 	pion "github.com/pion/turn/v5"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 const patience = 20 * time.Second
@@ -67,7 +69,7 @@ func startOn(t *testing.T, tcp net.Listener) *fixture {
 	return f
 }
 
-func (f *fixture) client(t *testing.T, credentials Credentials, secure bool) *pion.Client {
+func (f *fixture) client(t *testing.T, credentials protocol.ICEServer, secure bool) *pion.Client {
 	var conn net.Conn
 	if secure {
 		conn = must(tls.Dial("tcp4", f.config.TLSAddress, &tls.Config{RootCAs: f.roots}))
@@ -176,7 +178,7 @@ func TestRefusesTCPAllocations(t *testing.T) {
 
 func TestRefusesWrongCredentials(t *testing.T) {
 	f := start(t)
-	for name, credentials := range map[string]Credentials{
+	for name, credentials := range map[string]protocol.ICEServer{
 		"expired":        f.credentialsUntil("ada", time.Now().Add(-time.Minute)),
 		"another node's": start(t).Credentials("ada"),
 		"malformed":      {Username: "ada", Credential: "ada"},

@@ -85,6 +85,13 @@ func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) {
 	return packet[removed:], h
 }
 
+// AppendAudioLevel adds a level in -dBov (RFC 6464) to a header with no two-byte extensions.
+func AppendAudioLevel(header []byte, level uint8) []byte {
+	const silence = 127
+	header, _ = growBlock(header)
+	return append(header, ExtensionAudioLevel<<4, min(level, silence), 0, 0)
+}
+
 // AppendAbsSendTime adds the send time to a header with no two-byte extensions.
 func AppendAbsSendTime(header []byte, now time.Duration) []byte {
 	t := AbsSendTime(now)

@@ -6,6 +6,9 @@ import (
 )
 
 const (
+	// MaxReceptions is the most blocks that one report holds.
+	MaxReceptions = countBits
+
 	senderInfoSize = 20
 	receptionSize  = 24
 	maxTotalLost   = 1<<23 - 1 // the field is signed
@@ -88,7 +91,7 @@ func (p RTCP) Receptions(yield func(Reception) bool) {
 	if p.Kind == KindSenderReport {
 		b = b[senderInfoSize:]
 	}
-	for range p.bytes[0] & 0x1f {
+	for range p.bytes[0] & countBits {
 		if !yield(Reception{
 			SSRC: binary.BigEndian.Uint32(b), FractionLost: b[4], TotalLost: uint24(b[5:]),
 			HighestSeq: binary.BigEndian.Uint32(b[8:]), Jitter: binary.BigEndian.Uint32(b[12:]),
@@ -100,7 +103,7 @@ func (p RTCP) Receptions(yield func(Reception) bool) {
 	}
 }
 
-// AppendReceiverReport appends a receiver report of at most 31 blocks.
+// AppendReceiverReport appends a receiver report of at most MaxReceptions blocks.
 func AppendReceiverReport(dst []byte, sender uint32, blocks []Reception) []byte {
 	start := len(dst)
 	dst = beginRTCP(dst, typeReceiverReport, byte(len(blocks)), sender)

@@ -42,7 +42,7 @@ func AppendNACK(dst []byte, sender, media uint32, seqs []uint16) []byte {
 // KeyframeSSRCs yields the streams that a keyframe request is about: a PLI's one,
 // or that of each entry in a FIR (RFC 5104).
 func (p RTCP) KeyframeSSRCs(yield func(ssrc uint32) bool) {
-	if p.bytes[0]&0x1f == formatPLI {
+	if p.bytes[0]&countBits == formatPLI {
 		yield(p.MediaSSRC())
 		return
 	}

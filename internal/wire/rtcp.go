@@ -31,6 +31,8 @@ const (
 	formatFIR               = 4
 	formatApplication       = 15
 
+	countBits = 0x1f // of the first byte: a count of blocks, or a feedback packet's format
+
 	// Every packet starts with a header and its sender; feedback adds the media SSRC.
 	rtcpHeaderSize     = 8
 	feedbackHeaderSize = 12
@@ -66,7 +68,7 @@ func NextRTCP(compound []byte) (p RTCP, rest []byte, ok bool) {
 
 // classify returns a packet's kind, and the least size that such a packet has.
 func classify(b []byte) (RTCPKind, int) {
-	switch packetType, format := b[1], int(b[0]&0x1f); {
+	switch packetType, format := b[1], int(b[0]&countBits); {
 	case packetType == typeSenderReport:
 		return KindSenderReport, rtcpHeaderSize + senderInfoSize + format*receptionSize
 	case packetType == typeReceiverReport:

@@ -105,31 +105,3 @@ func UnwrapRTX(packet []byte, h RTP, ssrc uint32) ([]byte, RTP, bool) {
 func Extend(reference int64, seq uint16) int64 {
 	return reference + int64(int16(seq-uint16(reference)))
 }
-
-// StartsKeyframe reports whether a VP8 payload (RFC 7741) is the first packet of a keyframe.
-func StartsKeyframe(payload []byte) bool {
-	const extended, startOfPartition, partitionIndex = 0x80, 0x10, 0x07
-	if len(payload) < 2 || payload[0]&(startOfPartition|partitionIndex) != startOfPartition {
-		return false
-	}
-	at := 1
-	if payload[0]&extended != 0 {
-		const pictureID, longPictureID, tl0Index, layerOrKeyIndex = 0x80, 0x80, 0x40, 0x30
-		present := payload[1]
-		at++
-		if present&pictureID != 0 {
-			if at < len(payload) && payload[at]&longPictureID != 0 {
-				at++
-			}
-			at++
-		}
-		if present&tl0Index != 0 {
-			at++
-		}
-		if present&layerOrKeyIndex != 0 {
-			at++
-		}
-	}
-	const deltaFrame = 0x01
-	return at < len(payload) && payload[at]&deltaFrame == 0
-}
