@@ -64,7 +64,7 @@ dist/brightrelay-$(VERSION)-%.tar.gz: always
 	rm -rf $(@:.tar.gz=) && mkdir -p $(@:.tar.gz=)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
 		go build -buildvcs=auto -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/brightrelay ./cmd/brightrelay
-	cp -R README.md docs deploy $(@:.tar.gz=)
+	cp -R README.md CHANGELOG.md docs deploy $(@:.tar.gz=)
 	tar -C dist -czf $@ $(notdir $(@:.tar.gz=))
 	rm -rf $(@:.tar.gz=)
 
