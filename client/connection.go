@@ -25,7 +25,7 @@ const maxHeld = 1500
 var identity = sync.OnceValues(transport.NewIdentity)
 
 // handshakeWorkers leaves processors for the media while many clients join at once.
-var handshakeWorkers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+var handshakeWorkers = transport.NewWorkers(runtime.GOMAXPROCS(0) / 2)
 
 type datagramBuffer = [udp.MaxDatagram]byte
 

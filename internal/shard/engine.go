@@ -25,7 +25,7 @@ const socketBuffer = 4 << 20
 type Engine struct {
 	shards    []*shard
 	identity  *transport.Identity
-	workers   chan struct{} // see transport.HandshakeConfig
+	workers   *transport.Workers
 	placement sync.Mutex
 }
 
@@ -50,7 +50,7 @@ func newEngine(config Config) (*Engine, error) {
 		return nil, err
 	}
 	// Handshakes may use a quarter of the cores, so a rush of joins leaves the rest to media.
-	e := &Engine{identity: identity, workers: make(chan struct{}, max(1, cores/4))}
+	e := &Engine{identity: identity, workers: transport.NewWorkers(cores / 4)}
 	for i := range config.Shards {
 		s, err := newShard(e, nthPort(config.Listen, i))
 		if err != nil {

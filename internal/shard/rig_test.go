@@ -145,6 +145,7 @@ func (c *client) check() []byte {
 // attempt runs ICE and DTLS, and returns the relay's verdict.
 func (c *client) attempt() Event {
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
+		Workers:  transport.NewWorkers(1),
 		Identity: c.identity, Peer: c.offer.Fingerprint,
 		Send: func(datagram []byte) { c.flights <- datagram },
 		Done: func(keys transport.Keys, _ error) { c.keys <- keys },

@@ -13,6 +13,9 @@ var (
 	tuned bool
 )
 
+// Cores is how many processors the process may use.
+func Cores() int { return cores }
+
 // TuneRuntime sets Go's runtime up for a process whose main work is one Engine
 // with that Config.Shards. Call it before Start.
 func TuneRuntime(shards int) {

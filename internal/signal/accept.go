@@ -13,13 +13,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/token"
 )
 
-const (
-	// maxAdmitting bounds the joins that wait for the store. In health each waits
-	// a few milliseconds, so this is reached only while the store is down.
-	maxAdmitting = 2000
-	// admitWithin spans an election in the store.
-	admitWithin = 2500 * time.Millisecond
-)
+// admitWithin spans an election in the store.
+const admitWithin = 2500 * time.Millisecond
 
 // Directory knows where rooms are.
 type Directory interface {
@@ -64,20 +59,26 @@ func (h *Hub) Handler(directory Directory) http.Handler {
 }
 
 // admit starts the session, or says why not.
-func (h *Hub) admit(s *session, signed string) *protocol.Error {
+func (h *Hub) admit(s *session, signed string) (refusal *protocol.Error) {
 	claims, err := h.config.Tokens.Verify(signed, h.config.Clock.Now())
 	if err != nil {
 		return protocol.NewError(protocol.CodeBadToken, err.Error())
 	}
-	defer h.admitting.Add(-1)
-	if h.admitting.Add(1) > maxAdmitting {
+	endTurn, ok := h.turns.take()
+	if !ok {
 		return protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting")
 	}
+	s.endTurn = endTurn
+	defer func() {
+		if refusal != nil {
+			endTurn()
+		}
+	}()
 	s.claims, s.client = claims, room.ClientKey(claims.Member, s.client)
 
 	// The lesson exists before the store is read, so no later record can miss it.
 	l := h.open(claims.Room)
-	refusal := l.expect(s)
+	refusal = l.expect(s)
 	l.mu.Unlock()
 	if refusal != nil {
 		return refusal

@@ -35,9 +35,9 @@ type Config struct {
 // Hub holds this relay's lessons. It is safe for concurrent use.
 type Hub struct {
 	config Config
+	turns  turns
 
 	connections atomic.Int64 // open WebSockets
-	admitting   atomic.Int64 // of those, the ones that wait for the store
 	sessions    atomic.Int64
 
 	// mu is never held while a lesson's lock is taken.
@@ -54,7 +54,10 @@ func NewHub(config Config) *Hub {
 	for _, code := range protocol.Codes {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
-	return &Hub{config: config, lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters}
+	return &Hub{
+		config: config, turns: make(turns, turnsPerCore*shard.Cores()),
+		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
+	}
 }
 
 // Apply makes a room's sessions and media follow its record, unless a later one

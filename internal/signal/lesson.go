@@ -261,6 +261,7 @@ func (l *lesson) endAll(reason *protocol.Error) {
 
 func (l *lesson) close(s *session, reason *protocol.Error) {
 	s.ended = true
+	s.endTurn()
 	s.media.Close()
 	s.hangUp(reason, lastWordsWithin)
 	l.lastBusy = time.Now()

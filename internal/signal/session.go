@@ -37,6 +37,7 @@ type session struct {
 	age       time.Duration
 	began     time.Time // when the client's stay did
 	lesson    *lesson
+	endTurn   func()
 	// streak is for Hub.Silent alone: how many polls in a row found a fresh packet.
 	streak int
 
@@ -153,6 +154,7 @@ func (s *session) onEvent(event shard.Event) {
 	switch event.Kind {
 	case shard.Connected:
 		s.connected = true
+		s.endTurn()
 	case shard.Failed:
 		l.end(s, protocol.NewError(protocol.CodeReconnect, event.Err.Error()))
 	case shard.VideoPaused:

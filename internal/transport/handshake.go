@@ -42,9 +42,8 @@ type HandshakeConfig struct {
 	Peer     Fingerprint
 	// Relay is set on the relay, which is the DTLS client: it then owns the
 	// retransmission timer that matters.
-	Relay bool
-	// Workers, if not nil, has as much capacity as handshakes may compute at once.
-	Workers chan struct{}
+	Relay   bool
+	Workers *Workers
 	// Send and Done are called on the handshake's own goroutine. Send may keep
 	// the datagram. Done is called once, also after Close.
 	Send func(datagram []byte)
@@ -142,17 +141,19 @@ func (r *handshakeRun) drive(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = r.conn.Close() }() // its close_notify is never sent
+	// A step's failure also arrives as an event, after the alert to send.
+	if err := r.Workers.begin(ctx, func() { _ = r.conn.Start(ctx) }); err != nil {
+		return err
+	}
 	r.deadline = time.NewTimer(HandshakeTimeout)
 	defer r.deadline.Stop()
-
-	r.compute(func() error { return r.conn.Start(ctx) })
 	for {
 		if err := r.handleEvents(); err != nil {
 			return err
 		}
 		select {
 		case datagram := <-r.inbound:
-			r.compute(func() error { return r.conn.HandleDatagram(datagram, nil) })
+			r.Workers.do(func() { _ = r.conn.HandleDatagram(datagram, nil) })
 		case <-r.conn.EventReady():
 		case <-r.deadline.C:
 			return context.DeadlineExceeded
@@ -160,14 +161,6 @@ func (r *handshakeRun) drive(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 	}
-}
-
-func (r *handshakeRun) compute(step func() error) {
-	if r.Workers != nil {
-		r.Workers <- struct{}{}
-		defer func() { <-r.Workers }()
-	}
-	_ = step() // a failure also arrives as an event, after the alert to send
 }
 
 func (r *handshakeRun) handleEvents() error {

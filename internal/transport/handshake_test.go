@@ -32,7 +32,7 @@ func newSide(t testing.TB) *side {
 
 func (s *side) start(t testing.TB, relay bool, peer *side, expected Fingerprint, lose func() bool) {
 	h := StartHandshake(HandshakeConfig{
-		Identity: s.identity, Peer: expected, Relay: relay, Workers: make(chan struct{}, 1),
+		Identity: s.identity, Peer: expected, Relay: relay, Workers: NewWorkers(1),
 		Send: func(datagram []byte) {
 			s.sent.Add(1)
 			if h := peer.handshake.Load(); h != nil && !lose() {
@@ -124,6 +124,7 @@ func FuzzHandshake(f *testing.F) {
 		var toRelay atomic.Pointer[Handshake]
 		done := make(chan struct{})
 		server := StartHandshake(HandshakeConfig{
+			Workers:  NewWorkers(1),
 			Identity: client.identity, Peer: relay.identity.Fingerprint, Done: func(Keys, error) {},
 			Send: func(datagram []byte) {
 				damaged := bytes.Clone(datagram)
@@ -136,6 +137,7 @@ func FuzzHandshake(f *testing.F) {
 		})
 		defer server.Close()
 		h := StartHandshake(HandshakeConfig{
+			Workers:  NewWorkers(1),
 			Identity: relay.identity, Peer: client.identity.Fingerprint, Relay: true,
 			Send: func(datagram []byte) { server.Receive(datagram) },
 			Done: func(Keys, error) { close(done) },
