@@ -57,7 +57,7 @@ takes 300 ms to sync will cause them.
 **Wrong trails.** Three times a "resume" of 10 s, or of never, was the checker charging a fault with a
 later, ordinary freeze. The late-frame share gave it away: it was too low for such gaps.
 
-**Left as it is.** A client whose address changes is silent until its next ICE check, so it may complain and
-move its room once, to no purpose. In a 45-minute soak without faults, 9 of 597 lessons with a `mobile15` member
-were moved once by a complaint; the cause was not traced. A node whose heartbeat port is blocked but which reaches the store
+Moves that had no fault behind them are in [needless-moves.md](needless-moves.md).
+
+**Left as it is.** A node whose heartbeat port is blocked but which reaches the store
 thinks its peers dead, and takes rooms from them.
