@@ -64,13 +64,13 @@ type Stats struct {
 	RTT       time.Duration
 	TargetBps int
 
-	PacketsSent, PacketsResent  uint64
+	PacketsResent               uint64
 	NACKedTooOld, NACKedTooSoon uint64 // numbers that were asked for and not resent
 	QueueOverflows              uint64 // packets dropped because the pacer was far behind
 
-	PacketsReceived, Duplicates uint64
-	NACKsSent, PLIsSent         uint64 // NACKsSent counts numbers
-	Malformed, UnknownSSRC      uint64
+	Duplicates             uint64
+	NACKsSent, PLIsSent    uint64 // NACKsSent counts numbers
+	Malformed, UnknownSSRC uint64
 }
 
 // Endpoint publishes one person's tracks and receives those of others.

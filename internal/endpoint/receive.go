@@ -94,7 +94,6 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		e.stats.Duplicates++
 		return
 	}
-	e.stats.PacketsReceived++
 	for m := max(s.highest+1, n-window); m < n; m++ {
 		s.marks[m%window] = 0
 	}

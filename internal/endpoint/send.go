@@ -60,7 +60,6 @@ func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {
 	p.sentAt = now
 	o.packets++
 	o.octets += uint32(len(p.payload))
-	e.stats.PacketsSent++
 	e.sendPlain(o, n)
 	return len(p.payload)
 }
