@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -128,6 +129,38 @@ func TestWrapOfTheSubscribersClockShowsNoQueueAndHidesNone(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFirstPacketHasRolloverCountZeroThoughItsStartWasPutOffAcrossTheWrap(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	for _, seq := range []uint16{30000, 60000, 65400} {
+		p.seq = seq
+		p.publish(false)
+	}
+	out := &firstIndex{}
+	joiner := p.room.Join(p.now, PeerConfig{Output: out})
+	p.publish(true)
+	joiner.Subscribe(p.now, p.publisher)
+	joiner.down.subscriptionTo(videoSSRC).next(p.now) // as when the pacer holds it back
+	p.now += time.Second
+	for p.seq != 10 {
+		p.publish(false)
+	}
+	p.publish(true)
+	p.play(100 * ms)
+	if out.index != 10 {
+		t.Errorf("the first packet has the index %d", out.index)
+	}
+}
+
+// firstIndex is an Output that keeps the SRTP index of its first packet.
+type firstIndex struct {
+	recorder
+	index uint64
+}
+
+func (f *firstIndex) SendRTP(_, _ []byte, index uint64, _ time.Duration) {
+	f.index = cmp.Or(f.index, index)
 }
 
 func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {

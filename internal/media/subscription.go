@@ -128,12 +128,9 @@ func (sub *subscription) start(now time.Duration) bool {
 	case s.video || from <= sub.brokenAt || !sub.mayStartAt(now, from):
 		return false
 	}
-	if sub.lastSent == 0 {
-		if sub.nearWrap(from) && now-sub.waitingSince < maxWrapWait {
-			sub.brokenAt = from
-			return false
-		}
-		sub.indexBase = from &^ 0xffff
+	if sub.lastSent == 0 && sub.nearWrap(from) && now-sub.waitingSince < maxWrapWait {
+		sub.brokenAt = from
+		return false
 	}
 	sub.flowing = true
 	sub.skipTo(from)
@@ -162,6 +159,9 @@ func (sub *subscription) mayStartAt(now time.Duration, seq int64) bool {
 
 // skipTo makes seq the next packet to forward.
 func (sub *subscription) skipTo(seq int64) {
+	if sub.lastSent == 0 {
+		sub.indexBase = max(seq, sub.deliveries.end) &^ 0xffff
+	}
 	if seq-sub.deliveries.end > minWindow {
 		sub.deliveries.restart(seq)
 	}
