@@ -67,12 +67,4 @@ packets, and 1.45 s to resume at worst. That build had the 1 s stream timeout. 5
 past their limit, where 20 ms was allowed for the network. In an earlier run, first sends were as much as 148 ms on their
 way at such moments, so the network is the likely cause. Age is shown only on one machine, where none was late.
 
-## Where the product departs from the specifications on purpose
-
-- The offer says `setup:active`, where RFC 8842 wants `actpass`.
-- RTX and reduced-size RTCP are used whatever the answer says. Only the relay's own CNAME is in RTCP.
-- Receiver reports count loss after repair, and no jitter.
-- A bad STUN check gets no error reply, and DTLS sends no `close_notify`.
-- RTX keeps the original's padding, which RFC 4588 would remove, so that the bytes stay identical.
-
-The reading was from knowledge of the specifications, with pion's and etcd's source at hand, but not the RFCs' text.
+The reading against the specifications is in [specifications.md](specifications.md).
