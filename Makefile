@@ -16,11 +16,12 @@ test: test-go test-web
 
 # One package at a time: several run whole clusters in real time, and on two
 # cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
-# Go's cache of results cannot see the binary that those tests build.
+# Go's cache of results cannot see the binary that those tests build. Vet is part of lint,
+# and the race detector would sleep for a second after each package.
 test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
-	PATH="$(CURDIR)/bin:$$PATH" go test -p 1 -count=1 $(TESTFLAGS) ./...
-	set -e; for tool in $(TOOLS); do go -C $$tool test ./...; done
+	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) ./...
+	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
 
 # For the tests of an external store.
 bin/etcd: go.mod
