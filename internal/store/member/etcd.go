@@ -29,6 +29,9 @@ const (
 	// pace it takes most of their time; at this one, 300,000 rooms fit in a sweep interval.
 	compactionBatch = 500
 	compactionPause = 30 * time.Millisecond
+	// catchUpEntries are kept for a member that was away: 20 s of peak writes, in about 60 MB.
+	// One that has missed more is sent the whole database.
+	catchUpEntries = 40_000
 	// walFiles of 64 MB each are kept; recovery needs only those since the last snapshot.
 	walFiles = 2
 )
@@ -48,6 +51,10 @@ func peerURLs(members map[string]string) (types.URLsMap, error) {
 func etcdConfig(name string, members map[string]string, dir string, log *zap.Logger) (config.ServerConfig, error) {
 	urls, err := peerURLs(members)
 	defaults := embed.NewConfig()
+	catchUp := defaults.SnapshotCatchUpEntries
+	if len(members) > 1 {
+		catchUp = catchUpEntries
+	}
 	return config.ServerConfig{
 		Name:                       name,
 		DataDir:                    dataDir(dir),
@@ -62,13 +69,13 @@ func etcdConfig(name string, members map[string]string, dir string, log *zap.Log
 		QuotaBackendBytes:          quotaBytes,
 		CompactionBatchLimit:       compactionBatch,
 		CompactionSleepInterval:    compactionPause,
+		SnapshotCatchUpEntries:     catchUp,
 		MaxWALFiles:                walFiles,
 		MaxConcurrentStreams:       maxStreams,
 		BackendFreelistType:        bolt.FreelistMapType,
 		Logger:                     log,
 
 		SnapshotCount:               defaults.SnapshotCount,
-		SnapshotCatchUpEntries:      defaults.SnapshotCatchUpEntries,
 		MaxSnapFiles:                defaults.MaxSnapFiles,
 		MaxTxnOps:                   defaults.MaxTxnOps,
 		MaxRequestBytes:             defaults.MaxRequestBytes,

@@ -127,23 +127,6 @@ func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
 	return log, err
 }
 
-// call makes a request of another member, and returns the body of a success.
-func (m *Member) call(ctx context.Context, method, name, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+m.config.Members[name]+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := m.peers.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-		return nil, errors.Join(fmt.Errorf("%s: %q", name, reason), response.Body.Close())
-	}
-	return response.Body, nil
-}
-
 // progressWriter fails when the reader stalls. An open snapshot of the database
 // would keep etcd from reusing its pages.
 type progressWriter struct{ w http.ResponseWriter }

@@ -72,8 +72,9 @@ type Member struct {
 // running is a started etcd and its handlers.
 type running struct {
 	*etcdserver.EtcdServer
-	raft    http.Handler
-	clients *grpc.Server
+	raft     http.Handler
+	clients  *grpc.Server
+	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
 }
 
 // Start returns at once. The member answers its peers from now on, and clients
@@ -205,23 +206,8 @@ func (m *Member) startEtcd() error {
 		return err
 	}
 	server.Start()
-	m.etcd.Store(&running{server, etcdhttp.NewPeerHandler(m.zap, server), newClientServer(server)})
+	m.etcd.Store(&running{EtcdServer: server, raft: etcdhttp.NewPeerHandler(m.zap, server), clients: newClientServer(server)})
 	return nil
-}
-
-func (m *Member) routes() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+statusPath, m.serveStatus)
-	mux.HandleFunc("GET "+readPath, m.serveRead)
-	mux.HandleFunc("POST "+imagePath, m.serveImage)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if etcd := m.etcd.Load(); etcd != nil {
-			etcd.raft.ServeHTTP(w, r)
-		} else {
-			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
-		}
-	})
-	return mux
 }
 
 // Ready returns nil once the member has caught up, and until then what it waits for.

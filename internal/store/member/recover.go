@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -52,10 +54,8 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 			m.config.Log.Warn("store member is waiting", "reason", err, "unanswered", absences)
 			logged = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, surveyPause+rand.N(surveyPause)) {
 			return ctx.Err()
-		case <-time.After(surveyPause + rand.N(surveyPause)):
 		}
 	}
 }

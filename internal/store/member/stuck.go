@@ -2,14 +2,13 @@ package member
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -31,16 +30,11 @@ var errStuck = errors.New("it hears a leader but does not catch up, while the ot
 
 // awaitStuck returns true when the member should start again, or false when ctx ends.
 //
-// After a cut under load, a follower can fall ever further behind the messages that
-// the leader sends it, and the store then has one member fewer to spare.
+// It is the last resort for a member that raft does not catch up: until then the
+// store has one member fewer to spare.
 func (m *Member) awaitStuck(ctx context.Context, etcd *running) bool {
 	var stuckFor time.Duration
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(readPause):
-		}
+	for wait.Sleep(ctx, readPause) {
 		began := time.Now()
 		if etcd.read(ctx) == nil || !m.othersHaveQuorum(ctx) {
 			stuckFor = 0
@@ -56,14 +50,25 @@ func (m *Member) awaitStuck(ctx context.Context, etcd *running) bool {
 			return true
 		}
 	}
+	return false
 }
 
 // read succeeds only if the member has applied all that a quorum has committed.
 func (r *running) read(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	began := time.Now()
 	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(barrierKey)})
+	if err == nil {
+		r.caughtUp.Store(&began)
+	}
 	return err
+}
+
+// behind reports whether several of the member's own reads are overdue.
+func (r *running) behind() bool {
+	at := r.caughtUp.Load()
+	return at == nil || time.Since(*at) > readTimeout
 }
 
 // othersHaveQuorum needs a read from each of a quorum. One read would not do,
@@ -100,23 +105,5 @@ func (m *Member) serveRead(w http.ResponseWriter, r *http.Request) {
 	defer m.disk.RUnlock()
 	if etcd := m.etcd.Load(); etcd == nil || etcd.read(r.Context()) != nil {
 		http.Error(w, "this member is not in a quorum", http.StatusServiceUnavailable)
-	}
-}
-
-// connections holds those that are open on the member's port.
-type connections struct{ open sync.Map }
-
-func (c *connections) track(conn net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		c.open.Store(conn, nil)
-	case http.StateClosed, http.StateHijacked:
-		c.open.Delete(conn)
-	}
-}
-
-func (c *connections) closeAll() {
-	for conn := range c.open.Range {
-		_ = conn.(*tls.Conn).NetConn().Close() // TLS's own Close would wait for a peer that is cut off
 	}
 }

@@ -1,0 +1,71 @@
+package member
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// doorWait is how long a client's connection waits for the member to get ready.
+// Waiting spares it the back-off before another try.
+const doorWait = 2 * time.Second
+
+// door is a listener through which the port's HTTP server passes connections to
+// gRPC. Serving gRPC as an HTTP handler instead would take twice the CPU.
+type door struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+	close  func()
+}
+
+func newDoor(addr net.Addr) *door {
+	closed := make(chan struct{})
+	return &door{addr, make(chan net.Conn), closed, sync.OnceFunc(func() { close(closed) })}
+}
+
+// share returns a listener for the same connections, whose closing leaves the door open.
+func (d *door) share() net.Listener {
+	shared := newDoor(d.addr)
+	shared.conns = d.conns
+	return shared
+}
+
+// admit returns when gRPC is done with the connection, since the HTTP server then closes it.
+func (d *door) admit(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+	done := make(chan struct{})
+	select {
+	case d.conns <- lentConn{conn, sync.OnceFunc(func() { close(done) })}:
+		<-done
+	case <-d.closed:
+	case <-time.After(doorWait):
+	}
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.conns:
+		return conn, nil
+	case <-d.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (d *door) Close() error {
+	d.close()
+	return nil
+}
+
+func (d *door) Addr() net.Addr { return d.addr }
+
+type lentConn struct {
+	net.Conn
+	giveBack func()
+}
+
+func (c lentConn) Close() error {
+	defer c.giveBack()
+	return c.Conn.Close()
+}
