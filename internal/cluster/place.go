@@ -40,11 +40,11 @@ func (c *Cluster) AwaitSpace(ctx context.Context, write func() (room.Room, error
 
 // place gives a room an owner, other than the relay that declined it, and a standby.
 func (c *Cluster) place(r *room.Room, declined string) (err error) {
-	r.Owner, r.Standby, err = c.chooseRelays(*r, declined)
+	r.Owner, r.Standby, err = c.chooseRelays(*r, declined, c.name)
 	return err
 }
 
-func (c *Cluster) chooseRelays(r room.Room, declined string) (owner, standby string, err error) {
+func (c *Cluster) chooseRelays(r room.Room, declined, reached string) (owner, standby string, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	candidates := c.candidates()
@@ -52,6 +52,9 @@ func (c *Cluster) chooseRelays(r room.Room, declined string) (owner, standby str
 		return "", "", fmt.Errorf("no relay takes new rooms now: %w", store.ErrUnavailable)
 	}
 	others := slices.DeleteFunc(candidates, func(c candidate) bool { return c.name == declined })
+	for i := range others {
+		others[i].reached = others[i].name == reached
+	}
 	switch owner, soon := c.placer.choose(c.now(), r.ID, cost(r), others); {
 	case owner != "":
 		return owner, pickStandby(r.ID, c.standbysOf(owner, c.mayAccept)), nil
@@ -65,11 +68,11 @@ func (c *Cluster) chooseRelays(r room.Room, declined string) (owner, standby str
 func (c *Cluster) candidates() (list []candidate) {
 	if !c.draining() {
 		self := c.report()
-		list = append(list, candidate{c.name, self.Reserved, self.Limit, self.Shunned})
+		list = append(list, candidate{name: c.name, reserved: self.Reserved, limit: self.Limit, shunned: self.Shunned})
 	}
 	for name, peer := range c.detector.peers {
 		if c.accepts(name) {
-			list = append(list, candidate{name, peer.report.Reserved, peer.report.Limit, peer.report.Shunned})
+			list = append(list, candidate{name: name, reserved: peer.report.Reserved, limit: peer.report.Limit, shunned: peer.report.Shunned})
 		}
 	}
 	return list

@@ -23,13 +23,24 @@ func ringOf(relays int, zones ...string) *ring {
 
 func TestABurstOfRoomsIsSpreadBeforeAnyReportShowsIt(t *testing.T) {
 	p, rooms := newPlacer(), map[string]int{}
-	candidates := []candidate{{"small", 0, 100, false}, {"large", 0, 200, false}, {"busy", 50, 100, false}, {"shunned", 0, 100, true}}
+	candidates := []candidate{
+		{name: "small", limit: 100}, {name: "large", limit: 200}, {name: "busy", reserved: 50, limit: 100}, {name: "shunned", limit: 100, shunned: true},
+	}
 	for i := range 75 {
 		owner, _ := p.choose(time.Hour, fmt.Sprint(i), 2, candidates)
 		rooms[owner]++
 	}
 	if want := map[string]int{"small": 25, "large": 50}; !maps.Equal(rooms, want) {
 		t.Errorf("rooms = %v, want %v", rooms, want)
+	}
+}
+
+func TestARelayKeepsAClientThatReachedItOnlyWhileItIsNearlyTheEmptiest(t *testing.T) {
+	for reserved, want := range map[int]string{1050: "reached", 1100: "other"} {
+		candidates := []candidate{{name: "other", reserved: 1000, limit: 4000}, {name: "reached", reserved: reserved, limit: 4000, reached: true}}
+		if owner, _ := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
+			t.Errorf("with %d streams: got %s, want %s", reserved, owner, want)
+		}
 	}
 }
 

@@ -9,6 +9,10 @@ import (
 // reportLag is how long a placement takes to show in its owner's pongs.
 const reportLag = 300 * time.Millisecond
 
+// reachedBonus is the share of its limit by which a relay may be fuller than another,
+// and still keep a client that it has. That saves a write, and the client a connection.
+const reachedBonus = 0.02
+
 // cost is a room's outgoing video streams with every member present.
 func cost(r room.Room) int {
 	n := max(len(r.Members), 2)
@@ -29,6 +33,7 @@ type candidate struct {
 	name            string
 	reserved, limit int
 	shunned         bool // it is chosen only if no other has space
+	reached         bool // a client is joining through it
 }
 
 // placer chooses owners. It remembers its recent choices, which reports do not show yet.
@@ -58,6 +63,9 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		share := float64(after) / float64(c.limit)
 		if c.shunned {
 			share++
+		}
+		if c.reached {
+			share -= reachedBonus
 		}
 		if after <= c.limit && (owner == "" || share < lowest) {
 			owner, lowest = c.name, share

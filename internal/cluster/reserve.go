@@ -62,7 +62,7 @@ func (c *Cluster) Reserve(r *room.Room) (err error) {
 	if r.Owner != "" || !c.hasJoined() {
 		return nil // the first join places it
 	}
-	r.Reserved.Owner, r.Reserved.Standby, err = c.chooseRelays(*r, "")
+	r.Reserved.Owner, r.Reserved.Standby, err = c.chooseRelays(*r, "", "")
 	return err
 }
 

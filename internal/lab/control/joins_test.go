@@ -18,8 +18,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-// visitFor ends before a relay gives up on a client that never connects its media.
-const visitFor = 3 * time.Second
+// visitFor is short, because a relay lets only so many clients wait for their media at once.
+const visitFor = time.Second
 
 // visit is a member's signalling without their media: a session to the owner, and one to the standby.
 type visit struct {
