@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +46,7 @@ func (s *sparseReplies) Write(data []byte) (int, error) {
 	s.length = nil
 	switch {
 	case length == nil && len(data) == lengthSize && data[0] == 0:
-		s.length = append(length, data...)
+		s.length = slices.Clone(data)
 		return len(data), nil
 	case length != nil && binary.BigEndian.Uint64(length) == uint64(len(data)) && s.drops(data):
 		return len(data), nil
