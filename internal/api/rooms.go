@@ -4,15 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/token"
@@ -233,69 +228,4 @@ func (s *server) touch(record *room.Room) {
 	if now := s.Clock.Now().UTC().Truncate(time.Second); now.Sub(record.Used) > usedPrecision {
 		record.Used = now
 	}
-}
-
-func (c RoomChange) apply(record *room.Room) error {
-	if err := c.Budget.apply(&record.Budget); err != nil {
-		return within("budget", err)
-	}
-	if c.Members == nil {
-		return nil
-	}
-	indexOf := func(id string) int {
-		return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
-	}
-	record.Members = slices.DeleteFunc(record.Members, func(m room.Member) bool { return indexOf(m.ID) < 0 })
-	for i, m := range c.Members {
-		field := fmt.Sprintf("members[%d]", i)
-		if indexOf(m.ID) != i {
-			return invalid(field+".id", "is listed twice")
-		}
-		if err := record.SetMember(m.ID, m.Name, cmp.Or(m.Role, room.Student)); err != nil {
-			return within(field, err)
-		}
-	}
-	return nil
-}
-
-// apply checks each value by itself, in order to name the one that is wrong.
-func (c BudgetChange) apply(b *media.Budget) error {
-	set := func(field string, assign func(*media.Budget)) error {
-		alone := media.DefaultBudget
-		assign(&alone)
-		if err := alone.Validate(); err != nil {
-			_, problem, _ := strings.Cut(err.Error(), " ") // after the core's own name for the field
-			return &room.FieldError{Field: field, Problem: problem}
-		}
-		assign(b)
-		return nil
-	}
-	var problems [3]error
-	if c.Ratio != nil {
-		problems[0] = set("ratio", func(b *media.Budget) { b.Ratio = *c.Ratio })
-	}
-	if c.BurstBytes != nil {
-		problems[1] = set("burst_bytes", func(b *media.Budget) { b.BurstBytes = *c.BurstBytes })
-	}
-	if c.MaxAgeMS != nil {
-		ms := min(max(*c.MaxAgeMS, -1), math.MaxInt32) // so that it cannot wrap into range
-		problems[2] = set("max_age_ms", func(b *media.Budget) { b.MaxAge = time.Duration(ms) * time.Millisecond })
-	}
-	return cmp.Or(problems[:]...)
-}
-
-func (s *server) roomOf(record room.Room) Room {
-	members := make([]Member, len(record.Members))
-	for i, m := range record.Members {
-		members[i] = Member{ID: m.ID, Name: m.Name, Role: m.Role}
-	}
-	owner, standby := s.Cluster.Placement(record)
-	return Room{
-		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
-		Owner: owner, Standby: standby, Epoch: record.Epoch,
-	}
-}
-
-func budgetOf(b media.Budget) Budget {
-	return Budget{Ratio: b.Ratio, BurstBytes: b.BurstBytes, MaxAgeMS: int(b.MaxAge.Milliseconds())}
 }

@@ -28,15 +28,25 @@ const (
 	maxMaxAge     = 2 * time.Second
 )
 
-// Validate names the field that is out of range, if any.
+// RangeError names a field of a Budget, and the values that it may have.
+type RangeError struct {
+	Field    string
+	Min, Max any
+}
+
+func (e *RangeError) Error() string {
+	return fmt.Sprintf("%s must be from %v to %v", e.Field, e.Min, e.Max)
+}
+
+// Validate returns a RangeError for the first field that is out of range, if any.
 func (b Budget) Validate() error {
 	switch {
 	case !(b.Ratio >= 0 && b.Ratio <= maxRatio):
-		return fmt.Errorf("ratio must be from 0 to %d", maxRatio)
+		return &RangeError{"ratio", 0, maxRatio}
 	case b.BurstBytes < 0 || b.BurstBytes > maxBurstBytes:
-		return fmt.Errorf("burst_bytes must be from 0 to %d", maxBurstBytes)
+		return &RangeError{"burst_bytes", 0, maxBurstBytes}
 	case b.MaxAge < minMaxAge || b.MaxAge > maxMaxAge:
-		return fmt.Errorf("max_age must be from %v to %v", minMaxAge, maxMaxAge)
+		return &RangeError{"max_age", minMaxAge, maxMaxAge}
 	}
 	return nil
 }

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Ready returns nil if the store answers, and this node's member, if any, is in the quorum.
+func (s *Store) Ready(ctx context.Context) error {
+	if s.member != nil {
+		if err := s.member.Ready(); err != nil {
+			return err
+		}
+	}
+	probe := &pb.RangeRequest{Key: []byte(sweepKey)}
+	if _, err := s.read(ctx, probe); err != nil || s.member == nil {
+		return err
+	}
+	// Any member may have answered that. Until this one does, the store cannot spare another.
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, probe); err != nil {
+		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
+	}
+	return nil
+}
+
+// Probe shows that a quorum answers this node, and returns how long ago it did. Any
+// call that began within fresh shows that, so a busy node adds no load by probing.
+func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, error) {
+	if began := time.Duration(s.confirmed.Load()); began > 0 && time.Since(s.opened)-began < fresh {
+		return time.Since(s.opened) - began, nil
+	}
+	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
+	return 0, err
+}
+
+// Leader names the node whose embedded member leads, or is empty if none is known.
+func (s *Store) Leader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*minHedgeDelay)
+	defer cancel()
+	names := make(chan string, len(s.endpoints))
+	for _, e := range s.endpoints {
+		go func() {
+			status, err := pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+			if err == nil && status.Leader == status.Header.MemberId {
+				names <- e.name
+			} else {
+				names <- ""
+			}
+		}()
+	}
+	for range s.endpoints {
+		if name := <-names; name != "" {
+			return name
+		}
+	}
+	return ""
+}
