@@ -90,3 +90,4 @@ func run(first uint16, count int) []uint16 {
 	}
 	return seqs
 }
+func (r *recorder) Prefetch(int) {}

@@ -10,6 +10,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
+	"github.com/brightbay/brightrelay/internal/prefetch"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -41,9 +42,10 @@ func IsRTCP(packet []byte) bool {
 
 // sessionKey protects either RTP or RTCP in one direction.
 type sessionKey struct {
-	aead  cipher.AEAD
-	salt  [SaltSize]byte
-	nonce [SaltSize]byte // kept here, since a local would escape to the heap
+	aead   cipher.AEAD
+	memory []byte
+	salt   [SaltSize]byte
+	nonce  [SaltSize]byte // kept here, since a local would escape to the heap
 }
 
 func (m MasterKey) derive(label byte) sessionKey {
@@ -55,8 +57,9 @@ func (m MasterKey) derive(label byte) sessionKey {
 		master.Encrypt(block, block)
 		return block
 	}
+	aead := must(cipher.NewGCM(must(aes.NewCipher(expand(label)))))
 	return sessionKey{
-		aead: must(cipher.NewGCM(must(aes.NewCipher(expand(label))))),
+		aead: aead, memory: prefetch.Memory(aead),
 		salt: [SaltSize]byte(expand(label + 2)),
 	}
 }
@@ -117,4 +120,14 @@ func (s *Sender) SealRTCP(dst, packet []byte) []byte {
 	dst = append(dst, packet[:rtcpHeaderSize]...)
 	dst = s.rtcp.aead.Seal(dst, nonce, packet[rtcpHeaderSize:], s.associated.set(packet, flagged))
 	return binary.BigEndian.AppendUint32(dst, flagged)
+}
+
+func (s *Sender) Prefetch() { prefetch.Bytes(s.rtp.memory) }
+func (r *Receiver) Prefetch(rtcp bool) {
+	key, sources := &r.rtp, r.streams
+	if rtcp {
+		key, sources = &r.rtcp, r.rtcpSources
+	}
+	prefetch.Bytes(key.memory)
+	prefetch.Slice(sources[:min(len(sources), 2)])
 }

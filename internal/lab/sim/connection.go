@@ -152,3 +152,4 @@ func (c *connection) clientReceives(d datagram) {
 		p.lesson.counts[undecryptable]++
 	}
 }
+func (c *connection) Prefetch(int) {}
