@@ -32,14 +32,9 @@ func (p *pagePool) put(freed *page) {
 // history holds the bytes of a room's recent packets, once each and in the order
 // of arrival, so that its memory follows the room's bitrate and age limit.
 type history struct {
-	pool *pagePool
-	// Nearly every packet is written to and read from the last page, so that is kept
-	// at hand. Its number is full.end.
-	last historyPage
-	used int // bytes of it
-	full window[historyPage]
-	// keptSince is no later than the newest packet of the first full page.
-	keptSince time.Duration
+	pool  *pagePool
+	pages window[historyPage]
+	used  int // bytes of the last page
 }
 
 type historyPage struct {
@@ -51,49 +46,33 @@ type historyPage struct {
 type position int64
 
 func (h *history) add(now time.Duration, packet []byte) position {
-	if h.used+len(packet) > pageSize {
-		h.closeLast()
+	if h.pages.first == h.pages.end || h.used+len(packet) > pageSize {
+		h.pages.push(historyPage{bytes: h.pool.get()})
+		h.used = 0
 	}
-	if h.last.bytes == nil {
-		h.last.bytes = h.pool.get()
-	}
-	h.last.newest = max(h.last.newest, now)
-	at := position(h.full.end)*pageSize + position(h.used)
-	h.used += copy(h.last.bytes[h.used:], packet)
+	last := h.pages.at(h.pages.end - 1)
+	last.newest = max(last.newest, now)
+	at := position(h.pages.end-1)*pageSize + position(h.used)
+	h.used += copy(last.bytes[h.used:], packet)
 	return at
-}
-
-func (h *history) closeLast() {
-	h.full.push(h.last)
-	h.keptSince = min(h.keptSince, h.last.newest)
-	h.last, h.used = historyPage{}, 0
 }
 
 // read returns nil once the packet has been forgotten.
 func (h *history) read(at position, size int) []byte {
-	switch number := int64(at / pageSize); {
-	case number == h.full.end:
-		return h.last.bytes[at%pageSize:][:size]
-	case number >= h.full.first:
-		return h.full.at(number).bytes[at%pageSize:][:size]
+	number := int64(at / pageSize)
+	if number < h.pages.first {
+		return nil
 	}
-	return nil
+	return h.pages.at(number).bytes[at%pageSize:][:size]
 }
 
 func (h *history) forgetBefore(t time.Duration) {
-	if h.last.bytes != nil && h.last.newest < t {
-		h.closeLast()
-	}
-	if h.keptSince >= t {
-		return
-	}
-	for ; h.full.first < h.full.end; h.full.first++ {
-		oldest := h.full.at(h.full.first)
-		if h.keptSince = oldest.newest; oldest.newest >= t {
+	for ; h.pages.first < h.pages.end; h.pages.first++ {
+		oldest := h.pages.at(h.pages.first)
+		if oldest.newest >= t {
 			return
 		}
 		h.pool.put(oldest.bytes)
 		oldest.bytes = nil
 	}
-	h.keptSince = never
 }

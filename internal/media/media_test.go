@@ -109,7 +109,7 @@ func TestPublisherWhoRestartsItsNumberingIsToldToReconnect(t *testing.T) {
 func TestHistoryFollowsTheAgeLimitAndIsFreedOnClose(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	p.play(10 * time.Second)
-	pages := &p.room.history.full
+	pages := &p.room.history.pages
 	const needed = int64(maxQueued/TickInterval) * (wire.FixedHeaderSize + payloadSize)
 	if held := (pages.end - pages.first) * pageSize; held < needed || held > needed+3*pageSize {
 		t.Errorf("%d bytes held for %d of media", held, needed)

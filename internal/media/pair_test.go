@@ -90,4 +90,3 @@ func run(first uint16, count int) []uint16 {
 	}
 	return seqs
 }
-func (r *recorder) Prefetch(int) {}

@@ -31,7 +31,6 @@ type Output interface {
 	VideoPaused(from *Peer, paused bool)
 	// Desynced says that only a new connection can make this peer's media flow again.
 	Desynced()
-	Prefetch(step int)
 }
 
 // PeerConfig describes someone who joins.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/prefetch"
 )
 
 func (s *Session) send(datagram []byte, expires time.Duration) {
@@ -51,15 +50,3 @@ func (o output) VideoPaused(from *media.Peer, paused bool) {
 
 // Desynced leaves the closing until the core has returned.
 func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }
-
-func (o output) Prefetch(step int) {
-	switch step {
-	case 0:
-		prefetch.Value(&o.path)
-		prefetch.Value(&o.sender)
-	case 1:
-		prefetch.Value(o.sender)
-	case 2:
-		o.sender.Prefetch()
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/prefetch"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
@@ -37,26 +36,8 @@ func (s *shard) receive() {
 			s.stats.Counters[KernelDrops] = drops
 			s.core.Overflowed(now)
 		}
-		var from [64]*Session
 		for i := range batch {
-			{
-				from[i] = s.byAddr[batch[i].From]
-				if from[i] != nil {
-					prefetch.Value(&from[i].peer)
-					prefetch.Value(&from[i].path)
-					prefetch.Value(&from[i].heard)
-				}
-			}
-		}
-		for i := -4; i < len(batch); i++ {
-			for step := range 4 {
-				if j := i + 4 - step; j >= 0 && j < len(batch) && from[j] != nil && from[j].peer != nil {
-					from[j].prefetch(step, srtp.IsRTCP(batch[j].Data))
-				}
-			}
-			if i >= 0 {
-				s.handle(&batch[i], now)
-			}
+			s.handle(&batch[i], now)
 		}
 		if udp.Drained(batch) || now-start > maxReceive {
 			return
@@ -198,17 +179,4 @@ func dropReason(err error) Counter {
 		return DroppedUnauthenticated
 	}
 	return DroppedMalformed
-}
-
-func (s *Session) prefetch(step int, rtcp bool) {
-	if step == 0 {
-		prefetch.Value(s.receiver)
-	} else if step == 2 {
-		s.receiver.Prefetch(rtcp)
-	}
-	if rtcp {
-		s.peer.PrefetchRTCP(step)
-	} else {
-		s.peer.PrefetchRTP(step)
-	}
 }

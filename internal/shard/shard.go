@@ -9,7 +9,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/prefetch"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -170,18 +169,8 @@ func behind(before, late time.Duration) time.Duration {
 
 func (s *shard) tick() {
 	s.receive()
-	for i, room := range s.active {
+	for _, room := range s.active {
 		now := udp.Now()
-		{
-			if j := i + media.TickSteps + 1; j < len(s.active) {
-				prefetch.Value(&s.active[j].media)
-			}
-			for step := range media.TickSteps {
-				if j := i + media.TickSteps - step; j < len(s.active) {
-					s.active[j].media.PrefetchTick(now, step)
-				}
-			}
-		}
 		if now > s.outbox.Deadline-maxHold/2 {
 			s.flush()
 			s.outbox.Deadline = now + maxHold

@@ -10,7 +10,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
-	"github.com/brightbay/brightrelay/internal/prefetch"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -42,10 +41,9 @@ func IsRTCP(packet []byte) bool {
 
 // sessionKey protects either RTP or RTCP in one direction.
 type sessionKey struct {
-	aead   cipher.AEAD
-	memory []byte
-	salt   [SaltSize]byte
-	nonce  [SaltSize]byte // kept here, since a local would escape to the heap
+	aead  cipher.AEAD
+	salt  [SaltSize]byte
+	nonce [SaltSize]byte // kept here, since a local would escape to the heap
 }
 
 func (m MasterKey) derive(label byte) sessionKey {
@@ -57,9 +55,8 @@ func (m MasterKey) derive(label byte) sessionKey {
 		master.Encrypt(block, block)
 		return block
 	}
-	aead := must(cipher.NewGCM(must(aes.NewCipher(expand(label)))))
 	return sessionKey{
-		aead: aead, memory: prefetch.Memory(aead),
+		aead: must(cipher.NewGCM(must(aes.NewCipher(expand(label))))),
 		salt: [SaltSize]byte(expand(label + 2)),
 	}
 }
@@ -120,14 +117,4 @@ func (s *Sender) SealRTCP(dst, packet []byte) []byte {
 	dst = append(dst, packet[:rtcpHeaderSize]...)
 	dst = s.rtcp.aead.Seal(dst, nonce, packet[rtcpHeaderSize:], s.associated.set(packet, flagged))
 	return binary.BigEndian.AppendUint32(dst, flagged)
-}
-
-func (s *Sender) Prefetch() { prefetch.Bytes(s.rtp.memory) }
-func (r *Receiver) Prefetch(rtcp bool) {
-	key, sources := &r.rtp, r.streams
-	if rtcp {
-		key, sources = &r.rtcp, r.rtcpSources
-	}
-	prefetch.Bytes(key.memory)
-	prefetch.Slice(sources[:min(len(sources), 2)])
 }

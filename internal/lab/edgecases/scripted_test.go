@@ -180,4 +180,3 @@ func TestAnothersSSRCCannotBeSpoofed(t *testing.T) {
 		t.Errorf("number 10 came %d times, or from the spoofer", len(copies))
 	}
 }
-func (s *seat) Prefetch(int) {}

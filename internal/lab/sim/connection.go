@@ -152,4 +152,3 @@ func (c *connection) clientReceives(d datagram) {
 		p.lesson.counts[undecryptable]++
 	}
 }
-func (c *connection) Prefetch(int) {}
