@@ -105,11 +105,7 @@ func (d *downlink) pace(now time.Duration) rate {
 // sendVideo sends repairs and new video, by rank.
 func (d *downlink) sendVideo(now time.Duration) {
 	repairs := d.dueRepairs(now)
-	for {
-		sub, born := d.oldestVideo(now)
-		if sub == nil {
-			break
-		}
+	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
 		repairs = d.sendRepairs(now, repairs, born)
 		held := d.silence.outage && now < d.peer.room.playDeadline(born)-heldUntil
 		if held || !d.pacer.open() {
@@ -122,13 +118,23 @@ func (d *downlink) sendVideo(now time.Duration) {
 	d.sendRepairs(now, repairs, never)
 }
 
+// videoAfter stays with a stream unless there is a backlog, which keeps its run whole.
+func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscription, time.Duration) {
+	if d.waited <= maxGather+TickInterval {
+		if p := last.nextGathered(now); p != nil {
+			return last, p.born
+		}
+	}
+	return d.oldestVideo(now)
+}
+
 func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born time.Duration) {
 	best := never
 	for _, sub := range d.subscriptions {
 		if !sub.stream.video || d.silence.dark() {
 			continue
 		}
-		p := sub.next(now)
+		p := sub.nextGathered(now)
 		if p == nil {
 			continue
 		}

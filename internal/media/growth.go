@@ -28,15 +28,19 @@ const (
 
 // expect makes room for new media on a link that has shown no limit lately.
 func (e *estimator) expect(now time.Duration, demand rate) {
-	if e.limitedAt == 0 || now-e.limitedAt > limitMemory {
+	if !e.limitedLately(now) {
 		e.estimate = max(e.estimate, demand*startGain)
 	}
+}
+
+func (e *estimator) limitedLately(now time.Duration) bool {
+	return e.limitedAt != 0 && now-e.limitedAt < limitMemory
 }
 
 // growth is how much the estimate rises in a second with no queue.
 func (e *estimator) growth(now time.Duration, demand rate) rate {
 	since := now - e.limitedAt
-	if e.limitedAt != 0 && since < limitMemory && e.estimate > demand*startGain && !e.wanting {
+	if e.limitedLately(now) && e.estimate > demand*startGain && !e.wanting {
 		return e.estimate.times(idleGrowth)
 	}
 	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter || e.backlogged) {

@@ -38,6 +38,7 @@ type stream struct {
 	keyframeTimestamp uint32
 	keyframeBytes     int
 
+	run        openRun
 	staleRun   int
 	advancedAt time.Duration // arrival of the newest number
 
@@ -98,6 +99,9 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	p.position = s.up.peer.room.history.add(now, bytes)
 	s.meter.add(linkSize(len(bytes)))
 	s.staleRun = 0
+	if seq == s.packets.end-1 {
+		s.run.add(seq, len(bytes), h.Marker)
+	}
 	core.count(PacketsReceived)
 	if s.video && seq > s.keyframe && wire.StartsKeyframe(h.Payload(bytes)) {
 		s.keyframe, s.keyframeAt, s.keyframeTimestamp, s.keyframeBytes = seq, now, h.Timestamp, 0

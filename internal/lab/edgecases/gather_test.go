@@ -1,0 +1,79 @@
+package edgecases
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// class is a script whose viewer has settled down to watching so many publishers.
+type class struct {
+	*script
+	others []*seat
+	seq    uint16 // the next of every publisher
+}
+
+func newClass(t *testing.T, publishers int) *class {
+	c := &class{script: newScript(t)}
+	for i := 1; i < publishers; i++ {
+		other := c.join(uint32(20 + 10*i))
+		c.viewer.endpoint.Subscribe(other.tracks, func(time.Duration, *endpoint.Packet) {})
+		c.viewer.peer.Subscribe(c.now, other.peer)
+		c.others = append(c.others, other)
+	}
+	for range 600 {
+		for _, from := range append(c.others, c.publisher) {
+			c.send(from, true)
+		}
+		c.seq++
+		c.wait(media.TickInterval)
+	}
+	return c
+}
+
+func (c *class) send(from *seat, endsFrame bool) {
+	packet := append(c.frame(c.seq, c.seq == 0, 0), make([]byte, 500)...)
+	wire.Readdress(packet, wire.PayloadTypeVP8, c.seq, from.tracks.Video)
+	if !endsFrame {
+		packet[1] = wire.PayloadTypeVP8
+	}
+	from.peer.ReceiveRTP(c.now, packet)
+}
+
+// forwardedAfter publishes one packet a tick, and says how long each waited at the relay.
+func (c *class) forwardedAfter(endsFrame ...bool) []time.Duration {
+	first, waits := c.seq, make([]time.Duration, len(endsFrame))
+	for tick := range 10 {
+		if tick < len(endsFrame) {
+			c.send(c.publisher, endsFrame[tick])
+			c.seq++
+		}
+		c.wait(media.TickInterval)
+		for i := range min(tick+1, len(waits)) {
+			if len(c.viewer.copies[first+uint16(i)]) == 0 {
+				waits[i] += media.TickInterval
+			}
+		}
+	}
+	return waits
+}
+
+func TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		publishers int
+		endsFrame  []bool
+		waits      []time.Duration
+	}{
+		"in a class":             {7, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
+		"in a pair":              {1, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"when its end is absent": {7, []bool{false}, []time.Duration{10 * ms}},
+	} {
+		if waits := newClass(t, test.publishers).forwardedAfter(test.endsFrame...); !slices.Equal(waits, test.waits) {
+			t.Errorf("%s: waited %v, want %v", name, waits, test.waits)
+		}
+	}
+}
