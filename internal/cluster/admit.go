@@ -27,12 +27,15 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string)
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
-	r, err := c.join(ctx, claims, client, room.Room{})
-	if err == nil && c.orphaned(ctx, r) {
+	j := &joiner{claims: claims, client: client}
+	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
+	if err == nil && j.refusal == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
-		r, err = c.join(ctx, claims, client, r)
+		r, err = c.join(ctx, []*joiner{j}, r)
 	}
 	switch {
+	case j.refusal != nil:
+		return r, protocol.Route{}, j.refusal
 	case errors.Is(err, store.ErrNotFound):
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
 	case errors.Is(err, api.ErrClusterFull):
@@ -48,12 +51,18 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string)
 	return r, route, nil
 }
 
-// join makes sure that a room has an owner, and stores the client if that is this relay.
+// join makes sure that a room has an owner, and stores the members' clients if that is this relay.
 // Orphan, unless empty, is the room as it was when both of its relays were found dead.
-func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, orphan room.Room) (room.Room, error) {
+func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (room.Room, error) {
 	admit := func(r *room.Room) error {
-		if _, refusal := signal.Membership(*r, claims); refusal != nil {
-			return refusal
+		var clients []string
+		for _, j := range party {
+			if _, j.refusal = signal.Membership(*r, j.claims); j.refusal == nil {
+				clients = append(clients, j.client)
+			}
+		}
+		if len(clients) == 0 {
+			return party[0].refusal
 		}
 		c.claimReservation(r)
 		isOrphan := r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && r.Standby == orphan.Standby
@@ -74,13 +83,15 @@ func (c *Cluster) join(ctx context.Context, claims token.Claims, client string, 
 			// Used makes this a write even for a client that is listed. That voids
 			// any write in flight that would take the client off the list.
 			r.Used = c.config.Clock.Now().UTC()
-			if !slices.Contains(r.Clients, client) {
-				r.Clients = append(r.Clients, client)
+			for _, client := range clients {
+				if !slices.Contains(r.Clients, client) {
+					r.Clients = append(r.Clients, client)
+				}
 			}
 		}
 		return nil
 	}
-	return c.AwaitSpace(ctx, func() (room.Room, error) { return c.config.Store.Update(ctx, claims.Room, admit) })
+	return c.AwaitSpace(ctx, func() (room.Room, error) { return c.config.Store.Update(ctx, party[0].claims.Room, admit) })
 }
 
 // canStart is the owner's last word on capacity. A room may have grown since it

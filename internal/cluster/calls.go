@@ -27,12 +27,16 @@ type call struct {
 	signal.Silent
 }
 
-const callPath = "/peer/v1/call"
+const (
+	callPath = "/peer/v1/call"
+	// keepPeersFor spares most changes a TLS handshake, which would be a third of their round trips.
+	keepPeersFor = 10 * time.Minute
+)
 
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: keys.ClientTLS(), ForceAttemptHTTP2: true,
-		TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
+		TLSHandshakeTimeout: writeWithin, IdleConnTimeout: keepPeersFor,
 		// After a cut, a new connection is quicker than TCP's backed-off retransmissions.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: time.Second},
 	}}

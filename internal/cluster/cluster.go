@@ -50,6 +50,7 @@ type Cluster struct {
 	origin   time.Time // of now: an hour before the start, so that a time of zero is long ago
 	sealer   sealer
 	peerHTTP *http.Client
+	parties  parties
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.
@@ -86,6 +87,7 @@ func New(config Config) *Cluster {
 		config: config, name: config.Self.Name, origin: time.Now().Add(-time.Hour),
 		sealer:   sealer{config.Keys.Secret("heartbeats")},
 		peerHTTP: newPeerClient(config.Keys),
+		parties:  parties{last: map[string]*party{}},
 		joined:   make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		ring: newRing(nil), addrs: map[string]netip.AddrPort{}, placer: newPlacer(), rooms: newHoldings(config.Self.Name),
 		complaints: map[string]bool{}, unreached: map[string]time.Duration{},
