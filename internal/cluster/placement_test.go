@@ -127,6 +127,24 @@ func TestStandbysEvenOutAndThenStayPut(t *testing.T) {
 	}
 }
 
+func TestADrainGoesRoundAStandbyThatIsFull(t *testing.T) {
+	space := map[string]int{"full": 11, "also full": 0, "roomy": 12}
+	for _, c := range []struct {
+		standby    string
+		candidates []string
+		want       string
+	}{
+		{"full", []string{"full", "also full", "roomy"}, "roomy"},
+		{"full", []string{"full", "also full"}, ""},
+		{"roomy", []string{"full", "roomy"}, ""},
+	} {
+		four := room.Room{Standby: c.standby, Members: make([]room.Member, 4)}
+		if got := roomier(four, c.candidates, func(name string) int { return space[name] }); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
 func TestHoldingsIgnoreRecordsThatArriveLate(t *testing.T) {
 	h := newHoldings("me")
 	owned := room.Room{ID: "r", Owner: "me", Standby: "peer", Clients: []string{"c"}, Revision: 5}

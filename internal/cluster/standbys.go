@@ -35,8 +35,14 @@ func (c *Cluster) newStandbys(rooms []held) map[string]string {
 			continue
 		}
 		settled = append(settled, r.Room)
-		if len(changes) < standbysPerRound && c.needsStandby(r.Room, candidates) {
+		switch {
+		case len(changes) == standbysPerRound:
+		case c.needsStandby(r.Room, candidates):
 			changes[r.ID] = pickStandby(r.ID, candidates)
+		case c.draining() && len(r.Clients) > 0:
+			if standby := roomier(r.Room, candidates, c.space); standby != "" {
+				changes[r.ID] = standby
+			}
 		}
 	}
 	if len(changes) == 0 && now-c.standbysSince > rebalanceAfter && !c.config.Store.Busy() {
@@ -54,4 +60,21 @@ func (c *Cluster) needsStandby(r room.Room, candidates []string) bool {
 	useless := r.Standby == "" || c.detector.silence(c.now(), r.Standby) > replaceStandbyAfter ||
 		isAlive && min(standby.Storeless, c.detector.storeSteadyFor()) > storelessAfter
 	return standby.Draining || useless && len(candidates) > 0
+}
+
+// space is how many more streams a peer can carry, its slack included. It needs mu held.
+func (c *Cluster) space(name string) int {
+	entry, _ := c.ring.relay(name)
+	r, _ := c.detector.reportOf(c.now(), name)
+	return entry.Capacity - r.Reserved
+}
+
+// roomier returns another standby for a room that is being drained, if its own is
+// too full to take it, as after a neighbour's death, and another is not.
+func roomier(r room.Room, candidates []string, space func(string) int) string {
+	full := func(name string) bool { return space(name) < cost(r) }
+	if !full(r.Standby) {
+		return ""
+	}
+	return pickStandby(r.ID, slices.DeleteFunc(slices.Clone(candidates), full))
 }
