@@ -44,6 +44,8 @@ that, and also a real fault in those ten. So a complaint now carries the id of t
 | old client, first version of the relay | 16 | 14.8% |
 | new client | 0 | 4.7% |
 
+Real Chromium on `mobile15`, with its NAT forgetting it: it complained, was ignored, and got its picture back, five times in five.
+
 A browser on a link that loses all UDP and no TCP can still move its room, once a minute at most.
 
 ## The 219

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { PATIENCE_MS, until } from "./lib/support.js";
@@ -28,6 +29,22 @@ test("failover in Chromium on mobile15", async (t) => {
     }
     assert.ok((await cluster.api("GET", `rooms/${id}`)).epoch > epoch);
   }
+
+  await t.test("a complaint that a change of address explains is ignored, and the picture comes back", async (t) => {
+    const ignored = async () => {
+      const pages = await Promise.all(cluster.info.nodes.map(async ({ url }) => (await fetch(`${url}/metrics`)).text()));
+      return pages.some((page) => /"complaints_of_strays"} [1-9]/.test(page));
+    };
+    const { epoch } = await cluster.api("GET", `rooms/${id}`);
+    // The browser's next check may come too soon for a complaint.
+    await until("a complaint to be ignored", async () => {
+      await members[1].rebind();
+      await sleep(1500);
+      return ignored();
+    });
+    await Promise.all(tabs.map((tab) => tab.plays(1)));
+    t.diagnostic(`the room moved ${(await cluster.api("GET", `rooms/${id}`)).epoch - epoch} times`);
+  });
 
   await t.test("the picture comes back after the relay is paused", (t) => survives(t, "SIGSTOP"));
 

@@ -63,6 +63,17 @@ func (g *Gate) SetLink(l scenario.Link) {
 	g.resolve()
 }
 
+// Rebind changes the source port of all media, and leaves the signalling alone.
+func (g *Gate) Rebind() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, closer := range g.closers {
+		if proxy, ok := closer.(*link.UDPProxy); ok {
+			proxy.Forget()
+		}
+	}
+}
+
 func (g *Gate) resolve() {
 	each := scenario.DefaultMedia.WireBps()
 	g.access.Set(link.Resolve(g.link, each*float64(max(g.streams, 1)), each))

@@ -60,12 +60,17 @@ func (p *UDPProxy) Addr() netip.AddrPort { return addrPort(p.front.LocalAddr()) 
 func (p *UDPProxy) Close() error {
 	err := p.front.Close()
 	<-p.done
+	p.Forget()
+	return err
+}
+
+// Forget drops every flow, as a NAT may. The target then sees new ports.
+func (p *UDPProxy) Forget() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, flow := range p.flows {
 		flow.back.Close()
 	}
-	return err
 }
 
 func (p *UDPProxy) serve() {

@@ -1,7 +1,7 @@
 import { start, until } from "./support.js";
 
 /** @typedef {{name: string, downBps?: number, upBps?: number, sparePublished?: boolean, cut?: boolean}} Link */
-/** @typedef {{id: string, token: string, urls: string[], setLink: (link: Link) => Promise<unknown>}} Member */
+/** @typedef {{id: string, token: string, urls: string[], setLink: (link: Link) => Promise<unknown>, rebind: () => Promise<unknown>}} Member */
 
 /** The three nodes of `brightrelay dev`, and emulated links in front of them. */
 export class Cluster {
@@ -79,7 +79,7 @@ export class Cluster {
       const { token, urls } = await this.api("POST", `rooms/${id}/members/m${i}/token`, {});
       const seed = this.#seed++;
       const setLink = (/** @type {Link} */ link) => this.rig("/link", { seed, urls, link });
-      members.push({ id: `m${i}`, token, urls: link ? await setLink(link) : urls, setLink });
+      members.push({ id: `m${i}`, token, urls: link ? await setLink(link) : urls, setLink, rebind: () => this.rig("/rebind", { seed }) });
     }
     return { id, members };
   }

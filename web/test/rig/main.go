@@ -79,6 +79,10 @@ func handle[Request any](path string, do func(Request) (any, error)) {
 func main() {
 	r := &rig{gates: map[uint64]*gate.Gate{}}
 	handle("/link", r.setLink)
+	handle("/rebind", func(request linkRequest) (any, error) {
+		r.gates[request.Seed].Rebind()
+		return nil, nil
+	})
 	handle("/publish", r.publisher.start)
 	handle("/published", func(struct{}) (any, error) { return r.publisher.packets.Load(), nil })
 
