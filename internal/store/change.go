@@ -133,7 +133,11 @@ func (s *Store) changeBatch(ctx context.Context, ids []string, e edit) []Result 
 	}
 	results := make([]Result, len(ids))
 	written := make([]bool, len(ids))
-	revision, err := s.swap(ctx, keys, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	swap := s.swap
+	if e.upsert {
+		swap = s.swapHopefully
+	}
+	revision, err := swap(ctx, keys, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		var all []*pb.RequestOp
 		for i, id := range ids {
 			var writes []*pb.RequestOp

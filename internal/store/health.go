@@ -31,8 +31,8 @@ func (s *Store) Ready(ctx context.Context) error {
 // Probe shows that a quorum answers this node, and returns how long ago it did. Any
 // call that began within fresh shows that, so a busy node adds no load by probing.
 func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, error) {
-	if began := time.Duration(s.confirmed.Load()); began > 0 && time.Since(s.opened)-began < fresh {
-		return time.Since(s.opened) - began, nil
+	if ago, ok := s.confirmedAgo(); ok && ago < fresh {
+		return ago, nil
 	}
 	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
 	return 0, err

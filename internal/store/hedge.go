@@ -172,3 +172,28 @@ func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRe
 		return kv.Txn(ctx, request)
 	})
 }
+
+// readOneMember makes a transaction's reads without the quorum. The answer may be out of
+// date, but not by more than CallTimeout: a receipt is named, and swept, by its revision.
+func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if ago, ok := s.confirmedAgo(); !ok || ago > CallTimeout {
+		return s.transact(ctx, request)
+	}
+	for _, op := range request.Success {
+		op.GetRequestRange().Serializable = true
+	}
+	floor := s.latest.Load()
+	response, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
+		return kv.Txn(ctx, request)
+	})
+	if err == nil && response.Header.Revision < floor {
+		return nil, ErrUnavailable
+	}
+	return response, err
+}
+
+// confirmedAgo is how long ago a call began that a quorum has answered, if there was one.
+func (s *Store) confirmedAgo() (time.Duration, bool) {
+	began := time.Duration(s.confirmed.Load())
+	return time.Since(s.opened) - began, began > 0
+}

@@ -30,6 +30,8 @@ type front struct {
 	beforeWrite func(*pb.TxnRequest) error
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
 	afterWrite func(*pb.TxnRequest) error
+	// staleAt, unless zero, is the revision at which reads without a quorum are answered.
+	staleAt atomic.Int64
 	// refuseWatches is closed to let watches through. Nil lets them through too.
 	refuseWatches chan struct{}
 }
@@ -44,6 +46,14 @@ func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespons
 		if err := f.beforeWrite(request); err != nil {
 			return nil, err
 		}
+	}
+	if read := request.Success[0].GetRequestRange(); read.GetSerializable() && f.staleAt.Load() > 0 {
+		read.Revision = f.staleAt.Load()
+		response, err := pb.NewKVClient(f.member).Txn(ctx, request)
+		if err == nil {
+			response.Header.Revision = read.Revision
+		}
+		return response, err
 	}
 	response, err := pb.NewKVClient(f.member).Txn(ctx, request)
 	if err == nil && response.Succeeded && isWrite && f.afterWrite != nil {

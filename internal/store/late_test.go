@@ -111,3 +111,27 @@ func TestEndingADrainVoidsOneThatIsStillOnItsWay(t *testing.T) {
 		t.Error("the relay drains")
 	}
 }
+
+func TestAMemberThatIsBehindDecidesNoAnswer(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{}
+	behind := external(t, f.serve(t, c))
+	const create, add = `PUT rooms/ID`, `PUT rooms/ID/members/pupil`
+	full := `PUT rooms/ID {"members":[{"id":"1"},{"id":"2"},{"id":"3"},{"id":"4"},{"id":"5"},{"id":"6"},{"id":"7"},{"id":"8"}]}`
+	for id, test := range map[string]struct {
+		seen, missed string
+		want         int
+	}{
+		"made":    {`DELETE rooms/ID`, create, 201},
+		"deleted": {create, `DELETE rooms/ID`, 404},
+		"added":   {create, add, 200},
+		"emptied": {full, `PUT rooms/ID {"members":[]}`, 201},
+	} {
+		callAPI(c.Stores[0], id, test.seen)
+		f.staleAt.Store(put(t, behind, "other", "", "").Revision)
+		callAPI(c.Stores[0], id, test.missed)
+		if got := callAPI(behind, id, add); got != test.want {
+			t.Errorf("%s: got %d, want %d", id, got, test.want)
+		}
+	}
+}

@@ -24,7 +24,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	for conflicts := 0; ; conflicts++ {
-		current, readAt, err := s.readKeys(ctx, keys)
+		current, readAt, err := readKeys(ctx, keys, s.transact)
 		if err != nil {
 			return 0, err
 		}
@@ -42,12 +42,27 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 	}
 }
 
-func (s *Store) readKeys(ctx context.Context, keys []string) ([]*mvccpb.KeyValue, int64, error) {
+// swapHopefully is swap for a plan that nearly always writes. Its first try reads what one
+// member holds, which saves asking the quorum: if that was out of date, the commit fails.
+func (s *Store) swapHopefully(ctx context.Context, keys []string, plan plan) (int64, error) {
+	if current, readAt, err := readKeys(ctx, keys, s.readOneMember); err == nil {
+		if writes, err := plan(current); err == nil && len(writes) > 0 {
+			if revision, err := s.commit(ctx, keys, current, readAt, writes); err != nil || revision != 0 {
+				return revision, err
+			}
+		}
+	}
+	return s.swap(ctx, keys, plan)
+}
+
+type transactor func(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error)
+
+func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccpb.KeyValue, int64, error) {
 	request := &pb.TxnRequest{}
 	for _, key := range keys {
 		request.Success = append(request.Success, getOp(key))
 	}
-	response, err := s.transact(ctx, request)
+	response, err := transact(ctx, request)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -77,8 +77,8 @@ func newVisit(token api.Token, node *api.Client) *visit {
 	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text()}, client: node.HTTP}
 }
 
-// BenchmarkJoins takes two people through each room that BenchmarkAPI has made in a
-// running cluster, or makes them first. So the store also sees them leave, and the
+// BenchmarkJoins takes two people through each room in turn. In a running cluster,
+// BenchmarkAPI must have made them, and left both members in. So the store also sees them leave, and the
 // rooms give up their relays. Every tenth visit changes the budget of its running room.
 func BenchmarkJoins(b *testing.B) {
 	target, ctx := startTarget(b, *size, "--capacity", "1000000"), b.Context()

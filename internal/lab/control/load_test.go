@@ -116,6 +116,9 @@ func BenchmarkAPI(b *testing.B) {
 		_, err = node(i).SetBudget(ctx, id, api.BudgetChange{Ratio: new(0.4)})
 		return err
 	})
+	if *first > 0 { // another generator does the rest
+		return
+	}
 	lesson, err := startCall(ctx, target, "running-lesson")
 	defer lesson.end()
 	must(b, err)
@@ -123,9 +126,6 @@ func BenchmarkAPI(b *testing.B) {
 		_, err := node(i).SetBudget(ctx, lesson.id, api.BudgetChange{BurstBytes: &i})
 		return err
 	})
-	if *first > 0 { // another generator reads them all
-		return
-	}
 	repeat(b, "list all rooms", 3, func(i int) error {
 		return readPages(*rooms, func(after string) (int, string, error) {
 			page, err := node(i).Rooms(ctx, after, api.MaxPageSize)
