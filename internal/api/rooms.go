@@ -23,8 +23,6 @@ const (
 	defaultPageSize = 100
 	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
 	applyTimeout = 3 * time.Second
-	// usedPrecision spares the store a write for each token.
-	usedPrecision = time.Minute
 )
 
 func (s *server) listRooms(r *http.Request) (any, error) {
@@ -165,9 +163,11 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 		if m, ok = record.Member(r.PathValue("member")); !ok {
 			return room.ErrNoMember
 		}
-		// The room must not expire before its lesson. For a short token, it is
-		// enough to count as a use, which costs no write in a room just made.
-		s.touch(record)
+		// The room must not expire before its lesson. For a short token, it is enough
+		// that most of its time is left, so tokens at the start of a lesson cost no write.
+		if s.Clock.Now().Sub(record.Used) > s.RoomExpiry/10 {
+			s.touch(record)
+		}
 		if ttl > DefaultTokenTTL && expires.After(record.Booked) {
 			record.Booked = expires
 		}
@@ -224,8 +224,4 @@ func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
 }
 
 // touch puts off the room's expiry.
-func (s *server) touch(record *room.Room) {
-	if now := s.Clock.Now().UTC().Truncate(time.Second); now.Sub(record.Used) > usedPrecision {
-		record.Used = now
-	}
-}
+func (s *server) touch(record *room.Room) { record.Used = s.Clock.Now().UTC().Truncate(time.Second) }

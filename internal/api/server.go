@@ -31,7 +31,9 @@ type Config struct {
 	Tokens  *token.Keyring
 	Clock   *wallclock.Clock
 	APIKeys []string
-	Log     *slog.Logger
+	// RoomExpiry is how long an unused room is kept.
+	RoomExpiry time.Duration
+	Log        *slog.Logger
 	// Observe, unless nil, is told of each call. The code of a success is "ok".
 	Observe func(route string, code Code, took time.Duration)
 }

@@ -36,7 +36,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("GET "+protocol.Path, n.hub.Handler(n.cluster))
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		Observe: n.metrics.ObserveAPI, Log: n.log,
+		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /healthz", n.health)
 	mux.HandleFunc("GET /readyz", n.readiness)

@@ -73,8 +73,10 @@ func (v *visit) leave(ctx context.Context) {
 	}
 }
 
-func newVisit(token api.Token, node *api.Client) *visit {
-	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text()}, client: node.HTTP}
+// newVisit gives the member connections of their own, not those that are kept for the API.
+func (c *target) newVisit(token api.Token) *visit {
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls}}
+	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text()}, client: client}
 }
 
 // BenchmarkJoins takes two people through each room in turn. In a running cluster,
@@ -92,7 +94,7 @@ func BenchmarkJoins(b *testing.B) {
 		id, node, began := lessonID(i/2), target.node(i), time.Now()
 		token, err := node.Token(ctx, id, class(i / 2)[i%2].ID, 0)
 		tokens.add(time.Since(began), err)
-		v := newVisit(token, node)
+		v := target.newVisit(token)
 		if err == nil {
 			err = v.enter(ctx, token.URLs[0])
 		}
@@ -135,7 +137,7 @@ func TestANewRoomIsCountedAndJoinedWhereItWasReserved(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			v := newVisit(token, node)
+			v := s.newVisit(token)
 			defer v.leave(ctx)
 			if err := v.enter(ctx, node.URL); err != nil {
 				return notYet("the join: %v", err)
