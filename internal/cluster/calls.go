@@ -27,16 +27,12 @@ type call struct {
 	signal.Silent
 }
 
-const (
-	callPath = "/peer/v1/call"
-	// keepPeersFor spares most changes a TLS handshake, which would be a third of their round trips.
-	keepPeersFor = 10 * time.Minute
-)
+const callPath = "/peer/v1/call"
 
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: keys.ClientTLS(), ForceAttemptHTTP2: true,
-		TLSHandshakeTimeout: writeWithin, IdleConnTimeout: keepPeersFor,
+		TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
 		// After a cut, a new connection is quicker than TCP's backed-off retransmissions.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: time.Second},
 	}}

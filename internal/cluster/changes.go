@@ -16,8 +16,8 @@ import (
 // checkAgainAfter is how often a pending change looks for a takeover, and calls a relay again.
 const checkAgainAfter = 100 * time.Millisecond
 
-// AwaitApplied implements api.Cluster. It hands the record to every relay that
-// may carry the room, and waits until each has applied it or has dropped out of the record.
+// AwaitApplied implements api.Cluster. It waits until every relay that may carry
+// the room has applied the record, or has dropped out of the record.
 func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 	c.announceReservation(r)
 	ctx, cancel := context.WithCancel(ctx)
@@ -26,11 +26,8 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 	confirmed := make(chan string, len(waiting))
 	for _, relay := range waiting {
 		go func() {
-			for ok := true; ok; ok = wait(ctx, time.After(checkAgainAfter)) {
-				if _, err := c.call(ctx, call{To: relay, Room: &r, Revision: r.Revision}); err == nil {
-					confirmed <- relay
-					return
-				}
+			if c.hasApplied(ctx, relay, r) || c.handOver(ctx, relay, r) {
+				confirmed <- relay
 			}
 		}()
 	}
@@ -49,6 +46,16 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 		}
 	}
 	return nil
+}
+
+// handOver sends a relay the record until it has applied it, or ctx ends.
+func (c *Cluster) handOver(ctx context.Context, relay string, r room.Room) bool {
+	for ok := true; ok; ok = wait(ctx, time.After(checkAgainAfter)) {
+		if _, err := c.call(ctx, call{To: relay, Room: &r, Revision: r.Revision}); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Stats implements api.Cluster.

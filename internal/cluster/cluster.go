@@ -51,6 +51,8 @@ type Cluster struct {
 	sealer   sealer
 	peerHTTP *http.Client
 	parties  parties
+	// questions maps each open question to the channel for its answer.
+	questions sync.Map
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.

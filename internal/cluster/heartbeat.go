@@ -38,8 +38,10 @@ type heartbeat struct {
 	Report    *report       `json:"report,omitempty"`
 	Clock     time.Time     `json:"clock,omitzero"` // in a pong
 	Testimony testimony     `json:"testimony,omitzero"`
-	// Reservation makes this neither a ping nor a pong.
+	// Any of these makes it neither a ping nor a pong.
 	Reservation *reservation `json:"reservation,omitempty"`
+	Ask         *version     `json:"ask,omitempty"`
+	Applied     *version     `json:"applied,omitempty"`
 }
 
 // sealer authenticates heartbeats with the cluster's secret.
@@ -130,6 +132,10 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			c.count("heartbeats_rejected", 1)
 		case h.Reservation != nil:
 			c.keepReservation(*h.Reservation)
+		case h.Ask != nil:
+			c.onAsk(h, from)
+		case h.Applied != nil:
+			c.onApplied(h)
 		case h.Report != nil:
 			c.onPong(h)
 		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
