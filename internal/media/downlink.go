@@ -75,7 +75,7 @@ func (d *downlink) tick(now time.Duration) {
 	}
 	d.dueAt = never
 	d.watchSilence(now)
-	d.pacer.refill(now, d.pace(now), TickInterval)
+	d.pacer.refill(now, d.pace(now), d.peer.room.burst)
 
 	d.sendVideo(now)
 	d.sendProbe(now)

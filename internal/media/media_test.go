@@ -221,3 +221,25 @@ func TestAgeOfAResendAheadOfTheStreamRunsFromBeforeTheDrop(t *testing.T) {
 		t.Errorf("%d resends, expiring %v after the last packet before the drop", p.viewed.resends, p.viewed.latestExpiry-before)
 	}
 }
+
+func TestStretchedTicksKeepUpButAPauseEndsInNoBurst(t *testing.T) {
+	// sentAfter is how many packets leave in a tick that comes so late, with many waiting.
+	sentAfter := func(gap time.Duration) int {
+		p := newPair(t, DefaultBudget)
+		p.play(3 * time.Second)
+		for range 20 {
+			p.publish(false)
+		}
+		before := p.viewed.mediaBytes
+		p.room.Tick(p.now + gap)
+		return (p.viewed.mediaBytes - before) / payloadSize
+	}
+	usual := sentAfter(TickInterval)
+	// The publisher sends one packet for each TickInterval.
+	if stretched := sentAfter(4 * TickInterval); stretched < 4 {
+		t.Errorf("%d packets after four ticks' time", stretched)
+	}
+	if woken := sentAfter(200 * ms); woken > usual {
+		t.Errorf("%d packets after a pause, and %d in a usual tick", woken, usual)
+	}
+}

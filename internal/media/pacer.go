@@ -21,6 +21,18 @@ const (
 	rushedAbove = 2000
 )
 
+// burstAfter is the burst of a tick that came so long after the last. A busy relay's
+// ticks stretch, and each packet then costs it less, so it keeps up if the bursts
+// stretch too. Past overloadedAfter it cannot: the smallest burst then sheds load,
+// before the socket overflows and the repairs of that add more.
+func burstAfter(gap time.Duration) time.Duration {
+	const longestBurst, overloadedAfter = 12 * ms, 25 * ms
+	if gap > overloadedAfter {
+		return TickInterval
+	}
+	return min(max(gap, TickInterval), longestBurst)
+}
+
 // refill earns the credit for the time since the last call, up to one burst.
 func (p *pacer) refill(now time.Duration, pace rate, burst time.Duration) {
 	p.rush = max(0, p.rush-rushFade*p.rate.bytesIn(now-p.credit.at))

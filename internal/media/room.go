@@ -23,6 +23,9 @@ type Room struct {
 	budget  Budget
 	history history
 	peers   []*Peer // in the order of joining
+
+	tickedAt time.Duration
+	burst    time.Duration // how much of its pace a downlink may send in this tick
 }
 
 // NewRoom returns an empty room.
@@ -40,6 +43,7 @@ func (r *Room) SetBudget(b Budget) {
 
 // Tick sends what is due. Every packet for an Output is sent inside it.
 func (r *Room) Tick(now time.Duration) {
+	r.burst, r.tickedAt = burstAfter(now-r.tickedAt), now
 	keep := max(r.budget.MaxAge, maxQueued)
 	for _, p := range r.peers {
 		p.tick(now)
