@@ -10,6 +10,11 @@ const (
 	// each keyframe costs every viewer five frames' worth of bits.
 	keyframeBurst      = 3
 	keyframesPerSecond = 1
+	// A viewer's first seconds decide whether they resume in time, and their bucket is
+	// still empty. So newcomers have a reserve beyond that limit, which comes back slowly.
+	newcomerFor       = 3 * time.Second
+	newcomerKeyframes = 4
+	newcomerPerSecond = 0.05
 
 	// On a lossy link a request is repeated, about one burst of loss apart. The
 	// publisher takes requests within keyframeGap as one.
@@ -30,6 +35,9 @@ type keyframeLimiter struct {
 	askedAt   time.Duration
 	echoes    int
 	allowance allowance
+
+	newcomerWants bool
+	reserve       allowance
 }
 
 func (k *keyframeLimiter) want(now time.Duration) {
@@ -39,7 +47,7 @@ func (k *keyframeLimiter) want(now time.Duration) {
 }
 
 func (k *keyframeLimiter) arrived(now time.Duration) {
-	k.wanted, k.echoes = false, 0
+	k.wanted, k.newcomerWants, k.echoes = false, false, 0
 	k.nextAt = max(k.askedAt+keyframeGap, now+keyframeGap/2)
 }
 
@@ -57,7 +65,8 @@ func (k *keyframeLimiter) due(now time.Duration, echoes int, core *Core) bool {
 		return false
 	case k.echoes > 0:
 		k.echoes--
-	case k.allowance.take(now, 1, keyframesPerSecond, keyframeBurst-1):
+	case k.allowance.take(now, 1, keyframesPerSecond, keyframeBurst-1),
+		k.newcomerWants && k.reserve.take(now, 1, newcomerPerSecond, newcomerKeyframes-1):
 		core.count(KeyframesRequested)
 		k.askedAt = now
 		k.echoes = echoes

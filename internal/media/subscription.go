@@ -206,9 +206,14 @@ func (sub *subscription) stop(now time.Duration) {
 
 func (sub *subscription) askForKeyframe(now time.Duration) {
 	up, d := sub.stream.up, sub.down
+	if sub.paused || d.silence.dark() {
+		return
+	}
+	newcomer := now-d.peer.joinedAt < newcomerFor
+	up.keyframes.newcomerWants = up.keyframes.newcomerWants || newcomer
 	switch {
-	case up.keyframes.wanted || sub.paused || d.silence.dark():
-	case sub.keyframes.take(now, 1, subscriberKeyframesPerSecond, subscriberKeyframeBurst-1):
+	case up.keyframes.wanted:
+	case newcomer || sub.keyframes.take(now, 1, subscriberKeyframesPerSecond, subscriberKeyframeBurst-1):
 		d.totals.KeyframeRequests++
 		up.wantKeyframe(now)
 	default:

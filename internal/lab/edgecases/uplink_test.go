@@ -123,3 +123,21 @@ expect: {pair.late_frames: {max: 0}, pair.late_audio: {max: 0}}
 		})
 	}
 }
+
+func TestNewcomerWithNoBudgetGetsKeyframesUntilOneArrivesWhole(t *testing.T) {
+	const spoiled = 5 // more than the publisher's usual limit allows in the time
+	keyframes := 0
+	play(t, `
+warmup: 0s
+duration: 4s
+budget: {ratio: 0}
+`+cleanPair+`expect: {pair.join_p99_ms: {min: 1500, max: 2200}}
+`, func(p sim.Packet) bool {
+		_, payload, _, isVideo := video(p.Data)
+		if !isVideo || p.Up || p.RTCP || p.Person != student || !wire.StartsKeyframe(payload) {
+			return true
+		}
+		keyframes++
+		return keyframes > spoiled
+	})
+}
