@@ -6,7 +6,7 @@ const (
 	// pageSize wastes 4% on its unused end, and is 40 ms of a pair's media.
 	pageSize = 16 << 10
 	// maxSparePages covers the swings of a full shard; the rest go back to the system.
-	maxSparePages = 512
+	maxSparePages = 128
 )
 
 type page = [pageSize]byte
