@@ -31,6 +31,9 @@ Three details matter:
 acknowledgement takes about 10 ms, and up to 4.9 s while the owner is cut off. A client that vanishes
 together with a relay that never returns leaves its room pending until `relays forget`.
 
+**Asking the relay** was at first an HTTPS call that carried the record. It is now a datagram, with that call as the
+fallback: see [the load runs](store-load.md#6-a-connection-to-every-peer).
+
 **Placement has the same two steps.** A room reserves its streams when it is made, so that the API can refuse
 it. But rooms grow, and several nodes place at once, so the owner checks again at the first join. An empty
 room gives its reservation back after a minute; otherwise next week's lessons would fill today's cluster.
@@ -50,10 +53,8 @@ optional deadline header, but our own client did not send it. These options were
 when it arrives, so the error is on the safe side. A client with no reading from the last minute first asks
 `/v1/time`, which costs a round trip and does not touch the store.
 
-It leaves a call that is cancelled before its deadline, a node's clock that steps back, and callers who send nothing.
-It also leaves a write that is already on its way inside the store. The next write to the room fails its comparison,
-but the removal of someone who is not there yet writes nothing. That was found by reading, and is open: the likely
-cure is that every acknowledged change writes, as a join does.
+It leaves a call that is cancelled before its deadline, and a node's clock that steps back. Callers who send nothing,
+and writes that are already inside the store, have [their own page](late-writes.md).
 
 ## A second look at the audit's judge
 

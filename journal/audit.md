@@ -24,11 +24,11 @@ an acknowledgement, serializable reads, no incarnation check, and a takeover 2.6
 | One node's clock deleted idle rooms, and refused tokens for good. | By reading. Then on three machines: the room was gone, and 25 joins got `bad_token`. | The median of the clocks (1260be0). A restarted node still signed before it had heard the others (6991a3a). |
 | A relay back within 350 ms kept its rooms, so everyone reconnected cold. | 4.5 s, in a run of a broken build whose breakage had nothing to do with it. Also seed 11. | It stays silent until the standbys have them (32da995). |
 | `/readyz` was 200 while the node's store member was out of the quorum. | The next kill cost 3.1 to 4.6 s, in 4 of 32 seeds. | It asks its own member (ddf6504). |
-| An abandoned API call arrived late, and undid an acknowledged removal. | 25 reads after real partitions; 2 of 32 seeds after pauses. | `Brightrelay-Deadline` (6991a3a). Callers who do not send it are still exposed. |
+| An abandoned API call arrived late, and undid an acknowledged removal. | 25 reads after real partitions; 2 of 32 seeds after pauses. | `Brightrelay-Deadline` (6991a3a). Callers who do not send it are [partly covered](late-writes.md). |
 | A change of role did not reach a connected member's stream. | By reading. | 6ff78ae. |
 | RTCP had no CNAME. | By reading. | 6ff78ae. |
 | pion loses an m-line that two offers in a row had inactive. | The relay sent, and nothing played, for up to 21 s, in 4 or 5 of 32 seeds. | pion's bug. The protocol page has a one-line way round. |
-| A store member could stay out of the quorum for over 25 s after a cut of 5 s. | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | It [starts again](store.md#a-member-that-does-not-catch-up). The cause inside raft remains. |
+| A store member could stay out of the quorum for over 25 s after a cut of 5 s. | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | It [starts again](store.md#a-member-that-does-not-catch-up), and later [the cause was cured](store-rejoin.md). |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -46,8 +46,8 @@ makes a heartbeat. Cuts of the leader of five, under about 90 changes and 300 re
 | Heartbeats thinned out after a bulk write | 6 of 16 |
 | Both (8612ece) | 7 of 22 |
 
-None cures it, so none was kept, and the guess is unproven. How long it lasts was not measured. What worked was to
-have the member [copy an image](store.md#a-member-that-does-not-catch-up), as it does at a start.
+None cures it, so none was kept. What worked then was to have the member copy an image, as it does at a start.
+The guess was [proved later, and cured](store-rejoin.md).
 
 ## Changes to the judge
 

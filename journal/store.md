@@ -62,8 +62,8 @@ A blank stand-in for the lost machine ends the wait, and is safe, since it is th
 
 The audit found that [a member could stay behind for over 25 s](audit.md#the-slow-rejoin) after a cut. Three changes to
 raft's traffic had not cured it. The guard already catches a member up in about a second, so a stuck one now stops its
-etcd and goes through the guard again, inside the running node (`member/stuck.go`). That treats the symptom: the cause
-is still a guess. To the others it is a kill and a restart, so the guard's argument is unchanged.
+etcd and goes through the guard again, inside the running node (`member/stuck.go`). That treated the symptom, and is
+now the last resort: [the cause](store-rejoin.md) was found later. To the others it is a kill and a restart, so the guard's argument is unchanged.
 
 A needless restart can cost availability, so all of these must hold for 3 s, plus 1 s for each 50 MiB:
 
@@ -84,7 +84,7 @@ of the cut until the cluster has been whole for 0.7 s. The machine was busy: run
 
 What is left: if a second of three members dies in the second that the copy takes, the store waits for it, as after any
 restart. A member that is stuck while the quorum needs it gets no help. The allowance for size comes from the 50 s start
-above, and no restart was tried with a large store or on separate machines.
+above. With 30,000 rooms under load, [the restart did not help much](store-rejoin.md).
 
 ## Evidence
 

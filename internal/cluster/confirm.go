@@ -12,8 +12,9 @@ import (
 // that made it. So that node first asks in a datagram, and needs no connection to each relay.
 const (
 	askAgainAfter = 8 * time.Millisecond
-	// askFor is how long a watch may lag before the relay is sent the record itself.
-	askFor = 50 * time.Millisecond
+	// askFor is how long a watch may lag before the relay is sent the record itself. It is
+	// above a busy store's lag, which must not set off handshakes all over the cluster.
+	askFor = 250 * time.Millisecond
 )
 
 // version names one stored state of a room.
@@ -38,14 +39,14 @@ func (c *Cluster) hasApplied(ctx context.Context, relay string, r room.Room) boo
 	}
 	c.questions.Store(asked, answered)
 	defer c.questions.Delete(asked)
-	for range askFor / askAgainAfter {
+	for began := time.Now(); time.Since(began) < askFor; {
 		c.send(heartbeat{To: relay, Run: c.origin.UnixNano(), Ask: &asked.version}, addr)
 		select {
 		case <-answered:
 			return true
 		case <-ctx.Done():
 			return false
-		case <-time.After(askAgainAfter):
+		case <-time.After(askAgainAfter + time.Since(began)/4):
 		}
 	}
 	return false

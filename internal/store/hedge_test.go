@@ -41,7 +41,7 @@ func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeR
 }
 
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	isWrite := len(request.Compare) > 1
+	isWrite := len(request.Compare) > 0
 	if isWrite && f.beforeWrite != nil {
 		if err := f.beforeWrite(request); err != nil {
 			return nil, err

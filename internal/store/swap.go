@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -84,7 +85,6 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
 	receipt := s.receipts.take(readAt)
 	request := &pb.TxnRequest{
-		Compare: []*pb.Compare{unwrittenSince(receipt.key, readAt)},
 		Success: append(writes, putOp(receipt.key, nil)),
 		Failure: []*pb.RequestOp{getOp(receipt.key)},
 	}
@@ -93,6 +93,9 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 		if current[i] == nil {
 			request.Compare = append(request.Compare, unwrittenSince(fenceOf(key), readAt))
 		}
+	}
+	if slices.Contains(current, nil) { // nodes of the first release delete without a fence
+		request.Compare = append(request.Compare, unwrittenSince(receipt.key, readAt))
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {

@@ -1,0 +1,49 @@
+# Changes that land late
+
+**Problem.** An application adds a pupil, gets no answer, and removes them. The removal is acknowledged, and then the
+addition lands. There are two ways for that to happen.
+
+## The write was already inside the store
+
+Every write is a compare-and-swap, so any later write voids it. But a call that found nothing to change wrote nothing.
+This was known from reading, for the removal of someone who is not there. A test that holds a transaction and delivers
+it later showed that the kind is much wider: 11 of 11 such histories went wrong. They include a deletion of a missing room,
+a creation followed by its deletion, a restore that keeps a room, and the end of a drain.
+
+Where the record exists, the cure is to write it again. A missing record has no revision to raise. These were weighed by argument:
+
+| For a missing room | Why not |
+| --- | --- |
+| Keep deleted rooms as tombstones | Each needs a second write to sweep it, lists must skip them, and the sweep brings the problem back. |
+| One fence key for the whole store | At 2,000 deletions a second no creation would get through. |
+| **16,384 fence keys, by the hash of the room (kept, 3250e6d)** | A creation fails if its fence was written after its read. Rooms that share one cost a retry. Nothing is swept. |
+
+The fence also made a failed comparison fail for good, which [receipts](store-writes.md) had needed a second mark for.
+So a receipt matters only while its call runs, and its key can be used again. That took a new key and its later
+deletion out of every write.
+
+A repeated call now costs a write. Nodes of the first release neither set fences nor obey them, so the cure holds once all are upgraded.
+
+## The request had not reached the node
+
+Only a [deadline](acknowledgement.md#calls-that-arrive-late) from the caller closes this. What can a node do for callers who send none?
+
+| Option | Outcome |
+| --- | --- |
+| Close connections after 5 idle seconds. A request cannot be older than the last answer on its connection. | The only strict bound. Not built: each close races with a call, so healthy callers would see errors every day to prevent a rare one. |
+| Send `100 Continue`, and wait for TCP to acknowledge or reset | Not built: a round trip for each change, and some proxies mishandle it. |
+| Notice the node's own pauses | Not built: it cannot say which requests came before the pause ended. |
+| **Ask the kernel when the data arrived (kept, 868f36e)** | One system call for each change. |
+| **Probe API connections each second (kept)** | A cut kills the connection before TCP can deliver what it holds. No healthy connection is closed. |
+
+Five nodes in network namespaces. Python's `http.client` sent 20 additions and left the connections open, the removals went
+to another node, and then the fault ended. One run each.
+
+| Removals undone, of 20 | Before | After |
+| --- | --- | --- |
+| Pause of 0.5 s | 20 | 20 |
+| Pause of 2 s | 20 | 0 |
+| Cut of 2, 4 and 6 s | 20 each | 0 each |
+
+The 2 s cut was caught by luck: it is shorter than the 3 s that the probes need at most. Short faults, proxies and
+a suspended machine remain, and the API's page says so. The cut is not in the test suite, since it needs root.
