@@ -25,6 +25,12 @@ sees a WebSocket message sooner than a change in `getStats`, and only the route 
 Not built: a data channel (it needs SCTP in the relay, for one message), and a beacon track (an m-line
 and a decoder for every standby session).
 
+**The repeats can do harm.** One viewer in `resume --cold` took 19 s. The trace showed routes still trickling in 12 s after the
+takeover, with the offer of their partner's stream behind them: up to 120 repeats had queued on a connection that was backing off. (The
+emulator makes a segment of each write, where Linux would merge them, so it overstates this.) After 300 ms they now go every 250 ms.
+On two seeds, cold resumes over 3 s fell from 66 and 57 to 42 and 45, and the worst from 10.1 to 6.3 s. With a standby session the medians
+were 636 and 660 ms before, and 736 and 650 ms after.
+
 **The same lesson, four more times.**
 
 - *The owner cannot tell a client that it is unheard.* I first sent `unheard` on the owner's socket.

@@ -15,8 +15,9 @@ import (
 const (
 	// A takeover's route is repeated so that TCP repairs a lost copy by fast
 	// retransmit. A lone segment waits 200 ms or more, and twice that the next time.
-	noticeEvery = 25 * time.Millisecond
-	noticeFor   = 3 * time.Second
+	noticeEvery, noticeBriskFor = 25 * time.Millisecond, 300 * time.Millisecond
+	// By then the connection is backing off, and more copies would hold up what follows them.
+	laterNoticeEvery, noticeFor = 250 * time.Millisecond, 3 * time.Second
 
 	// Each join costs a write and a handshake. A client that redials twice a
 	// second through a fault stays below these.
@@ -130,19 +131,23 @@ func (l *lesson) takeOver() {
 		}
 	}
 	if l.media != nil {
-		l.repeatNotice(l.record.Epoch, time.Now().Add(noticeFor), slices.Clone(l.sessions))
+		l.repeatNotice(l.record.Epoch, time.Now(), slices.Clone(l.sessions))
 		l.media.Activate()
 	}
 }
 
-func (l *lesson) repeatNotice(epoch uint64, until time.Time, waiting []*session) {
-	l.after(noticeEvery, func() {
+func (l *lesson) repeatNotice(epoch uint64, began time.Time, waiting []*session) {
+	pause := noticeEvery
+	if time.Since(began) > noticeBriskFor {
+		pause = laterNoticeEvery
+	}
+	l.after(pause, func() {
 		waiting = slices.DeleteFunc(waiting, func(s *session) bool { return s.ended || s.switched >= epoch })
 		for _, s := range waiting {
 			s.out.Send(l.routeMessage())
 		}
-		if len(waiting) > 0 && time.Now().Before(until) {
-			l.repeatNotice(epoch, until, waiting)
+		if len(waiting) > 0 && time.Since(began) < noticeFor {
+			l.repeatNotice(epoch, began, waiting)
 		}
 	})
 }
