@@ -75,6 +75,7 @@ type detector struct {
 type peer struct {
 	watchedSince, watchedUntil time.Duration
 	judgedUntil                time.Duration // witnesses are asked until then
+	witnessUntil               time.Duration // it is asked about others until then
 	// heard is when it was last known to forward, and steadySince starts the
 	// unbroken run that ends there.
 	heard, steadySince time.Duration
@@ -105,7 +106,19 @@ func (d *detector) judge(now time.Duration, name string) (isNew bool) {
 	return isNew
 }
 
-// tick returns the peers to ping, and the doubtful ones to ask them about.
+// enlist is watch for a peer that is also asked about doubtful ones. A witness pings
+// those too, so if every peer were one, the whole cluster would soon ping a relay that is slow.
+func (d *detector) enlist(now time.Duration, name string) {
+	d.watch(now, name)
+	d.peers[name].witnessUntil = now + watchFor
+}
+
+func (d *detector) isWitness(now time.Duration, name string) bool {
+	p := d.peers[name]
+	return p != nil && now <= p.witnessUntil
+}
+
+// tick returns the peers to ping, and the doubtful ones to ask the witnesses about.
 // Stall is that of this node's own shards.
 func (d *detector) tick(now, stall time.Duration) (ping, about []string) {
 	if now-d.lastTick > stalledAfter || stall > stalledAfter {

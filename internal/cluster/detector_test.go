@@ -24,6 +24,7 @@ type world struct {
 	stuckAt   map[string]time.Duration // when a shard stopped making progress
 	storeless map[string]bool
 	lost      func(from, to string) bool
+	samples   int // peers that each node pings in turn, for their load
 
 	pings int
 	// condemned holds when each node first found each other one dead.
@@ -76,6 +77,12 @@ func (w *world) tick(name string) {
 	d := w.detectors[name]
 	for _, peer := range w.ring.neighboursOf(name).sameZone {
 		d.judge(w.now, peer)
+		d.enlist(w.now, peer)
+	}
+	for i := range w.samples { // nodes started at different times, so their turns are far apart
+		if peer := w.ring.relays[(37*w.ring.index[name]+int(w.now/pingEvery)*w.samples+i)%len(w.names)].Name; peer != name {
+			d.watch(w.now, peer)
+		}
 	}
 	d.storeProbed(w.now, !w.storeless[name])
 	peers, about := d.tick(w.now, w.stall(name))
@@ -85,7 +92,9 @@ func (w *world) tick(name string) {
 		if w.stopped[peer] || w.lost(name, peer) {
 			continue
 		}
-		word := w.detectors[peer].testify(w.now, slices.DeleteFunc(slices.Clone(about), func(n string) bool { return n == peer }))
+		word := w.detectors[peer].testify(w.now, slices.DeleteFunc(slices.Clone(about), func(n string) bool {
+			return n == peer || !d.isWitness(w.now, peer)
+		}))
 		if !w.lost(peer, name) {
 			d.pong(w.now, peer, report{Stall: w.stall(peer)}, word)
 		}
@@ -241,4 +250,19 @@ func FuzzHeartbeat(f *testing.F) {
 			d.pong(time.Hour, h.From, *h.Report, h.Testimony)
 		}
 	})
+}
+
+func TestARelayInDoubtIsNotPingedByTheWholeCluster(t *testing.T) {
+	w := newWorld(200)
+	w.samples, w.stopped["n0"] = samplesPerTick, true
+	w.run(2 * time.Second)
+	pinging := 0
+	for _, d := range w.detectors {
+		if d.peers["n0"] != nil {
+			pinging++
+		}
+	}
+	if pinging > 4*spread {
+		t.Errorf("%d relays ping it", pinging)
+	}
 }

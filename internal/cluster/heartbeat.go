@@ -77,10 +77,13 @@ func (c *Cluster) ping(names, about []string) {
 	for _, name := range names {
 		c.mu.Lock()
 		addr, known := c.addrs[name]
-		unreached := c.now()-c.unreached[name] < unreachedFor
+		ping := heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), Unreached: c.now()-c.unreached[name] < unreachedFor}
+		if c.detector.isWitness(c.now(), name) {
+			ping.About = about
+		}
 		c.mu.Unlock()
 		if known {
-			c.send(heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), About: about, Unreached: unreached}, addr)
+			c.send(ping, addr)
 		}
 	}
 }
@@ -90,10 +93,11 @@ func (c *Cluster) sendPings(context.Context) {
 	now := c.now()
 	neighbours := c.ring.neighboursOf(c.name)
 	for _, name := range slices.Concat(neighbours.otherZone, neighbours.sameZone) {
-		c.detector.watch(now, name)
+		c.detector.enlist(now, name)
 	}
 	for name := range c.rooms.partners {
 		c.detector.judge(now, name)
+		c.detector.enlist(now, name)
 	}
 	for range min(samplesPerTick, len(c.ring.relays)) {
 		c.sampled++
