@@ -20,8 +20,8 @@ const (
 	// tick is well under any link's delay. Packets from a relay carry the kernel's
 	// time of arrival, so only those to it are ever late by this much.
 	tick = 2 * time.Millisecond
-	// packetsPerThread is about half of what a worker can carry, in packets a second.
-	packetsPerThread = 100_000
+	// packetsPerThread keeps a worker on a slow core about a third busy. Its lag adds to every round trip.
+	packetsPerThread = 40_000
 	// idlePackets is what a person costs without any media, in the same unit.
 	idlePackets = 20
 )
