@@ -8,7 +8,8 @@ rooms, over UDP with an HMAC. That doubles the packets, and buys three things. T
 ping's time, so it proves itself fresh with no shared clock. Any node can judge any other on demand,
 which an orphaned room needs. And the pong carries the load, so placement needs no writes to the store.
 
-**A verdict needs witnesses.** From the first missed ping, a node asks everyone else whom it pings.
+**A verdict needs witnesses.** From the first missed ping, a node asks its neighbours and partners
+(at first [everyone whom it pinged](store-load.md#7-doubt-that-feeds-itself)).
 One who has heard the peer vetoes the verdict. The questions overlap the wait, so they cost no time.
 Three cases needed rules of their own, and each has a test in virtual time:
 
