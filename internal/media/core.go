@@ -77,6 +77,9 @@ func NewCore(seed uint64) *Core {
 // were dropped unseen. Their age has begun, though only a later packet shows them missing.
 func (c *Core) Overflowed(until time.Duration) { c.overflowedAt = max(c.overflowedAt, until) }
 
+// HistoryBytes is the memory that holds the rooms' recent packets.
+func (c *Core) HistoryBytes() int { return c.pages.inUse * pageSize }
+
 func (c *Core) count(what Counter) { c.Counters[what]++ }
 
 // upTo returns a random time below limit.

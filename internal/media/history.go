@@ -12,9 +12,13 @@ const (
 type page = [pageSize]byte
 
 // pagePool hands out the page that was freed last.
-type pagePool struct{ spare []*page }
+type pagePool struct {
+	spare []*page
+	inUse int
+}
 
 func (p *pagePool) get() *page {
+	p.inUse++
 	if len(p.spare) == 0 {
 		return new(page)
 	}
@@ -24,6 +28,7 @@ func (p *pagePool) get() *page {
 }
 
 func (p *pagePool) put(freed *page) {
+	p.inUse--
 	if len(p.spare) < maxSparePages {
 		p.spare = append(p.spare, freed)
 	}

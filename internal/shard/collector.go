@@ -18,13 +18,17 @@ const (
 )
 
 // paceCollector gives the collector as little headroom as keeps it within scanBudget.
-func paceCollector() {
+func (e *Engine) paceCollector() {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var before uint64
 	for percent := leanPercent; ; time.Sleep(time.Second) {
 		metrics.Read(samples)
 		allocated, scanned, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if next := gcPercent(allocated-before, scanned, live); next != percent || before == 0 {
+		var history uint64
+		for _, s := range e.shards {
+			history += s.shared.historyBytes.Load()
+		}
+		if next := gcPercent(allocated-before, scanned, history, live); next != percent || before == 0 {
 			percent = next
 			debug.SetGCPercent(percent) // it stops the world for a moment
 		}
@@ -33,8 +37,12 @@ func paceCollector() {
 }
 
 // gcPercent is the headroom for a heap that allocates so many bytes a second, and of
-// whose live bytes each collection scans some.
-func gcPercent(perSecond, scanned, live uint64) int {
+// whose live bytes each collection scans some. Where much of it is history, more
+// headroom would take hundreds of megabytes to ease a rush of joins for some seconds.
+func gcPercent(perSecond, scanned, history, live uint64) int {
+	if history > live/3 {
+		return leanPercent
+	}
 	needed := 100 * float64(perSecond) * float64(scanned) / scanBudget / float64(max(live, 1))
 	return max(int(min(needed, amplePercent))/leanPercent, 1) * leanPercent
 }

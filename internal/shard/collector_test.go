@@ -5,15 +5,16 @@ import "testing"
 func TestOnlyAHeapThatIsCostlyToCollectGetsMoreHeadroom(t *testing.T) {
 	const mb = 1 << 20
 	for name, c := range map[string]struct {
-		perSecond, scanned, live uint64
-		want                     int
+		perSecond, scanned, history, live uint64
+		want                              int
 	}{
-		"before the first collection": {0, 0, 0, leanPercent},
-		"a full relay":                {10 * mb, 80 * mb, 450 * mb, leanPercent},
-		"a large, quiet store":        {2 * mb, 600 * mb, 900 * mb, leanPercent},
-		"a busy store beside a relay": {150 * mb, 180 * mb, 600 * mb, amplePercent},
+		"before the first collection": {0, 0, 0, 0, leanPercent},
+		"a full relay":                {10 * mb, 80 * mb, 240 * mb, 450 * mb, leanPercent},
+		"a relay in a rush of joins":  {150 * mb, 80 * mb, 160 * mb, 300 * mb, leanPercent},
+		"a large, quiet store":        {2 * mb, 600 * mb, 0, 900 * mb, leanPercent},
+		"a busy store beside a relay": {150 * mb, 180 * mb, 120 * mb, 600 * mb, amplePercent},
 	} {
-		if got := gcPercent(c.perSecond, c.scanned, c.live); got != c.want {
+		if got := gcPercent(c.perSecond, c.scanned, c.history, c.live); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ func Start(config Config) (*Engine, error) {
 	}
 	for _, s := range e.shards {
 		go s.run()
+	}
+	if tuned && os.Getenv("GOGC") == "" {
+		go e.paceCollector()
 	}
 	return e, nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"os"
 	"runtime"
 )
 
@@ -24,7 +23,4 @@ func TuneRuntime(shards int) {
 	shards = cmp.Or(shards, cores)
 	runtime.GOMAXPROCS(max(cores, shards+max(2, shards/2)))
 	tuned = true
-	if os.Getenv("GOGC") == "" {
-		go paceCollector()
-	}
 }

@@ -111,6 +111,7 @@ type shared struct {
 	busy                        atomic.Uint64 // a float64
 	rooms, sessions, streams    atomic.Int64
 	activeWeight, standbyWeight atomic.Int64
+	historyBytes                atomic.Uint64
 
 	counters    [NumCounters]atomic.Uint64
 	media       [media.NumCounters]atomic.Uint64
@@ -156,5 +157,6 @@ func (s *shard) publish() {
 	store(s.shared.counters[:], counters[:])
 	store(s.shared.media[:], s.core.Counters[:])
 	store(s.shared.lateness[:], s.stats.Lateness.Counts[:])
+	s.shared.historyBytes.Store(uint64(s.core.HistoryBytes()))
 	s.shared.latenessSum.Store(int64(s.stats.Lateness.Sum))
 }
