@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -22,6 +23,8 @@ const (
 	// A node answers within 3 s, with "pending" if need be.
 	callTimeout = 4 * time.Second
 	repeatPause = 50 * time.Millisecond
+	// Only an answer as prompt as this tells the time well enough.
+	promptAnswer = 50 * time.Millisecond
 	// namePrefix starts every display name, so that logs can be searched for them.
 	namePrefix = "Pupil No. "
 )
@@ -33,6 +36,8 @@ type api struct {
 	tls      *tls.Config
 	client   *http.Client
 	recorder *record.Recorder
+	// clocks holds how far each host's clock is ahead of ours. Without it, calls have no deadline.
+	clocks *sync.Map
 }
 
 func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error) {
@@ -48,7 +53,7 @@ func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error)
 	config.RootCAs.AppendCertsFromPEM(authority)
 	key, _, _ := strings.Cut(string(lines), "\n")
 	client := &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}
-	return &api{urls, key, config, client, recorder}, nil
+	return &api{urls, key, config, client, recorder, &sync.Map{}}, nil
 }
 
 // call returns the status and the body, or zero if there was no answer.
@@ -62,12 +67,19 @@ func (a *api) call(ctx context.Context, method, url string, body any) (int, []by
 		return 0, nil
 	}
 	request.Header.Set("Authorization", "Bearer "+a.key)
-	request.Header.Set("Brightrelay-Deadline", time.Now().Add(a.client.Timeout).Format(time.RFC3339Nano))
+	began := time.Now()
+	if a.clocks != nil {
+		known, _ := a.clocks.LoadOrStore(request.Host, time.Duration(0))
+		request.Header.Set("Brightrelay-Deadline", began.Add(known.(time.Duration)+a.client.Timeout).Format(time.RFC3339Nano))
+	}
 	response, err := a.client.Do(request)
 	if err != nil {
 		return 0, nil
 	}
 	defer response.Body.Close()
+	if theirs, err := time.Parse(time.RFC3339Nano, response.Header.Get("Brightrelay-Time")); err == nil && a.clocks != nil && time.Since(began) < promptAnswer {
+		a.clocks.Store(request.Host, time.Until(theirs))
+	}
 	answer, err := io.ReadAll(response.Body)
 	if err != nil {
 		return 0, nil
@@ -94,21 +106,38 @@ func (a *api) insist(ctx context.Context, method, path string, body any) (answer
 	return nil, abandoned
 }
 
-// write sets a budget, or adds or removes a member. It reports whether that was acknowledged.
-func (a *api) write(ctx context.Context, room, key string, value record.Value) bool {
-	method, path, body := http.MethodPut, "rooms/"+room+"/members/"+key, any(map[string]string{"name": value.Name})
-	switch {
+// callFor gives the call that sets a budget, deletes a room, or adds or removes a member.
+func callFor(room, key string, value record.Value) (method, path string, body any) {
+	path = "rooms/" + room
+	switch absent := (value == record.Value{}); {
+	case key == record.BudgetKey && absent:
+		return http.MethodDelete, path, nil
 	case key == record.BudgetKey:
-		method, path, body = http.MethodPatch, "rooms/"+room+"/budget", value.Budget
-	case value.Name == "":
-		method, body = http.MethodDelete, nil
+		return http.MethodPatch, path + "/budget", value.Budget
+	case absent:
+		return http.MethodDelete, path + "/members/" + key, nil
 	}
+	return http.MethodPut, path + "/members/" + key, map[string]string{"name": value.Name}
+}
+
+// within returns an api that gives each call up after timeout.
+func (a *api) within(timeout time.Duration) *api {
+	other := *a
+	other.client = &http.Client{Transport: a.client.Transport, Timeout: timeout}
+	return &other
+}
+
+// write repeats a change, and reports whether it was acknowledged. Deleting a room also removes its members.
+func (a *api) write(ctx context.Context, room, key string, value record.Value, members ...string) bool {
+	method, path, body := callFor(room, key, value)
 	write := record.Write{Room: room, Key: key, Value: value, Began: a.recorder.Now()}
 	var answer []byte
 	if answer, write.Abandoned = a.insist(ctx, method, path, body); answer != nil {
 		write.Acked = a.recorder.Now()
 	}
-	a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	for _, write.Key = range append(members, key) {
+		a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	}
 	return answer != nil
 }
 
@@ -152,6 +181,14 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 		r.Routes = append(r.Routes, record.Route{At: read.To, Room: room, Owner: state.Owner, Epoch: state.Epoch})
 	})
 	return state, true
+}
+
+func (a *api) readEverywhere(ctx context.Context, room string) {
+	var reads sync.WaitGroup
+	for _, url := range a.urls {
+		reads.Go(func() { a.read(ctx, url, room) })
+	}
+	reads.Wait()
 }
 
 type relayState struct {

@@ -27,6 +27,8 @@ type saboteur struct {
 	network *lab.Network
 	nodes   []*lab.Node
 	random  *rand.Rand
+	// careless has connections open to the node that is about to fail.
+	careless *careless
 }
 
 // fault breaks a node and mends it again.
@@ -65,7 +67,7 @@ func (s *saboteur) run(until time.Time) error {
 		if err != nil {
 			return err
 		}
-		s.recover("a copy of the disk")
+		s.school.awaitWhole(s.ctx, "a copy of the disk")
 	}
 	for {
 		for _, index := range s.random.Perm(len(faults)) {
@@ -84,6 +86,8 @@ func (s *saboteur) strike(f fault) (whole bool, err error) {
 	// Each fault draws from a source of its own, so that timing cannot change the seed's later faults.
 	one := *s
 	one.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	one.careless = s.school.newCareless(s.ctx)
+	defer one.careless.finish()
 	node, moment := one.aim()
 	entry := record.Fault{Kind: f.name, Moment: moment, Node: node.Name, Double: f.double}
 	entry.From = recorder.Now()
@@ -91,21 +95,10 @@ func (s *saboteur) strike(f fault) (whole bool, err error) {
 	if err := f.inject(&one, node); err != nil {
 		return false, err
 	}
-	whole = s.recover(f.name)
+	whole = s.school.awaitWhole(s.ctx, f.name)
 	entry.To = recorder.Now()
 	recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, entry) })
 	return whole, nil
-}
-
-func (s *saboteur) recover(after string) bool {
-	api := s.school.api
-	// Clients that have not yet noticed the fault still look settled, so it must hold twice.
-	steady := func() bool { return api.unready(s.ctx) == "" && s.school.settled() }
-	whole := await(s.ctx, recoveryLimit, func() bool { return steady() && s.wait(700, 700) && steady() })
-	if !whole && s.ctx.Err() == nil {
-		api.recorder.Mishap("not whole %v after %q: people settled %v, %s", recoveryLimit, after, s.school.settled(), api.unready(s.ctx))
-	}
-	return whole
 }
 
 // aim chooses a node, and returns at a bad moment for it to fail.
@@ -157,10 +150,7 @@ func (s *saboteur) other(than *lab.Node) *lab.Node {
 	}
 }
 
-func (s *saboteur) wait(lowMS, highMS int) bool {
-	sleep(s.ctx, between(s.random, lowMS, highMS))
-	return s.ctx.Err() == nil
-}
+func (s *saboteur) wait(lowMS, highMS int) { sleep(s.ctx, between(s.random, lowMS, highMS)) }
 
 // outage is either over during the takeover, or outlasts the 3 s in which people must resume.
 func (s *saboteur) outage() {
@@ -189,7 +179,9 @@ func restart(signal syscall.Signal, disk lab.Disk) func(*saboteur, *lab.Node) er
 func pause(lowMS, highMS int) func(*saboteur, *lab.Node) error {
 	return func(s *saboteur, node *lab.Node) error {
 		node.Signal(syscall.SIGSTOP)
+		release := s.careless.send(node.URL, false)
 		s.wait(lowMS, highMS)
+		release()
 		node.Signal(syscall.SIGCONT)
 		return nil
 	}
@@ -221,7 +213,12 @@ func cut(cluster, people bool, port string) func(*saboteur, *lab.Node) error {
 				}
 			}
 		}
+		release := func() {}
+		if people && ways != "out" {
+			release = s.careless.send(node.URL, true)
+		}
 		s.outage()
+		release()
 		return errors.Join(err, s.network.Heal())
 	}
 }

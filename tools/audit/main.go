@@ -46,6 +46,7 @@ type options struct {
 	Cluster []string      `placeholder:"URL" help:"Audit these running nodes. Make the faults yourself, one at a time."`
 	Keys    string        `type:"path" placeholder:"DIR" help:"Their key directory."`
 	Transit time.Duration `default:"20ms" help:"The longest round trip to them."`
+	Overlap bool          `help:"Your faults overlap, so resuming has no time limit."`
 }
 
 func main() {
@@ -143,7 +144,7 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 	}
 	load := &school{api: api, attach: network.Attach, prefix: "room"}
 	err = o.hold(ctx, load, func() error {
-		return (&saboteur{ctx, load, network, nodes, load.fork()}).run(time.Now().Add(o.Duration))
+		return (&saboteur{ctx: ctx, school: load, network: network, nodes: nodes, random: load.fork()}).run(time.Now().Add(o.Duration))
 	})
 	for _, node := range nodes {
 		node.Stop(syscall.SIGKILL)
@@ -174,6 +175,8 @@ func (o *options) observeCluster(ctx context.Context, _ string) (*record.Recorde
 	err = o.hold(ctx, load, func() error {
 		fmt.Println("Everyone has joined. The run began at", time.Now().Add(-recorder.Now()).UTC().Format(time.RFC3339Nano))
 		sleep(ctx, o.Duration)
+		load.awaitWhole(ctx, "the run")
+		recorder.Edit(func(r *record.Record) { r.Overlap = o.Overlap })
 		return nil
 	})
 	for _, room := range load.rooms {
@@ -222,9 +225,7 @@ func (o *options) hold(ctx context.Context, load *school, trouble func() error) 
 	closeSchool()
 	load.work.Wait()
 	for _, room := range load.rooms {
-		for _, url := range api.urls {
-			api.read(ctx, url, room)
-		}
+		api.readEverywhere(ctx, room)
 	}
 	return err
 }

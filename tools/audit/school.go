@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -24,7 +23,11 @@ const (
 	scrapePause = 500 * time.Millisecond
 	stallLimit  = 100 * time.Millisecond
 	// hastyTimeout leaves calls behind on a paused or cut node, where they may yet take effect.
-	hastyTimeout  = 300 * time.Millisecond
+	hastyTimeout = 300 * time.Millisecond
+	// Clients that have not yet noticed a fault still look settled, for less than noticeTime.
+	noticeTime = 700 * time.Millisecond
+	// lingering is how long someone who was removed goes on sending and listening.
+	lingering     = 1500 * time.Millisecond
 	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
 )
 
@@ -83,6 +86,10 @@ func (s *school) open(ctx, wires context.Context, count int) error {
 		return fmt.Errorf("room %s could not be made", idle)
 	}
 	s.rooms = slices.Insert(s.rooms, 0, idle)
+	if err := s.startStrays(ctx); err != nil {
+		return err
+	}
+	s.startShortLessons(ctx, wires)
 	for _, url := range s.api.urls {
 		s.every(ctx, readPause, func() { s.api.read(ctx, url, s.rooms[rand.N(len(s.rooms))]) })
 	}
@@ -170,15 +177,54 @@ func (s *school) hostGuest(ctx context.Context, guest *peer.Client, random *rand
 	case s.removals <- guest.Room:
 	default:
 	}
+	s.keepReplaying(ctx, guest.Person, token)
+	sleep(ctx, lingering)
+}
+
+// startShortLessons makes one room after another, lets a pair into it, and deletes it in mid-call.
+// So faults also meet rooms whose relays are only reserved, and first joins.
+func (s *school) startShortLessons(ctx, wires context.Context) {
+	kind, members := lesson{videoBPS: 200_000}, []string{"m0", "m1"}
+	seats := []func(record.Person) *peer.Client{s.seat(wires, kind), s.seat(wires, kind)}
+	random, count := s.fork(), 0
+	s.every(ctx, time.Second, func() {
+		count++
+		room, tokens := fmt.Sprintf("%sshort%d", s.prefix, count), map[record.Person]string{}
+		if !s.api.createRoom(ctx, room, defaultBudget) {
+			return
+		}
+		visit, end := context.WithCancel(ctx)
+		defer end()
+		for i, member := range members {
+			client := seats[i](record.Person{Room: room, Member: member})
+			if client.Token = s.api.admit(ctx, client.Person); client.Token == "" {
+				return
+			}
+			tokens[client.Person] = client.Token
+			s.work.Go(func() { client.Run(visit) })
+		}
+		sleep(ctx, between(random, 0, 3000))
+		s.api.readEverywhere(ctx, room)
+		if !s.api.write(ctx, room, record.BudgetKey, record.Value{}, members...) {
+			return
+		}
+		for who, token := range tokens {
+			s.keepReplaying(ctx, who, token)
+		}
+		sleep(ctx, lingering)
+		s.api.readEverywhere(ctx, room)
+	})
+}
+
+func (s *school) keepReplaying(ctx context.Context, who record.Person, token string) {
 	for _, url := range s.api.urls {
 		s.work.Go(func() {
 			for _, wait := range []int{0, 1, 2, 4, 8} {
 				sleep(ctx, time.Duration(wait)*time.Second)
-				s.replay(ctx, guest.Person, url, token)
+				s.replay(ctx, who, url, token)
 			}
 		})
 	}
-	sleep(ctx, 1500*time.Millisecond)
 }
 
 func (s *school) replay(ctx context.Context, who record.Person, url, token string) {
@@ -193,8 +239,7 @@ func (s *school) replay(ctx context.Context, who record.Person, url, token strin
 
 // startLedger has three writers change one room at once, so that a lost update shows.
 func (s *school) startLedger(ctx context.Context, room string, timeout time.Duration) {
-	writer := *s.api
-	writer.client = &http.Client{Transport: s.api.client.Transport, Timeout: timeout}
+	writer := s.api.within(timeout)
 	for key, value := range map[string]func(int) record.Value{
 		record.BudgetKey: func(n int) record.Value {
 			return record.Value{Budget: record.Budget{Ratio: 1, Burst: n, MaxAgeMS: 400}}
@@ -236,6 +281,22 @@ func (s *school) settled() bool {
 		}
 	}
 	return true
+}
+
+// awaitWhole reports whether every node became ready, and every regular settled, in time.
+func (s *school) awaitWhole(ctx context.Context, after string) bool {
+	steady := func() bool { return s.api.unready(ctx) == "" && s.settled() }
+	whole := await(ctx, recoveryLimit, func() bool {
+		if !steady() {
+			return false
+		}
+		sleep(ctx, noticeTime)
+		return steady()
+	})
+	if !whole && ctx.Err() == nil {
+		s.api.recorder.Mishap("not whole %v after %q: people settled %v, %s", recoveryLimit, after, s.settled(), s.api.unready(ctx))
+	}
+	return whole
 }
 
 // storm takes every link down at once.

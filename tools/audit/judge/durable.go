@@ -6,11 +6,17 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-const never record.Time = math.MaxInt64 / 2
+const (
+	never record.Time = math.MaxInt64 / 2
+	// The times under "Calls that get no answer" in docs/api.md.
+	pauseLimit = time.Second
+	cutLimit   = 3 * time.Second
+)
 
 // register is one thing that can be changed: a room's budget, or one of its members.
 type register struct{ room, key string }
@@ -25,6 +31,14 @@ func (t *trial) indexWrites() {
 		}
 		write.Acked = cmp.Or(write.Acked, never)
 		t.writes[name] = append(t.writes[name], write)
+	}
+	// A write that was given up may take effect until the next is acknowledged.
+	for _, writes := range t.writes {
+		for i := len(writes) - 2; i > 0; i-- {
+			if writes[i].GivenUp {
+				writes[i].Acked = writes[i+1].Acked
+			}
+		}
 	}
 }
 
@@ -50,20 +64,58 @@ func (t *trial) inForce(writes []record.Write, i int) record.Span {
 	return span
 }
 
-// stored wants reads to be linearizable. With one writer to a register, that is: a read shows no
-// write older than one acknowledged or read before it began, and none that had not begun when it ended.
 func (t *trial) stored() *Check {
 	c := &Check{Name: "stored", Unit: "reads of a budget or member", Note: fmt.Sprintf("; %d changes", len(t.Writes))}
+	c.Checked = t.linearizable(c, false)
+	return c
+}
+
+// voided wants a change that was given up to stay without effect, once a later one is acknowledged.
+func (t *trial) voided() *Check {
+	c := &Check{Name: "voided", Unit: "changes that were given up"}
+	for _, write := range t.Writes {
+		if write.GivenUp {
+			c.Checked++
+		}
+	}
+	c.Note = fmt.Sprintf("; %d reads of them", t.linearizable(c, true))
+	return c
+}
+
+// held wants a node to refuse a change without a deadline that its pause or a cut has held up.
+func (t *trial) held() *Check {
+	c := &Check{Name: "held", Unit: "changes held up by a pause or a cut"}
+	for _, held := range t.Held {
+		lay, limit, by := held.To-held.From, pauseLimit, "pause"
+		if held.Cut {
+			limit, by = cutLimit, "cut"
+		}
+		if lay < limit {
+			continue
+		}
+		if c.Checked++; held.Stored || held.Status/100 == 2 {
+			c.fail(held.From, "%s was made (%s, status %d) after %v in a %s", held.Room, held.Protocol, held.Status, lay.Round(time.Millisecond), by)
+		}
+	}
+	return c
+}
+
+// linearizable judges the registers with a write that was given up, or the others, and counts their reads. With one writer to a
+// register, a read shows no write older than one acknowledged or read before it began, and none that had not begun when it ended.
+func (t *trial) linearizable(c *Check, givenUp bool) (checked int) {
 	reads := map[string][]record.Read{}
 	for _, read := range t.Reads {
 		reads[read.Room] = append(reads[read.Room], read)
 	}
 	for name, writes := range t.writes {
+		if slices.ContainsFunc(writes, func(w record.Write) bool { return w.GivenUp }) != givenUp {
+			continue
+		}
 		inOrder := reads[name.room]
 		slices.SortFunc(inOrder, func(a, b record.Read) int { return cmp.Compare(a.To, b.To) })
 		newestSeen := make([]int, 1, len(inOrder)+1) // By the number of reads that have ended.
 		for i, read := range inOrder {
-			c.Checked++
+			checked++
 			from, to := bounds(writes, read.Span)
 			from = max(from, newestSeen[sort.Search(i, func(j int) bool { return inOrder[j].To >= read.From })])
 			value := read.Values[name.key]
@@ -74,11 +126,14 @@ func (t *trial) stored() *Check {
 			newestSeen = append(newestSeen, max(newestSeen[i], from+found))
 		}
 	}
-	return c
+	return checked
 }
 
 func history(writes []record.Write, value record.Value) string {
 	for _, write := range slices.Backward(writes) {
+		if write.Value == value && write.GivenUp {
+			return fmt.Sprintf(" (that was tried once, at %.3fs, and given up)", write.Began.Seconds())
+		}
 		if write.Value == value && write.Began > 0 {
 			return fmt.Sprintf(" (that was acknowledged at %.3fs, after %d unanswered tries)", write.Acked.Seconds(), write.Abandoned)
 		}
@@ -135,12 +190,13 @@ func (t *trial) tokens() *Check {
 	return c
 }
 
-// admitted wants no stay to be ended but by its member's removal.
+// admitted wants no stay to be ended but by its member's removal, or its room's deletion.
 func (t *trial) admitted() *Check {
 	c := &Check{Name: "admitted", Unit: "sessions", Checked: len(t.Sessions)}
 	for _, refusal := range t.Refusals {
-		writes := possible(t.writes[register{refusal.Room, refusal.Member}], record.Span{From: refusal.At, To: refusal.At})
-		if refusal.Code != "removed" || !slices.ContainsFunc(writes, func(w record.Write) bool { return w.Value.Name == "" }) {
+		key := map[string]string{"removed": refusal.Member, "no_room": record.BudgetKey}[refusal.Code]
+		writes := possible(t.writes[register{refusal.Room, key}], record.Span{From: refusal.At, To: refusal.At})
+		if !slices.ContainsFunc(writes, func(w record.Write) bool { return w.Value == record.Value{} }) {
 			c.fail(refusal.At, "%v was sent away with %q", refusal.Person, refusal.Code)
 		}
 	}
@@ -162,5 +218,26 @@ func (t *trial) oneOwner() *Check {
 		}
 		owners[epoch] = route.Owner
 	}
+	if len(t.Faults) > 0 {
+		c.Note = fmt.Sprintf("; %d lessons left a relay that no fault hit", t.needlessMoves())
+	}
 	return c
+}
+
+// needlessMoves are counted, and are no violation: no promise says that a room stays.
+func (t *trial) needlessMoves() (count int) {
+	last := map[string]record.Route{}
+	for _, route := range t.Routes {
+		former := last[route.Room]
+		if route.Epoch <= former.Epoch || !slices.ContainsFunc(t.Regulars, func(p record.Person) bool { return p.Room == route.Room }) {
+			continue
+		}
+		last[route.Room] = route
+		moment := record.Span{From: route.At - resumeLimit, To: route.At}
+		explains := func(f record.Fault) bool { return f.Overlaps(moment) && (f.Double || f.Node == former.Owner) }
+		if former.Owner != "" && t.Measured.Overlaps(record.Span{From: route.At, To: route.At}) && !slices.ContainsFunc(t.Faults, explains) {
+			count++
+		}
+	}
+	return count
 }

@@ -52,11 +52,18 @@ func Judge(r *record.Record) Verdict {
 	t := &trial{Record: r}
 	t.indexPackets()
 	t.indexWrites()
-	for _, check := range []func() *Check{
+	checks := []func() *Check{
 		t.identical, t.nonces, t.budget, t.age, t.lateCounted,
-		t.stored, t.removed, t.tokens, t.admitted, t.oneOwner,
-		t.resume, t.keyframeFirst, t.recovery,
-	} {
+		t.stored, t.voided, t.removed, t.tokens, t.admitted, t.oneOwner,
+		t.keyframeFirst, t.recovery,
+	}
+	if !t.Overlap {
+		checks = append(checks, t.resume)
+	}
+	if t.Transit == 0 { // It needs to know when each fault begins and ends.
+		checks = append(checks, t.held)
+	}
+	for _, check := range checks {
 		result := check()
 		t.Checks = append(t.Checks, result)
 		if result.Checked == 0 {

@@ -50,6 +50,13 @@ func lesson() *record.Record {
 			{Room: "r", Key: record.BudgetKey, Value: tight, Began: 1 * ms, Acked: 2 * ms},
 			{Room: "r", Key: "guest", Value: record.Value{Name: "G"}, Began: 1 * ms, Acked: 2 * ms},
 			{Room: "r", Key: "guest", Began: 2900 * ms, Acked: 3000 * ms},
+			{Room: "g", Key: "ghost", Value: record.Value{Name: "G"}, Began: 4000 * ms, GivenUp: true},
+			{Room: "g", Key: "ghost", Began: 4300 * ms, Acked: 4400 * ms},
+		},
+		Held: []record.Held{
+			{Span: record.Span{From: 5000 * ms, To: 6000 * ms}, Status: 503},
+			{Span: record.Span{From: 5100 * ms, To: 6000 * ms}, Status: 201, Stored: true},
+			{Span: record.Span{From: 3100 * ms, To: 6000 * ms}, Cut: true, Status: 201, Stored: true},
 		},
 		Refusals: []record.Refusal{{Person: guest, At: 2950 * ms, Code: "removed"}},
 		Replays:  []record.Replay{{Person: guest, At: 3100 * ms}},
@@ -61,6 +68,7 @@ func lesson() *record.Record {
 		session.Opened = 10 * ms
 	}
 	read(r, 2000*ms, "G")
+	readGhost(r, 4350*ms)
 	ssrc := uint32(0)
 	for _, pair := range [][2]int{{annOld, bobOld}, {bobOld, annOld}, {annNew, bobNew}, {bobNew, annNew}} {
 		span := record.Span{From: 1000 * ms, To: 5000 * ms}
@@ -87,6 +95,10 @@ func resend(session *record.Session, index int, age time.Duration) *record.Packe
 func read(r *record.Record, at record.Time, guestName string) {
 	r.Reads = append(r.Reads, record.Read{Room: "r", Span: record.Span{From: at, To: at + ms},
 		Values: map[string]record.Value{record.BudgetKey: tight, "guest": {Name: guestName}}})
+}
+
+func readGhost(r *record.Record, at record.Time) {
+	r.Reads = append(r.Reads, record.Read{Room: "g", Span: record.Span{From: at, To: at + ms}, Values: map[string]record.Value{"ghost": {Name: "G"}}})
 }
 
 func silence(session *record.Session, kind record.Kind, from, to record.Time) {
@@ -155,6 +167,10 @@ func TestEveryCheckCanFail(t *testing.T) {
 			read(r, 2910*ms, "")
 			read(r, 2920*ms, "G")
 		}},
+		{"voided", "an addition that lands after its removal", func(r *record.Record, _ *record.Session) { readGhost(r, 4401*ms) }},
+		{"held", "acknowledged after a pause", func(r *record.Record, _ *record.Session) { r.Held[0].Status = 201 }},
+		{"held", "refused, but stored", func(r *record.Record, _ *record.Session) { r.Held[0].Stored = true }},
+		{"held", "made after a long cut", func(r *record.Record, _ *record.Session) { r.Held[2].From = 3000 * ms }},
 		{"removed", "media to them", func(r *record.Record, s *record.Session) {
 			r.Sessions[guestOld].Received = s.Received[:21]
 		}},
@@ -163,6 +179,8 @@ func TestEveryCheckCanFail(t *testing.T) {
 		}},
 		{"tokens", "a welcome", func(r *record.Record, _ *record.Session) { r.Replays[0].Welcomed = true }},
 		{"admitted", "removed too soon", func(r *record.Record, _ *record.Session) { r.Refusals[0].At = 2000 * ms }},
+		{"admitted", "no room, though there is", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "no_room" }},
+		{"admitted", "any other final error", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "full" }},
 		{"one owner", "two in an epoch", func(r *record.Record, _ *record.Session) { r.Routes[1].Epoch = 1 }},
 		{"resume", "a late picture", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Video, 0, 8000*ms) }},
 		{"resume", "a frozen picture on the relay that was hit", func(r *record.Record, _ *record.Session) {
@@ -223,6 +241,16 @@ func TestAGapIsNotChargedToTheWrongFault(t *testing.T) {
 	for name, r := range map[string]*record.Record{"just before a double fault": double, "a freeze on a sound relay": lossy} {
 		if v := Judge(r); v.Violated() {
 			t.Errorf("%s:\n%v", name, v)
+		}
+	}
+}
+
+func TestAMoveIsNeedlessUnlessAFaultHitTheOwner(t *testing.T) {
+	for node, want := range map[string]int{"old": 0, "third": 1} {
+		r := lesson()
+		r.Routes[1].At, r.Faults[0].Node = 5500*ms, node
+		if got := (&trial{Record: r}).needlessMoves(); got != want {
+			t.Errorf("after a fault on %s: %d needless moves, want %d", node, got, want)
 		}
 	}
 }

@@ -163,6 +163,9 @@ func (t *trial) recovery() *Check {
 	}
 	var longest time.Duration
 	for _, write := range t.Writes {
+		if write.GivenUp {
+			continue
+		}
 		took := cmp.Or(write.Acked, t.Measured.To) - write.Began
 		if longest = max(longest, took); took > answerLimit {
 			c.fail(write.Began, "a change to %s of %s was not acknowledged for %v", write.Key, write.Room, took)

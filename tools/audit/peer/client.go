@@ -119,10 +119,10 @@ func (c *Client) handle(e event) bool {
 	case "offer":
 		s.streams, s.offered = len(e.Streams), time.Now()
 		if e.ID > 1 && s.url == c.route.Standby.URL {
-			s.probe()
+			c.probe(s)
 		}
 	case "pong":
-		s.ponged = time.Now()
+		s.ponged, s.lastPong = time.Now(), e.ID
 		c.doubt.pong(e.ID)
 	case "unheard", "heard":
 		c.trace(e.Type, s.url)
@@ -164,7 +164,7 @@ func (c *Client) adopt(next route) {
 	former := c.route
 	c.route = next
 	if next.Epoch > former.Epoch {
-		c.doubt, c.search.ownerSince = suspicion{}, time.Now()
+		c.doubt, c.search.ownerSince, c.search.lostMedia = suspicion{}, time.Now(), false
 		delete(c.retryAt, next.Owner.URL)
 		if s := c.sessions[former.Owner.URL]; s != nil && s.switchedAt != 0 {
 			c.drop(s, "was the owner")
@@ -189,7 +189,7 @@ func (c *Client) open(url string) {
 	s := &session{url: url, outbox: make(chan message, 256), dialled: time.Now()}
 	s.ctx, s.close = context.WithCancel(context.Background())
 	c.sessions[url] = s
-	go c.serve(s, c.Token, c.route.Epoch)
+	go c.serve(s, c.Token)
 }
 
 func (c *Client) drop(s *session, why string) {
@@ -203,7 +203,7 @@ func (c *Client) drop(s *session, why string) {
 		return
 	}
 	if !s.welcomed.IsZero() {
-		c.search.ownerSince = time.Now()
+		c.search.ownerSince, c.search.lostMedia = time.Now(), s.publishing
 	}
 	if c.guessed {
 		c.guessed = false
@@ -216,7 +216,7 @@ func (c *Client) keepSessions() {
 	for url, s := range c.sessions {
 		switch {
 		case s.welcomed.IsZero():
-			if time.Since(s.dialled) > 2*dialTimeout {
+			if time.Since(s.dialled) > c.tryLength(url) {
 				c.drop(s, "no welcome")
 			}
 		case !c.named(url):

@@ -31,6 +31,7 @@ type session struct {
 	switchedAt              int64
 	unheard                 bool
 	streams                 int // In its last offer.
+	lastPong                int
 	offered, pinged, ponged time.Time
 }
 
@@ -53,7 +54,7 @@ func (s *session) connected() bool {
 }
 
 // serve runs a session to its end. It answers offers, and passes the other messages to the client's loop.
-func (c *Client) serve(s *session, token string, epoch int64) {
+func (c *Client) serve(s *session, token string) {
 	tell := func(m message) {
 		select {
 		case c.events <- event{s, m}:
@@ -67,7 +68,7 @@ func (c *Client) serve(s *session, token string, epoch int64) {
 			m.close()
 		}
 	}()
-	socket, err := c.Dialer.dial(s.ctx, s.url, token, c.id, time.Since(c.began), epoch)
+	socket, err := c.Dialer.dial(s.ctx, s.url, token, c.id, time.Since(c.began))
 	if err != nil {
 		return
 	}

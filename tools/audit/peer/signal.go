@@ -61,8 +61,8 @@ type Dialer struct {
 	TLS   *tls.Config
 }
 
-func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration, epoch int64) (*websocket.Conn, error) {
-	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&epoch=%d", url, client, age.Milliseconds(), epoch)
+func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration) (*websocket.Conn, error) {
+	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d", url, client, age.Milliseconds())
 	transport := &http.Transport{
 		TLSClientConfig: d.TLS, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },
@@ -109,7 +109,7 @@ func (d Dialer) race(ctx context.Context, address string) (net.Conn, error) {
 
 // Knock reports whether the node at url welcomes token, and whether it answered at all.
 func (d Dialer) Knock(ctx context.Context, url, token string) (welcomed, answered bool) {
-	socket, err := d.dial(ctx, url, token, rand.Text(), 0, 0)
+	socket, err := d.dial(ctx, url, token, rand.Text(), 0)
 	if err != nil {
 		return false, false
 	}

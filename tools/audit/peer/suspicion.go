@@ -1,9 +1,6 @@
 package peer
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // The times under "Failover" in docs/protocol.md.
 const (
@@ -15,6 +12,7 @@ const (
 	pongTimeout     = 2 * time.Second
 	laggingFor      = 10 * time.Second
 	searchInterval  = 500 * time.Millisecond
+	ownerTries      = 3
 )
 
 // suspicion is one spell of doubt about the owner.
@@ -39,17 +37,28 @@ func (s *suspicion) pong(id int) {
 type search struct {
 	ownerSince, lastDial time.Time
 	nextURL, pingID      int
+	lostMedia            bool // The owner's last session carried media.
 }
 
 func (c *Client) suspects(owner, standby *session) bool {
 	switch {
 	case standby != nil && standby.unheard:
 		return true
+	case owner == nil && standby != nil && !c.search.lostMedia:
+		return time.Since(c.search.ownerSince) > ownerTries*c.tryLength(c.route.Owner.URL)
 	case owner == nil:
 		return time.Since(c.search.ownerSince) > dialTimeout
 	default:
 		return owner.connected() && c.Recorder.Now()-time.Duration(owner.media.Load().tap.lastHeard.Load()) > ownerSilence
 	}
+}
+
+// tryLength is how long a dial may go without a welcome.
+func (c *Client) tryLength(url string) time.Duration {
+	if standby := c.welcomedBy(c.route.Standby); standby != nil && url == c.route.Owner.URL {
+		return max(dialTimeout, 2*standby.welcomed.Sub(standby.dialled))
+	}
+	return 2 * dialTimeout
 }
 
 // retryOwner starts the dial of the owner again, since an outage of our own may just have ended.
@@ -86,7 +95,7 @@ func (c *Client) watchOwner() {
 		c.doubt.lastPing, c.doubt.pings[c.search.pingID] = now, now
 		standby.send(message{Type: "ping", ID: c.search.pingID})
 		if c.doubt.proven {
-			standby.send(message{Type: "complain", Epoch: c.route.Epoch})
+			standby.send(message{Type: "complain", Epoch: c.route.Epoch, ID: standby.lastPong})
 		}
 	}
 }
@@ -97,15 +106,16 @@ func (c *Client) watchStandby(owner, standby *session) {
 	case standby.pinged.After(standby.ponged) && waited > pongTimeout:
 		c.drop(standby, "no pong")
 	case standby.streams < owner.streams && waited > time.Second && time.Since(owner.offered) < laggingFor:
-		standby.probe()
+		c.probe(standby)
 	}
 }
 
 // probe pings, unless an earlier probe is unanswered.
-func (s *session) probe() {
+func (c *Client) probe(s *session) {
 	if !s.pinged.After(s.ponged) {
 		s.pinged = time.Now()
-		s.send(message{Type: "ping", ID: math.MaxInt32}) // No suspicion counts so far.
+		c.search.pingID++
+		s.send(message{Type: "ping", ID: c.search.pingID})
 	}
 }
 

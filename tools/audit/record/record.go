@@ -22,13 +22,16 @@ type Record struct {
 	Regulars []Person
 	// Transit is the longest round trip on the real network. When it is zero the
 	// network is private, and what a socket sent has certainly arrived.
-	Transit  time.Duration
+	Transit time.Duration
+	// Overlap says that faults made by others overlapped, so only safety and recovery are promised.
+	Overlap  bool
 	Sessions []*Session
 	Routes   []Route
 	Refusals []Refusal
 	Replays  []Replay
 	Writes   []Write
 	Reads    []Read
+	Held     []Held
 	Faults   []Fault
 	Scrapes  []Scrape
 	Stalls   []Span
@@ -128,7 +131,7 @@ type Budget struct {
 	MaxAgeMS int     `json:"max_age_ms"`
 }
 
-// Value is a budget, or a member's name. The zero Value is an absent member.
+// Value is a budget, or a member's name. The zero Value is an absent member, or the budget of an absent room.
 type Value struct {
 	Name   string
 	Budget Budget
@@ -141,6 +144,19 @@ type Write struct {
 	Began, Acked Time
 	// Abandoned counts the tries that got no answer.
 	Abandoned int
+	// GivenUp says that there was one try, and that its deadline passed without an acknowledgement.
+	GivenUp bool
+}
+
+// Held is a change without a deadline, sent to a node that was paused or cut off.
+type Held struct {
+	// Span runs from when the request had been written until the fault began to end.
+	Span
+	Room, Protocol string
+	Cut            bool
+	// Status is zero if there was no answer. Stored says that a later read showed the change.
+	Status int
+	Stored bool
 }
 
 // Read is an answered read of a room. A room that was not found has no values.

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+const (
+	strayPause = 100 * time.Millisecond
+	// A careless application sends so many changes over each protocol, so far apart. The last go out as the longest fault ends.
+	carelessCalls = 8
+	carelessPause = 700 * time.Millisecond
+	// carelessTimeout outlasts a fault, and TCP's back-off after it.
+	carelessTimeout = 20 * time.Second
+)
+
+// startStrays keeps adding a member, and making a room, with one try at each node. Each is then undone
+// at any node. If the try is stuck in the store, the undoing finds nothing to alter, and must still void it.
+func (s *school) startStrays(ctx context.Context) error {
+	for number, url := range s.api.urls {
+		haunted := fmt.Sprintf("%shaunted%d", s.prefix, number)
+		if !s.api.createRoom(ctx, haunted, defaultBudget) {
+			return fmt.Errorf("room %s could not be made", haunted)
+		}
+		s.rooms = append([]string{haunted}, s.rooms...)
+		for room, key := range map[string]string{haunted: "ghost", fmt.Sprintf("%sghost%d", s.prefix, number): record.BudgetKey} {
+			count := 0
+			s.every(ctx, strayPause, func() {
+				count++
+				s.api.within(hastyTimeout).stray(ctx, url, room, key, count)
+			})
+		}
+	}
+	return nil
+}
+
+func (a *api) stray(ctx context.Context, url, room, key string, count int) {
+	write := record.Write{Room: room, Key: key, Value: record.Value{Name: namePrefix + strconv.Itoa(count)}, Began: a.recorder.Now()}
+	method, path, body := callFor(room, key, write.Value)
+	if key == record.BudgetKey {
+		write.Value = record.Value{Budget: record.Budget{Ratio: 1, Burst: count, MaxAgeMS: 400}}
+		path, body = "rooms/"+room, map[string]any{"budget": write.Value.Budget}
+	}
+	if status, _ := a.call(ctx, method, url+"/v1/"+path, body); status/100 == 2 {
+		write.Acked = a.recorder.Now()
+	} else {
+		write.GivenUp = true
+		sleep(ctx, write.Began+a.client.Timeout-a.recorder.Now()) // The docs say to wait for the deadline.
+	}
+	a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	a.readEverywhere(ctx, room)
+	a.write(ctx, room, key, record.Value{})
+	sleep(ctx, strayPause)
+	a.readEverywhere(ctx, room)
+}
+
+// careless is an application that sends no deadlines. Each of its changes makes a room of its own.
+type careless struct {
+	ctx     context.Context
+	school  *school
+	callers map[string]*api // By protocol.
+	calls   sync.WaitGroup
+}
+
+// newCareless opens connections to every node, since a paused node completes no handshake.
+func (s *school) newCareless(ctx context.Context) *careless {
+	c := &careless{ctx: ctx, school: s, callers: map[string]*api{}}
+	for protocol, multiplexed := range map[string]bool{"HTTP/1.1": false, "HTTP/2 if offered": true} {
+		caller := *s.api
+		caller.clocks, caller.client = nil, &http.Client{Timeout: carelessTimeout, Transport: &http.Transport{
+			TLSClientConfig: s.api.tls.Clone(), ForceAttemptHTTP2: multiplexed, MaxIdleConnsPerHost: carelessCalls,
+		}}
+		c.callers[protocol] = &caller
+		for _, url := range s.api.urls {
+			for range carelessCalls {
+				c.calls.Go(func() { caller.call(ctx, http.MethodGet, url+"/v1/relays", nil) })
+			}
+		}
+	}
+	c.calls.Wait()
+	return c
+}
+
+// send starts changes at a node that has just been paused or cut off. Call release before the fault ends.
+func (c *careless) send(url string, cut bool) (release func()) {
+	var released record.Time
+	holding, cancel := context.WithCancel(c.ctx)
+	over := make(chan struct{})
+	for protocol, caller := range c.callers {
+		for number := range carelessCalls {
+			c.calls.Go(func() {
+				if sleep(holding, repeatPause+time.Duration(number)*carelessPause); holding.Err() != nil {
+					return
+				}
+				held := c.makeRoom(caller, url)
+				<-over
+				held.To, held.Protocol, held.Cut = released, protocol, cut
+				if held.From != 0 {
+					c.verify(held)
+				}
+			})
+		}
+	}
+	return func() {
+		released = c.school.api.recorder.Now()
+		cancel()
+		close(over)
+	}
+}
+
+func (c *careless) makeRoom(caller *api, url string) record.Held {
+	held := record.Held{Room: "held-" + rand.Text()}
+	// Go may write a request again on a new connection. That copy was not held up.
+	var written atomic.Int64
+	traced := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(int64(caller.recorder.Now())) },
+	})
+	held.Status, _ = caller.call(traced, http.MethodPut, url+"/v1/rooms/"+held.Room, nil)
+	held.From = record.Time(written.Load())
+	return held
+}
+
+// verify looks for the room once the node has had its time to store it.
+func (c *careless) verify(held record.Held) {
+	api := c.school.api
+	sleep(c.ctx, callTimeout)
+	for turn := 0; c.ctx.Err() == nil; turn++ {
+		if state, ok := api.read(c.ctx, api.urls[turn%len(api.urls)], held.Room); ok {
+			held.Stored = state.Budget != record.Budget{}
+			api.recorder.Edit(func(r *record.Record) { r.Held = append(r.Held, held) })
+			return
+		}
+		sleep(c.ctx, repeatPause)
+	}
+}
+
+// finish lets the calls end while the next fault begins.
+func (c *careless) finish() {
+	c.school.work.Go(func() {
+		c.calls.Wait()
+		for _, caller := range c.callers {
+			caller.client.CloseIdleConnections()
+		}
+	})
+}
