@@ -16,9 +16,9 @@ import (
 
 const (
 	strayPause = 100 * time.Millisecond
-	// A careless application sends so many changes over each protocol, so far apart. The last go out as the longest fault ends.
-	carelessCalls = 8
-	carelessPause = 700 * time.Millisecond
+	// A careless application sends so many changes, so far apart. The last go out as the longest fault ends.
+	carelessCalls = 16
+	carelessPause = 350 * time.Millisecond
 	// carelessTimeout outlasts a fault, and TCP's back-off after it.
 	carelessTimeout = 20 * time.Second
 )
@@ -67,23 +67,20 @@ func (a *api) stray(ctx context.Context, url, room, key string, count int) {
 type careless struct {
 	ctx     context.Context
 	school  *school
-	callers map[string]*api // By protocol.
+	callers []*api
 	calls   sync.WaitGroup
 }
 
-// newCareless opens connections to every node, since a paused node completes no handshake.
+// newCareless opens connections to every node, since a paused node completes no handshake. Each caller
+// has a pool of its own: a shared pool keeps connections that never made a call, and those have a longer limit.
 func (s *school) newCareless(ctx context.Context) *careless {
-	c := &careless{ctx: ctx, school: s, callers: map[string]*api{}}
-	for protocol, multiplexed := range map[string]bool{"HTTP/1.1": false, "HTTP/2 if offered": true} {
+	c := &careless{ctx: ctx, school: s}
+	for range carelessCalls {
 		caller := *s.api
-		caller.clocks, caller.client = nil, &http.Client{Timeout: carelessTimeout, Transport: &http.Transport{
-			TLSClientConfig: s.api.tls.Clone(), ForceAttemptHTTP2: multiplexed, MaxIdleConnsPerHost: carelessCalls,
-		}}
-		c.callers[protocol] = &caller
+		caller.clocks, caller.client = nil, &http.Client{Timeout: carelessTimeout, Transport: &http.Transport{TLSClientConfig: s.api.tls}}
+		c.callers = append(c.callers, &caller)
 		for _, url := range s.api.urls {
-			for range carelessCalls {
-				c.calls.Go(func() { caller.call(ctx, http.MethodGet, url+"/v1/relays", nil) })
-			}
+			c.calls.Go(func() { caller.call(ctx, http.MethodGet, url+"/v1/relays", nil) })
 		}
 	}
 	c.calls.Wait()
@@ -95,20 +92,18 @@ func (c *careless) send(url string, cut bool) (release func()) {
 	var released record.Time
 	holding, cancel := context.WithCancel(c.ctx)
 	over := make(chan struct{})
-	for protocol, caller := range c.callers {
-		for number := range carelessCalls {
-			c.calls.Go(func() {
-				if sleep(holding, repeatPause+time.Duration(number)*carelessPause); holding.Err() != nil {
-					return
-				}
-				held := c.makeRoom(caller, url)
-				<-over
-				held.To, held.Protocol, held.Cut = released, protocol, cut
-				if held.From != 0 {
-					c.verify(held)
-				}
-			})
-		}
+	for number, caller := range c.callers {
+		c.calls.Go(func() {
+			if sleep(holding, repeatPause+time.Duration(number)*carelessPause); holding.Err() != nil {
+				return
+			}
+			held := c.makeRoom(caller, url)
+			<-over
+			held.To, held.Cut = released, cut
+			if held.From != 0 {
+				c.verify(held)
+			}
+		})
 	}
 	return func() {
 		released = c.school.api.recorder.Now()

@@ -94,7 +94,7 @@ func (t *trial) held() *Check {
 			continue
 		}
 		if c.Checked++; held.Stored || held.Status/100 == 2 {
-			c.fail(held.From, "%s was made (%s, status %d) after %v in a %s", held.Room, held.Protocol, held.Status, lay.Round(time.Millisecond), by)
+			c.fail(held.From, "%s was made (status %d) after %v in a %s", held.Room, held.Status, lay.Round(time.Millisecond), by)
 		}
 	}
 	return c

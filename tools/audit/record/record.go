@@ -152,8 +152,8 @@ type Write struct {
 type Held struct {
 	// Span runs from when the request had been written until the fault began to end.
 	Span
-	Room, Protocol string
-	Cut            bool
+	Room string
+	Cut  bool
 	// Status is zero if there was no answer. Stored says that a later read showed the change.
 	Status int
 	Stored bool
