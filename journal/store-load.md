@@ -58,7 +58,7 @@ With [reused receipts](late-writes.md), a room that is made ahead costs 2 writte
 without an owner, which it knows how to place. A lost datagram makes a relay look emptier for a minute, and it still has the last word at the join.
 A room is still released by a write after its lesson.
 
-On 400 real nodes, four runs each made 300,000 rooms at 2,000 a second with no failure, at a p99 of 20 to 35 ms.
+On 400 real nodes, five runs each made 300,000 rooms at 2,000 a second with no failure, at a p99 of 20 to 41 ms.
 Those relays had twice the machines of the runs above, so the two are not a clean comparison.
 
 ## 5. What we had taken for compaction
@@ -79,7 +79,8 @@ burst, but risks the quota, and was not built.
 
 **The collector.** A relay wants 25% headroom for its packet history, and a busy member 100%. Choosing by whether a node is a member
 would cost a three-node cluster its memory for nothing. So the headroom follows the allocation rate times the heap that
-must be scanned (98a49a1). In the first run it chose 100 on the members, and 25 on the 17 relays that we read.
+must be scanned (98a49a1). That took a full relay from 620 to 725 MB in its rush of joins, so a heap that is
+over a third history stays at 25. In the first run it chose 100 on the members, and 25 on the 17 relays that we read.
 
 **Probes.** 400 idle relays cost the members 0.2 to 0.5 cores. That is linear and small, so only the busy case was changed: any answer from a quorum now counts as a probe.
 One cost did grow: each reading of the voted clock sorted a vote from every relay. It now keeps 16.
@@ -109,4 +110,17 @@ the question went to every pinged peer, also those that are sampled in turn for 
 and with 17 relays behind one tunnel that keeps them all late.
 
 In the detector's model of 400 relays, one relay in doubt was pinged by 278 others, or by 78 if all had started together.
-With only neighbours and partners as witnesses it is pinged by 42 (198b760). That this cures the storm has not been shown on real machines.
+With only neighbours and partners as witnesses it is pinged by 42 (198b760).
+
+A fifth run had that change (d7f1f19), on new machines that were slower: a creation took 17 ms where it had taken 10. Two of the relays' machines
+were starved for 4 s in its middle. **It is no cure.** CPU no longer doubled, and the false takeovers came in bursts that ended, 16,000 in all. But they
+began before the starving. When compaction began the store fell behind, and another 6,800 rooms moved because their owners seemed to have lost the store.
+The join p99 was 4.8 s, and 2.7% failed. There was no control run, so the change's own effect is not measured.
+
+## What is left
+
+- About 5,000 writes a second is all that these members carry, and compaction takes the slack. Fewer keys for each write is the next
+  step: the standby's copy need not follow every join, and a departure could release its room in the same write.
+- A slow store should not make a relay look cut off from it. A probe gives up after 1 s, which is also the longest wait before
+  it tries another member. That may be the cause; it was not traced.
+- With 17 relays behind one tunnel, we cannot tell late heartbeats of our making from the tunnel's.
