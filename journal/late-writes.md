@@ -45,5 +45,9 @@ to another node, and then the fault ended. One run each.
 | Pause of 2 s | 20 | 0 |
 | Cut of 2, 4 and 6 s | 20 each | 0 each |
 
+That trial let its connections fall idle first, and so missed a hole that the audit found: TCP sends no probes while an answer
+is unacknowledged, and 8 of 8 changes on busy connections landed after 3 to 5.5 s. `TCP_USER_TIMEOUT` now covers that time. It also ends
+a caller who stops reading, so it is longer after a page of rooms.
+
 The 2 s cut was caught by luck: it is shorter than the 3 s that the probes need at most. Short faults, proxies and
 a suspended machine remain, and the API's page says so. The cut is not in the test suite, since it needs root.

@@ -131,7 +131,7 @@ func (s *server) admit(r *http.Request, handle handler) (any, error) {
 	if err := Authorize(r, s.APIKeys); err != nil {
 		return nil, err
 	}
-	socketOf(r).dropWhenCut()
+	socketOf(r).dropWhenCut(r)
 	select {
 	case s.calls <- struct{}{}:
 		defer func() { <-s.calls }()

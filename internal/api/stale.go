@@ -16,6 +16,10 @@ const (
 	// A connection is probed each second and dropped after this many go unanswered,
 	// so what its caller sent into a longer cut is never delivered.
 	maxLostProbes = 2
+	// No probes are sent while an answer is unacknowledged, so that has its own limit.
+	maxUnacknowledged = 2500 * time.Millisecond
+	// The same limit ends a caller who stops reading, so a page of rooms gets longer.
+	maxPageUnread = 15 * time.Second
 )
 
 var errStale = &Error{Code: CodeUnavailable, Message: "the call waited while this node was stalled, so its caller may have given up"}
@@ -54,7 +58,7 @@ func socketOf(r *http.Request) *socket {
 }
 
 // dropWhenCut is only for callers of the API. Pupils' links have longer outages than this allows.
-func (s *socket) dropWhenCut() {
+func (s *socket) dropWhenCut(r *http.Request) {
 	if s == nil {
 		return
 	}
@@ -62,6 +66,11 @@ func (s *socket) dropWhenCut() {
 		// This fails only on a connection that has ended.
 		_ = s.conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: maxLostProbes})
 	})
+	limit := maxUnacknowledged
+	if r.URL.Path == "/v1/rooms" || r.URL.Path == "/v1/backup" {
+		limit = maxPageUnread
+	}
+	limitUnacknowledged(s.conn, limit)
 }
 
 func (s *socket) stale() bool { return s != nil && sinceLastData(s.conn) > maxSocketWait }

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T) {
@@ -39,4 +41,25 @@ func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T)
 	expect(http.StatusServiceUnavailable, 1)
 	must(t, add.Write(conn))
 	expect(http.StatusCreated, 2)
+}
+
+func TestAnAnswerThatIsNotAcknowledgedEndsItsConnection(t *testing.T) {
+	r, limits := newRig(t), make(chan int, 1)
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		r.handler.ServeHTTP(w, request)
+		control(socketOf(request).conn, func(fd int) {
+			limit, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+			limits <- limit
+		})
+	}))
+	node.Listener = Listener(node.Listener)
+	node.Start()
+	defer node.Close()
+	client := &Client{URL: node.URL, Key: r.Key, HTTP: node.Client()}
+	_, _ = client.Rooms(t.Context(), "", 1)
+	afterPage := <-limits
+	_, _ = client.Room(t.Context(), "a")
+	if afterCall := <-limits; afterPage != 15_000 || afterCall != 2500 {
+		t.Errorf("the kernel waits %d ms after a page, and %d ms after another call", afterPage, afterCall)
+	}
 }
