@@ -38,6 +38,8 @@ type fault struct {
 	inject func(s *saboteur, node *lab.Node) error
 }
 
+var storePort = "port " + strconv.Itoa(lab.StorePort)
+
 var faults = []fault{
 	{"kill, kept disk", false, restart(syscall.SIGKILL, lab.Kept)},
 	{"kill, old disk", false, restart(syscall.SIGKILL, lab.Old)},
@@ -48,10 +50,12 @@ var faults = []fault{
 	{"drain", false, (*saboteur).drain},
 	{"pause", false, pause(3500, 6000)},
 	{"pause, wake in the takeover", false, pause(250, 900)},
-	{"cut from all", false, cut(true, true, "")},
-	{"cut from the cluster", false, cut(true, false, "")},
-	{"cut from people", false, cut(false, true, "")},
-	{"cut from the store", false, cut(true, false, "port "+strconv.Itoa(lab.StorePort))},
+	{"cut from all", false, cut(true, true, "", (*saboteur).outage)},
+	{"cut from the cluster", false, cut(true, false, "", (*saboteur).outage)},
+	{"cut from people", false, cut(false, true, "", (*saboteur).outage)},
+	{"cut from the store", false, cut(true, false, storePort, (*saboteur).outage)},
+	// Its connections outlive this one, and deliver late what they hold.
+	{"cut from the store, briefly", false, cut(true, false, storePort, func(s *saboteur) { s.wait(900, 3000) })},
 	{"cut from one peer", false, (*saboteur).cutPair},
 	{"kill, then another in the takeover", true, (*saboteur).killInTakeover},
 	{"kill, then another as it rejoins", true, (*saboteur).killInRejoin},
@@ -188,7 +192,7 @@ func pause(lowMS, highMS int) func(*saboteur, *lab.Node) error {
 }
 
 // cut drops one direction or both. A port narrows the cut from the cluster to connections with that port.
-func cut(cluster, people bool, port string) func(*saboteur, *lab.Node) error {
+func cut(cluster, people bool, port string, last func(*saboteur)) func(*saboteur, *lab.Node) error {
 	selectors := []string{""}
 	if port != "" {
 		selectors = []string{"s" + port, "d" + port}
@@ -217,7 +221,7 @@ func cut(cluster, people bool, port string) func(*saboteur, *lab.Node) error {
 		if people && ways != "out" {
 			release = s.careless.send(node.URL, true)
 		}
-		s.outage()
+		last(s)
 		release()
 		return errors.Join(err, s.network.Heal())
 	}

@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -16,6 +16,8 @@ import (
 
 const (
 	strayPause = 100 * time.Millisecond
+	// strayWatch outlasts a fault, after which a stuck write may land.
+	strayWatch = 8 * time.Second
 	// A careless application sends so many changes, so far apart. The last go out as the longest fault ends.
 	carelessCalls = 16
 	carelessPause = 350 * time.Millisecond
@@ -57,10 +59,16 @@ func (a *api) stray(ctx context.Context, url, room, key string, count int) {
 		sleep(ctx, write.Began+a.client.Timeout-a.recorder.Now()) // The docs say to wait for the deadline.
 	}
 	a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
-	a.readEverywhere(ctx, room)
+	anyNode := func() string { return a.urls[rand.N(len(a.urls))] }
+	a.read(ctx, anyNode(), room)
 	a.write(ctx, room, key, record.Value{})
-	sleep(ctx, strayPause)
-	a.readEverywhere(ctx, room)
+	a.read(ctx, anyNode(), room)
+	if write.GivenUp { // Another try would void this one, or hide it.
+		await(ctx, strayWatch, func() bool {
+			a.read(ctx, anyNode(), room)
+			return false
+		})
+	}
 }
 
 // careless is an application that sends no deadlines. Each of its changes makes a room of its own.
@@ -113,7 +121,7 @@ func (c *careless) send(url string, cut bool) (release func()) {
 }
 
 func (c *careless) makeRoom(caller *api, url string) record.Held {
-	held := record.Held{Room: "held-" + rand.Text()}
+	held := record.Held{Room: fmt.Sprintf("held-%x", rand.Uint64())}
 	// Go may write a request again on a new connection. That copy was not held up.
 	var written atomic.Int64
 	traced := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
