@@ -58,6 +58,14 @@ takes 300 ms to sync will cause them.
 **Wrong trails.** Three times a "resume" of 10 s, or of never, was the checker charging a fault with a
 later, ordinary freeze. The late-frame share gave it away: it was too low for such gaps.
 
+**Still open: `odd-faults` fails one run in three** (d7f1f19). At c26fa43 it failed four of four, twice from a change of address, which is mended. What is left:
+
+- *The starved relay's rooms moved at 2.8 to 3.0 s* in one run, where 1.0 to 1.4 s is usual. With the store's leader starved on purpose, four runs had
+  worst resumes of 1.5 to 2.7 s, so I suspect a leader that crawls but is never voted out.
+- *At the next fault, a one-way cut, no room moved until it healed,* in another run. The same cut of the leader alone resumes within 1.4 s. So I suspect that the starved member was
+  not back in the quorum 5 s later. I kept no logs of either run, and proved neither.
+- *One `greedy` viewer on `wifi8` with a ratio of 0.1* took 3.5 and 3.7 s in two runs. My guess is that its NACKs leave no tokens for its first keyframes.
+
 Moves that had no fault behind them are in [needless-moves.md](needless-moves.md).
 
 **Left as it is.** A node whose heartbeat port is blocked but which reaches the store
