@@ -48,10 +48,5 @@ The bare forwarder's frames have equal packets, which flatters it. A gain of abo
 
 What stayed is free: audio is sent after video in a tick, so that it can end a run.
 
-## Where that leaves the target
-
-The aim was 75% of the bare forwarder's streams a core. Nine side-by-side runs gave 61 to 80%, with a
-median of 69%, so it is missed. The relay sends 9% more packets than the forwarder (reports and signs
-of life), and its core spends about a fifth of the CPU, spread over cache misses of 1 to 2% each. No
-single cost is left to remove. Prefetching a batch's sessions, and laying a peer's state out in fewer
-cache lines, are the next things to try.
+That left 69% of the bare forwarder's streams a core (61 to 80% in nine runs), against a target of 75%.
+[Gathering a frame's packets](gathering.md) is the longer run that did pay, and [cache misses](cache-misses.md) were the other attack.

@@ -73,3 +73,9 @@ clients are made in the emulated links instead.
 
 Wrong at first: picking free ports at random. Two clusters in one test run got the same port. Each harness
 now claims a block by listening on its first port.
+
+## Threads
+
+One thread for each 100,000 packets a second was sized on a Xeon. On eight EPYC cores, `lossy` then lagged by 10 to 24 ms with five cores idle,
+and passed four runs of six. With twice the threads it lagged by 2 to 4 ms, and passed all six. The default is now one for each 40,000. That costs the generator
+about a sixth more CPU under `capacity`, since each thread batches less.

@@ -52,6 +52,20 @@ length. With 736 streams on a core that carries about 750, late frames went from
 overflowed, and the repairs of that made more load. The cure is not to get there: a relay takes no
 new rooms while its shards are over 85% busy.
 
+That was half right. A second look, at several loads, showed that a stretching burst helps up to saturation and
+harms beyond it. Late frames in %, with `capacity`'s mix on one EPYC core that fits about 560 streams, four runs each:
+
+| Burst | 592 streams | 702 streams |
+| --- | --- | --- |
+| Always 5 ms | 0.4, 4.5, 5.4, 9.3 | 19, 20, 32, 35 |
+| The tick's length, up to 8 ms | 0.1, 0.1, 0.2, 1.5 | 1, 15, 20, 34 |
+| Up to 12 ms (an earlier set, with 0.1 to 4.0 and 12 to 33 for the first row) | 0.1, 0.1, 0.1, 0.5 | 35, 44, 45, 58 |
+| **Up to 12 ms, but 5 ms after a tick of over 25** (74000e5) | 0.1, 0.1, 0.5, 1.0 | 5, 6, 9, 19 |
+| The same with 35 for 25 | 0.1, 0.1, 2.5, 3.1 | 2, 6, 7, 16 |
+| Up to 12 ms, but 5 ms for a second after the socket overflows | 0.0, 0.2, 0.2, 6.9 | 2, 3, 7, 31 |
+
+The last three are hard to tell apart. The kept one needs no state, and also gives no burst after a pause.
+
 ## Overload found two broken promises
 
 Both were resends past the age limit, which no run at a healthy load had shown.
@@ -66,13 +80,18 @@ Both were resends past the age limit, which no run at a healthy load had shown.
   its own, which shrinks the window from a batch's 250 µs to a few. It does not close it, so such
   sends are still counted.
 
+## The creep in the soak
+
+In an hour's soak a plain relay's memory rose from 70 to 79 MB, most of it in the first half. A heap profile is too coarse to
+show a small leak, so 16,000 people were passed through two relays in seven minutes, with a sample for every 8 KB. The plain relay's live heap differed by 0.02 MB
+between the 10,600th person and the last. That left pools reaching their high-water marks, and the largest was the 8 MB of spare history pages that
+each shard could keep. It is 2 MB now.
+
+Letting the collector's headroom [follow its cost](store-load.md) took `capacity` from 610 to 692 MB, and to 720 MB or more on slower cores. The five seconds of
+joins look just like a busy store. The headroom now stays at 25% while history is a third of the heap.
+
 ## Still open
 
-One tick in a thousand starts 5 to 10 ms late at 4,500 streams, and the worst 10 to 20 ms. There were
-three collections in those 25 s, whose workers compete with the shards for cores, so they are the
-suspect. That was not traced, and the machine was a shared virtual one.
-
-In a 45-minute soak each relay's memory crept up by about 6 MB over 8,000 sessions. A heap profile
-taken two minutes after another 3,000 had come and gone showed 12 MB, half of it spare history pages
-and none of it sessions. So it looks like pools reaching their high-water marks, but only a longer
-run can show that it stops.
+One tick in a thousand starts 5 to 20 ms late at 4,500 streams. A collection runs every 7 s or so, and marks for 35 to 50 ms on
+three threads, which compete with eight shards for eight cores. That is 0.6% of the time, so it would explain it. The world
+stops for under 1 ms. Running the other threads at a lower priority was not tried: heartbeats are among them.
