@@ -36,6 +36,12 @@ const (
 // a few at a time, each once its clients are ready, and never past this relay's capacity.
 func (why cause) gradual() bool { return why == ownerDraining || why == ownerStarved }
 
+// standsAs reports whether a takeover begun for this cause may go on, given the owner's
+// present failure. A starved owner seems dead and alive by turns.
+func (why cause) standsAs(present cause) bool {
+	return present == why || present == ownerDead || why == ownerDead && present == ownerStarved
+}
+
 // Complained implements signal.Directory.
 func (c *Cluster) Complained(roomID string) {
 	c.mu.Lock()
@@ -191,7 +197,7 @@ func (c *Cluster) take(r *room.Room, why cause) bool {
 		return false
 	}
 	c.mu.Lock()
-	holds := why == complaint || c.failure(r.Owner) == why
+	holds := why == complaint || why.standsAs(c.failure(r.Owner))
 	c.mu.Unlock()
 	presence := c.config.Hub.Presence(r.ID)
 	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, c.config.Clock.Now())) {

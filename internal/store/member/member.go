@@ -157,6 +157,7 @@ func (m *Member) runEtcd(ctx context.Context) error {
 			cancel(errStuck)
 		}
 	})
+	watcher.Go(func() { m.resignWhenCrawling(ctx, etcd) })
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:

@@ -1,0 +1,28 @@
+package member
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyLateWakesInARowAreACrawl(t *testing.T) {
+	const throttled, paused = 70 * time.Millisecond, 5 * time.Second
+	for name, c := range map[string]struct {
+		lateness []time.Duration
+		want     bool
+	}{
+		"throttled":      {[]time.Duration{throttled, throttled, throttled}, true},
+		"one long pause": {[]time.Duration{0, 0, paused}, false},
+		"now and then":   {[]time.Duration{throttled, throttled, 0, throttled, throttled}, false},
+		"relieved":       {[]time.Duration{throttled, throttled, throttled, 0}, false},
+	} {
+		var pace crawl
+		var got bool
+		for _, late := range c.lateness {
+			got = pace.note(late)
+		}
+		if got != c.want {
+			t.Errorf("%s: crawling is %v", name, got)
+		}
+	}
+}
