@@ -31,3 +31,15 @@ Freeing it at "done" would have stranded every client that lost that one flight.
 **Off the packet path.** A handshake is about a millisecond of CPU, a fifth of a tick. Each has its
 own goroutine, at most a quarter of the cores compute them at once, and a shard has at most 256
 unfinished. Further ones queue.
+
+## One hung handshake stopped them all
+
+In one `odd-faults` run of fourteen, a relay that had been starved took 90 rooms and played none of them, while it looked healthy. The packet rate showed that
+nobody could connect to it. Its handshakes share a quarter of the cores, which was one worker, so one call that never returns would do that.
+
+Starving three relays in turn, under 44 joins a second, wedged one for good in four runs of seven, with 216 to 458 failed joins where the others had 11 to 19. Goroutine dumps
+showed the worker inside pion's `HandleDatagram` (dtls v4.0.3). In one dump its retransmission timer was waiting for a state machine that never answered, with the connection's lock
+held. We take it for a race between a late timer and the handshake's end, but did not trace it further.
+
+A step now keeps its worker for 500 ms at most, which covers any call that hangs. The hung connection's goroutines can still be left behind,
+at about 60 KB each time.

@@ -60,6 +60,10 @@ func (h *Hub) Handler(directory Directory) http.Handler {
 
 // admit starts the session, or says why not.
 func (h *Hub) admit(s *session, signed string) (refusal *protocol.Error) {
+	// A token's expiry is final, so it must not be judged by a clock that the peers may yet outvote.
+	if !h.config.Clock.Settled() {
+		return protocol.NewError(protocol.CodeUnavailable, "this relay has not joined the cluster yet")
+	}
 	claims, err := h.config.Tokens.Verify(signed, h.config.Clock.Now())
 	if err != nil {
 		return protocol.NewError(protocol.CodeBadToken, err.Error())

@@ -1,0 +1,16 @@
+package signal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/wallclock"
+)
+
+func TestNoTokenIsJudgedBeforeThePeersHaveVotedOnTheTime(t *testing.T) {
+	h := &Hub{config: Config{Clock: wallclock.New(time.Now)}}
+	if refusal := h.admit(&session{}, "any token"); refusal == nil || refusal.Code != protocol.CodeUnavailable {
+		t.Errorf("refused with %v, which a client does not try again", refusal)
+	}
+}
