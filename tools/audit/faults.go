@@ -50,6 +50,7 @@ var faults = []fault{
 	{"drain", false, (*saboteur).drain},
 	{"pause", false, pause(3500, 6000)},
 	{"pause, wake in the takeover", false, pause(250, 900)},
+	{"starve", false, (*saboteur).starve},
 	{"cut from all", false, cut(true, true, "", (*saboteur).outage)},
 	{"cut from the cluster", false, cut(true, false, "", (*saboteur).outage)},
 	{"cut from people", false, cut(false, true, "", (*saboteur).outage)},
@@ -189,6 +190,21 @@ func pause(lowMS, highMS int) func(*saboteur, *lab.Node) error {
 		node.Signal(syscall.SIGCONT)
 		return nil
 	}
+}
+
+// starve lets a node run for a small share of the time, in pauses too short to be taken for its death.
+func (s *saboteur) starve(node *lab.Node) error {
+	const period = 100 * time.Millisecond
+	percent := pick(s.random, 2, 5, 10)
+	fmt.Printf("%10s(%d%%)\n", "", percent)
+	running := period * time.Duration(percent) / 100
+	for range between(s.random, 3500, 6000) / period {
+		node.Signal(syscall.SIGSTOP)
+		time.Sleep(period - running)
+		node.Signal(syscall.SIGCONT)
+		time.Sleep(running)
+	}
+	return nil
 }
 
 // cut drops one direction or both. A port narrows the cut from the cluster to connections with that port.

@@ -142,6 +142,7 @@ func (c *Client) handle(e event) bool {
 			c.Recorder.Edit(func(r *record.Record) { r.Refusals = append(r.Refusals, refusal) })
 			return false
 		}
+		fallthrough // An error is the last message, and the socket's end may be seconds behind it.
 	case ended:
 		c.drop(s, "ended")
 		c.retryAt[s.url] = time.Now().Add(retryPause)
