@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
@@ -88,6 +89,9 @@ func (s *saboteur) run(until time.Time) error {
 
 func (s *saboteur) strike(f fault) (whole bool, err error) {
 	recorder := s.school.api.recorder
+	if f.double { // It would prolong a gap that the last fault must answer for.
+		sleep(s.ctx, judge.ResumeLimit)
+	}
 	// Each fault draws from a source of its own, so that timing cannot change the seed's later faults.
 	one := *s
 	one.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))

@@ -233,7 +233,7 @@ func (t *trial) needlessMoves() (count int) {
 			continue
 		}
 		last[route.Room] = route
-		moment := record.Span{From: route.At - resumeLimit, To: route.At}
+		moment := record.Span{From: route.At - ResumeLimit, To: route.At}
 		explains := func(f record.Fault) bool { return f.Overlaps(moment) && (f.Double || f.Node == former.Owner) }
 		if former.Owner != "" && t.Measured.Overlaps(record.Span{From: route.At, To: route.At}) && !slices.ContainsFunc(t.Faults, explains) {
 			count++

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	resumeLimit = 3 * time.Second
+	// ResumeLimit is the promised time from a fault until everything plays again.
+	ResumeLimit = 3 * time.Second
 	// drainTime is how long what was on its way at a fault may still be played.
 	drainTime = 500 * time.Millisecond
 	// answerLimit is how long a change may go unacknowledged. No fault here lasts half as long.
@@ -66,7 +67,7 @@ func (t *trial) cause(gap record.Span, relay string) (fault record.Fault, from r
 		if !f.Overlaps(gap) {
 			continue
 		}
-		if fault.Double || fault.Kind != "" && f.From-from > resumeLimit {
+		if fault.Double || fault.Kind != "" && f.From-from > ResumeLimit {
 			break // A later fault excuses nothing that was already late.
 		}
 		if fault.Kind != "" && fault.Node == relay && f.From-gap.From > drainTime {
@@ -90,7 +91,7 @@ func (t *trial) resume() *Check {
 			last := showings[i]
 			gap := record.Span{From: last.at, To: next.at}
 			moved := last.relay != next.relay && last.relay != "" && next.relay != ""
-			if !moved && gap.To-gap.From < resumeLimit-drainTime {
+			if !moved && gap.To-gap.From < ResumeLimit-drainTime {
 				continue
 			}
 			fault, from := t.cause(gap, last.relay)
@@ -99,13 +100,13 @@ func (t *trial) resume() *Check {
 			}
 			took := gap.To - from
 			if moved {
-				times, resuming = append(times, took), from+resumeLimit
+				times, resuming = append(times, took), from+ResumeLimit
 			}
 			switch {
-			case took <= resumeLimit:
+			case took <= ResumeLimit:
 			case name.kind == record.Video && !moved && fault.Node != last.relay && gap.From >= resuming && next.relay != "":
 				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
-			case took-t.stalled(gap) <= resumeLimit:
+			case took-t.stalled(gap) <= ResumeLimit:
 				t.doubt("%v for %v, but the audit was stalled", name, took)
 			default:
 				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), last.relay, next.relay, cmp.Or(fault.Kind, "no known fault"))
@@ -131,7 +132,7 @@ func (t *trial) keyframeFirst() *Check {
 			if sent == nil || resend || !isMedia(packet) {
 				return
 			}
-			if age := packet.At - sent.born; age > resumeLimit {
+			if age := packet.At - sent.born; age > ResumeLimit {
 				c.fail(packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
 			}
 			if packet.Kind != record.Video {
