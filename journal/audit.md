@@ -1,7 +1,7 @@
 # The outside audit
 
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
-binary. The source was read only after it had landed (8eb6739).
+binary. The source was read only after it had landed (8eb6739). The second round, from d7f1f19, did not read it.
 
 ## Design
 
@@ -17,6 +17,10 @@ Eight broken builds of the product each failed the right check in 50 s: 10% more
 change, one bit in a thousandth of the resends, a start one packet into the keyframe, no wait for the relay before
 an acknowledgement, serializable reads, no incarnation check, and a takeover 2.6 s late.
 
+Two later checks were tried on real builds too. `held` failed 12 of 12 calls on c26fa43. `voided` at first **passed** a build
+that voids nothing, twice: the next try came 100 ms later, and hid the late write. It now leaves the room alone for 8 s and
+reads it, and there is a brief cut from the store, which connections outlive. That build then failed.
+
 ## Faults found
 
 | Fault | How it showed | Outcome |
@@ -29,6 +33,10 @@ an acknowledgement, serializable reads, no incarnation check, and a takeover 2.6
 | RTCP had no CNAME. | By reading. | 6ff78ae. |
 | pion loses an m-line that two offers in a row had inactive. | The relay sent, and nothing played, for up to 21 s, in 4 or 5 of 32 seeds. | pion's bug. The protocol page has a one-line way round. |
 | A store member could stay out of the quorum for over 25 s after a cut of 5 s. | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | It [starts again](store.md#a-member-that-does-not-catch-up), and later [the cause was cured](store-rejoin.md). |
+| A cut API connection outlived its 3 s, and delivered changes 5.5 s late. | `held`, on its second run. Keepalive does not run while an answer is unacknowledged: `ss` showed 20 of 20 such connections alive. | A user timeout (8ccca28). 8 of 30 calls before, none of 2,380 held-up calls since. |
+| A node restarted with its clock 8 days ahead refused good tokens for good, until it had joined. | 1 of 1,333 sessions by chance. Then 19, restarting it behind a partition. | b159da1. None under the same faults. |
+| A stream that was offered on the standby's session just before a fault can come late. | 3.62 s (seed 704) and 3.81 s (seed 11). | **Open.** See below. |
+| When nodes are starved in turn, rooms stay on a starved one. | 5 of 6 seeds with a starvation every 8 s or so: 231 gaps, of up to 6 s. | **Open,** and by design, so that overload is not passed round. The audit keeps starvations a minute apart. |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -49,22 +57,54 @@ makes a heartbeat. Cuts of the leader of five, under about 90 changes and 300 re
 None cures it, so none was kept. What worked then was to have the member copy an image, as it does at a start.
 The guess was [proved later, and cured](store-rejoin.md).
 
+### The stalled offer
+
+In seed 11 a viewer at 15% loss connected to a new standby just ahead of three others. That socket then delivered nothing for
+5 s, and the owner was killed after 2 s. She took the takeover from the standby's media, and her other streams played, but
+those three began only once TCP had recovered. In seed 704 the relay's messages did arrive, and two streams began together after 3.5 s.
+So there her answer was probably the one that stalled; the logs do not show offers. The protocol's ping finds such a stall, but needs
+2 to 3 s. An offer that named every member's streams from the start would close the gap. That was not tried.
+The audit's client pings a lagging standby only within 10 s of the owner's last offer, which is less than the protocol asks. In seed 11 a ping could at best have ended that session 0.1 s before the kill.
+
+Seed 220 (3.14 s) is a relative. A route that named a new standby sat in TCP for 5 s, so one publisher took the cold path,
+which has no time limit. The former standby had told it `elsewhere`, with no newer route. The audit's client waited for that socket's
+end, and so still counted as having a standby. It now ends a session at its error.
+
 ## Changes to the judge
 
 Both came after a failed run. A gap that began just before a double fault was charged to the single fault before it
 (seed 2). And a picture frozen for 4.3 s at 15% loss was charged to a fault on another relay (seed 113). Such freezes
 are now counted, and are no violation: the promise is to the subscribers of the relay that failed.
 
+The second round loosened nothing in the judge. In seeds 214, 239, 404 and 406 a picture had been still for 0.5 to 1.5 s
+when a double fault came. The judge charged the whole gap, up to 10 s, to the single fault before. A double fault now waits
+3 s, so such a gap has its full time, and none was seen in the 38 runs since.
+
+The first failure of `held` was ambiguous: Go's pool keeps connections that never made a call, and those may live 15 s. That was our
+first guess at the cause. With one used connection for each call the failures stayed, and were the product's.
+
 ## Results
 
-At 0cdcf76, 24 seeds of 140 s, each on a 4-core virtual machine: 382 faults, 28.4 million packets, 3.8 million resends,
-2.5 million reads, and 22,381 feeds moved, in 2.02 s at worst. 16 seeds passed. The other 8 ended early on the slow
-rejoin, with no other violation. With its cure, seeds 1 to 3 passed with five nodes, run at once on 16 shared cores:
-73 faults, 4.3 million packets, 1.57 s to resume at worst, and two members started again. The 24 seeds were not run again.
+The last build's figures are in [the audit's page](../docs/audit.md#results), with the long run. No failed seed was run again, and no run was inconclusive.
+Earlier builds of the second round, each seed alone on an 8-core virtual machine:
 
-Across four machines, with 9 power losses, 6 partitions, a pause and clocks 8 days ahead or 20 hours behind: 3.0 million
-packets, and 1.45 s to resume at worst. That build had the 1 s stream timeout. 5 of 392,731 resends arrived 20 to 47 ms
-past their limit, where 20 ms was allowed for the network. In an earlier run, first sends were as much as 148 ms on their
-way at such moments, so the network is the likely cause. Age is shown only on one machine, where none was late.
+| Commit | Seeds passed | Faults | Packets | Resends | Reads | Failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| bb18165 | 45 of 48 | 1,116 | 71.2 M | 10.8 M | 5.9 M | 214, 220 and 239, all `resume`, as above |
+| a49b3fe | 28 of 30 | 687 | 44.4 M | 6.7 M | 3.7 M | 404 and 406, likewise |
 
+With the last build and the long run, that is 2,577 faults: 133 to 145 of each of 18 kinds, and 65 starvations. The worst resume of a
+run that passed was 2.71 s. One resend left late, and its relay had counted it. 26 lessons left a relay that no fault hit, all in each machine's first run. The likely
+cause is the audit's own pause of each node to copy its disk, on a cold machine. Those records were not kept.
+
+Across machines, a cluster of three and one of five met the same faults in four runs, over all three commits: 81 power losses,
+44 partitions, 8 pauses, and clocks 8 days ahead, 20 hours behind, or stepped by 0.3 s. In one run the faults overlapped: during a
+takeover, during a rejoin, and all nodes at once. About 140 changes a second put every fault just after an acknowledgement.
+No acknowledged change was lost in 1.8 million reads, and none of 22.5 million packets differed.
+
+12 of 3.4 million resends arrived 20 to 72 ms past their limit, where 20 ms was allowed for the network. For ten of them, audio through the same
+relay took 20 to 120 ms just then, where 2 ms is usual. For five, a separate UDP echo to that machine was slow too; the other echoes had died
+in the power losses. So the network is the likely cause, and proved for none.
+
+The first round ended at 0cdcf76 with 24 seeds, 382 faults and 28.4 million packets. 16 seeds passed, and 8 ended early on the slow rejoin.
 The reading against the specifications is in [specifications.md](specifications.md).
