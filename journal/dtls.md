@@ -41,5 +41,5 @@ Starving three relays in turn, under 44 joins a second, wedged one for good in f
 showed the worker inside pion's `HandleDatagram` (dtls v4.0.3). In one dump its retransmission timer was waiting for a state machine that never answered, with the connection's lock
 held. We take it for a race between a late timer and the handshake's end, but did not trace it further.
 
-A step now keeps its worker for 500 ms at most, which covers any call that hangs. The hung connection's goroutines can still be left behind,
+A step now keeps its worker for 500 ms at most, which covers any call that hangs. The same seven runs then had 9 to 19 failed joins each, though two still showed a hung call. The hung connection's goroutines can still be left behind,
 at about 60 KB each time.

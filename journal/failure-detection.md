@@ -58,13 +58,15 @@ takes 300 ms to sync will cause them.
 **Wrong trails.** Three times a "resume" of 10 s, or of never, was the checker charging a fault with a
 later, ordinary freeze. The late-frame share gave it away: it was too low for such gaps.
 
-**Still open: `odd-faults` fails one run in three** (d7f1f19). At c26fa43 it failed four of four, twice from a change of address, which is mended. What is left:
+**`odd-faults` failed one run in three** (d7f1f19), and four of four at c26fa43, twice from a change of address. The rest had three causes, and perhaps a fourth:
 
-- *The starved relay's rooms moved at 2.8 to 3.0 s* in one run, where 1.0 to 1.4 s is usual. With the store's leader starved on purpose, four runs had
-  worst resumes of 1.5 to 2.7 s, so I suspect a leader that crawls but is never voted out.
-- *At the next fault, a one-way cut, no room moved until it healed,* in another run. The same cut of the leader alone resumes within 1.4 s. So I suspect that the starved member was
-  not back in the quorum 5 s later. I kept no logs of either run, and proved neither.
-- *One `greedy` viewer on `wifi8` with a ratio of 0.1* took 3.5 and 3.7 s in two runs. My guess is that its NACKs leave no tokens for its first keyframes.
+- *A starved leader of the store* sent enough heartbeats to stay leader, and slowed the writes that moved its rooms. It also seemed dead and starved by turns, and a takeover
+  was thrown away when its cause changed. Now it hands over the lead after three late wakes in a row, and a takeover survives that change (a49b3fe). Both were changed at once. With the leader starved on
+  purpose, five seeds had median resumes of 0.9 to 1.9 s before and 0.7 to 1.2 s after, and worst ones of 2.4 and 1.7 s.
+- *A viewer with a small budget* took 3.5 and 3.7 s: see [first-keyframe.md](first-keyframe.md).
+- *A starved relay could connect nobody afterwards:* see [dtls.md](dtls.md#one-hung-handshake-stopped-them-all).
+- *At the cut after the starvation, no room moved until it healed,* in one run of which no logs were kept. We suspected that the starved member was
+  not back in the quorum. A hung handshake would look much the same from outside. It did not come again in 28 runs, and with all the fixes 14 of 14 passed.
 
 Moves that had no fault behind them are in [needless-moves.md](needless-moves.md).
 

@@ -32,13 +32,14 @@ adapted to that libsrtp. Newer mediasoup releases, Galene and Janus were not run
 | ae11504 | 0.04 / 0.03 / 0.07 | 1.4 / 1.5 / 1.8 | 10.8 / 6.1 / 9.2 | 1.28 / 1.00 / 1.41 | 2.5 / 0.1 / 2.7 | 142 |
 | 0dc5e5c | not run | not run | not run | 1.16 / 1.14 | 1.2 / 5.5 | 145 |
 | aee6a14 | 0.09 / 0.00 / 0.08 | 1.7 / 1.5 / 1.6 | 4.9 / 4.5 / 5.0 | 0.99 / 1.12 / 1.44 | 0.0 / 0.1 / 0.2 | 142 |
+| d7f1f19 | 0.00 / 0.02 / 0.05 | 1.3 / 1.9 / 1.9 | 5.1 / 4.9 / 4.9 | 1.11 / 1.13 / 1.15 | 0.0 | 141 |
 
 - **The first version paused video on clean links:** 18 times in 20 s, and it resent 2.7% with nothing lost.
 - **Lossy publishers were thrown out.** The 10.8% at ae11504 looked like an unlucky seed. The client's log showed
   three of 80 people told to reconnect. The relay took 100 too-old packets in a row for a restarted numbering, and
   this client's pacer sends its whole backlog of repairs first. Counting only originals ended it (5.7 / 6.9 / 7.3%,
   nobody thrown out). The backlog was of our own making: 1.2 million numbers NACKed for 87,000 repaired. Repeating
-  NACKs more slowly for a large gap (b76087f) gave the current figures.
+  NACKs more slowly for a large gap (b76087f) brought it to 5%.
 - **The storm's peak varies from run to run** far more than in the simulator, and has been as high as 1.44, against a target of 1.2.
   In most runs Brightrelay took longer than the peers to be back to normal, because it pauses some streams where they
   overflow the queue.
@@ -51,4 +52,4 @@ adapted to that libsrtp. Newer mediasoup releases, Galene and Janus were not run
 - **1,208 streams on one core is past the safe limit.** Three runs at ae11504 gave 1,361 to 1,397 streams a core with
   no late frame. Two at 0dc5e5c, beside the test suite, had 20% and 1.9% late, with kernel drops. The docs therefore
   give the 946 streams that the peers carried, and not the better figure.
-- The peers' repair and storm rows, and LiveKit's cost, were measured up to 100 minutes before Brightrelay's last ones.
+- The peers' repair and storm rows were measured a day before Brightrelay's last ones.

@@ -85,7 +85,7 @@ Both were resends past the age limit, which no run at a healthy load had shown.
 In an hour's soak a plain relay's memory rose from 70 to 79 MB, most of it in the first half. A heap profile is too coarse to
 show a small leak, so 16,000 people were passed through two relays in seven minutes, with a sample for every 8 KB. The plain relay's live heap differed by 0.02 MB
 between the 10,600th person and the last. That left pools reaching their high-water marks, and the largest was the 8 MB of spare history pages that
-each shard could keep. It is 2 MB now.
+each shard could keep. It is 2 MB now, and in a second hour the relay stayed at 69 to 72 MB from the fifteenth minute on.
 
 Letting the collector's headroom [follow its cost](store-load.md) took `capacity` from 610 to 692 MB, and to 720 MB or more on slower cores. The five seconds of
 joins look just like a busy store. The headroom now stays at 25% while history is a third of the heap.
