@@ -11,6 +11,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // checkAgainAfter is how often a pending change looks for a takeover, and calls a relay again.
@@ -50,7 +51,7 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 
 // handOver sends a relay the record until it has applied it, or ctx ends.
 func (c *Cluster) handOver(ctx context.Context, relay string, r room.Room) bool {
-	for ok := true; ok; ok = wait(ctx, time.After(checkAgainAfter)) {
+	for ok := true; ok; ok = wait.Sleep(ctx, checkAgainAfter) {
 		if _, err := c.call(ctx, call{To: relay, Room: &r, Revision: r.Revision}); err == nil {
 			return true
 		}

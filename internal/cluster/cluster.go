@@ -119,12 +119,12 @@ func (c *Cluster) Run(parent context.Context) error {
 
 	registryKnown, roomsKnown := make(chan struct{}), make(chan struct{})
 	tasks.Go(func() { c.followRegistry(ctx, sync.OnceFunc(func() { close(registryKnown) }), fail) })
-	if wait(ctx, registryKnown) {
+	if received(ctx, registryKnown) {
 		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
 		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
 		tasks.Go(func() { every(ctx, pingEvery, c.probeStore) })
 	}
-	if wait(ctx, roomsKnown) {
+	if received(ctx, roomsKnown) {
 		c.settleClock(ctx)
 		c.yieldLessons(ctx)
 		close(c.joined)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 				}
 			}
 			c.deleteExpired(ctx, ids)
-			if err != nil || !page.More || !wait(ctx, time.After(sweepPageEvery)) {
+			if err != nil || !page.More || !wait.Sleep(ctx, sweepPageEvery) {
 				return
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ var errSpaceSoon = fmt.Errorf("%w", api.ErrClusterFull)
 // AwaitSpace implements api.Cluster. It waits outside the write, where it holds up no other.
 func (c *Cluster) AwaitSpace(ctx context.Context, write func() (room.Room, error)) (room.Room, error) {
 	r, err := write()
-	if errors.Is(err, errSpaceSoon) && wait(ctx, time.After(reportLag)) {
+	if errors.Is(err, errSpaceSoon) && wait.Sleep(ctx, reportLag) {
 		r, err = write()
 	}
 	if errors.Is(err, api.ErrClusterFull) {

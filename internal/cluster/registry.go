@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ func (c *Cluster) register(ctx context.Context) error {
 // followRegistry registers this node, and then keeps the ring up to date.
 func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func(error)) {
 	for c.register(ctx) != nil {
-		if !wait(ctx, time.After(registerAgainAfter)) {
+		if !wait.Sleep(ctx, registerAgainAfter) {
 			return
 		}
 	}

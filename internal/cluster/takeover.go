@@ -62,7 +62,7 @@ func (c *Cluster) wakeTakeovers() {
 // runTakeovers takes, one batch at a time, the rooms whose owners have failed them.
 func (c *Cluster) runTakeovers(ctx context.Context) {
 	drainSeen := map[string]time.Duration{} // when each room was first found waiting to be drained
-	for wait(ctx, c.takeoverDue) {
+	for received(ctx, c.takeoverDue) {
 		causes := c.roomsToTake(drainSeen)
 		var ids []string
 		for id := range causes {

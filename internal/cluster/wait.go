@@ -3,10 +3,12 @@ package cluster
 import (
 	"context"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-// wait reports whether the channel yielded before ctx ended.
-func wait[T any](ctx context.Context, channel <-chan T) bool {
+// received reports whether the channel yielded before ctx ended.
+func received[T any](ctx context.Context, channel <-chan T) bool {
 	select {
 	case <-channel:
 		return true
@@ -19,7 +21,7 @@ func wait[T any](ctx context.Context, channel <-chan T) bool {
 func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	for ok := true; ok; ok = wait(ctx, ticker.C) {
+	for ok := true; ok; ok = received(ctx, ticker.C) {
 		do(ctx)
 	}
 }
@@ -27,7 +29,7 @@ func every(ctx context.Context, interval time.Duration, do func(context.Context)
 // until polls, at first as fast as a peer can answer, and reports whether done came true.
 func until(ctx context.Context, done func() bool) bool {
 	for pause := time.Millisecond; !done(); pause = min(2*pause, pingEvery/4) {
-		if !wait(ctx, time.After(pause)) {
+		if !wait.Sleep(ctx, pause) {
 			return false
 		}
 	}

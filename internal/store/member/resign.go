@@ -20,10 +20,13 @@ const (
 // resignWhenCrawling hands over the lead while this process is starved of CPU. It would
 // still send enough heartbeats to keep it, and slow the writes that move its own rooms away.
 func (m *Member) resignWhenCrawling(ctx context.Context, etcd *running) {
+	if len(m.config.Members) == 1 {
+		return
+	}
 	var pace crawl
 	limit := rate.NewLimiter(rate.Every(resignEvery), 1)
 	for began := time.Now(); wait.Sleep(ctx, heartbeat); began = time.Now() {
-		leads := len(m.config.Members) > 1 && etcd.Leader() == etcd.MemberID()
+		leads := etcd.Leader() == etcd.MemberID()
 		if pace.note(time.Since(began)-heartbeat) && leads && limit.Tokens() >= 1 {
 			if handOver(etcd.EtcdServer); etcd.Leader() != etcd.MemberID() {
 				limit.Allow()
