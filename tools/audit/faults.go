@@ -19,9 +19,6 @@ const (
 	stormLength = 300 * time.Millisecond
 	// recoveryLimit is how long a healed cluster may take to be whole again. The docs give no figure.
 	recoveryLimit = 25 * time.Second
-	starvation    = "starve"
-	// For so long, a standby that was itself starved takes no rooms from a starved owner (docs/cluster.md).
-	starvationRest = time.Minute
 )
 
 // saboteur injects one fault after another.
@@ -54,7 +51,7 @@ var faults = []fault{
 	{"drain", false, (*saboteur).drain},
 	{"pause", false, pause(3500, 6000)},
 	{"pause, wake in the takeover", false, pause(250, 900)},
-	{starvation, false, (*saboteur).starve},
+	{"starve", false, (*saboteur).starve},
 	{"cut from all", false, cut(true, true, "", (*saboteur).outage)},
 	{"cut from the cluster", false, cut(true, false, "", (*saboteur).outage)},
 	{"cut from people", false, cut(false, true, "", (*saboteur).outage)},
@@ -78,21 +75,13 @@ func (s *saboteur) run(until time.Time) error {
 		}
 		s.school.awaitWhole(s.ctx, "a copy of the disk")
 	}
-	var starved time.Time
 	for {
 		for _, index := range s.random.Perm(len(faults)) {
 			if time.Now().After(until) || s.ctx.Err() != nil {
 				return nil
 			}
-			starving := faults[index].name == starvation
-			if starving && time.Since(starved) < starvationRest {
-				continue
-			}
 			if whole, err := s.strike(faults[index]); err != nil || !whole {
 				return err
-			}
-			if starving {
-				starved = time.Now()
 			}
 		}
 	}
