@@ -198,6 +198,10 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		}},
+		{"resume", "silence that was too long before a double fault came", func(r *record.Record, _ *record.Session) {
+			r.Faults = append(r.Faults, record.Fault{Kind: "kill all", Double: true, Span: record.Span{From: 10500 * ms, To: 12000 * ms}})
+			silence(r.Sessions[bobNew], record.Audio, 7200*ms, 11500*ms)
+		}},
 		{"keyframe", "a start in mid-picture", func(r *record.Record, _ *record.Session) {
 			r.Sessions[bobNew].Received = r.Sessions[bobNew].Received[1:]
 		}},

@@ -80,43 +80,66 @@ func (t *trial) cause(gap record.Span, relay string) (fault record.Fault, from r
 	return fault, from
 }
 
+// gap is a pause in a feed, and the relays that played before and after it.
+type gap struct{ last, next showing }
+
+func (g gap) span() record.Span { return record.Span{From: g.last.at, To: g.next.at} }
+
+func (g gap) moved() bool {
+	return g.last.relay != g.next.relay && g.last.relay != "" && g.next.relay != ""
+}
+
+// gaps gives a feed's changes of relay and its long pauses. One that was too long before any fault came
+// is given twice, first up to that fault, which must not excuse it.
+func (t *trial) gaps(showings []showing) (gaps []gap) {
+	for i, next := range showings[1:] {
+		whole := gap{showings[i], next}
+		if !whole.moved() && next.at-whole.last.at < ResumeLimit-drainTime {
+			continue
+		}
+		first := slices.IndexFunc(t.Faults, func(f record.Fault) bool { return f.Overlaps(whole.span()) })
+		if first >= 0 && t.Faults[first].From-whole.last.at > ResumeLimit {
+			gaps = append(gaps, gap{whole.last, showing{t.Faults[first].From - 1, cmp.Or(whole.last.relay, next.relay)}})
+		}
+		gaps = append(gaps, whole)
+	}
+	return gaps
+}
+
 // resume looks at every gap in every feed, so it also finds those that no known fault explains.
 func (t *trial) resume() *Check {
 	c := &Check{Name: "resume", Unit: "feeds that changed relay"}
 	var times []time.Duration
-	freezes := 0
+	freezes, missed := 0, map[record.Fault]bool{}
 	for name, showings := range t.feeds() {
 		var resuming record.Time // Until then, a freeze is part of a failover.
-		for i, next := range showings[1:] {
-			last := showings[i]
-			gap := record.Span{From: last.at, To: next.at}
-			moved := last.relay != next.relay && last.relay != "" && next.relay != ""
-			if !moved && gap.To-gap.From < ResumeLimit-drainTime {
-				continue
-			}
-			fault, from := t.cause(gap, last.relay)
+		for _, g := range t.gaps(showings) {
+			fault, from := t.cause(g.span(), g.last.relay)
 			if fault.Double {
 				continue
 			}
-			took := gap.To - from
-			if moved {
+			took := g.next.at - from
+			if g.moved() {
 				times, resuming = append(times, took), from+ResumeLimit
 			}
 			switch {
 			case took <= ResumeLimit:
-			case name.kind == record.Video && !moved && fault.Node != last.relay && gap.From >= resuming && next.relay != "":
+			case name.kind == record.Video && !g.moved() && fault.Node != g.last.relay && g.last.at >= resuming && g.next.relay != "":
 				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
-			case took-t.stalled(gap) <= ResumeLimit:
+			case took-t.stalled(g.span()) <= ResumeLimit:
 				t.doubt("%v for %v, but the audit was stalled", name, took)
 			default:
-				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), last.relay, next.relay, cmp.Or(fault.Kind, "no known fault"))
+				missed[fault] = true
+				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), g.last.relay, g.next.relay, cmp.Or(fault.Kind, "no known fault"))
 			}
 		}
 	}
+	delete(missed, record.Fault{})
 	if c.Checked = len(times); c.Checked > 0 {
 		slices.Sort(times)
 		at := func(percent int) float64 { return times[(len(times)-1)*percent/100].Seconds() }
-		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; %d long freezes on a sound relay", at(50), at(99), at(100), freezes)
+		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; late after %d of %d faults; %d long freezes on a sound relay",
+			at(50), at(99), at(100), len(missed), len(t.Faults), freezes)
 	}
 	return c
 }
