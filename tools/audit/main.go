@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -37,9 +38,10 @@ const (
 type options struct {
 	Binary   string        `default:"bin/brightrelay" type:"path" help:"The program to audit."`
 	Seed     uint64        `default:"1" help:"Decides the links, the clients' habits and the faults."`
-	Duration time.Duration `default:"150s" help:"How long to keep starting faults."`
+	Duration time.Duration `default:"160s" help:"How long to keep starting faults."`
 	Nodes    int           `default:"3" enum:"3,4,5" help:"With 4, one is not a member of the store."`
 	Rooms    int           `default:"6" help:"Lessons with people in them."`
+	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault. May be repeated."`
 	Keep     string        `type:"path" placeholder:"DIR" help:"Keep the logs, disks and record in this new directory."`
 	Judge    string        `type:"existingfile" placeholder:"FILE" help:"Only judge a kept record."`
 
@@ -58,6 +60,20 @@ func main() {
 		code = exitInconclusive
 	}
 	os.Exit(code)
+}
+
+// Validate is called by kong.
+func (o *options) Validate() error {
+	names := []string{atNewStandby.name}
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	for _, name := range o.Fault {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("--fault must be one of %q", names)
+		}
+	}
+	return nil
 }
 
 func (o *options) run() (int, error) {
@@ -126,6 +142,7 @@ func report(r *record.Record) int {
 // observeLab starts a cluster and breaks it.
 func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder, error) {
 	recorder := record.NewRecorder(0)
+	recorder.Edit(func(r *record.Record) { r.Chosen = len(o.Fault) > 0 })
 	network, err := lab.NewNetwork()
 	if err != nil {
 		return nil, err
@@ -144,7 +161,7 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 	}
 	load := &school{api: api, attach: network.Attach, prefix: "room"}
 	err = o.hold(ctx, load, func() error {
-		return (&saboteur{ctx: ctx, school: load, network: network, nodes: nodes, random: load.fork()}).run(time.Now().Add(o.Duration))
+		return (&saboteur{ctx: ctx, school: load, network: network, nodes: nodes, random: fork(load.random), only: o.Fault}).run(time.Now().Add(o.Duration))
 	})
 	for _, node := range nodes {
 		node.Stop(syscall.SIGKILL)

@@ -105,7 +105,7 @@ func (s *school) every(ctx context.Context, interval time.Duration, do func()) {
 }
 
 // fork gives a goroutine random numbers of its own, still decided by the seed.
-func (s *school) fork() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
+func fork(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
@@ -123,13 +123,13 @@ func (s *school) startLesson(ctx, wires context.Context, room string, kind lesso
 		s.work.Go(func() { client.Run(ctx) })
 	}
 	if kind.guests {
-		seat, random := s.seat(wires, kind), s.fork()
+		seat, random := s.seat(wires, kind), fork(s.random)
 		s.every(ctx, time.Second, func() {
 			s.hostGuest(ctx, seat(record.Person{Room: room, Member: "guest" + strconv.Itoa(random.IntN(guestsPerRoom))}), random)
 		})
 	}
 	if kind.harsh {
-		random := s.fork()
+		random := fork(s.random)
 		s.every(ctx, 3*time.Second, func() {
 			s.api.write(ctx, room, record.BudgetKey, record.Value{Budget: record.Budget{
 				Ratio: pick(random, 0, 0.02, 0.1, 0.25, 2), Burst: pick(random, 0, 1500, 8000, 200_000), MaxAgeMS: pick(random, 60, 150, 400, 900),
@@ -186,7 +186,7 @@ func (s *school) hostGuest(ctx context.Context, guest *peer.Client, random *rand
 func (s *school) startShortLessons(ctx, wires context.Context) {
 	kind, members := lesson{videoBPS: 200_000}, []string{"m0", "m1"}
 	seats := []func(record.Person) *peer.Client{s.seat(wires, kind), s.seat(wires, kind)}
-	random, count := s.fork(), 0
+	random, count := fork(s.random), 0
 	s.every(ctx, time.Second, func() {
 		count++
 		room, tokens := fmt.Sprintf("%sshort%d", s.prefix, count), map[record.Person]string{}
@@ -276,7 +276,7 @@ func (s *school) watchForStalls(ctx context.Context) {
 // settled reports whether every regular has both sessions, as the promise to resume assumes.
 func (s *school) settled() bool {
 	for _, client := range s.regulars {
-		if !client.Settled() {
+		if !client.Standing().Settled {
 			return false
 		}
 	}

@@ -60,7 +60,8 @@ func Judge(r *record.Record) Verdict {
 	if !t.Overlap {
 		checks = append(checks, t.resume)
 	}
-	if t.Transit == 0 { // It needs to know when each fault begins and ends.
+	// It needs to know when each fault begins and ends, and a pause or a cut among them.
+	if t.Transit == 0 && (!t.Chosen || len(t.Held) > 0) {
 		checks = append(checks, t.held)
 	}
 	for _, check := range checks {

@@ -144,9 +144,18 @@ func (n *Network) CutPeople(node *Node, inbound, outbound bool) {
 	}
 }
 
-// Cut silently drops what one node sends to another. Only is empty, or a selector of ip-rule(8).
-func (n *Network) Cut(from, to *Node, only string) error {
-	return n.drop(fmt.Sprintf("from %v to %v %s", from.Address, to.Address, only))
+// Cut silently drops what one node sends to another, from or to a port.
+func (n *Network) Cut(from, to *Node, port int) error {
+	between := fmt.Sprintf("from %v to %v", from.Address, to.Address)
+	if port == AnyPort {
+		return n.drop(between)
+	}
+	return errors.Join(n.drop(fmt.Sprint(between, " sport ", port)), n.drop(fmt.Sprint(between, " dport ", port)))
+}
+
+// Part cuts two nodes from each other, both ways.
+func (n *Network) Part(a, b *Node, port int) error {
+	return errors.Join(n.Cut(a, b, port), n.Cut(b, a, port))
 }
 
 // CutApplication silently holds back the API calls to a node, which TCP then delivers late.

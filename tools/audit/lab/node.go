@@ -14,8 +14,12 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// StorePort is where the store's members talk.
-const StorePort = 7442
+// The ports on which nodes talk to each other.
+const (
+	AnyPort   = 0
+	PeerPort  = 7441
+	StorePort = 7442
+)
 
 // Disk says what a node finds when it starts again.
 type Disk string

@@ -41,11 +41,11 @@ type Client struct {
 	URLs     []string
 	Token    string
 
-	id      string
-	began   time.Time
-	events  chan event
-	taps    sync.Map
-	settled atomic.Bool
+	id       string
+	began    time.Time
+	events   chan event
+	taps     sync.Map
+	standing atomic.Pointer[Standing]
 
 	route    route
 	guessed  bool // The route was inferred from the standby's media.
@@ -56,8 +56,19 @@ type Client struct {
 	search   search
 }
 
-// Settled reports whether the client is connected to both an owner and a standby.
-func (c *Client) Settled() bool { return c.settled.Load() }
+// Standing is the relays that a client's route names.
+type Standing struct {
+	Owner, Standby string
+	Settled        bool // It is connected to both.
+}
+
+// Standing may be called while the client runs.
+func (c *Client) Standing() Standing {
+	if standing := c.standing.Load(); standing != nil {
+		return *standing
+	}
+	return Standing{}
+}
 
 // Run stays in the lesson until ctx ends or a relay ends the stay.
 func (c *Client) Run(ctx context.Context) {
@@ -117,7 +128,7 @@ func (c *Client) handle(e event) bool {
 			c.retryOwner()
 		}
 	case "offer":
-		s.streams, s.offered = len(e.Streams), time.Now()
+		s.streams = len(e.Streams)
 		if e.ID > 1 && s.url == c.route.Standby.URL {
 			c.probe(s)
 		}
@@ -235,7 +246,8 @@ func (c *Client) keepSessions() {
 	c.open(c.route.Standby.URL)
 
 	owner, standby := c.welcomedBy(c.route.Owner), c.welcomedBy(c.route.Standby)
-	c.settled.Store(owner != nil && standby != nil && owner.connected() && standby.connected())
+	settled := owner != nil && standby != nil && owner.connected() && standby.connected()
+	c.standing.Store(&Standing{c.route.Owner.ID, c.route.Standby.ID, settled})
 	if standby != nil && standby.media.Load().tap.gotMedia.Load() {
 		c.adopt(route{Epoch: c.route.Epoch + 1, Owner: c.route.Standby})
 		c.guessed, owner = true, standby

@@ -25,14 +25,15 @@ type session struct {
 	media  atomic.Pointer[media]
 
 	// The rest belongs to the client's loop.
-	dialled, welcomed       time.Time
-	opened                  bool
-	publishing              bool
-	switchedAt              int64
-	unheard                 bool
-	streams                 int // In its last offer.
-	lastPong                int
-	offered, pinged, ponged time.Time
+	dialled, welcomed time.Time
+	opened            bool
+	publishing        bool
+	switchedAt        int64
+	unheard           bool
+	streams           int // In its last offer.
+	lastPong          int
+	pinged, ponged    time.Time
+	lagging           time.Time // Since when it offers fewer streams than the owner.
 }
 
 type event struct {

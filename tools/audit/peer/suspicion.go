@@ -102,10 +102,15 @@ func (c *Client) watchOwner() {
 
 // watchStandby replaces a session whose later offer or answer is stuck in TCP.
 func (c *Client) watchStandby(owner, standby *session) {
+	if standby.streams >= owner.streams {
+		standby.lagging = time.Time{}
+	} else if standby.lagging.IsZero() {
+		standby.lagging = time.Now()
+	}
 	switch waited := time.Since(standby.pinged); {
 	case standby.pinged.After(standby.ponged) && waited > pongTimeout:
 		c.drop(standby, "no pong")
-	case standby.streams < owner.streams && waited > time.Second && time.Since(owner.offered) < laggingFor:
+	case waited > time.Second && time.Since(standby.lagging) < laggingFor:
 		c.probe(standby)
 	}
 }

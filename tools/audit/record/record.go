@@ -24,7 +24,9 @@ type Record struct {
 	// network is private, and what a socket sent has certainly arrived.
 	Transit time.Duration
 	// Overlap says that faults made by others overlapped, so only safety and recovery are promised.
-	Overlap  bool
+	Overlap bool
+	// Chosen says that only some kinds of fault were made.
+	Chosen   bool
 	Sessions []*Session
 	Routes   []Route
 	Refusals []Refusal
