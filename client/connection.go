@@ -59,16 +59,18 @@ type heldDatagram struct {
 	data    []byte
 }
 
-func newConnection(s *session) *connection {
+// newConnection publishes under the relay's preset, if it gave one.
+func newConnection(s *session, tracks wire.Tracks) *connection {
 	c := &connection{session: s, lastHeard: s.client.now}
 	c.local.ICE = transport.NewCredentials()
-	// Each session needs new SSRCs. The relay refuses the rare clash, and the client tries again.
-	first := 1 + rand.Uint32N(1<<32-4)
+	if tracks == (wire.Tracks{}) {
+		tracks = wire.RandomTracks() // the relay refuses the rare clash, and the client tries again
+	}
 	if s.client.config.Audio {
-		c.local.Tracks.Audio = first
+		c.local.Tracks.Audio = tracks.Audio
 	}
 	if s.client.config.Video {
-		c.local.Tracks.Video, c.local.Tracks.VideoRTX = first+1, first+2
+		c.local.Tracks.Video, c.local.Tracks.VideoRTX = tracks.Video, tracks.VideoRTX
 	}
 	return c
 }
@@ -131,9 +133,7 @@ func (c *connection) secure(keys transport.Keys, err error) {
 
 func (c *connection) secured() bool { return c.sender != nil }
 
-func tracksOf(s protocol.Stream) wire.Tracks {
-	return wire.Tracks{Audio: s.AudioSSRC, Video: s.VideoSSRC, VideoRTX: s.VideoRTXSSRC}
-}
+func tracksOf(s protocol.Stream) wire.Tracks { return wire.Tracks(s.SSRCs) }
 
 // subscribe admits the offered streams.
 func (c *connection) subscribe() {

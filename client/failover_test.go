@@ -132,6 +132,19 @@ func TestAnOwnerThatResetsALessonGetsNoRetries(t *testing.T) {
 	}
 }
 
+func TestAStuckStandbyIsReplacedOnlyIfItLacksAStream(t *testing.T) {
+	for _, adopted := range []bool{true, false} {
+		c := seated(t, "owner", "standby")
+		standby := c.standby()
+		standby.media.streams = []protocol.Stream{{Member: "ann", Preset: true}}
+		c.live.media.streams = []protocol.Stream{{Member: "ann", Preset: adopted}}
+		complainsAt(c, except(0, 0), both(except(0, time.Hour)), checkInterval)
+		if standby.dropped == adopted {
+			t.Errorf("the preset was adopted: %v; the standby was replaced: %v", adopted, standby.dropped)
+		}
+	}
+}
+
 func TestATokenWithALineBreakIsRefusedAtOnce(t *testing.T) {
 	_, err := New(Config{URLs: []string{"http://relay"}, Token: "token\n"}, offline{})
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeBadToken {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // session is one WebSocket and one media connection to one relay.
@@ -29,7 +30,7 @@ type session struct {
 func (c *Client) dial(url string) {
 	s := &session{client: c, url: url, socket: newSocket(), dialled: c.now}
 	c.sessions = append(c.sessions, s)
-	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began)}
+	join := protocol.Join{Token: c.token, Client: c.id, Age: max(0, Now()-c.began), Presets: true}
 	c.sockets.Go(func() {
 		err := s.socket.run(c.network, c.config.TLS, url, join, func(m protocol.Message) {
 			c.mail.Post(func() { s.receive(m) })
@@ -98,7 +99,7 @@ func (s *session) welcome(relay string) {
 
 func (s *session) answer(offer protocol.Message) {
 	if s.media == nil {
-		s.media = newConnection(s)
+		s.media = newConnection(s, wire.Tracks(offer.Preset))
 	}
 	sdp, err := s.media.answer(offer.SDP, offer.Streams)
 	if err != nil {

@@ -47,7 +47,9 @@ func (s *socket) run(network Network, security *tls.Config, url string, join pro
 		},
 	}}
 	//nolint:bodyclose // the library owns the response
-	conn, _, err := websocket.Dial(s.ctx, join.URL(url), &websocket.DialOptions{HTTPClient: client, Subprotocols: join.Subprotocols()})
+	conn, _, err := websocket.Dial(s.ctx, join.URL(url), &websocket.DialOptions{
+		HTTPClient: client, Subprotocols: join.Subprotocols(), CompressionMode: protocol.Compression,
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -38,7 +39,7 @@ func (c *Client) checkStandby() {
 		return
 	}
 	r := &s.readiness
-	if len(s.media.streams) >= len(c.live.media.streams) {
+	if !lacksAny(s.media.streams, c.live.media.streams) {
 		r.lackingSince = c.now
 	}
 	switch {
@@ -47,4 +48,14 @@ func (c *Client) checkStandby() {
 	case r.lackingSince < c.now && c.now-max(r.lackingSince, s.welcomed) < askFor && c.now-max(r.askedAt, s.welcomed) >= askEvery:
 		s.ask()
 	}
+}
+
+// lacksAny reports whether the standby has yet to offer one of the owner's streams.
+// A preset is of no use for a publisher who did not adopt the owner's.
+func lacksAny(standby, owner []protocol.Stream) bool {
+	return slices.ContainsFunc(owner, func(wanted protocol.Stream) bool {
+		return !slices.ContainsFunc(standby, func(s protocol.Stream) bool {
+			return s.Member == wanted.Member && (wanted.Preset || !s.Preset)
+		})
+	})
 }

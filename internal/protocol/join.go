@@ -35,6 +35,8 @@ type Join struct {
 	Client string
 	// Age is the time since that stay began. Of a member's clients, the youngest stays.
 	Age time.Duration
+	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time.
+	Presets bool
 }
 
 // URL returns the address to dial at the node with the given http or https base URL.
@@ -42,6 +44,9 @@ func (j Join) URL(base string) string {
 	query := url.Values{
 		"client": {j.Client},
 		"age":    {strconv.FormatInt(j.Age.Milliseconds(), 10)},
+	}
+	if j.Presets {
+		query.Set("presets", "1")
 	}
 	if rest, ok := strings.CutPrefix(base, "http"); ok {
 		base = "ws" + rest
@@ -60,7 +65,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadVersion, "offer the subprotocol "+Subprotocol)
 	}
 	query := r.URL.Query()
-	join := Join{Client: query.Get("client")}
+	join := Join{Client: query.Get("client"), Presets: query.Get("presets") == "1"}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
 			join.Token = token

@@ -7,10 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/coder/websocket"
 )
 
 // MaxMessageBytes is several times the answer of a browser in a full room.
 const MaxMessageBytes = 64 << 10
+
+// Compression fits an offer or an answer into a TCP segment or two, where a full room's
+// takes eight and often stalls under loss. Without a context, an idle socket holds no memory for it.
+const Compression = websocket.CompressionNoContextTakeover
 
 // The timers of a client.
 const (
@@ -39,7 +45,7 @@ type Type string
 const (
 	TypeRoute    Type = "route"   // Route
 	TypeWelcome  Type = "welcome" // Relay, Room, Member, ICEServers
-	TypeOffer    Type = "offer"   // ID, SDP, Streams
+	TypeOffer    Type = "offer"   // ID, SDP, Streams, Preset
 	TypeRoster   Type = "roster"  // People
 	TypePaused   Type = "paused"  // Member
 	TypeResumed  Type = "resumed" // Member
@@ -74,6 +80,7 @@ type Message struct {
 	ICEServers []ICEServer `json:"ice_servers,omitempty"`
 	SDP        string      `json:"sdp,omitempty"`
 	Streams    []Stream    `json:"streams,omitempty"`
+	Preset     SSRCs       `json:"preset,omitzero"`
 	People     []Person    `json:"people,omitempty"`
 	State      *State      `json:"state,omitempty"`
 	Quality    *Quality    `json:"quality,omitempty"`
@@ -110,15 +117,20 @@ type ICEServer struct {
 	Credential string   `json:"credential,omitempty"`
 }
 
-// Stream says where an offer carries another member's tracks. The mid and SSRCs
-// of a track that the member does not publish are empty.
+// Stream says where an offer carries another member's tracks.
 type Stream struct {
-	Member       string `json:"member"`
-	AudioMid     string `json:"audio_mid,omitempty"`
-	VideoMid     string `json:"video_mid,omitempty"`
-	AudioSSRC    uint32 `json:"audio_ssrc,omitempty"`
-	VideoSSRC    uint32 `json:"video_ssrc,omitempty"`
-	VideoRTXSSRC uint32 `json:"video_rtx_ssrc,omitempty"`
+	Member   string `json:"member"`
+	AudioMid string `json:"audio_mid,omitempty"`
+	VideoMid string `json:"video_mid,omitempty"`
+	SSRCs
+	Preset bool `json:"preset,omitempty"` // the relay chose the SSRCs
+}
+
+// SSRCs are one member's. Zero is a track that they do not publish.
+type SSRCs struct {
+	Audio    uint32 `json:"audio_ssrc,omitempty"`
+	Video    uint32 `json:"video_ssrc,omitempty"`
+	VideoRTX uint32 `json:"video_rtx_ssrc,omitempty"`
 }
 
 // Person is one connected member.

@@ -38,6 +38,8 @@ type SessionConfig struct {
 	// offers, if it is at most 64 letters, digits and "-_." characters.
 	ID    string
 	Tutor bool
+	// Presets asks for offers that also name the members who do not publish here yet.
+	Presets bool
 	// OnEvent is called in order, off the packet path, on a goroutine that the
 	// shard's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)
@@ -80,13 +82,21 @@ var (
 type Offer struct {
 	SDP     string
 	Streams []Stream
+	// Preset is the SSRCs under which others expect this member. Only a first offer with Presets has it.
+	Preset wire.Tracks
 }
 
 // Stream says where in an Offer another member's tracks are.
 type Stream struct {
-	ID                 string // the publisher's SessionConfig.ID
+	source
 	AudioMid, VideoMid string
-	Tracks             wire.Tracks
+}
+
+// source is one member's tracks, as offers name them.
+type source struct {
+	ID     string // the publisher's SessionConfig.ID
+	Tracks wire.Tracks
+	Preset bool // the relay chose them
 }
 
 // Status is one shard's state. Reading it never waits for the shard.

@@ -38,8 +38,8 @@ func TestSSRCIsRefusedWhileAnyoneWhoSawItIsPresent(t *testing.T) {
 		t.Errorf("after its publisher left: %v", err)
 	}
 	witness.session.Close()
-	if err := try(stolen); err != nil || len(room.ssrcs.claims) != 0 {
-		t.Errorf("after everyone left: %v, %d claims", err, len(room.ssrcs.claims))
+	if err := try(stolen); err != nil || len(room.presets) > 1 {
+		t.Errorf("after everyone left: %v, %d presets", err, len(room.presets))
 	}
 }
 

@@ -14,19 +14,32 @@ import (
 type negotiation struct {
 	version int
 	waiting bool              // for the answer to the last offer
-	slots   []*Session        // the last offer's publishers; nil marks a free slot
+	slots   []source          // of the last offer; the zero value marks a free slot
+	offered []wire.Tracks     // in any offer so far
 	answer  *transport.Answer // the first one
 	tracks  wire.Tracks       // the answer's, with an RTX SSRC for video in any case
+	source  source            // how others' offers name them; zero if it publishes nothing
 }
 
-// Offer makes the next offer, with the tracks of those of publishers that have
-// answered and are open. It skips s itself. Wait for the answer before the next.
-func (s *Session) Offer(publishers []*Session) Offer {
+// OfferDue reports whether the last offer is answered, and one with these members would differ.
+func (s *Session) OfferDue(members []string) bool {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
-	s.assignSlots(slices.DeleteFunc(slices.Clone(publishers), func(p *Session) bool {
-		return p == s || p == nil || p.room != s.room || p.ended.Load() || p.tracks == wire.Tracks{}
-	}))
+	if s.waiting {
+		return false
+	}
+	sources := s.sources(members)
+	isNew := func(next source) bool { return !slices.Contains(s.slots, next) }
+	isGone := func(last source) bool { return last != source{} && !slices.Contains(sources, last) }
+	return s.version == 0 || slices.ContainsFunc(sources, isNew) || slices.ContainsFunc(s.slots, isGone)
+}
+
+// Offer makes the next offer, with the tracks of the other members. Wait for the answer before the next.
+func (s *Session) Offer(members []string) Offer {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.room.keepPresetsOf(members)
+	s.assignSlots(s.sources(members))
 	s.version++
 	s.waiting = true
 
@@ -37,36 +50,55 @@ func (s *Session) Offer(publishers []*Session) Offer {
 		Candidates:  s.shard.candidates,
 		Slots:       make([]transport.Slot, len(s.slots)),
 	}
-	var streams []Stream
-	for i, p := range s.slots {
-		if p != nil {
-			description.Slots[i] = transport.Slot{StreamID: streamID(p.config.ID), Tracks: p.tracks}
+	var offer Offer
+	for i, slot := range s.slots {
+		if slot != (source{}) {
+			description.Slots[i] = transport.Slot{StreamID: streamID(slot.ID), Tracks: slot.Tracks}
 			audio, video := transport.SlotMids(i)
-			streams = append(streams, Stream{ID: p.config.ID, AudioMid: audio, VideoMid: video, Tracks: p.tracks})
+			offer.Streams = append(offer.Streams, Stream{source: slot, AudioMid: audio, VideoMid: video})
 		}
 	}
-	return Offer{SDP: description.Marshal(), Streams: streams}
+	if s.config.Presets && s.answer == nil {
+		offer.Preset = s.room.presetOf(s.config.ID).tracks
+	}
+	offer.SDP = description.Marshal()
+	return offer
 }
 
-// assignSlots keeps each publisher in its slot. A freed slot stays empty for one
-// offer, so that the client sees the old tracks end before new ones start.
-func (n *negotiation) assignSlots(publishers []*Session) {
-	if n.slots == nil {
-		n.slots = []*Session{nil} // so that even a lone client's answer shows how it subscribes
+// sources returns what the session should be offered.
+func (s *Session) sources(members []string) (sources []source) {
+	for _, member := range members {
+		switch publisher := s.room.sessionOf(member); {
+		case member == s.config.ID:
+		case publisher != nil && publisher.source != source{}:
+			sources = append(sources, publisher.source)
+		case s.config.Presets:
+			sources = append(sources, source{ID: member, Tracks: s.room.presetOf(member).tracks, Preset: true})
+		}
 	}
-	for _, p := range publishers {
-		if slices.Contains(n.slots, p) {
+	return sources
+}
+
+// assignSlots keeps each source in its slot. A freed slot stays empty for one
+// offer, so that the client sees the old tracks end before new ones start.
+func (n *negotiation) assignSlots(sources []source) {
+	if n.slots == nil {
+		n.slots = []source{{}} // so that even a lone client's answer shows how it subscribes
+	}
+	for _, next := range sources {
+		if slices.Contains(n.slots, next) {
 			continue
 		}
-		if free := slices.Index(n.slots, nil); free >= 0 {
-			n.slots[free] = p
+		n.offered = append(n.offered, next.Tracks)
+		if free := slices.Index(n.slots, source{}); free >= 0 {
+			n.slots[free] = next
 		} else {
-			n.slots = append(n.slots, p)
+			n.slots = append(n.slots, next)
 		}
 	}
-	for i, p := range n.slots {
-		if !slices.Contains(publishers, p) {
-			n.slots[i] = nil
+	for i, slot := range n.slots {
+		if !slices.Contains(sources, slot) {
+			n.slots[i] = source{}
 		}
 	}
 }
@@ -95,7 +127,7 @@ func (s *Session) Answer(sdp string) error {
 		return err
 	}
 	if s.answer == nil {
-		if s.tracks, err = s.room.ssrcs.claim(s, answer.Tracks); err != nil {
+		if err := s.room.claim(s, answer.Tracks); err != nil {
 			return err
 		}
 		s.answer = answer
@@ -112,37 +144,30 @@ func (s *Session) Answer(sdp string) error {
 	return nil
 }
 
-// track is one of a publisher's streams.
-type track struct {
-	publisher *Session
-	ssrc      uint32
-}
-
-// accepted returns the last offer's tracks, but for those that the answer declines.
-func (n *negotiation) accepted(answer *transport.Answer) (tracks []track) {
-	for i, p := range n.slots {
+// accepted returns the last offer's SSRCs, but for those that the answer declines.
+func (n *negotiation) accepted(answer *transport.Answer) (ssrcs []uint32) {
+	for i, slot := range n.slots {
 		audio, video := transport.SlotMids(i)
-		if p != nil && !slices.Contains(answer.Declined, audio) {
-			tracks = append(tracks, track{p, p.tracks.Audio})
+		if slot.Tracks.Audio != 0 && !slices.Contains(answer.Declined, audio) {
+			ssrcs = append(ssrcs, slot.Tracks.Audio)
 		}
-		if p != nil && !slices.Contains(answer.Declined, video) {
-			tracks = append(tracks, track{p, p.tracks.Video})
+		if slot.Tracks.Video != 0 && !slices.Contains(answer.Declined, video) {
+			ssrcs = append(ssrcs, slot.Tracks.Video)
 		}
 	}
-	return tracks
+	return ssrcs
 }
 
 // continues reports whether a later answer is of the same connection. It may
 // leave a track out, as a muted client does.
 func continues(first, later *transport.Answer) bool {
-	same := func(was, is uint32) bool { return is == 0 || is == was }
 	return first.ICE == later.ICE && first.Fingerprint == later.Fingerprint &&
-		same(first.Tracks.Audio, later.Tracks.Audio) && same(first.Tracks.Video, later.Tracks.Video)
+		sameOrAbsent(first.Tracks.Audio, later.Tracks.Audio) && sameOrAbsent(first.Tracks.Video, later.Tracks.Video)
 }
 
-// Tracks returns what the session publishes, once it has answered.
-func (s *Session) Tracks() (tracks wire.Tracks, answered bool) {
+// Tracks returns what the session publishes, which is nothing until it has answered.
+func (s *Session) Tracks() wire.Tracks {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
-	return s.tracks, s.answer != nil
+	return s.tracks
 }

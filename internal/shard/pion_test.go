@@ -33,7 +33,7 @@ func TestStockPionConnectsAndRenegotiates(t *testing.T) {
 		}
 	})
 	negotiate := func() {
-		offer := webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: session.Offer([]*Session{ours.session}).SDP}
+		offer := webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: session.Offer([]string{"ours"}).SDP}
 		if err := pc.SetRemoteDescription(offer); err != nil {
 			t.Fatal(err)
 		}

@@ -110,12 +110,15 @@ type client struct {
 	header, plain [udp.MaxDatagram]byte
 }
 
-func (r *rig) open(room *Room, id string) *client {
+func (r *rig) open(room *Room, id string) *client { return r.openWith(room, SessionConfig{ID: id}) }
+
+func (r *rig) openWith(room *Room, config SessionConfig) *client {
 	c := &client{
 		rig: r, conn: r.socket(), identity: must(transport.NewIdentity()),
 		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1),
 	}
-	c.session = must(room.OpenSession(SessionConfig{ID: id, OnEvent: func(e Event) { c.events <- e }}))
+	config.OnEvent = func(e Event) { c.events <- e }
+	c.session = must(room.OpenSession(config))
 	r.lastSSRC += 3
 	c.answer = transport.Answer{
 		ICE: transport.NewCredentials(), Fingerprint: c.identity.Fingerprint,
@@ -131,11 +134,11 @@ func (c *client) negotiate(publishers ...*client) error {
 }
 
 func (c *client) takeOffer(publishers ...*client) {
-	var sessions []*Session
+	var members []string
 	for _, p := range publishers {
-		sessions = append(sessions, p.session)
+		members = append(members, p.session.config.ID)
 	}
-	c.offer = must(transport.ParseOffer(c.session.Offer(sessions).SDP))
+	c.offer = must(transport.ParseOffer(c.session.Offer(members).SDP))
 }
 
 func (c *client) check() []byte {

@@ -20,8 +20,8 @@ type Room struct {
 	standby  bool
 	closed   bool
 	sessions []*Session
-	ssrcs    ssrcRegistry
-	weight   weight // as last added to the shard's
+	presets  map[string]*preset // by member
+	weight   weight             // as last added to the shard's
 
 	// The rest belongs to the shard's thread.
 	budget media.Budget
@@ -31,7 +31,7 @@ type Room struct {
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
-	r := &Room{shard: s, members: config.Members, standby: config.Standby, budget: config.Budget}
+	r := &Room{shard: s, members: config.Members, standby: config.Standby, budget: config.Budget, presets: map[string]*preset{}}
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
@@ -120,10 +120,19 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 		return nil, ErrClosed
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })
-	r.ssrcs.update(r.sessions)
 	r.sessions = append(r.sessions, s)
 	r.reweigh()
 	return s, nil
+}
+
+// sessionOf returns a member's open session, or nil. It needs mu held.
+func (r *Room) sessionOf(member string) *Session {
+	for _, s := range r.sessions {
+		if s.config.ID == member && !s.ended.Load() {
+			return s
+		}
+	}
+	return nil
 }
 
 // addPeers keeps count of the sessions that carry media. Only a room that has

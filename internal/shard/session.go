@@ -32,10 +32,11 @@ type Session struct {
 	phase     phase
 	answered  bool // answer and tracks no longer change
 	keys      transport.Keys
-	wanted    []track // those of the last offer that its answer accepted
+	wanted    []uint32 // the SSRCs of the last offer that its answer accepted
 
 	heard, strayed atomic.Int64 // times
 	ended          atomic.Bool
+	carried        atomic.Bool // it has had a peer
 
 	room   *Room
 	config SessionConfig
@@ -84,8 +85,7 @@ func (s *Session) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s.ended.Store(true)
-	s.slots, r.sessions = nil, remove(r.sessions, s)
-	r.ssrcs.update(r.sessions)
+	r.sessions = remove(r.sessions, s)
 	r.reweigh()
 	s.shard.call(func() {
 		s.close()
@@ -113,6 +113,7 @@ func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
 	}
+	s.carried.Store(true)
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
@@ -130,9 +131,11 @@ func (s *Session) join() {
 }
 
 func (s *Session) subscribe() {
-	for _, t := range s.wanted {
-		if s.peer != nil && t.publisher.peer != nil {
-			s.peer.SubscribeTrack(udp.Now(), t.publisher.peer, t.ssrc)
+	for _, ssrc := range s.wanted {
+		for _, publisher := range s.room.open {
+			if s.peer != nil && publisher.peer != nil && (ssrc == publisher.tracks.Audio || ssrc == publisher.tracks.Video) {
+				s.peer.SubscribeTrack(udp.Now(), publisher.peer, ssrc)
+			}
 		}
 	}
 }

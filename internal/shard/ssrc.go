@@ -1,59 +1,96 @@
 package shard
 
 import (
-	"math/rand/v2"
+	"maps"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
+// This file keeps a room's SSRCs apart. Its methods need the room's mu held.
+
 // reservedSSRCs are the relay's own, and those that Chromium's receivers report from.
 var reservedSSRCs = []uint32{wire.RelaySSRC, 1, 0xfa17fa17}
 
-// ssrcRegistry keeps a room's SSRCs apart. One stays taken after its publisher
-// has gone, for as long as any session from that time lives: a second stream
-// under it would repeat SRTP indexes with that session's key.
-type ssrcRegistry struct{ claims []ssrcClaim }
-
-type ssrcClaim struct {
-	ssrcs []uint32
-	// Once the publisher has gone, the sessions that were open then take its place.
-	publisher *Session
-	witnesses []*Session
+// preset is the SSRCs that a room sets aside for one member. The others' offers name
+// them ahead of time, so a member who adopts them plays with no further offer.
+type preset struct {
+	tracks wire.Tracks
+	holder *Session // the last that adopted them
 }
 
-// claim takes a publisher's SSRCs, and picks one for RTX if it has none.
-func (r *ssrcRegistry) claim(publisher *Session, tracks wire.Tracks) (wire.Tracks, error) {
-	for tracks.Video != 0 && tracks.VideoRTX == 0 {
-		if ssrc := rand.Uint32(); !r.taken(ssrc) && ssrc != tracks.Audio && ssrc != tracks.Video {
-			tracks.VideoRTX = ssrc
+func (p *preset) held() bool { return p.holder != nil && !p.holder.ended.Load() }
+
+// spent reports whether packets may have left under the SSRCs. A standby's have not,
+// so a member who connects to it again costs the others nothing.
+func (p *preset) spent() bool { return p.holder != nil && !p.held() && p.holder.carried.Load() }
+
+// covers reports whether a publisher uses these SSRCs and no others.
+func (p *preset) covers(t wire.Tracks) bool {
+	return t != wire.Tracks{} && sameOrAbsent(p.tracks.Audio, t.Audio) &&
+		sameOrAbsent(p.tracks.Video, t.Video) && sameOrAbsent(p.tracks.VideoRTX, t.VideoRTX)
+}
+
+func sameOrAbsent(expected, ssrc uint32) bool { return ssrc == 0 || ssrc == expected }
+
+func (r *Room) presetOf(member string) *preset {
+	if p := r.presets[member]; p != nil && !p.spent() {
+		return p
+	}
+	r.presets[member] = &preset{tracks: r.freeTracks()}
+	return r.presets[member]
+}
+
+func (r *Room) keepPresetsOf(members []string) {
+	maps.DeleteFunc(r.presets, func(member string, _ *preset) bool {
+		return !slices.Contains(members, member) && r.sessionOf(member) == nil
+	})
+}
+
+// claim gives a session the SSRCs of its first answer, and one for RTX if it has none.
+func (r *Room) claim(s *Session, tracks wire.Tracks) error {
+	lacksRTX := tracks.Video != 0 && tracks.VideoRTX == 0
+	if p := r.presetOf(s.config.ID); !p.held() && p.covers(tracks) {
+		if lacksRTX {
+			tracks.VideoRTX = p.tracks.VideoRTX
 		}
+		p.holder, s.tracks = s, tracks
+		s.source = source{ID: s.config.ID, Tracks: p.tracks, Preset: true}
+		return nil
+	}
+	if lacksRTX {
+		tracks.VideoRTX = r.freeTracks().VideoRTX
 	}
 	ssrcs := tracks.SSRCs()
 	for i, ssrc := range ssrcs {
 		if r.taken(ssrc) || slices.Contains(ssrcs[:i], ssrc) {
-			return wire.Tracks{}, ErrSSRCConflict
+			return ErrSSRCConflict
 		}
 	}
-	r.claims = append(r.claims, ssrcClaim{ssrcs: ssrcs, publisher: publisher})
-	return tracks, nil
-}
-
-func (r *ssrcRegistry) taken(ssrc uint32) bool {
-	return slices.Contains(reservedSSRCs, ssrc) ||
-		slices.ContainsFunc(r.claims, func(c ssrcClaim) bool { return slices.Contains(c.ssrcs, ssrc) })
-}
-
-// update notes which publishers have gone, and frees the SSRCs that none of the
-// present sessions can have seen.
-func (r *ssrcRegistry) update(present []*Session) {
-	ended := func(s *Session) bool { return s.ended.Load() }
-	for i := range r.claims {
-		c := &r.claims[i]
-		if c.publisher != nil && ended(c.publisher) {
-			c.publisher, c.witnesses = nil, slices.Clone(present)
-		}
-		c.witnesses = slices.DeleteFunc(c.witnesses, ended)
+	if s.tracks = tracks; len(ssrcs) > 0 {
+		s.source = source{ID: s.config.ID, Tracks: tracks}
 	}
-	r.claims = slices.DeleteFunc(r.claims, func(c ssrcClaim) bool { return c.publisher == nil && len(c.witnesses) == 0 })
+	return nil
+}
+
+func (r *Room) freeTracks() wire.Tracks {
+	for {
+		if tracks := wire.RandomTracks(); !slices.ContainsFunc(tracks.SSRCs(), r.taken) {
+			return tracks
+		}
+	}
+}
+
+// taken holds after a publisher has gone, for as long as any session lives that was
+// offered the SSRC: a second stream under it would repeat SRTP indexes with that session's key.
+func (r *Room) taken(ssrc uint32) bool {
+	has := func(t wire.Tracks) bool { return t.Audio == ssrc || t.Video == ssrc || t.VideoRTX == ssrc }
+	for _, p := range r.presets {
+		if has(p.tracks) {
+			return true
+		}
+	}
+	return slices.Contains(reservedSSRCs, ssrc) || slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return !s.ended.Load() && (has(s.tracks) || slices.ContainsFunc(s.offered, has))
+	})
 }

@@ -31,7 +31,7 @@ func (h *Hub) Handler(directory Directory) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Any page may connect: the token is the authority, and no cookie is read.
 		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
-			Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true,
+			Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true, CompressionMode: protocol.Compression,
 		})
 		if err != nil {
 			h.count("bad_handshakes")

@@ -63,7 +63,8 @@ func NewSilent() Silent {
 
 // shouldStream is false for one who is muted, or shows only a screen, which may be still.
 func (s *session) shouldStream() bool {
-	return s.tracks.Audio != 0 && !s.state.AudioMuted || s.tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
+	tracks := s.media.Tracks()
+	return tracks.Audio != 0 && !s.state.AudioMuted || tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
 }
 
 // TellSilent takes an owner's word on members who have a standby session here.

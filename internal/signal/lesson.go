@@ -106,6 +106,7 @@ func (l *lesson) apply(record room.Room, route protocol.Route) {
 	}
 	if !slices.Equal(record.Members, old.Members) {
 		l.sendRoster()
+		l.sendOffers()
 	}
 }
 
@@ -186,7 +187,9 @@ func (l *lesson) attach(s *session) *protocol.Error {
 	}
 	s.lesson = l
 	var err error
-	s.media, err = l.media.OpenSession(shard.SessionConfig{ID: member.ID, Tutor: member.Role == room.Tutor, OnEvent: s.onEvent})
+	s.media, err = l.media.OpenSession(shard.SessionConfig{
+		ID: member.ID, Tutor: member.Role == room.Tutor, Presets: s.presets, OnEvent: s.onEvent,
+	})
 	if err != nil {
 		l.closeMediaIfUnused()
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
@@ -205,7 +208,7 @@ func (l *lesson) attach(s *session) *protocol.Error {
 	s.out.Send(l.routeMessage())
 	s.out.Send(welcome)
 	l.sendRoster()
-	l.offer(s)
+	l.sendOffers()
 	l.renewToken(s)
 	return nil
 }
@@ -251,9 +254,7 @@ func (l *lesson) end(s *session, reason *protocol.Error) {
 	l.close(s, reason)
 	l.closeMediaIfUnused()
 	l.sendRoster()
-	if s.publishes() {
-		l.offerToOthers(s)
-	}
+	l.sendOffers()
 }
 
 func (l *lesson) endAll(reason *protocol.Error) {

@@ -7,39 +7,33 @@ import (
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
-// offer sends a session the room's present streams, as soon as its last offer is answered.
-func (l *lesson) offer(s *session) {
-	if s.awaitsAnswer {
-		s.offerDue = true
-		return
+// sendOffers brings each session's streams up to date, unless it has yet to answer its last offer.
+func (l *lesson) sendOffers() {
+	members := make([]string, len(l.record.Members))
+	for i, member := range l.record.Members {
+		members[i] = member.ID
 	}
-	publishers := make([]*shard.Session, len(l.sessions))
-	for i, other := range l.sessions {
-		publishers[i] = other.media
-	}
-	offer := s.media.Offer(publishers)
-	s.offers++
-	s.awaitsAnswer, s.offerDue = true, false
-	m := protocol.Message{Type: protocol.TypeOffer, ID: s.offers, SDP: offer.SDP}
-	for _, stream := range offer.Streams {
-		m.Streams = append(m.Streams, protocol.Stream{
-			Member: stream.ID, AudioMid: stream.AudioMid, VideoMid: stream.VideoMid,
-			AudioSSRC: stream.Tracks.Audio, VideoSSRC: stream.Tracks.Video, VideoRTXSSRC: stream.Tracks.VideoRTX,
-		})
-	}
-	s.out.Send(m)
-}
-
-func (l *lesson) offerToOthers(s *session) {
-	for _, other := range l.sessions {
-		if other != s {
-			l.offer(other)
+	for _, s := range l.sessions {
+		if s.media.OfferDue(members) {
+			s.offers++
+			s.out.Send(offerMessage(s.offers, s.media.Offer(members)))
 		}
 	}
 }
 
+func offerMessage(id uint64, offer shard.Offer) protocol.Message {
+	m := protocol.Message{Type: protocol.TypeOffer, ID: id, SDP: offer.SDP, Preset: protocol.SSRCs(offer.Preset)}
+	for _, stream := range offer.Streams {
+		m.Streams = append(m.Streams, protocol.Stream{
+			Member: stream.ID, AudioMid: stream.AudioMid, VideoMid: stream.VideoMid,
+			SSRCs: protocol.SSRCs(stream.Tracks), Preset: stream.Preset,
+		})
+	}
+	return m
+}
+
 func (l *lesson) answer(s *session, id uint64, sdp string) *protocol.Error {
-	if !s.awaitsAnswer || id != s.offers {
+	if id != s.offers {
 		return protocol.NewError(protocol.CodeBadMessage, "no offer with this id awaits an answer")
 	}
 	switch err := s.media.Answer(sdp); {
@@ -50,15 +44,6 @@ func (l *lesson) answer(s *session, id uint64, sdp string) *protocol.Error {
 	case err != nil:
 		return protocol.NewError(protocol.CodeBadMessage, "answer: "+err.Error())
 	}
-	s.awaitsAnswer = false
-	if id == 1 {
-		s.tracks, _ = s.media.Tracks()
-		if s.publishes() {
-			l.offerToOthers(s)
-		}
-	}
-	if s.offerDue {
-		l.offer(s)
-	}
+	l.sendOffers()
 	return nil
 }

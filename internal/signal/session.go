@@ -11,7 +11,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (
@@ -19,13 +18,15 @@ const (
 	// delivers many seconds of them at once.
 	messagesPerSecond = 100
 	messageBurst      = 1000
-	// Only answers are large, and they come one for each join and leave.
+	// Answers are the only large messages, and are exempt: the relay asks for each.
 	bytesPerSecond = 128 << 10
 	byteBurst      = 2 << 20
 	// maxUnsent is several times a takeover's repeated notices. A client beyond it has stopped reading.
 	maxUnsent = 512
 	// lastWordsWithin is how long an ended session is still read, for its "leave".
 	lastWordsWithin = 2 * time.Second
+	// lastWordsBytes is all that a refused client may send at once, since a short message can inflate to the full limit.
+	lastWordsBytes = 256
 )
 
 // session is one client's WebSocket and media connection.
@@ -36,6 +37,7 @@ type session struct {
 	client    string // a room.ClientKey, once the token is checked
 	age       time.Duration
 	began     time.Time // when the client's stay did
+	presets   bool
 	lesson    *lesson
 	endTurn   func()
 	// streak is for Hub.Silent alone: how many polls in a row found a fresh packet.
@@ -44,15 +46,11 @@ type session struct {
 	// The lesson's lock guards the rest.
 	claims    token.Claims
 	media     *shard.Session
-	tracks    wire.Tracks
+	offers    uint64
 	state     protocol.State
 	active    bool // it is the owner's, not the standby's
 	connected bool
 	ended     bool
-
-	offers       uint64
-	awaitsAnswer bool
-	offerDue     bool
 
 	switched     uint64
 	complainedOf uint64 // an epoch
@@ -68,17 +66,18 @@ type session struct {
 func newSession(conn *websocket.Conn, directory Directory, join protocol.Join) *session {
 	return &session{
 		conn: conn, out: protocol.NewOutbox(conn, maxUnsent), directory: directory,
-		client: join.Client, age: join.Age, began: time.Now().Add(-join.Age),
+		client: join.Client, age: join.Age, began: time.Now().Add(-join.Age), presets: join.Presets,
 	}
 }
-
-func (s *session) publishes() bool { return s.tracks.Audio != 0 || s.tracks.Video != 0 }
 
 // serve reads the WebSocket until it closes.
 func (s *session) serve(admitted bool) {
 	defer s.conn.CloseNow() //nolint:errcheck // it is usually closed already
 	messages := rate.NewLimiter(messagesPerSecond, messageBurst)
 	bytes := rate.NewLimiter(bytesPerSecond, byteBurst)
+	if !admitted {
+		s.conn.SetReadLimit(lastWordsBytes)
+	}
 	for {
 		_, data, err := s.conn.Read(context.Background())
 		if err != nil {
@@ -89,7 +88,7 @@ func (s *session) serve(admitted bool) {
 		}
 		m, err := protocol.Decode(data)
 		switch {
-		case !messages.Allow() || !bytes.AllowN(time.Now(), len(data)):
+		case !messages.Allow() || m.Type != protocol.TypeAnswer && !bytes.AllowN(time.Now(), len(data)):
 			s.end(protocol.NewError(protocol.CodeBadMessage, "too many messages"))
 		case err != nil:
 			s.end(protocol.NewError(protocol.CodeBadMessage, err.Error()))

@@ -16,7 +16,7 @@ var RelayName = Tracks{Audio: RelaySSRC}.Name()
 // without being told, and a full class's reports fit one packet.
 func (t Tracks) Name() (name Name) {
 	var first [4]byte
-	binary.BigEndian.PutUint32(first[:], cmp.Or(t.Audio, t.Video))
+	binary.BigEndian.PutUint32(first[:], cmp.Or(t.Audio, t.Video-1))
 	hex.Encode(name[:], first[:])
 	return name
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -18,6 +19,12 @@ func Ticks(t time.Duration, clockRate int64) uint32 {
 
 // Tracks are the SSRCs of one publisher. Zero means not published.
 type Tracks struct{ Audio, Video, VideoRTX uint32 }
+
+// RandomTracks returns consecutive SSRCs, so that either track alone has the Name of both.
+func RandomTracks() Tracks {
+	first := 1 + rand.Uint32N(1<<32-3)
+	return Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2}
+}
 
 // SSRCs lists those that are published.
 func (t Tracks) SSRCs() []uint32 {

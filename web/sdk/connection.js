@@ -1,6 +1,7 @@
+import { answerWithPreset } from "./preset.js";
 import { AUDIO_MID, VIDEO_MID } from "./protocol.js";
 
-/** @import { Offer } from "./protocol.js" */
+/** @import { Offer, Stream } from "./protocol.js" */
 /** @typedef {{audio: MediaStreamTrack | null, video: MediaStreamTrack | null}} Tracks */
 /** @typedef {{audio?: RTCRtpReceiver, video?: RTCRtpReceiver}} Receivers */
 
@@ -14,6 +15,8 @@ const PUBLISHED = /** @type {const} */ ([
 export class Connection {
   /** @type {Map<string, Receivers>} by member */
   receivers = new Map();
+  /** @type {Stream[]} those of the last offer */
+  streams = [];
   #peer;
   /** @type {Tracks} */
   #tracks = { audio: null, video: null };
@@ -47,19 +50,22 @@ export class Connection {
       const transceiver = this.#transceiver(mid);
       if (transceiver) transceiver.direction = "sendonly";
     }
-    await this.#peer.setLocalDescription();
+    const sdp = offer.preset
+      ? await answerWithPreset(this.#peer, offer.preset)
+      : await this.#peer.setLocalDescription().then(() => this.#peer.localDescription?.sdp);
     if (!this.#negotiated) {
       await this.#capBitrates();
       this.#negotiated = true;
       await this.publish(this.#tracks);
     }
+    this.streams = offer.streams ?? [];
     this.receivers = new Map(
-      offer.streams?.map(({ member, audio_mid, video_mid }) => [
+      this.streams.map(({ member, audio_mid, video_mid }) => [
         member,
         { audio: this.#transceiver(audio_mid)?.receiver, video: this.#transceiver(video_mid)?.receiver },
       ]),
     );
-    return this.#peer.localDescription?.sdp;
+    return sdp;
   }
 
   /** @param {Tracks} tracks */

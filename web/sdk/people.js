@@ -1,7 +1,7 @@
 import { Player } from "./player.js";
 
 /** @import { Session } from "./session.js" */
-/** @import { Tracks } from "./connection.js" */
+/** @import { Receivers, Tracks } from "./connection.js" */
 /** @import { MediaState } from "./protocol.js" */
 
 /**
@@ -31,7 +31,7 @@ import { Player } from "./player.js";
 /** @typedef {<Name extends keyof PeopleEvents>(name: Name, detail: PeopleEvents[Name]) => void} Emit */
 
 /** After a cold failover, the others need a moment to find the new relay. */
-const REJOIN_GRACE_MS = 5000;
+export const REJOIN_GRACE_MS = 5000;
 /** About -35 dBov, which is above a quiet room. */
 const SPEAKING_LEVEL = 0.02;
 /** Bridges the gaps between words. */
@@ -72,6 +72,13 @@ class Seat {
     if (this[kind].track === track) return;
     this[kind].set(track);
     if (track) this.#emit("track", { person: this.person, track });
+  }
+
+  /** @param {Receivers} [receivers] */
+  receive({ audio, video } = {}) {
+    // A track that is not theirs any more may be handed to someone else.
+    this.setTrack("audio", audio?.track ?? null);
+    if (video || this.video.track?.readyState === "live") this.setTrack("video", video?.track ?? null);
   }
 
   /**
@@ -122,9 +129,12 @@ export class People {
       this.#awaited = new Set(this.#others.keys());
       this.#awaitedUntil = now + REJOIN_GRACE_MS;
     }
-    for (const id of this.#others.keys()) {
-      const awaited = this.#awaited.has(id) && now < this.#awaitedUntil;
-      if (!awaited && !owner.roster.some(({ member }) => member === id)) this.#remove(id);
+    for (const [id, seat] of this.#others) {
+      if (owner.roster.some(({ member }) => member === id)) continue;
+      // The new owner's roster may be stuck in TCP while their media flows.
+      const receivers = owner.connection?.receivers.get(id);
+      if (this.#awaited.has(id) && (now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers);
+      else this.#remove(id);
     }
     for (const { member: id, name = "", role, state = {} } of owner.roster) {
       this.#awaited.delete(id);
@@ -134,11 +144,9 @@ export class People {
       }
       const fields = { id, name, role, ...stateFields(state), videoPaused: owner.paused.has(id) };
       const seat = this.#others.get(id) ?? this.#add(fields);
-      const { audio, video } = owner.connection?.receivers.get(id) ?? {};
-      seat.change({ ...fields, speaking: !fields.audioMuted && seat.speaking(audio, now) });
-      // A track that is not theirs any more may be handed to someone else.
-      seat.setTrack("audio", audio?.track ?? null);
-      if (video || seat.video.track?.readyState === "live") seat.setTrack("video", video?.track ?? null);
+      const receivers = owner.connection?.receivers.get(id);
+      seat.change({ ...fields, speaking: !fields.audioMuted && seat.speaking(receivers?.audio, now) });
+      seat.receive(receivers);
     }
   }
 
@@ -176,6 +184,11 @@ export class People {
     seat.setTrack("video", null);
     this.#emit("left", seat.person);
   }
+}
+
+/** @param {Receivers} [receivers] */
+function isPlaying({ audio, video } = {}) {
+  return [audio, video].some((receiver) => receiver?.getSynchronizationSources().length);
 }
 
 /** @param {MediaState} state */

@@ -8,14 +8,15 @@ export const VIDEO_MID = "1";
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standby?: Relay}} Route */
 /** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean}} MediaState */
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState}} RosterEntry */
-/** @typedef {{member: string, audio_mid?: string, video_mid?: string}} Stream */
+/** @typedef {{member: string, audio_mid?: string, video_mid?: string, preset?: boolean}} Stream */
+/** @typedef {{audio_ssrc: number, video_ssrc: number, video_rtx_ssrc: number}} Preset */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number}} LinkReport
  */
 /** @typedef {{type: "welcome", relay: string, member: string, ice_servers?: RTCIceServer[]}} Welcome */
-/** @typedef {{type: "offer", id: number, sdp: string, streams?: Stream[]}} Offer */
+/** @typedef {{type: "offer", id: number, sdp: string, streams?: Stream[], preset?: Preset}} Offer */
 /**
  * @typedef {Welcome | Offer
  *   | {type: "route", route: Route}

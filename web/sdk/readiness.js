@@ -1,3 +1,5 @@
+/** @import { Stream } from "./protocol.js" */
+
 // The timings are the protocol's.
 const ASK_EVERY_MS = 1000;
 /** For a while only, since a publisher may keep no standby. */
@@ -26,7 +28,7 @@ export class Readiness {
 
   /**
    * @param {number} now
-   * @param {boolean} lacking it offers fewer streams than the owner
+   * @param {boolean} lacking it has yet to offer one of the owner's streams
    * @returns {"ping" | "stalled" | undefined}
    */
   check(now, lacking) {
@@ -39,4 +41,13 @@ export class Readiness {
     this.#awaitsPong = true;
     return "ping";
   }
+}
+
+/**
+ * A preset on the standby is of no use for a publisher who did not adopt the owner's.
+ * @param {Stream[]} [standby]
+ * @param {Stream[]} [owner]
+ */
+export function lacksAny(standby = [], owner = []) {
+  return owner.some((wanted) => !standby.some(({ member, preset }) => member === wanted.member && (wanted.preset || !preset)));
 }

@@ -1,6 +1,7 @@
 import { Nodes } from "./nodes.js";
 import { isHigher } from "./protocol.js";
 import { Pulse } from "./pulse.js";
+import { lacksAny } from "./readiness.js";
 import { Session } from "./session.js";
 import { Suspicion } from "./suspicion.js";
 
@@ -178,6 +179,7 @@ export class Relays {
     const query = new URLSearchParams({
       client: this.#client,
       age: String(Math.max(0, Date.now() - this.#began)),
+      presets: "1",
     });
     const session = new Session(url, { token: this.#token, query }, {
       configure: (welcome) => this.#configure(welcome),
@@ -324,8 +326,7 @@ export class Relays {
     const standby = this.#sessionWith(this.#route?.standby);
     if (!standby?.wasConnected) return;
     if (this.#suspicion || !this.flowing) return standby.readiness.clear();
-    const streams = (/** @type {Session | undefined} */ session) => session?.connection?.receivers.size ?? 0;
-    const verdict = standby.readiness.check(now, streams(standby) < streams(this.owner));
+    const verdict = standby.readiness.check(now, lacksAny(standby.connection?.streams, this.owner?.connection?.streams));
     if (verdict === "ping") standby.send({ type: "ping", id: ++this.#pings });
     if (verdict === "stalled") this.#fail(standby, "the standby's signalling has stalled");
   }

@@ -3,9 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { REJOIN_GRACE_MS } from "../sdk/people.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { PATIENCE_MS, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
 
 test("failover in Chromium on mobile15", async (t) => {
   const cluster = await clusterFor(t);
@@ -58,5 +60,21 @@ test("failover in Chromium on mobile15", async (t) => {
     await Promise.all(tabs.map((tab) => tab.plays(1)));
   });
 
+  await closeWithoutErrors(tabs);
+});
+
+test("a classmate who came later plays after a takeover, though the standby's signalling has stalled", async (t) => {
+  const cluster = await clusterFor(t);
+  const browser = await browserFor(t, chromium());
+  const { id, members } = await cluster.room({ link: { name: "clean" } }, {});
+  const early = await Tab.join(browser, cluster.info.api, members[0]);
+  await early.isWarm();
+  await members[0].stall((await cluster.node(id, "standby")).url);
+  const tabs = [early, await Tab.join(browser, cluster.info.api, members[1])];
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
+
+  await failOver({ cluster, id, tabs }, "SIGKILL");
+  await sleep(REJOIN_GRACE_MS);
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
   await closeWithoutErrors(tabs);
 });

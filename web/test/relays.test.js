@@ -121,6 +121,18 @@ for (const stuck of [false, true]) {
   });
 }
 
+for (const preset of [true, false]) {
+  test(`a stuck standby's preset is ${preset ? "enough" : "of no use for a publisher with SSRCs of their own"}`, async (t) => {
+    const world = await joined(t);
+    world.say("b", { type: "offer", id: 2, sdp: "b", streams: [{ member: "newcomer", preset: true }] });
+    await world.pass(200);
+    world.cut.add("b");
+    world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer", preset }] });
+    await world.pass(3500);
+    assert.equal(world.told("dial").length, preset ? 2 : 3);
+  });
+}
+
 test("a bad token on the standby spares the lesson, but a removal does not", async (t) => {
   const world = await joined(t);
   for (const code of ["bad_token", "removed"]) {

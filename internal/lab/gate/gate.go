@@ -44,6 +44,7 @@ type Gate struct {
 	streams int               // how many others this person subscribes to
 	fronts  map[string]string // by a node's URL or a media address
 	closers []io.Closer
+	stalled string // a node's URL
 }
 
 // New returns a gate whose losses follow from the seed. A link's multiples refer
@@ -72,6 +73,19 @@ func (g *Gate) Rebind() {
 			proxy.Forget()
 		}
 	}
+}
+
+// Stall lets no more signalling pass to or from one node, as TCP's back-off does for a while.
+func (g *Gate) Stall(node string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stalled = node
+}
+
+func (g *Gate) stalls(node string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stalled == node
 }
 
 func (g *Gate) resolve() {
@@ -164,23 +178,27 @@ func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
 	browser, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		Subprotocols:       []string{protocol.Subprotocol},
 		InsecureSkipVerify: true, // any origin, as on a node
+		CompressionMode:    protocol.Compression,
 	})
 	if err != nil {
 		return
 	}
 	defer func() { _ = browser.CloseNow() }()
 	go func() {
-		g.pump(browser, relay, func(*protocol.Message) error { return nil })
+		g.pump(node, browser, relay, func(*protocol.Message) error { return nil })
 		_ = relay.CloseNow()
 	}()
-	g.pump(relay, browser, g.rewrite)
+	g.pump(node, relay, browser, g.rewrite)
 }
 
-func (g *Gate) pump(from, to *websocket.Conn, change func(*protocol.Message) error) {
+func (g *Gate) pump(node string, from, to *websocket.Conn, change func(*protocol.Message) error) {
 	from.SetReadLimit(protocol.MaxMessageBytes)
 	for {
 		var message protocol.Message
-		if wsjson.Read(g.ctx, from, &message) != nil || change(&message) != nil || wsjson.Write(g.ctx, to, message) != nil {
+		if wsjson.Read(g.ctx, from, &message) != nil {
+			return
+		}
+		if !g.stalls(node) && (change(&message) != nil || wsjson.Write(g.ctx, to, message) != nil) {
 			return
 		}
 	}
@@ -203,9 +221,11 @@ func (g *Gate) rewrite(message *protocol.Message) error {
 			route.Standby.URL = front(route.Standby.URL, g.listenSignalling)
 		}
 	}
-	if message.Type == protocol.TypeOffer {
-		g.streams = len(message.Streams)
+	if message.Type == protocol.TypeRoster {
+		g.streams = len(message.People) - 1
 		g.resolve()
+	}
+	if message.Type == protocol.TypeOffer {
 		message.SDP = candidate.ReplaceAllStringFunc(message.SDP, func(line string) string {
 			parts := candidate.FindStringSubmatch(line)
 			return parts[1] + " " + front(net.JoinHostPort(parts[2], parts[3]), g.listenMedia)

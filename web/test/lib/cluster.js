@@ -1,7 +1,10 @@
 import { start, until } from "./support.js";
 
 /** @typedef {{name: string, downBps?: number, upBps?: number, sparePublished?: boolean, cut?: boolean}} Link */
-/** @typedef {{id: string, token: string, urls: string[], setLink: (link: Link) => Promise<unknown>, rebind: () => Promise<unknown>}} Member */
+/**
+ * @typedef {{id: string, token: string, urls: string[], setLink: (link: Link) => Promise<unknown>,
+ *   rebind: () => Promise<unknown>, stall: (node: string) => Promise<unknown>}} Member
+ */
 
 /** The three nodes of `brightrelay dev`, and emulated links in front of them. */
 export class Cluster {
@@ -79,21 +82,25 @@ export class Cluster {
       const { token, urls } = await this.api("POST", `rooms/${id}/members/m${i}/token`, {});
       const seed = this.#seed++;
       const setLink = (/** @type {Link} */ link) => this.rig("/link", { seed, urls, link });
-      members.push({ id: `m${i}`, token, urls: link ? await setLink(link) : urls, setLink, rebind: () => this.rig("/rebind", { seed }) });
+      members.push({
+        id: `m${i}`, token, urls: link ? await setLink(link) : urls, setLink,
+        rebind: () => this.rig("/rebind", { seed }),
+        stall: (url) => this.rig("/stall", { seed, urls: [url] }),
+      });
     }
     return { id, members };
   }
 
   /**
-   * The process of a room's owner or standby, once the room has both.
+   * A room's owner or standby, once the room has both.
    * @param {string} room
    * @param {"owner" | "standby"} role
    */
-  async pid(room, role) {
+  async node(room, role) {
     const record = await until("a standby", () => this.api("GET", `rooms/${room}`), ({ standby }) => standby);
     const node = this.info.nodes.find(({ id }) => id === record[role]);
     if (!node) throw new Error(`no node is called ${record[role]}`);
-    return node.pid;
+    return node;
   }
 
   /**

@@ -47,7 +47,7 @@ export async function classOf(browser, cluster, members) {
  */
 export async function failOver({ cluster, id, tabs }, signal) {
   await Promise.all(tabs.map((tab) => tab.isWarm()));
-  const pid = await cluster.pid(id, "owner");
+  const { pid } = await cluster.node(id, "owner");
   const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
   const began = Date.now();
   process.kill(pid, signal);

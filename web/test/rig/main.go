@@ -83,6 +83,10 @@ func main() {
 		r.gates[request.Seed].Rebind()
 		return nil, nil
 	})
+	handle("/stall", func(request linkRequest) (any, error) {
+		r.gates[request.Seed].Stall(request.URLs[0])
+		return nil, nil
+	})
 	handle("/publish", r.publisher.start)
 	handle("/published", func(struct{}) (any, error) { return r.publisher.packets.Load(), nil })
 
