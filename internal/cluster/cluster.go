@@ -2,7 +2,7 @@
 // is no master: each node pings a bounded set of peers, and acts on the rooms
 // that name it by compare-and-swap in the store.
 //
-// The rules are pure (detector.go, ring.go, placer.go, rules.go). The other
+// The rules are pure (detector.go, ring.go, placer.go, rules.go, starvation.go). The other
 // files connect them to the store, the peers and the signalling hub.
 package cluster
 
@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/signal"
@@ -56,7 +57,8 @@ type Cluster struct {
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.
-	takeoverDue chan struct{}
+	takeoverDue   chan struct{}
+	wakeTakeovers func()
 
 	// mu is taken under a lesson's lock, so the hub is never called with it held.
 	mu           sync.Mutex
@@ -70,9 +72,10 @@ type Cluster struct {
 	complaints   map[string]bool // rooms
 	// unreached holds when a complaint last showed that no client reaches a peer.
 	unreached map[string]time.Duration
-	// When this relay last had time to spare, was starved, and was told that no client reaches it.
-	lastSpare, lastStarved, lastUnreached time.Duration
-	deaf                                  bool
+	// When this relay last had time to spare, and was told that no client reaches it.
+	lastSpare, lastUnreached time.Duration
+	starvation               starvation
+	deaf                     bool
 	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
 	standbys      []string
 	standbysSince time.Duration
@@ -95,6 +98,7 @@ func New(config Config) *Cluster {
 		complaints: map[string]bool{}, unreached: map[string]time.Duration{},
 		limit: config.Self.Capacity, counters: map[string]uint64{},
 	}
+	c.wakeTakeovers = mailbox.Ring(c.takeoverDue)
 	c.detector, c.storeSeen = newDetector(c.now()), c.now()
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	for _, why := range []cause{ownerDead, ownerStarved, ownerStoreless, ownerDeaf, ownerDraining, complaint} {

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// starvedAt is reached within a second by a shard that runs a quarter of the time.
-	starvedAt = 700 * time.Millisecond
-	// starvedLasts keeps a drain going when losing the first rooms brings a brief relief.
-	starvedLasts = time.Second
 	// A relay whose shards have been this busy for this long takes no new rooms,
 	// whatever its capacity says: the machine is slower than its operator thought.
 	busyShare = 0.85
@@ -46,7 +42,7 @@ func healthOf(shards []shard.Status) (h health) {
 func (c *Cluster) checkShards() health {
 	h := healthOf(c.config.Shards())
 	if h.starved {
-		c.lastStarved = c.now()
+		c.starvation.note(c.now())
 	}
 	if !h.busy {
 		c.lastSpare = c.now()
@@ -58,7 +54,7 @@ func (c *Cluster) checkShards() health {
 func (c *Cluster) report() report {
 	h := c.checkShards()
 	r := report{
-		Stall: h.stall, Starved: c.now()-c.lastStarved < starvedLasts, Storeless: c.now() - c.storeSeen,
+		Stall: h.stall, Starved: c.starvation.ongoing(c.now()), Storeless: c.now() - c.storeSeen,
 		Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
 		Reserved: c.rooms.reserved + c.reservations.streams, Limit: c.limit,
 		Rooms: c.rooms.owned + c.reservations.rooms, StandbyRooms: c.rooms.standbys, Streams: h.streams,

@@ -82,7 +82,7 @@ func (c *Cluster) candidates() (list []candidate) {
 // shunned reports whether a relay should be the last to get new duties. It needs mu held.
 func (c *Cluster) shunned(name string) bool {
 	if name == c.name {
-		return c.now()-max(c.lastUnreached, c.lastStarved) < shunFor
+		return c.now()-max(c.lastUnreached, c.starvation.starved) < shunFor
 	}
 	r, _ := c.detector.reportOf(c.now(), name)
 	return r.Shunned

@@ -52,13 +52,6 @@ func (c *Cluster) Complained(roomID string) {
 	}
 }
 
-func (c *Cluster) wakeTakeovers() {
-	select {
-	case c.takeoverDue <- struct{}{}:
-	default:
-	}
-}
-
 // runTakeovers takes, one batch at a time, the rooms whose owners have failed them.
 func (c *Cluster) runTakeovers(ctx context.Context) {
 	drainSeen := map[string]time.Duration{} // when each room was first found waiting to be drained
@@ -80,6 +73,11 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 			if r.Owner == c.name && r.Epoch == epochs[r.ID] {
 				taken[causes[r.ID]]++
 			}
+		}
+		if taken[ownerStarved] > 0 {
+			c.mu.Lock()
+			c.starvation.relieved = c.now()
+			c.mu.Unlock()
 		}
 		for why, rooms := range taken {
 			c.count("takeovers_"+string(why), rooms)
@@ -169,7 +167,7 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
-	case r.Starved && now-c.lastStarved > shunFor: // so that too much load is not passed round and round
+	case r.Starved && c.starvation.mayRelieve(now):
 		return ownerStarved
 	case r.Deaf && now-c.unreached[owner] < unreachedFor:
 		return ownerDeaf
