@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"sync"
@@ -185,5 +186,28 @@ func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {
 	}
 	if page, err := cluster.Nodes[0].API().Rooms(t.Context(), "", 10); err != nil || len(page.Rooms) > 0 {
 		t.Errorf("rooms left behind: %v, %v", page.Rooms, err)
+	}
+}
+
+func TestASavedPartGivesTheReportOfItsRun(t *testing.T) {
+	t.Parallel()
+	s := parse(t, thinMedia+`
+name: saved
+warmup: 0s
+duration: 2s
+shared: {campus: {down: 1Mbps}}
+rooms: [{name: pair, people: [{count: 2, via: campus}]}]
+events: [{at: 0s, competing_flow: campus}]
+`)
+	played, path := play(t, s, Options{}), filepath.Join(t.TempDir(), "part.json")
+	if err := played.Part.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := Merge(s, []string{path})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(merged.Report.Shared) != 1 || !reflect.DeepEqual(merged.Report, played.Report) {
+		t.Errorf("the merged report is %+v", merged.Report)
 	}
 }

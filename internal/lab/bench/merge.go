@@ -39,9 +39,7 @@ func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
 		seen[part.Part] = true
 		all.add(part)
 	}
-	judged := all.figures(s)
-	all.judge(judged, s)
-	return &Result{Report: judged, Part: all}, nil
+	return &Result{Report: all.judge(s), Part: all}, nil
 }
 
 func loadPart(path string) (*Part, error) {
@@ -62,8 +60,9 @@ func loadPart(path string) (*Part, error) {
 func (p *Part) add(other *Part) {
 	p.Score.Merge(&other.Score)
 	if other.Part == 0 {
-		p.Cost = other.Cost
+		p.Cost, p.Shared = other.Cost, other.Shared
 	}
+	p.Competition.Add(other.Competition)
 	p.Moves += other.Moves
 	p.Acks = append(p.Acks, other.Acks...)
 	p.Lag.keepWorse(other.Lag)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/plot"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
@@ -32,6 +33,8 @@ type Part struct {
 	Part, Parts int
 
 	Score       cast.Score
+	Shared      map[string]report.Shared // only in a scenario of one part
+	Competition link.Competition
 	Cost        Cost
 	Moves       int
 	Acks        []time.Duration
@@ -85,15 +88,14 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 	for _, refusal := range slices.Sorted(maps.Keys(refusals)) {
 		part.Notes = append(part.Notes, fmt.Sprintf("%d people were turned away with %q.", refusals[refusal], refusal))
 	}
-	judged := part.figures(r.scenario)
-	part.Score.FillLinks(judged, r.network, start)
-	part.judge(judged, r.scenario)
-	return &Result{Report: judged, Timeline: r.timeline, Part: part}
+	part.Shared, part.Competition = part.Score.SharedLinks(r.network, start), r.network.Competition()
+	return &Result{Report: part.judge(r.scenario), Timeline: r.timeline, Part: part}
 }
 
 func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	r := &report.Report{Scenario: s.Name, Seed: p.Seed, Mode: "bench", DurationS: s.Duration.Seconds()}
 	p.Score.Fill(r)
+	r.Shared, r.Total.CompetingKbps = p.Shared, p.Competition.Kbps()
 	var watched time.Duration
 	for _, group := range p.Score.Rooms {
 		watched += group.All().Watched
@@ -128,14 +130,18 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	return r
 }
 
-func (p *Part) judge(r *report.Report, s *scenario.Scenario) {
+// judge goes by the part alone, so that a saved one gives the same report.
+func (p *Part) judge(s *scenario.Scenario) *report.Report {
+	r := p.figures(s)
 	r.Judge(s.Expect)
+	costUnknown := p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)
 	switch {
 	case len(p.Crashes) > 0:
 		r.Verdict = report.Fail
-	case (len(p.Troubles) > 0 || p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)) && r.Verdict == report.Pass:
+	case r.Verdict == report.Pass && (len(p.Troubles) > 0 || costUnknown):
 		r.Verdict = report.Inconclusive
 	}
+	return r
 }
 
 // boundsCost reports whether an expectation would be met by relays that were never measured.

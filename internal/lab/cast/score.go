@@ -86,16 +86,21 @@ func (s *Score) Fill(r *report.Report) {
 // FillLinks sets a report's shared links and competing rate, after Fill. The
 // score must be of one run on that network, measured from start.
 func (s *Score) FillLinks(r *report.Report, network *link.Network, start time.Duration) {
-	r.Shared = map[string]report.Shared{}
+	r.Shared, r.Total.CompetingKbps = s.SharedLinks(network, start), network.Competition().Kbps()
+}
+
+// SharedLinks gives the figures of each shared link that someone was behind.
+func (s *Score) SharedLinks(network *link.Network, start time.Duration) map[string]report.Shared {
+	links := map[string]report.Shared{}
 	for name, people := range s.behind {
 		shared, outageEnd := network.SharedReport(name), network.LastOutageEnd(name)
 		if outageEnd > 0 {
 			shared.RecoveryMS = milliseconds(standin.Recovery(people, start+outageEnd))
 		}
 		shared.RateFloor = standin.RateFloor(people, start+outageEnd)
-		r.Shared[name] = shared
+		links[name] = shared
 	}
-	r.Total.CompetingKbps = network.CompetingKbps()
+	return links
 }
 
 func (g *Group) calls() report.Calls {

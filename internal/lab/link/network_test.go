@@ -111,7 +111,7 @@ func TestCrossTrafficLoadsTheLinkWhileItLasts(t *testing.T) {
 func TestCompetingFlowFillsWhatIsFreeAndBacksOff(t *testing.T) {
 	n, _, student := campus(t, "{at: 0s, competing_flow: campus}")
 	share := deliveredShare(offer(student.SharedDown, begin, begin+60*time.Second, 2500*time.Microsecond)) // 4 Mbit/s
-	near(t, "the flow's rate", n.CompetingKbps(), 6000, 0.05)
+	near(t, "the flow's rate", n.Competition().Kbps(), 6000, 0.05)
 	if share < 0.99 {
 		t.Errorf("the flow left %v of the media", share)
 	}

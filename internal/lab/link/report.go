@@ -45,24 +45,36 @@ func (n *Network) LastOutageEnd(name string) time.Duration {
 	return end
 }
 
-// CompetingKbps is the mean rate of a competing flow while it ran. Call it at
-// the end of the measured time.
-func (n *Network) CompetingKbps() float64 {
-	var bytes, seconds float64
+// Competition sums what competing flows delivered, and for how long they ran.
+type Competition struct{ Bytes, Seconds float64 }
+
+// Add merges the flows of another machine's links into c.
+func (c *Competition) Add(other Competition) {
+	c.Bytes += other.Bytes
+	c.Seconds += other.Seconds
+}
+
+// Kbps is the mean rate of one flow.
+func (c Competition) Kbps() float64 {
+	if c.Seconds == 0 {
+		return 0
+	}
+	return c.Bytes * 8 / 1000 / c.Seconds
+}
+
+// Competition covers every link. Call it at the end of the measured time.
+func (n *Network) Competition() (all Competition) {
 	for _, access := range slices.AppendSeq(slices.Clone(n.people), maps.Values(n.shared)) {
 		access.Down.withPlan(func(p *plan) {
 			for _, r := range p.rivals {
 				if flow, ok := r.(*competingFlow); ok {
-					bytes += float64(flow.delivered)
-					seconds += (min(flow.now, flow.runs.to) - flow.runs.from).Seconds()
+					ran := min(flow.now, flow.runs.to) - flow.runs.from
+					all.Add(Competition{Bytes: float64(flow.delivered), Seconds: ran.Seconds()})
 				}
 			}
 		})
 	}
-	if seconds == 0 {
-		return 0
-	}
-	return bytes * 8 / 1000 / seconds
+	return all
 }
 
 func (l *Link) withPlan(read func(*plan)) {
