@@ -86,6 +86,21 @@ func TestPartialSettingsChangeOnlyTheKeysThatTheyName(t *testing.T) {
 	equal(t, "links", []Link{s.Links["home"], s.Links["far"], s.Events[0].ChangeLink(home), s.Links["wifi8"]}, []Link{home, far, changed, wifi})
 }
 
+func TestAnAliasMeansTheLastAnchorBeforeIt(t *testing.T) {
+	s := parse(t, `
+duration: 1s
+rooms: [{name: pair, people: [{count: 2}]}]
+links:
+  lossy: &base {loss: 0.5}
+  far: &far {<<: *base, delay: 70ms}
+  mild: &base {loss: 0.1}
+  copy: *base
+  farther: {<<: *far, delay: 90ms}
+`)
+	equal(t, "losses", []float64{s.Links["far"].Loss, s.Links["copy"].Loss, s.Links["farther"].Loss}, []float64{0.5, 0.1, 0.5})
+	equal(t, "delay", s.Links["farther"].Delay, 90*time.Millisecond)
+}
+
 func TestEventsComeInOrderOfTime(t *testing.T) {
 	s := parse(t, example)
 	equal(t, "kill", s.Events[1], Event{At: 14 * time.Second, Kind: Kill, Target: Busiest, Restarts: true, RestartAfter: 3 * time.Second, Disk: DiskOld})
@@ -147,6 +162,7 @@ func TestErrorsNameTheLineAndTheKey(t *testing.T) {
 		{"65000", "65536", "line 8: media.first_seq:"},
 		{"loss: 0.08", "loss: 8", "line 10: links.home.loss: want a number from 0 to 1"},
 		{"*home", "*house", `line 11: links.far.<<: no anchor is named "house"`},
+		{"far: {<<: *home", "far: &far {<<: *far", `line 11: links.far.<<: no anchor is named "far"`},
 		{"campus: {down", "campus: {loss: 0, down", "line 14: shared.campus.loss: unknown key"},
 		{"name: pairs", "name: total", "line 16: rooms[0].name: the name \"total\" is taken"},
 		{"count: 10", "count:", "line 17: rooms[0].count: a value is missing"},

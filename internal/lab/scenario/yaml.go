@@ -30,8 +30,24 @@ func (e *Error) Error() string {
 
 // document keeps the first error of a file, so that readers need not return one.
 type document struct {
-	anchors map[string]ast.Node
+	anchors map[string]ast.Node // the latest of each name, as Visit goes through the file
+	aliases map[*ast.AliasNode]ast.Node
 	err     *Error
+}
+
+// Visit ties each alias to the last anchor of its name that ends before it. So no value holds itself.
+func (d *document) Visit(node ast.Node) ast.Visitor {
+	switch node := node.(type) {
+	case *ast.AnchorNode:
+		ast.Walk(d, node.Value)
+		d.anchors[node.Name.String()] = node.Value
+		return nil
+	case *ast.AliasNode:
+		if target, ok := d.anchors[node.Value.String()]; ok {
+			d.aliases[node] = target
+		}
+	}
+	return d
 }
 
 // value is a node of the file, with the key that leads to it.
@@ -71,20 +87,16 @@ func parseYAML(data []byte) (value, error) {
 	if len(docs) > 1 {
 		return value{}, &Error{Line: docs[1].Body.GetToken().Position.Line, Problem: "a file holds one scenario, and a second starts here"}
 	}
-	doc := &document{anchors: map[string]ast.Node{}}
-	for _, node := range ast.Filter(ast.AnchorType, docs[0].Body) {
-		if anchor, ok := node.(*ast.AnchorNode); ok {
-			doc.anchors[anchor.Name.String()] = anchor.Value
-		}
-	}
+	doc := &document{anchors: map[string]ast.Node{}, aliases: map[*ast.AliasNode]ast.Node{}}
+	ast.Walk(doc, docs[0].Body)
 	return value{doc: doc, line: 1}.holding(docs[0].Body), nil
 }
 
 // holding returns v with the given node, through any anchor or alias.
 func (v value) holding(node ast.Node) value {
 	if alias, ok := node.(*ast.AliasNode); ok {
-		if node, ok = v.doc.anchors[alias.Value.String()]; !ok {
-			v.fail("no anchor is named %q", alias.Value.String())
+		if node, ok = v.doc.aliases[alias]; !ok {
+			v.fail("no anchor is named %q before this", alias.Value.String())
 		}
 	}
 	if anchor, ok := node.(*ast.AnchorNode); ok {
@@ -110,7 +122,7 @@ func (v value) entries() []value {
 	for _, entry := range v.pairs() {
 		if entry.name == "<<" {
 			entry.key = v.key
-			merged = entry.pairs()
+			merged = entry.entries()
 		} else {
 			own = append(own, entry)
 		}
