@@ -30,6 +30,8 @@ func (s *Scenario) readExpectation(v value) {
 		v.fail("%q is not total, relay, harness, or the name of rooms or of a shared link", e.Scope)
 	} else if !slices.Contains(known, e.Field) {
 		v.fail("unknown field; %s has %s", e.Scope, strings.Join(known, ", "))
+	} else if e.Field == "competing_kbps" && e.Scope != report.ScopeTotal {
+		v.fail("only total has this field")
 	}
 	v.read(fields{
 		"min": func(v value) { e.Min = new(float64); number(e.Min, 0, 1e15)(v) },

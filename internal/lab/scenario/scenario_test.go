@@ -179,6 +179,7 @@ func TestErrorsNameTheLineAndTheKey(t *testing.T) {
 		{"set_link: home", "set_link: wifi2", "line 28: events[1].set_link: nobody uses"},
 		{", for: 1s", "", "line 32: events[5].for: this key is required"},
 		{"total.late_frames", "total.late", "line 36: expect.total.late: unknown field"},
+		{"total.late_frames", "pairs.competing_kbps", "line 36: expect.pairs.competing_kbps: only total"},
 		{"campus.peak_load", "school.peak_load", "line 37: expect.school.peak_load:"},
 		{"min: 1", "min: 3", "line 37: expect.campus.peak_load: min is above max"},
 		{example, "# nothing\n", "line 1: the file is empty"},
