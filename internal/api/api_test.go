@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -110,6 +111,17 @@ func TestALongTokenKeepsItsRoomFromExpiring(t *testing.T) {
 	must(t, errOf(r.Token(t.Context(), "a", "tutor", MaxTokenTTL/2)))
 	if record, err := r.stores.Stores[0].Get(t.Context(), "a"); err != nil || !record.Booked.Equal(long.Expires) {
 		t.Errorf("booked until %v, want %v; %v", record.Booked, long.Expires, err)
+	}
+}
+
+func TestOnlyAZeroLifeGivesATokenTheDefault(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	for _, ttl := range []time.Duration{-1, -time.Second, math.MinInt64, math.MaxInt64} {
+		wantCode(t, ttl.String(), errOf(r.Token(t.Context(), "a", "pupil", ttl)), CodeInvalid)
+	}
+	if brief, err := r.Token(t.Context(), "a", "pupil", 1); err != nil || time.Until(brief.Expires) > time.Minute {
+		t.Errorf("a token of 1ns ends at %v, %v", brief.Expires, err)
 	}
 }
 

@@ -85,7 +85,8 @@ func (c *Client) RemoveMember(ctx context.Context, roomID, member string) error 
 
 // Token makes a token for a member. Zero ttl means DefaultTokenTTL.
 func (c *Client) Token(ctx context.Context, roomID, member string, ttl time.Duration) (Token, error) {
-	body := TokenRequest{TTLSeconds: int((ttl + time.Second - 1) / time.Second)}
+	// Rounding away from zero keeps any other ttl from becoming the default.
+	body := TokenRequest{TTLSeconds: int(ttl/time.Second) + cmp.Compare(ttl%time.Second, 0)}
 	return request[Token](ctx, c, http.MethodPost, memberPath(roomID, member)+"/token", body)
 }
 
