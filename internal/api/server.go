@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,7 +84,7 @@ func NewHandler(c Config) http.Handler {
 		methods[path] = append(methods[path], method)
 	}
 	for path, allowed := range methods {
-		allow := strings.Join(allowed, ", ")
+		allow := strings.Join(slices.Sorted(slices.Values(allowed)), ", ")
 		refuse := s.refuse(&Error{Code: CodeMethod, Message: "this path takes " + allow})
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", allow)
