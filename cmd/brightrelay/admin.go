@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -31,8 +31,8 @@ type admin struct {
 }
 
 func (a *admin) connect() error {
-	if !strings.HasPrefix(a.URL, "https://") && !strings.HasPrefix(a.URL, "http://") {
-		return fmt.Errorf("--url: %q is not like https://relay1.example.com:7440", a.URL)
+	if err := checkNodeURLs("--url", a.URL); err != nil {
+		return err
 	}
 	roots, err := x509.SystemCertPool()
 	if err != nil {
@@ -57,6 +57,15 @@ func (a *admin) connect() error {
 	a.client = &api.Client{URL: a.URL, Key: key, HTTP: &http.Client{
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}},
 	}}
+	return nil
+}
+
+func checkNodeURLs(flag string, urls ...string) error {
+	for _, text := range urls {
+		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
+			return fmt.Errorf("%s: %q is not like https://relay1.example.com:7440", flag, text)
+		}
+	}
 	return nil
 }
 

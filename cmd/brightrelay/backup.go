@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -62,6 +63,9 @@ func (c *backupCommand) read() ([]room.Room, error) {
 
 // write leaves a file that only its owner can read, since it holds children's names.
 func (b backupFile) write(path string) error {
+	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file, and a backup would replace it", path)
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ func (c *benchCommand) Validate() error {
 	case c.Parts > 1 && (len(c.Cluster) == 0 || c.StartAt.IsZero()):
 		return errors.New("--parts needs --cluster and --start-at")
 	}
-	return nil
+	return checkNodeURLs("--cluster", c.Cluster...)
 }
 
 func (c *benchCommand) Run() error {

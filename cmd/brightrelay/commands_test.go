@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -37,6 +38,25 @@ func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
 	}
 	if file, _ := os.Stat(path); file.Mode().Perm() != 0o600 {
 		t.Errorf("the mode is %v", file.Mode())
+	}
+}
+
+func TestABackupDoesNotReplaceAPipe(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := (backupFile{}).write(path); err == nil {
+		t.Error("it was replaced")
+	}
+}
+
+func TestBenchRefusesANodeThatIsNoURL(t *testing.T) {
+	for nodes, fit := range map[string]bool{"https://a:7440,http://[::1]": true, "https://a:7440,b:7440": false, "https://": false} {
+		_, err := kong.Must(&commands{}).Parse([]string{"bench", "lossy", "--api-key-file", os.Args[0], "--cluster", nodes})
+		if (err == nil) != fit {
+			t.Errorf("%s: %v", nodes, err)
+		}
 	}
 }
 
