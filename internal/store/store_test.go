@@ -179,6 +179,9 @@ func concurrentChangesCountOnce(t *testing.T, s *store.Store) {
 		})
 	}
 	all.Wait()
+	if unknown == writers*each {
+		t.Fatal("no change was answered")
+	}
 	if rise := int(get(t, s, "contended").Epoch - first.Epoch); rise > writers*each || rise < writers*each-unknown {
 		t.Errorf("%d changes, %d of them unanswered, raised the epoch by %d", writers*each, unknown, rise)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
-
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 

@@ -236,8 +236,7 @@ func TestAlertsUseMetricsThatANodeServes(t *testing.T) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		for _, name := range regexp.MustCompile(`brightrelay_\w+`).FindAllString(string(text), -1) {
-			// The links' histograms appear with their first sample.
-			if !strings.Contains(served, "\n"+name) && !strings.HasPrefix(name, "brightrelay_link_") {
+			if !strings.Contains(served, "\n"+name) {
 				t.Errorf("%s names %s, which is not served", path, name)
 			}
 		}

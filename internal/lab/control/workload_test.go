@@ -14,7 +14,6 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/brightbay/brightrelay/internal/api"
-
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 

@@ -18,7 +18,7 @@ const (
 
 func near(t *testing.T, what string, got, want, tolerance float64) {
 	t.Helper()
-	if math.Abs(got-want) > tolerance*want {
+	if math.IsNaN(got) || math.Abs(got-want) > tolerance*want {
 		t.Errorf("%s = %.5g, want %.5g within %g%%", what, got, want, tolerance*100)
 	}
 }
