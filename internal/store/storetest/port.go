@@ -1,73 +1,57 @@
 package storetest
 
 import (
+	"errors"
 	"net"
-	"sync"
-	"sync/atomic"
+	"os"
 	"testing"
 )
 
 // port stays bound while its member is stopped, so that no other test can take it.
+// Each listener on it is a copy of one socket.
 type port struct {
-	net.Listener
-	borrower atomic.Pointer[loan]
+	t       testing.TB
+	address string
+	socket  *os.File
+	refuser net.Listener
 }
 
 func newPort(t testing.TB) *port {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = listener.Close() })
-	p := &port{Listener: listener}
-	go func() {
-		for conn, err := p.Accept(); err == nil; conn, err = p.Accept() {
-			if !p.borrower.Load().take(conn) {
-				_ = conn.Close()
-			}
-		}
-	}()
+	defer listener.Close()
+	p := &port{t: t, address: listener.Addr().String()}
+	if p.socket, err = listener.File(); err != nil {
+		t.Fatal(err)
+	}
+	p.refuse()
+	t.Cleanup(func() { _ = errors.Join(p.refuser.Close(), p.socket.Close()) })
 	return p
 }
 
+// refuse ends every connection until the next lend. Left waiting, they would look like a paused member's.
+func (p *port) refuse() {
+	refuser := p.listen()
+	p.refuser = refuser
+	go func() {
+		for conn, err := refuser.Accept(); err == nil; conn, err = refuser.Accept() {
+			conn.Close()
+		}
+	}()
+}
+
+// lend returns the listener for one run of a member.
 func (p *port) lend() net.Listener {
-	l := &loan{addr: p.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
-	p.borrower.Store(l)
-	return l
+	p.refuser.Close()
+	return p.listen()
 }
 
-// loan is the port for one run of a member.
-type loan struct {
-	addr   net.Addr
-	conns  chan net.Conn
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (l *loan) take(conn net.Conn) bool {
-	if l == nil {
-		return false
+func (p *port) listen() net.Listener {
+	listener, err := net.FileListener(p.socket)
+	if err != nil {
+		p.t.Fatal(err)
 	}
-	select {
-	case l.conns <- conn:
-		return true
-	case <-l.closed:
-		return false
-	}
+	return listener
 }
-
-func (l *loan) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *loan) Close() error {
-	l.once.Do(func() { close(l.closed) })
-	return nil
-}
-
-func (l *loan) Addr() net.Addr { return l.addr }

@@ -41,7 +41,7 @@ func NewCluster(t testing.TB, size int) *Cluster {
 	}
 	for i := range size {
 		c.ports = append(c.ports, newPort(t))
-		c.Members[name(i)] = c.ports[i].Addr().String()
+		c.Members[name(i)] = c.ports[i].address
 	}
 	t.Cleanup(func() {
 		for i := range size {
@@ -89,6 +89,7 @@ func (c *Cluster) Stop(i int) {
 	if c.Stores[i] != nil {
 		c.Stores[i].Close()
 		c.Stores[i] = nil
+		c.ports[i].refuse()
 	}
 }
 
