@@ -4,11 +4,20 @@ package cast
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 )
+
+// quirks are how each behaviour departs from Chromium. A liar's are in its signalling.
+var quirks = map[scenario.Behaviour]endpoint.Quirks{
+	scenario.Slow:         {NACKDelay: 600 * time.Millisecond},
+	scenario.Greedy:       {NACKEverything: 10},
+	scenario.Mute:         {NoFeedback: true},
+	scenario.KeyframeSpam: {KeyframeEvery: 50 * time.Millisecond},
+}
 
 // Lesson is a room of a scenario with its stand-ins. It is for one goroutine at a time.
 type Lesson struct {
@@ -45,7 +54,7 @@ func (l *Lesson) Endpoint(seat int) endpoint.Config {
 	media := l.Rooms.Media
 	config := endpoint.Config{
 		Encoder: l.Standins[seat], VideoBps: media.VideoBps, Adapts: media.Adapts,
-		Quirks: standin.Quirks(string(l.People[seat].Behaviour)), Seed: l.Seed(),
+		Quirks: quirks[l.People[seat].Behaviour], Seed: l.Seed(),
 	}
 	if media.FirstSeq != scenario.RandomSeq {
 		config.FirstSeq = new(uint16(media.FirstSeq))

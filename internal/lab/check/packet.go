@@ -17,7 +17,6 @@ const (
 	fixedHeader    = 12
 	paddingFlag    = 0x20
 	extensionFlag  = 0x10
-	markerFlag     = 0x80
 	oneByteProfile = 0xbede
 )
 
