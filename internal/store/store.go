@@ -26,6 +26,9 @@ import (
 // CallTimeout covers an election and a second one after a split vote.
 const CallTimeout = 2500 * time.Millisecond
 
+// warnEvery keeps an outage, in which every call fails, from flooding the log.
+const warnEvery = 10 * time.Second
+
 // The errors of a Store's methods.
 var (
 	ErrNotFound = errors.New("no such room")
@@ -85,9 +88,15 @@ func Open(c Config) (*Store, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Store{log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), stop: stop, failed: make(chan error, 1)}
-	s.changes, s.warning.Interval = make(chan struct{}, maxChanges), 10*time.Second
-	s.turns, s.opened = newTurns(), time.Now()
+	s := &Store{
+		opened:  time.Now(),
+		changes: make(chan struct{}, maxChanges),
+		turns:   newTurns(),
+		failed:  make(chan error, 1),
+		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
+		warning: rate.Sometimes{Interval: warnEvery},
+		stop:    stop,
+	}
 	if err := s.connect(c); err != nil {
 		s.Close()
 		return nil, err

@@ -22,6 +22,7 @@ func subscribingHalf(packet []byte, up bool) bool {
 	return !isRTCP(packet, transportFeedback) && !isRTCP(packet, payloadFeedback)
 }
 
+// isRTP tells RTP from RTCP by the second byte (RFC 5761).
 func isRTP(b []byte) bool { return len(b) >= 12 && b[0]>>6 == 2 && (b[1] < 192 || b[1] > 223) }
 
 func isRTCP(b []byte, kind byte) bool { return len(b) >= 8 && b[0]>>6 == 2 && b[1] == kind }

@@ -3,12 +3,28 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
+
+// setBudgets spreads an event's calls evenly over its time.
+func (r *run) setBudgets(ctx context.Context, e scenario.Event) error {
+	// A lesson's place among its kind is the same on every machine.
+	place := func(l *lesson) int { return l.Index % l.Rooms.Count }
+	lessons := slices.DeleteFunc(slices.Clone(r.lessons), func(l *lesson) bool { return l.Rooms.Name != e.Target })
+	slices.SortFunc(lessons, func(a, b *lesson) int { return place(a) - place(b) })
+	began := client.Now()
+	return inParallel(lessons, func(l *lesson) error {
+		step := e.Over / time.Duration(l.Rooms.Count)
+		sleepUntil(ctx, began+step*time.Duration(place(l)))
+		return r.setBudget(ctx, l, e.Budget)
+	})
+}
 
 // setBudget changes a room's budget, and holds the relays to it from the acknowledgement on.
 func (r *run) setBudget(ctx context.Context, l *lesson, change scenario.BudgetChange) error {

@@ -3,10 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
 
@@ -54,14 +52,7 @@ func (r *run) chosen(e scenario.Event) []*person {
 func (r *run) playEvent(ctx context.Context, e scenario.Event, chosen []*person) error {
 	switch e.Kind {
 	case scenario.SetBudget:
-		lessons := slices.DeleteFunc(slices.Clone(r.lessons), func(l *lesson) bool { return l.Rooms.Name != e.Target })
-		slices.SortFunc(lessons, func(a, b *lesson) int { return a.Index%a.Rooms.Count - b.Index%b.Rooms.Count })
-		began := client.Now()
-		return inParallel(lessons, func(l *lesson) error {
-			// A lesson's place among its kind is the same on every machine.
-			sleepUntil(ctx, began+e.Over/time.Duration(l.Rooms.Count)*time.Duration(l.Index%l.Rooms.Count))
-			return r.setBudget(ctx, l, e.Budget)
-		})
+		return r.setBudgets(ctx, e)
 	case scenario.RemoveMember:
 		return inParallel(chosen, func(p *person) error { return r.removeMember(ctx, p) })
 	case scenario.Rebind:

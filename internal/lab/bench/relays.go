@@ -18,7 +18,7 @@ import (
 
 const (
 	startTimeout = time.Minute
-	// attemptTimeout is a little more than a node waits before it answers "pending".
+	// attemptTimeout is as long as a node waits for a change to be applied. The next node is then asked.
 	attemptTimeout = 3 * time.Second
 )
 
@@ -70,14 +70,14 @@ func (r *run) startRelays(ctx context.Context) (*relays, error) {
 func (r *run) relayArgs() []string {
 	streams, largest := 0, 0
 	for _, l := range r.scenario.Lessons() {
-		cost := max(2, len(l.People)*(len(l.People)-1))
+		cost := len(l.People) * (len(l.People) - 1)
 		streams, largest = streams+cost, max(largest, cost)
 	}
 	if relays := r.scenario.Relays; relays > 1 {
 		// Each keeps up to half of its capacity for a neighbour's death, and a room is never split.
 		streams = max(streams, 2*(streams/relays+1+largest))
 	}
-	const defaultCapacity = 4500
+	const defaultCapacity = 4500 // of `serve`
 	var args []string
 	if streams > defaultCapacity {
 		args = append(args, fmt.Sprint("--capacity=", streams))

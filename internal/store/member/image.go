@@ -29,6 +29,8 @@ const (
 	barrierTimeout = time.Second
 	// stallTimeout ends a transfer in which the other side has been paused or cut off.
 	stallTimeout = 3 * time.Second
+	// imageBuffer gathers the small entries, since each write also sets a deadline.
+	imageBuffer = 256 << 10
 )
 
 // serveImage sends this member's state. With ?live it first commits a write. The
@@ -90,7 +92,7 @@ func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
 }
 
 func (i image) send(w io.Writer) error {
-	buffered := bufio.NewWriterSize(w, 256<<10)
+	buffered := bufio.NewWriterSize(w, imageBuffer)
 	messages := []proto.Message{i.log.identity, i.log.start, i.log.state, wrapperspb.Int64(int64(len(i.log.entries)))}
 	for _, entry := range i.log.entries {
 		messages = append(messages, entry)
@@ -108,7 +110,7 @@ func (i image) send(w io.Writer) error {
 
 // receiveImage returns an image's log, and copies its database to a writer.
 func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
-	buffered := bufio.NewReaderSize(r, 256<<10)
+	buffered := bufio.NewReaderSize(r, imageBuffer)
 	log := &raftLog{identity: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
 	count := &wrapperspb.Int64Value{}
 	for _, message := range []proto.Message{log.identity, log.start, log.state, count} {
