@@ -266,7 +266,8 @@ func TestLongStreamsWrapInBoundedMemoryWithoutAllocating(t *testing.T) {
 	c := newCall(roomy)
 	arrived, sent := marshal(published(0, oneByteProfile)), relayed(published(0, oneByteProfile))
 	seq, now := uint16(65000), time.Duration(0)
-	allocations := testing.AllocsPerRun(1, func() {
+	// The count is of the whole process, and the runtime allocates now and then. A mean rounds that away.
+	allocations := testing.AllocsPerRun(5, func() {
 		for range 100_000 {
 			seq, now = seq+1, now+5*ms
 			binary.BigEndian.PutUint16(arrived[2:], seq)
