@@ -25,8 +25,6 @@ const (
 	repeatPause = 50 * time.Millisecond
 	// Only an answer as prompt as this tells the time well enough.
 	promptAnswer = 50 * time.Millisecond
-	// namePrefix starts every display name, so that logs can be searched for them.
-	namePrefix = "Pupil No. "
 )
 
 // api calls the HTTP API as docs/api.md tells an application to, and records the calls.
@@ -106,89 +104,11 @@ func (a *api) insist(ctx context.Context, method, path string, body any) (answer
 	return nil, abandoned
 }
 
-// callFor gives the call that sets a budget, deletes a room, or adds or removes a member.
-func callFor(room, key string, value record.Value) (method, path string, body any) {
-	path = "rooms/" + room
-	switch absent := (value == record.Value{}); {
-	case key == record.BudgetKey && absent:
-		return http.MethodDelete, path, nil
-	case key == record.BudgetKey:
-		return http.MethodPatch, path + "/budget", value.Budget
-	case absent:
-		return http.MethodDelete, path + "/members/" + key, nil
-	}
-	return http.MethodPut, path + "/members/" + key, map[string]string{"name": value.Name}
-}
-
 // within returns an api that gives each call up after timeout.
 func (a *api) within(timeout time.Duration) *api {
 	other := *a
 	other.client = &http.Client{Transport: a.client.Transport, Timeout: timeout}
 	return &other
-}
-
-// write repeats a change, and reports whether it was acknowledged. Deleting a room also removes its members.
-func (a *api) write(ctx context.Context, room, key string, value record.Value, members ...string) bool {
-	method, path, body := callFor(room, key, value)
-	write := record.Write{Room: room, Key: key, Value: value, Began: a.recorder.Now()}
-	var answer []byte
-	if answer, write.Abandoned = a.insist(ctx, method, path, body); answer != nil {
-		write.Acked = a.recorder.Now()
-	}
-	for _, write.Key = range append(members, key) {
-		a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
-	}
-	return answer != nil
-}
-
-func (a *api) createRoom(ctx context.Context, room string, budget record.Budget) bool {
-	answer, _ := a.insist(ctx, http.MethodPut, "rooms/"+room, nil)
-	return answer != nil && a.write(ctx, room, record.BudgetKey, record.Value{Budget: budget})
-}
-
-// admit adds a member and returns their token, or nothing if ctx ended first.
-func (a *api) admit(ctx context.Context, who record.Person) string {
-	var grant struct{ Token string }
-	if a.write(ctx, who.Room, who.Member, record.Value{Name: namePrefix + strconv.Itoa(rand.Int())}) {
-		answer, _ := a.insist(ctx, http.MethodPost, "rooms/"+who.Room+"/members/"+who.Member+"/token", nil)
-		_ = json.Unmarshal(answer, &grant) // No answer, no token.
-	}
-	return grant.Token
-}
-
-type roomState struct {
-	Members        []struct{ ID, Name string }
-	Budget         record.Budget
-	Owner, Standby string
-	Epoch          int64
-}
-
-// read asks one node for a room, and reports whether it answered.
-func (a *api) read(ctx context.Context, url, room string) (state roomState, ok bool) {
-	read := record.Read{Room: room, URL: url, Values: map[string]record.Value{}}
-	read.From = a.recorder.Now()
-	status, answer := a.call(ctx, http.MethodGet, url+"/v1/rooms/"+room, nil)
-	read.To = a.recorder.Now()
-	if status != http.StatusNotFound && (status != http.StatusOK || json.Unmarshal(answer, &state) != nil) {
-		return state, false
-	}
-	read.Values[record.BudgetKey] = record.Value{Budget: state.Budget}
-	for _, member := range state.Members {
-		read.Values[member.ID] = record.Value{Name: member.Name}
-	}
-	a.recorder.Edit(func(r *record.Record) {
-		r.Reads = append(r.Reads, read)
-		r.Routes = append(r.Routes, record.Route{At: read.To, Room: room, Owner: state.Owner, Epoch: state.Epoch})
-	})
-	return state, true
-}
-
-func (a *api) readEverywhere(ctx context.Context, room string) {
-	var reads sync.WaitGroup
-	for _, url := range a.urls {
-		reads.Go(func() { a.read(ctx, url, room) })
-	}
-	reads.Wait()
 }
 
 type relayState struct {
@@ -230,21 +150,4 @@ func (a *api) scrape(ctx context.Context, relay relayState) {
 		}
 	}
 	a.recorder.Edit(func(r *record.Record) { r.Scrapes = append(r.Scrapes, scrape) })
-}
-
-func sleep(ctx context.Context, length time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(length):
-	}
-}
-
-// await reports whether holds came true within limit.
-func await(ctx context.Context, limit time.Duration, holds func() bool) bool {
-	for deadline := time.Now().Add(limit); ctx.Err() == nil && time.Now().Before(deadline); sleep(ctx, repeatPause) {
-		if holds() {
-			return true
-		}
-	}
-	return false
 }

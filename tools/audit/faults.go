@@ -98,23 +98,24 @@ func cut(cluster, people bool, port int, last func(*saboteur)) func(*saboteur, *
 	return func(s *saboteur, node *lab.Node) error {
 		ways := pick(s.random, "in", "out", "both", "both")
 		fmt.Printf("%10s(%s)\n", "", ways)
+		in, out := ways != "out", ways != "in"
 		var err error
 		if people {
-			s.network.CutPeople(node, ways != "out", ways != "in")
+			s.network.CutPeople(node, in, out)
 		}
-		if people && ways != "out" {
+		if people && in {
 			err = s.network.CutApplication(node)
 		}
 		for _, peer := range s.nodes {
-			if cluster && peer != node && ways != "out" {
+			if cluster && peer != node && in {
 				err = errors.Join(err, s.network.Cut(peer, node, port))
 			}
-			if cluster && peer != node && ways != "in" {
+			if cluster && peer != node && out {
 				err = errors.Join(err, s.network.Cut(node, peer, port))
 			}
 		}
 		release := func() {}
-		if people && ways != "out" {
+		if people && in {
 			release = s.careless.send(node.URL, true)
 		}
 		last(s)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -125,7 +124,7 @@ func (s *saboteur) aim() (*lab.Node, string, error) {
 		case <-time.After(callTimeout):
 		}
 	}
-	api.write(s.ctx, s.school.rooms[len(s.school.rooms)-1], "last", record.Value{Name: namePrefix + strconv.Itoa(s.random.Int())})
+	api.write(s.ctx, s.school.rooms[len(s.school.rooms)-1], "last", numberedName(s.random.Int()))
 	return target, whose + " as a change is acknowledged", nil
 }
 

@@ -3,11 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -26,29 +24,7 @@ const (
 	hastyTimeout = 300 * time.Millisecond
 	// Clients that have not yet noticed a fault still look settled, for less than noticeTime.
 	noticeTime = 700 * time.Millisecond
-	// lingering is how long someone who was removed goes on sending and listening.
-	lingering     = 1500 * time.Millisecond
-	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
 )
-
-var defaultBudget = record.Budget{Ratio: 0.6, Burst: 512 << 10, MaxAgeMS: 400}
-
-// lesson is a kind of room.
-type lesson struct {
-	size, videoBPS int
-	guests         bool // Someone more keeps being added and removed.
-	// harsh lessons have tight, changing budgets and links past the promised loss, to press on the limits.
-	harsh bool
-}
-
-var lessons = []lesson{
-	{size: 2, videoBPS: 1_500_000, guests: true},
-	{size: 3, videoBPS: 1_500_000},
-	{size: 8, videoBPS: 200_000},
-	{size: 2, videoBPS: 1_500_000, harsh: true},
-	{size: 3, videoBPS: 600_000, guests: true},
-	{size: 3, videoBPS: 600_000, harsh: true, guests: true},
-}
 
 // school is the load: people in lessons, and an application that keeps changing and reading rooms.
 type school struct {
@@ -69,8 +45,8 @@ type school struct {
 func (s *school) open(ctx, wires context.Context, count int) error {
 	for number := range count + ledgers {
 		room := fmt.Sprintf("%s%d", s.prefix, number)
-		if !s.api.createRoom(ctx, room, defaultBudget) {
-			return fmt.Errorf("room %s could not be made", room)
+		if err := s.api.createRoom(ctx, room); err != nil {
+			return err
 		}
 		s.rooms = append(s.rooms, room)
 		if number < count {
@@ -82,8 +58,8 @@ func (s *school) open(ctx, wires context.Context, count int) error {
 	}
 	// A room that nobody touches is the one that a wrong clock would expire.
 	idle := s.prefix + "idle"
-	if !s.api.createRoom(ctx, idle, defaultBudget) {
-		return fmt.Errorf("room %s could not be made", idle)
+	if err := s.api.createRoom(ctx, idle); err != nil {
+		return err
 	}
 	s.rooms = slices.Insert(s.rooms, 0, idle)
 	if err := s.startStrays(ctx); err != nil {
@@ -104,152 +80,17 @@ func (s *school) every(ctx context.Context, interval time.Duration, do func()) {
 	s.work.Go(func() { peer.Every(ctx, interval, do) })
 }
 
-// fork gives a goroutine random numbers of its own, still decided by the seed.
-func fork(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
-
-func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
-
-func between(random *rand.Rand, lowMS, highMS int) time.Duration {
-	return time.Duration(lowMS+random.IntN(highMS-lowMS+1)) * time.Millisecond
-}
-
-func (s *school) startLesson(ctx, wires context.Context, room string, kind lesson) {
-	for number := range kind.size {
-		client := s.seat(wires, kind)(record.Person{Room: room, Member: "m" + strconv.Itoa(number)})
-		client.Token = s.api.admit(ctx, client.Person)
-		if !kind.harsh {
-			s.regulars = append(s.regulars, client)
-		}
-		s.work.Go(func() { client.Run(ctx) })
-	}
-	if kind.guests {
-		seat, random := s.seat(wires, kind), fork(s.random)
-		s.every(ctx, time.Second, func() {
-			s.hostGuest(ctx, seat(record.Person{Room: room, Member: "guest" + strconv.Itoa(random.IntN(guestsPerRoom))}), random)
-		})
-	}
-	if kind.harsh {
-		random := fork(s.random)
-		s.every(ctx, 3*time.Second, func() {
-			s.api.write(ctx, room, record.BudgetKey, record.Value{Budget: record.Budget{
-				Ratio: pick(random, 0, 0.02, 0.1, 0.25, 2), Burst: pick(random, 0, 1500, 8000, 200_000), MaxAgeMS: pick(random, 60, 150, 400, 900),
-			}})
-		})
-	}
-}
-
-// seat draws a link and habits, and returns a maker of clients that have them.
-func (s *school) seat(wires context.Context, kind lesson) func(record.Person) *peer.Client {
-	shape := link.Shape{Loss: pick(s.random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(s.random, 5, 40)}
-	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0}
-	if kind.harsh {
-		shape.Loss, shape.DownBPS = pick(s.random, 0.05, 0.15, 0.2), pick(s.random, 0, 0, 2_000_000)
-		// The slow intervals put NACKs on both sides of the age limit.
-		habits.NACKInterval, habits.Greedy = time.Duration(pick(s.random, 10, 100, 370))*time.Millisecond, s.random.IntN(2) == 0
-	}
-	access := link.New(wires, shape, s.random.Uint64())
-	dialer := peer.Dialer{Local: s.attach(len(s.links), access), TLS: s.api.tls}
-	s.links = append(s.links, access)
-	return func(who record.Person) *peer.Client {
-		slog.Debug("seat", "who", who, "link", shape, "habits", habits)
-		return &peer.Client{Person: who, Habits: habits, Dialer: dialer, Link: access, Recorder: s.api.recorder, URLs: s.api.urls}
-	}
-}
-
-// hostGuest lets someone in, removes them in mid-call, and then keeps trying their token.
-func (s *school) hostGuest(ctx context.Context, guest *peer.Client, random *rand.Rand) {
-	token := s.api.admit(ctx, guest.Person)
-	if token == "" {
-		return
-	}
-	guest.Token = token
-	visit, end := context.WithCancel(ctx)
-	var visiting sync.WaitGroup
-	visiting.Go(func() { guest.Run(visit) })
-	defer visiting.Wait()
-	defer end()
-
-	sleep(ctx, between(random, 500, 4000))
-	if !s.api.write(ctx, guest.Room, guest.Member, record.Value{}) {
-		return
-	}
-	select {
-	case s.removals <- guest.Room:
-	default:
-	}
-	s.keepReplaying(ctx, guest.Person, token)
-	sleep(ctx, lingering)
-}
-
-// startShortLessons makes one room after another, lets a pair into it, and deletes it in mid-call.
-// So faults also meet rooms whose relays are only reserved, and first joins.
-func (s *school) startShortLessons(ctx, wires context.Context) {
-	kind, members := lesson{videoBPS: 200_000}, []string{"m0", "m1"}
-	seats := []func(record.Person) *peer.Client{s.seat(wires, kind), s.seat(wires, kind)}
-	random, count := fork(s.random), 0
-	s.every(ctx, time.Second, func() {
-		count++
-		room, tokens := fmt.Sprintf("%sshort%d", s.prefix, count), map[record.Person]string{}
-		if !s.api.createRoom(ctx, room, defaultBudget) {
-			return
-		}
-		visit, end := context.WithCancel(ctx)
-		defer end()
-		for i, member := range members {
-			client := seats[i](record.Person{Room: room, Member: member})
-			if client.Token = s.api.admit(ctx, client.Person); client.Token == "" {
-				return
-			}
-			tokens[client.Person] = client.Token
-			s.work.Go(func() { client.Run(visit) })
-		}
-		sleep(ctx, between(random, 0, 3000))
-		s.api.readEverywhere(ctx, room)
-		if !s.api.write(ctx, room, record.BudgetKey, record.Value{}, members...) {
-			return
-		}
-		for who, token := range tokens {
-			s.keepReplaying(ctx, who, token)
-		}
-		sleep(ctx, lingering)
-		s.api.readEverywhere(ctx, room)
-	})
-}
-
-func (s *school) keepReplaying(ctx context.Context, who record.Person, token string) {
-	for _, url := range s.api.urls {
-		s.work.Go(func() {
-			for _, wait := range []int{0, 1, 2, 4, 8} {
-				sleep(ctx, time.Duration(wait)*time.Second)
-				s.replay(ctx, who, url, token)
-			}
-		})
-	}
-}
-
-func (s *school) replay(ctx context.Context, who record.Person, url, token string) {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
-	defer cancel()
-	replay := record.Replay{Person: who, URL: url, At: s.api.recorder.Now()}
-	var answered bool
-	if replay.Welcomed, answered = (peer.Dialer{TLS: s.api.tls}).Knock(ctx, url, token); answered {
-		s.api.recorder.Edit(func(r *record.Record) { r.Replays = append(r.Replays, replay) })
-	}
-}
-
 // startLedger has three writers change one room at once, so that a lost update shows.
 func (s *school) startLedger(ctx context.Context, room string, timeout time.Duration) {
 	writer := s.api.within(timeout)
 	for key, value := range map[string]func(int) record.Value{
-		record.BudgetKey: func(n int) record.Value {
-			return record.Value{Budget: record.Budget{Ratio: 1, Burst: n, MaxAgeMS: 400}}
-		},
-		"renamed": func(n int) record.Value { return record.Value{Name: namePrefix + strconv.Itoa(n)} },
+		record.BudgetKey: numberedBudget,
+		"renamed":        numberedName,
 		"fickle": func(n int) record.Value {
 			if n%2 == 0 {
 				return record.Value{}
 			}
-			return record.Value{Name: namePrefix + strconv.Itoa(n)}
+			return numberedName(n)
 		},
 	} {
 		count := 0

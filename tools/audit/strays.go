@@ -4,11 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptrace"
-	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -18,11 +13,6 @@ const (
 	strayPause = 100 * time.Millisecond
 	// strayWatch outlasts a fault, after which a stuck write may land.
 	strayWatch = 8 * time.Second
-	// A careless application sends so many changes, so far apart. The last go out as the longest fault ends.
-	carelessCalls = 16
-	carelessPause = 350 * time.Millisecond
-	// carelessTimeout outlasts a fault, and TCP's back-off after it.
-	carelessTimeout = 20 * time.Second
 )
 
 // startStrays keeps adding a member, and making a room, with one try at each node. Each is then undone
@@ -30,8 +20,8 @@ const (
 func (s *school) startStrays(ctx context.Context) error {
 	for number, url := range s.api.urls {
 		haunted := fmt.Sprintf("%shaunted%d", s.prefix, number)
-		if !s.api.createRoom(ctx, haunted, defaultBudget) {
-			return fmt.Errorf("room %s could not be made", haunted)
+		if err := s.api.createRoom(ctx, haunted); err != nil {
+			return err
 		}
 		s.rooms = append([]string{haunted}, s.rooms...)
 		for room, key := range map[string]string{haunted: "ghost", fmt.Sprintf("%sghost%d", s.prefix, number): record.BudgetKey} {
@@ -46,10 +36,10 @@ func (s *school) startStrays(ctx context.Context) error {
 }
 
 func (a *api) stray(ctx context.Context, url, room, key string, count int) {
-	write := record.Write{Room: room, Key: key, Value: record.Value{Name: namePrefix + strconv.Itoa(count)}, Began: a.recorder.Now()}
+	write := record.Write{Room: room, Key: key, Value: numberedName(count), Began: a.recorder.Now()}
 	method, path, body := callFor(room, key, write.Value)
 	if key == record.BudgetKey {
-		write.Value = record.Value{Budget: record.Budget{Ratio: 1, Burst: count, MaxAgeMS: 400}}
+		write.Value = numberedBudget(count)
 		path, body = "rooms/"+room, map[string]any{"budget": write.Value.Budget}
 	}
 	if status, _ := a.call(ctx, method, url+"/v1/"+path, body); status/100 == 2 {
@@ -69,89 +59,4 @@ func (a *api) stray(ctx context.Context, url, room, key string, count int) {
 			return false
 		})
 	}
-}
-
-// careless is an application that sends no deadlines. Each of its changes makes a room of its own.
-type careless struct {
-	ctx     context.Context
-	school  *school
-	callers []*api
-	calls   sync.WaitGroup
-}
-
-// newCareless opens connections to every node, since a paused node completes no handshake. Each caller
-// has a pool of its own: a shared pool keeps connections that never made a call, and those have a longer limit.
-func (s *school) newCareless(ctx context.Context) *careless {
-	c := &careless{ctx: ctx, school: s}
-	for range carelessCalls {
-		caller := *s.api
-		caller.clocks, caller.client = nil, &http.Client{Timeout: carelessTimeout, Transport: &http.Transport{TLSClientConfig: s.api.tls}}
-		c.callers = append(c.callers, &caller)
-		for _, url := range s.api.urls {
-			c.calls.Go(func() { caller.call(ctx, http.MethodGet, url+"/v1/relays", nil) })
-		}
-	}
-	c.calls.Wait()
-	return c
-}
-
-// send starts changes at a node that has just been paused or cut off. Call release before the fault ends.
-func (c *careless) send(url string, cut bool) (release func()) {
-	var released record.Time
-	holding, cancel := context.WithCancel(c.ctx)
-	over := make(chan struct{})
-	for number, caller := range c.callers {
-		c.calls.Go(func() {
-			if sleep(holding, repeatPause+time.Duration(number)*carelessPause); holding.Err() != nil {
-				return
-			}
-			held := c.makeRoom(caller, url)
-			<-over
-			held.To, held.Cut = released, cut
-			if held.From != 0 {
-				c.verify(held)
-			}
-		})
-	}
-	return func() {
-		released = c.school.api.recorder.Now()
-		cancel()
-		close(over)
-	}
-}
-
-func (c *careless) makeRoom(caller *api, url string) record.Held {
-	held := record.Held{Room: fmt.Sprintf("held-%x", rand.Uint64())}
-	// Go may write a request again on a new connection. That copy was not held up.
-	var written atomic.Int64
-	traced := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
-		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(int64(caller.recorder.Now())) },
-	})
-	held.Status, _ = caller.call(traced, http.MethodPut, url+"/v1/rooms/"+held.Room, nil)
-	held.From = record.Time(written.Load())
-	return held
-}
-
-// verify looks for the room once the node has had its time to store it.
-func (c *careless) verify(held record.Held) {
-	api := c.school.api
-	sleep(c.ctx, callTimeout)
-	for turn := 0; c.ctx.Err() == nil; turn++ {
-		if state, ok := api.read(c.ctx, api.urls[turn%len(api.urls)], held.Room); ok {
-			held.Stored = state.Budget != record.Budget{}
-			api.recorder.Edit(func(r *record.Record) { r.Held = append(r.Held, held) })
-			return
-		}
-		sleep(c.ctx, repeatPause)
-	}
-}
-
-// finish lets the calls end while the next fault begins.
-func (c *careless) finish() {
-	c.school.work.Go(func() {
-		c.calls.Wait()
-		for _, caller := range c.callers {
-			caller.client.CloseIdleConnections()
-		}
-	})
 }

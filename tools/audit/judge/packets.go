@@ -100,3 +100,38 @@ func eachCopy(session *record.Session, visit func(packet record.Packet, resend b
 		seen[packet.ID] = true
 	}
 }
+
+// keyframeFirst wants each video stream of a session to start with a keyframe, with nothing older after it,
+// and no first copy of anything to be stale.
+func (t *trial) keyframeFirst() *Check {
+	c := &Check{Name: "keyframe", Unit: "starts of a video stream"}
+	for _, session := range t.Sessions {
+		starts := map[uint32]int{}
+		eachCopy(session, func(packet record.Packet, resend bool) {
+			sent := t.published[packet.ID]
+			if sent == nil || resend || !isMedia(packet) {
+				return
+			}
+			if age := packet.At - sent.born; age > ResumeLimit {
+				c.fail(packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
+			}
+			if packet.Kind != record.Video {
+				return
+			}
+			start, started := starts[packet.SSRC]
+			switch {
+			case !started:
+				c.Checked++
+				starts[packet.SSRC] = sent.order
+				if !packet.StartsKey && packet.Unseen == 0 {
+					c.fail(packet.At, "%s started a stream to %v with %+v, which starts no keyframe", session.Relay, session.Person, packet.ID)
+				} else if !packet.StartsKey { // The real network lost the start.
+					starts[packet.SSRC] = 0
+				}
+			case sent.order < start:
+				c.fail(packet.At, "%s sent %v %+v, from before its first keyframe", session.Relay, session.Person, packet.ID)
+			}
+		})
+	}
+	return c
+}

@@ -14,8 +14,6 @@ const (
 	ResumeLimit = 3 * time.Second
 	// drainTime is how long what was on its way at a fault may still be played.
 	drainTime = 500 * time.Millisecond
-	// answerLimit is how long a change may go unacknowledged. No fault here lasts half as long.
-	answerLimit = 40 * time.Second
 )
 
 // feed is what one person gets of another.
@@ -141,60 +139,5 @@ func (t *trial) resume() *Check {
 		c.Note = fmt.Sprintf("; median %.2f s, 99%% %.2f s, worst %.2f s; late after %d of %d faults; %d long freezes on a sound relay",
 			at(50), at(99), at(100), len(missed), len(t.Faults), freezes)
 	}
-	return c
-}
-
-// keyframeFirst wants each video stream of a session to start with a keyframe, with nothing older after it,
-// and no first copy of anything to be stale.
-func (t *trial) keyframeFirst() *Check {
-	c := &Check{Name: "keyframe", Unit: "starts of a video stream"}
-	for _, session := range t.Sessions {
-		starts := map[uint32]int{}
-		eachCopy(session, func(packet record.Packet, resend bool) {
-			sent := t.published[packet.ID]
-			if sent == nil || resend || !isMedia(packet) {
-				return
-			}
-			if age := packet.At - sent.born; age > ResumeLimit {
-				c.fail(packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
-			}
-			if packet.Kind != record.Video {
-				return
-			}
-			start, started := starts[packet.SSRC]
-			switch {
-			case !started:
-				c.Checked++
-				starts[packet.SSRC] = sent.order
-				if !packet.StartsKey && packet.Unseen == 0 {
-					c.fail(packet.At, "%s started a stream to %v with %+v, which starts no keyframe", session.Relay, session.Person, packet.ID)
-				} else if !packet.StartsKey { // The real network lost the start.
-					starts[packet.SSRC] = 0
-				}
-			case sent.order < start:
-				c.fail(packet.At, "%s sent %v %+v, from before its first keyframe", session.Relay, session.Person, packet.ID)
-			}
-		})
-	}
-	return c
-}
-
-// recovery wants the cluster to mend itself, and every change to be acknowledged in the end.
-func (t *trial) recovery() *Check {
-	c := &Check{Name: "recovery", Unit: "faults and changes", Checked: len(t.Faults) + len(t.Writes)}
-	for _, mishap := range t.Mishaps {
-		c.fail(mishap.At, "%s", mishap.What)
-	}
-	var longest time.Duration
-	for _, write := range t.Writes {
-		if write.GivenUp {
-			continue
-		}
-		took := cmp.Or(write.Acked, t.Measured.To) - write.Began
-		if longest = max(longest, took); took > answerLimit {
-			c.fail(write.Began, "a change to %s of %s was not acknowledged for %v", write.Key, write.Room, took)
-		}
-	}
-	c.Note = fmt.Sprintf("; %d faults; the slowest change took %.1f s", len(t.Faults), longest.Seconds())
 	return c
 }
