@@ -17,8 +17,15 @@ type fault struct {
 	inject func(s *saboteur, node *lab.Node) error
 }
 
-// atNewStandby has an aim of its own.
+// atNewStandby has an aim of its own, and comes first in each round.
 var atNewStandby = fault{"kill, at a new standby", false, (*saboteur).killParted}
+
+// openers come next, in this order. They draw from another source than faults, so that a new one changes no seed's other faults.
+var openers = []fault{
+	{"kill, damaged disk", false, restart(syscall.SIGKILL, lab.Damaged)},
+	{"kill all but one", true, (*saboteur).killOthers},
+	{"kill all, one disk damaged", true, killAll(func(*saboteur) lab.Disk { return lab.Damaged })},
+}
 
 var faults = []fault{
 	{"kill, kept disk", false, restart(syscall.SIGKILL, lab.Kept)},
@@ -40,7 +47,7 @@ var faults = []fault{
 	{"cut from one peer", false, (*saboteur).cutPair},
 	{"kill, then another in the takeover", true, (*saboteur).killInTakeover},
 	{"kill, then another as it rejoins", true, (*saboteur).killInRejoin},
-	{"kill all, one disk bad", true, (*saboteur).killAll},
+	{"kill all, one disk bad", true, killAll((*saboteur).badDisk)},
 }
 
 // outage is either over during the takeover, or outlasts the 3 s in which people must resume.
@@ -106,11 +113,11 @@ func cut(cluster, people bool, port int, last func(*saboteur)) func(*saboteur, *
 		if people && in {
 			err = s.network.CutApplication(node)
 		}
-		for _, peer := range s.nodes {
-			if cluster && peer != node && in {
+		for _, peer := range s.allBut(node) {
+			if cluster && in {
 				err = errors.Join(err, s.network.Cut(peer, node, port))
 			}
-			if cluster && peer != node && out {
+			if cluster && out {
 				err = errors.Join(err, s.network.Cut(node, peer, port))
 			}
 		}
@@ -132,7 +139,15 @@ func (s *saboteur) cutPair(node *lab.Node) error {
 
 func (s *saboteur) drain(node *lab.Node) error {
 	s.school.api.insist(s.ctx, http.MethodPut, "relays/"+node.Name+"/drain", nil)
-	s.wait(3500, 4000)
+	s.entry.Draining = s.during(func() {
+		s.wait(3500, 4000)
+		for _, room := range s.school.liveRooms {
+			s.school.api.read(s.ctx, node.URL, room)
+		}
+		if status, _ := s.school.api.call(s.ctx, http.MethodGet, node.URL+"/readyz", nil); status == http.StatusOK {
+			s.school.api.recorder.Mishap("%s is ready while it drains", node.Name)
+		}
+	})
 	s.school.api.insist(s.ctx, http.MethodDelete, "relays/"+node.Name+"/drain", nil)
 	return nil
 }
@@ -177,17 +192,30 @@ func (s *saboteur) killInRejoin(node *lab.Node) error {
 	return restart(syscall.SIGKILL, lab.Kept)(s, s.other(node))
 }
 
-func (s *saboteur) killAll(first *lab.Node) error {
-	for _, node := range s.nodes {
+func (s *saboteur) killOthers(spared *lab.Node) error {
+	s.entry.Node, s.entry.Spared = "", spared.Name
+	for _, node := range s.allBut(spared) {
 		node.Stop(syscall.SIGKILL)
 	}
-	// The bad disk gets a head start, and so its best chance to win.
-	err := first.Start(s.badDisk())
-	for _, node := range s.nodes {
-		if node != first {
+	s.entry.NoQuorum = s.during(func() { s.wait(4000, 6000) })
+	var err error
+	for _, node := range s.allBut(spared) {
+		err = errors.Join(err, node.Start(lab.Kept))
+	}
+	return err
+}
+
+func killAll(bad func(*saboteur) lab.Disk) func(*saboteur, *lab.Node) error {
+	return func(s *saboteur, first *lab.Node) error {
+		for _, node := range s.nodes {
+			node.Stop(syscall.SIGKILL)
+		}
+		// The bad disk gets a head start, and so its best chance to win.
+		err := first.Start(bad(s))
+		for _, node := range s.allBut(first) {
 			s.wait(0, 1500)
 			err = errors.Join(err, node.Start(lab.Kept))
 		}
+		return err
 	}
-	return err
 }

@@ -28,7 +28,7 @@ const (
 type options struct {
 	Binary   string        `default:"bin/brightrelay" type:"path" help:"The program to audit."`
 	Seed     uint64        `default:"1" help:"Decides the links, the clients' habits and the faults."`
-	Duration time.Duration `default:"160s" help:"How long to keep starting faults."`
+	Duration time.Duration `default:"190s" help:"How long to keep starting faults."`
 	Nodes    int           `default:"3" enum:"3,4,5" help:"With 4, one is not a member of the store."`
 	Rooms    int           `default:"6" help:"Lessons with people in them."`
 	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault. May be repeated."`
@@ -55,7 +55,7 @@ func main() {
 // Validate is called by kong.
 func (o *options) Validate() error {
 	names := []string{atNewStandby.name}
-	for _, f := range faults {
+	for _, f := range slices.Concat(openers, faults) {
 		names = append(names, f.name)
 	}
 	for _, name := range o.Fault {

@@ -86,7 +86,7 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 	if status != http.StatusNotFound && (status != http.StatusOK || json.Unmarshal(answer, &state) != nil) {
 		return state, false
 	}
-	read.Values[record.BudgetKey] = record.Value{Budget: state.Budget}
+	read.Owner, read.Values[record.BudgetKey] = state.Owner, record.Value{Budget: state.Budget}
 	for _, member := range state.Members {
 		read.Values[member.ID] = record.Value{Name: member.Name}
 	}

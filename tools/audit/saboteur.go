@@ -31,6 +31,8 @@ type saboteur struct {
 	only []string
 	// careless has connections open to the node that is about to fail.
 	careless *careless
+	// entry is the record of the present fault.
+	entry record.Fault
 }
 
 // blow is a fault with its aim. It draws from a source of its own, so that timing cannot change the seed's later faults.
@@ -63,9 +65,12 @@ func (s *saboteur) run(until time.Time) error {
 	}
 }
 
-// round opens with the kill at a new standby, so that the shortest run has one, and shuffles the rest.
+// round is the openers, and then the other faults in an order of the seed's.
 func (s *saboteur) round() []blow {
 	round := []blow{{atNewStandby, (*saboteur).aimAtNewStandby, fork(s.school.random)}}
+	for _, f := range openers {
+		round = append(round, blow{f, (*saboteur).aim, fork(s.school.random)})
+	}
 	for _, index := range s.random.Perm(len(faults)) {
 		round = append(round, blow{faults[index], (*saboteur).aim, fork(s.random)})
 	}
@@ -84,15 +89,15 @@ func (s *saboteur) strike(b blow) (whole bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	entry := record.Fault{Kind: b.name, Moment: moment, Node: node.Name, Double: b.double}
-	entry.From = recorder.Now()
+	entry := &one.entry
+	entry.Kind, entry.Moment, entry.Node, entry.Double, entry.From = b.name, moment, node.Name, b.double, recorder.Now()
 	fmt.Printf("%7.2fs  %s: %s, %s\n", entry.From.Seconds(), node.Name, b.name, moment)
 	if err := b.inject(&one, node); err != nil {
 		return false, err
 	}
 	whole = s.school.awaitWhole(s.ctx, b.name)
 	entry.To = recorder.Now()
-	recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, entry) })
+	recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, *entry) })
 	return whole, nil
 }
 
@@ -171,6 +176,17 @@ func (s *saboteur) other(than *lab.Node) *lab.Node {
 			return node
 		}
 	}
+}
+
+func (s *saboteur) allBut(one *lab.Node) []*lab.Node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *lab.Node) bool { return node == one })
+}
+
+// during runs do, and returns when that was.
+func (s *saboteur) during(do func()) record.Span {
+	from := s.school.api.recorder.Now()
+	do()
+	return record.Span{From: from, To: s.school.api.recorder.Now()}
 }
 
 func (s *saboteur) wait(lowMS, highMS int) { sleep(s.ctx, between(s.random, lowMS, highMS)) }

@@ -34,6 +34,23 @@ func (t *trial) voided() *Check {
 	return c
 }
 
+// quorum wants no change to be acknowledged while most of the store is down.
+func (t *trial) quorum() *Check {
+	c := &Check{Name: "quorum", Unit: "changes tried without one"}
+	for _, fault := range t.Faults {
+		for _, write := range t.Writes {
+			tried := record.Span{From: write.Began, To: cmp.Or(write.Acked, never)}
+			if fault.NoQuorum.To == 0 || write.GivenUp || !fault.NoQuorum.Overlaps(tried) {
+				continue
+			}
+			if c.Checked++; fault.NoQuorum.Holds(tried) {
+				c.fail(write.Acked, "a change to %s of %s was acknowledged with only %s running", write.Key, write.Room, fault.Spared)
+			}
+		}
+	}
+	return c
+}
+
 // held wants a node to refuse a change without a deadline that its pause or a cut has held up.
 func (t *trial) held() *Check {
 	c := &Check{Name: "held", Unit: "changes held up by a pause or a cut"}

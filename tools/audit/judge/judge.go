@@ -3,6 +3,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,6 +62,13 @@ func Judge(r *record.Record) Verdict {
 	// It needs to know when each fault begins and ends, and a pause or a cut among them.
 	if t.Transit == 0 && (!t.Chosen || len(t.Held) > 0) {
 		checks = append(checks, t.held)
+	}
+	// A short run may lack the one fault that each of these is about.
+	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.NoQuorum.To != 0 }) {
+		checks = append(checks, t.quorum)
+	}
+	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Draining.To != 0 }) {
+		checks = append(checks, t.drained)
 	}
 	for _, check := range checks {
 		result := check()

@@ -182,6 +182,18 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"admitted", "no room, though there is", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "no_room" }},
 		{"admitted", "any other final error", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "full" }},
 		{"one owner", "two in an epoch", func(r *record.Record, _ *record.Session) { r.Routes[1].Epoch = 1 }},
+		{"quorum", "an acknowledgement without one", func(r *record.Record, _ *record.Session) {
+			r.Faults[0].NoQuorum = record.Span{From: 4200 * ms, To: 4500 * ms}
+		}},
+		{"drained", "a lesson that stays", func(r *record.Record, _ *record.Session) {
+			r.Faults[0].Draining = record.Span{From: 5000 * ms, To: 9000 * ms}
+			read(r, 8600*ms, "")
+			r.Reads[len(r.Reads)-1].Owner = "old"
+		}},
+		{"resume", "silence on the one relay that was spared", func(r *record.Record, _ *record.Session) {
+			r.Faults = append(r.Faults, record.Fault{Kind: "kill others", Double: true, Spared: "new", Span: record.Span{From: 8000 * ms, To: 12000 * ms}})
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		}},
 		{"resume", "a late picture", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Video, 0, 8000*ms) }},
 		{"resume", "a frozen picture on the relay that was hit", func(r *record.Record, _ *record.Session) {
 			r.Faults = append(r.Faults, record.Fault{Kind: "pause", Node: "new", Span: record.Span{From: 8000 * ms, To: 9000 * ms}})

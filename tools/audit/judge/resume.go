@@ -113,7 +113,7 @@ func (t *trial) resume() *Check {
 		var resuming record.Time // Until then, a freeze is part of a failover.
 		for _, g := range t.gaps(showings) {
 			fault, from := t.cause(g.span(), g.last.relay)
-			if fault.Double {
+			if spared := fault.Spared != "" && fault.Spared == g.last.relay; fault.Double && !spared {
 				continue
 			}
 			took := g.next.at - from

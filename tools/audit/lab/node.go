@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
@@ -21,15 +21,8 @@ const (
 	StorePort = 7442
 )
 
-// Disk says what a node finds when it starts again.
-type Disk string
-
-// The disks that a node may come back with.
-const (
-	Kept  Disk = "kept"
-	Old   Disk = "old"
-	Empty Disk = "empty"
-)
+// stopLimit is the default --drain-timeout, and time to exit.
+const stopLimit = 35 * time.Second
 
 // Node is one `brightrelay serve`.
 type Node struct {
@@ -81,14 +74,7 @@ func StartCluster(network *Network, binary, dir string, count int, recorder *rec
 
 // Start runs a stopped node.
 func (n *Node) Start(disk Disk) error {
-	var err error
-	switch disk {
-	case Old:
-		err = copyDir(n.data+".old", n.data)
-	case Empty:
-		err = errors.Join(os.RemoveAll(n.data), os.Mkdir(n.data, 0o700))
-	}
-	if err != nil {
+	if err := n.prepare(disk); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(n.LogFile, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
@@ -117,17 +103,16 @@ func (n *Node) Start(disk Disk) error {
 func (n *Node) Stop(signal syscall.Signal) {
 	n.doomed.Store(true)
 	n.Signal(signal)
-	<-n.exited
+	select {
+	case <-n.exited:
+	case <-time.After(stopLimit):
+		n.recorder.Mishap("%s still runs %v after the signal %q", n.Name, stopLimit, signal)
+		n.Signal(syscall.SIGKILL)
+		<-n.exited
+	}
 }
 
 // Signal pauses or wakes the node.
 func (n *Node) Signal(signal syscall.Signal) {
 	_ = n.process.Signal(signal) // An early exit is already on record.
-}
-
-// KeepOldDisk copies the disk of a stopped or paused node, for a later start with Old.
-func (n *Node) KeepOldDisk() error { return copyDir(n.data, n.data+".old") }
-
-func copyDir(from, to string) error {
-	return errors.Join(os.RemoveAll(to), run(exec.Command("cp", "-a", "--sparse=always", from, to)))
 }

@@ -44,6 +44,9 @@ type Span struct{ From, To Time }
 // Overlaps reports whether the spans share an instant.
 func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
 
+// Holds reports whether o lies within s.
+func (s Span) Holds(o Span) bool { return s.From <= o.From && o.To <= s.To }
+
 // Person is a member of a room.
 type Person struct{ Room, Member string }
 
@@ -162,8 +165,8 @@ type Held struct {
 // Read is an answered read of a room. A room that was not found has no values.
 type Read struct {
 	Span
-	Room, URL string
-	Values    map[string]Value
+	Room, URL, Owner string
+	Values           map[string]Value
 }
 
 // Fault lasts from its injection until the cluster is whole again.
@@ -172,6 +175,10 @@ type Fault struct {
 	Kind, Moment, Node string
 	// Double says that more than one node was out, so only safety is promised.
 	Double bool
+	// Spared is the one node that was left running, if all others were killed. Its calls must go on.
+	Spared string
+	// NoQuorum is when most of the store was certainly down, and Draining when Node was certainly told to drain.
+	NoQuorum, Draining Span
 }
 
 // Scrape is one reading of a relay's counters.
