@@ -4,15 +4,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/brightbay/brightrelay/tools/audit/capture"
 	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -39,6 +43,9 @@ type options struct {
 	Keys    string        `type:"path" placeholder:"DIR" help:"Their key directory."`
 	Transit time.Duration `default:"20ms" help:"The longest round trip to them."`
 	Overlap bool          `help:"Your faults overlap, so resuming has no time limit."`
+
+	Capture  string   `type:"path" placeholder:"FILE" help:"Only write to this new file when packets enter and leave this machine, until a signal."`
+	Captured []string `type:"existingfile" placeholder:"FILE" help:"With --judge, take the ages of resends from these captures."`
 }
 
 func main() {
@@ -54,6 +61,9 @@ func main() {
 
 // Validate is called by kong.
 func (o *options) Validate() error {
+	if len(o.Captured) > 0 && o.Judge == "" {
+		return errors.New("--captured needs --judge")
+	}
 	names := []string{atNewStandby.name}
 	for _, f := range slices.Concat(openers, faults) {
 		names = append(names, f.name)
@@ -68,11 +78,10 @@ func (o *options) Validate() error {
 
 func (o *options) run() (int, error) {
 	if o.Judge != "" {
-		kept, err := record.Load(o.Judge)
-		if err != nil {
-			return 0, err
-		}
-		return report(kept), nil
+		return o.judgeAgain()
+	}
+	if o.Capture != "" {
+		return 0, o.capture()
 	}
 	if len(o.Cluster) == 0 && !lab.Inside() {
 		return lab.Isolate()
@@ -108,6 +117,31 @@ func (o *options) run() (int, error) {
 		err = r.Save(filepath.Join(dir, "record"))
 	})
 	return code, err
+}
+
+func (o *options) judgeAgain() (int, error) {
+	kept, err := record.Load(o.Judge)
+	if err != nil {
+		return 0, err
+	}
+	for _, path := range o.Captured {
+		sightings, err := record.LoadCapture(path)
+		if err != nil {
+			return 0, err
+		}
+		kept.Captures = append(kept.Captures, sightings)
+	}
+	return report(kept), nil
+}
+
+func (o *options) capture() error {
+	file, err := os.OpenFile(o.Capture, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return errors.Join(capture.Run(ctx, file), file.Close())
 }
 
 func (o *options) workDir() (string, error) {

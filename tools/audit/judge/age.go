@@ -30,27 +30,35 @@ func (t *trial) bornBefore(sent *original, resent record.Time) record.Time {
 
 func (t *trial) age() *Check {
 	c := &Check{Name: "age", Unit: "resends"}
-	closest, excused := -time.Hour, 0
-	allowances := t.gapAllowances()
+	closest, excused, captured := -time.Hour, 0, 0
+	allowances, ages := t.gapAllowances(), t.capturedAges()
 	for _, session := range t.Sessions {
-		eachCopy(session, func(packet record.Packet, resend bool) {
+		eachCopy(session, func(packet *record.Packet, resend bool) {
 			sent := t.published[packet.ID]
 			if !resend || sent == nil {
 				return
 			}
 			c.Checked++
 			age, limit := packet.At-t.bornBefore(sent, packet.At), t.ageLimit(session.Room, packet.At)
+			slack, where := t.Transit, "at the tap"
+			if exact, ok := ages[packet]; ok {
+				age, slack, where = exact, 0, "on its machine"
+				captured++
+			}
 			switch {
-			case age <= limit+t.Transit:
+			case age <= limit+slack:
 				closest = max(closest, age-limit)
 			case spend(allowances[session.Relay], packet.At):
 				excused++
 			default:
-				c.fail(packet.At, "%s resent %+v to %v at the age of %v, past %v", session.Relay, packet.ID, session.Person, age, limit)
+				c.fail(packet.At, "%s resent %+v to %v at the age of %v %s, past %v", session.Relay, packet.ID, session.Person, age, where, limit)
 			}
 		})
 	}
 	c.Note = fmt.Sprintf("; the oldest had %v left; %d more were late but counted as in the gap", -closest.Round(10*time.Microsecond), excused)
+	if len(t.Captures) > 0 {
+		c.Note += fmt.Sprintf("; %d timed by a capture", captured)
+	}
 	return c
 }
 
@@ -90,7 +98,7 @@ func (t *trial) lateCounted() *Check {
 	c := &Check{Name: "late", Unit: "relays' counts of late NACKs"}
 	resends, counted := map[string]int{}, map[string]float64{}
 	for _, session := range t.Sessions {
-		eachCopy(session, func(_ record.Packet, resend bool) {
+		eachCopy(session, func(_ *record.Packet, resend bool) {
 			if resend {
 				resends[session.Relay]++
 			}

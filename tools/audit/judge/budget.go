@@ -22,13 +22,13 @@ func (t *trial) budget() *Check {
 	charges := map[record.Person][]charge{}
 	unseen := 0
 	for _, session := range t.Sessions {
-		eachCopy(session, func(packet record.Packet, resend bool) {
+		eachCopy(session, func(packet *record.Packet, resend bool) {
 			// What the real network lost may all have been media.
 			next := charge{at: packet.At, media: int(packet.Unseen) * largestPacket}
 			unseen += int(packet.Unseen)
 			if resend {
 				next.resent = int(packet.Size)
-			} else if isMedia(packet) {
+			} else if isMedia(*packet) {
 				next.media += int(packet.Size)
 			}
 			charges[session.Person] = append(charges[session.Person], next)

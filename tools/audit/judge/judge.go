@@ -42,6 +42,7 @@ type trial struct {
 	*record.Record
 	Verdict
 	published map[record.ID]*original
+	streams   [][]*original
 	sources   map[uint32]*record.Session
 	writes    map[register][]record.Write
 }

@@ -261,6 +261,32 @@ func TestAGapIsNotChargedToTheWrongFault(t *testing.T) {
 	}
 }
 
+func TestACaptureTellsALateRelayFromASlowNetwork(t *testing.T) {
+	const arrived = time.Hour // By the clock of the relay's machine.
+	for name, c := range map[string]struct {
+		atTap, onMachine time.Duration
+		missed, late     bool
+	}{
+		"a slow network":            {atTap: 470 * ms, onMachine: 399 * ms},
+		"late within the allowance": {atTap: 405 * ms, onMachine: 401 * ms, late: true},
+		"a capture that fell short": {atTap: 470 * ms, onMachine: 399 * ms, missed: true, late: true},
+	} {
+		r := lesson()
+		r.Transit, r.Sessions[annOld].Sent[20].Wire, r.Sessions[annOld].Sent[21].Wire = 20*ms, 1, 2
+		repair := resend(r.Sessions[bobOld], 20, c.atTap)
+		repair.RTX, repair.Wire = true, 3
+		// The later packet came first, and so dates the other.
+		capture := []record.Sighting{{Wire: 2, At: arrived}, {Wire: 1, At: arrived + 50*ms}, {Wire: 3, At: arrived + c.onMachine, Way: record.Out}}
+		if c.missed {
+			capture = append(capture, record.Sighting{Way: record.Missed})
+		}
+		r.Captures = [][]record.Sighting{capture}
+		if v := Judge(r); slices.Contains(failed(v), "age") != c.late {
+			t.Errorf("%s:\n%v", name, v)
+		}
+	}
+}
+
 func TestAMoveIsNeedlessUnlessAFaultHitTheOwner(t *testing.T) {
 	for node, want := range map[string]int{"old": 0, "third": 1} {
 		r := lesson()

@@ -33,6 +33,7 @@ func (t *trial) indexPackets() {
 			}
 		}
 		for _, stream := range streams {
+			t.streams = append(t.streams, stream)
 			born := never
 			for _, sent := range slices.Backward(stream) {
 				if len(sent.copies) > 0 {
@@ -93,10 +94,10 @@ func (t *trial) nonces() *Check {
 func isMedia(p record.Packet) bool { return p.Kind == record.Audio || p.Kind == record.Video }
 
 // eachCopy visits a session's packets, and says which are further copies of media.
-func eachCopy(session *record.Session, visit func(packet record.Packet, resend bool)) {
+func eachCopy(session *record.Session, visit func(packet *record.Packet, resend bool)) {
 	seen := make(map[record.ID]bool, len(session.Received))
-	for _, packet := range session.Received {
-		visit(packet, isMedia(packet) && seen[packet.ID])
+	for i, packet := range session.Received {
+		visit(&session.Received[i], isMedia(packet) && seen[packet.ID])
 		seen[packet.ID] = true
 	}
 }
@@ -107,9 +108,9 @@ func (t *trial) keyframeFirst() *Check {
 	c := &Check{Name: "keyframe", Unit: "starts of a video stream"}
 	for _, session := range t.Sessions {
 		starts := map[uint32]int{}
-		eachCopy(session, func(packet record.Packet, resend bool) {
+		eachCopy(session, func(packet *record.Packet, resend bool) {
 			sent := t.published[packet.ID]
-			if sent == nil || resend || !isMedia(packet) {
+			if sent == nil || resend || !isMedia(*packet) {
 				return
 			}
 			if age := packet.At - sent.born; age > ResumeLimit {

@@ -1,20 +1,18 @@
 package peer
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/pion/srtp/v3"
 	"github.com/pion/transport/v5/packetio"
 	"golang.org/x/sys/unix"
 
+	"github.com/brightbay/brightrelay/tools/audit/capture"
 	"github.com/brightbay/brightrelay/tools/audit/link"
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
@@ -70,10 +68,8 @@ func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log 
 	return t, nil
 }
 
-// The first bytes tell the protocols apart (RFC 7983, RFC 5761).
-func isDTLS(b []byte) bool   { return len(b) > 0 && b[0] >= 20 && b[0] <= 63 }
-func isSecure(b []byte) bool { return len(b) > 1 && b[0]>>6 == 2 }
-func isRTP(b []byte) bool    { return isSecure(b) && (b[1] < 192 || b[1] > 223) }
+// isDTLS goes by the first byte (RFC 7983).
+func isDTLS(b []byte) bool { return len(b) > 0 && b[0] >= 20 && b[0] <= 63 }
 
 func (t *tap) receive() {
 	buffer, control := make([]byte, maxDatagram), make([]byte, unix.CmsgSpace(16))
@@ -82,16 +78,14 @@ func (t *tap) receive() {
 		if err != nil {
 			return
 		}
-		stamp := control[unix.CmsgLen(0):]
-		at := time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
 		datagram := slices.Clone(buffer[:size])
-		t.note(datagram, false, t.recorder.At(at))
+		t.note(datagram, false, t.recorder.At(capture.Stamp(control)))
 		t.link.Down.Carry(from.Addr(), size, func(lost bool) {
 			if lost {
 				return
 			}
 			t.lastHeard.Store(int64(t.recorder.Now()))
-			if isSecure(datagram) {
+			if record.IsSecure(datagram) {
 				t.gotMedia.Store(true)
 			}
 			_, _ = t.inbox.Write(datagram, nil) // A closed session reads nothing more.
@@ -132,13 +126,13 @@ func (t *tap) note(datagram []byte, ours bool, at record.Time) {
 	if isDTLS(datagram) && !ours {
 		t.keys.watch(datagram, false)
 	}
-	if !isRTP(datagram) {
+	if !record.IsRTP(datagram) {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	packet := t.open(datagram, ours)
-	packet.At, packet.Size, packet.Wire = at, uint16(len(datagram)), maphash.Bytes(hashSeed, datagram)
+	packet.At, packet.Size, packet.Wire = at, uint16(len(datagram)), record.Wire(datagram)
 	if ours {
 		t.log.Sent = append(t.log.Sent, packet)
 	} else {

@@ -36,6 +36,8 @@ type Record struct {
 	Scrapes  []Scrape
 	Stalls   []Span
 	Mishaps  []Mishap
+	// Captures were made on the relays' machines, and are added when the record is judged again.
+	Captures [][]Sighting
 }
 
 // Span is a stretch of time.
