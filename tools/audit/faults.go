@@ -17,10 +17,7 @@ type fault struct {
 	inject func(s *saboteur, node *lab.Node) error
 }
 
-// atNewStandby has an aim of its own, and comes first in each round.
-var atNewStandby = fault{"kill, at a new standby", false, (*saboteur).killParted}
-
-// openers come next, in this order. They draw from another source than faults, so that a new one changes no seed's other faults.
+// openers follow atNewStandby in each round. They draw from another source than faults, so that a new one changes no seed's other faults.
 var openers = []fault{
 	{"kill, damaged disk", false, restart(syscall.SIGKILL, lab.Damaged)},
 	{"kill all but one", true, (*saboteur).killOthers},
@@ -150,14 +147,6 @@ func (s *saboteur) drain(node *lab.Node) error {
 	})
 	s.school.api.insist(s.ctx, http.MethodDelete, "relays/"+node.Name+"/drain", nil)
 	return nil
-}
-
-// killParted kills an owner that is cut from its former standby. The cut ends with it, so this is a single fault.
-func (s *saboteur) killParted(node *lab.Node) error {
-	node.Stop(syscall.SIGKILL)
-	err := s.network.Heal()
-	s.outage()
-	return errors.Join(err, node.Start(lab.Kept))
 }
 
 // bounce has a node back before the others can miss it.

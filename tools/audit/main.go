@@ -64,7 +64,7 @@ func (o *options) Validate() error {
 	if len(o.Captured) > 0 && o.Judge == "" {
 		return errors.New("--captured needs --judge")
 	}
-	names := []string{atNewStandby.name}
+	names := []string{atNewStandby.name, atStalledStandby.name}
 	for _, f := range slices.Concat(openers, faults) {
 		names = append(names, f.name)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
-	"github.com/brightbay/brightrelay/tools/audit/peer"
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
@@ -67,7 +66,10 @@ func (s *saboteur) run(until time.Time) error {
 
 // round is the openers, and then the other faults in an order of the seed's.
 func (s *saboteur) round() []blow {
-	round := []blow{{atNewStandby, (*saboteur).aimAtNewStandby, fork(s.school.random)}}
+	round := []blow{{atNewStandby, aimAtNewStandby(0), fork(s.school.random)}}
+	if slices.Contains(s.only, atStalledStandby.name) {
+		round = append(round, blow{atStalledStandby, aimAtNewStandby(tcpStall), fork(s.school.random)})
+	}
 	for _, f := range openers {
 		round = append(round, blow{f, (*saboteur).aim, fork(s.school.random)})
 	}
@@ -131,34 +133,6 @@ func (s *saboteur) aim() (*lab.Node, string, error) {
 	}
 	api.write(s.ctx, s.school.rooms[len(s.school.rooms)-1], "last", numberedName(s.random.Int()))
 	return target, whose + " as a change is acknowledged", nil
-}
-
-// aimAtNewStandby cuts an owner's heartbeats from a standby, so that it picks another while no room moves.
-// It returns as the last of the owner's regulars connects to a new standby, from when all are promised 3 s.
-func (s *saboteur) aimAtNewStandby() (*lab.Node, string, error) {
-	before := pick(s.random, s.school.regulars...).Standing()
-	owner := s.named(before.Owner)
-	if err := s.network.Part(owner, s.named(before.Standby), lab.PeerPort); err != nil {
-		return nil, "", err
-	}
-	unready := func(client *peer.Client) bool {
-		now := client.Standing()
-		return now.Owner == before.Owner && (!now.Settled || now.Standby == before.Standby)
-	}
-	moment := "the owner"
-	for deadline := time.Now().Add(recoveryLimit); s.ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		last := slices.IndexFunc(s.school.regulars, unready)
-		if last < 0 {
-			break
-		}
-		who := s.school.regulars[last].Person
-		if time.Now().After(deadline) {
-			s.school.api.recorder.Mishap("%v has no new standby %v after %s was cut from %s", who, recoveryLimit, before.Owner, before.Standby)
-			break
-		}
-		moment = fmt.Sprintf("the owner as %v connects", who)
-	}
-	return owner, moment, nil
 }
 
 func (s *saboteur) named(name string) *lab.Node {

@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +24,17 @@ const peoplePrefix = "10.201.0.0/16"
 type Network struct {
 	links sync.Map // From a person's address to their *link.Link.
 	cuts  []string
+	stall atomic.Pointer[stall]
+}
+
+// stall is a time in which no TCP passes between a person and a node.
+type stall struct {
+	person, node netip.Addr
+	until        time.Time
+}
+
+func (s *stall) drops(from, to netip.Addr) bool {
+	return s != nil && (from == s.person && to == s.node || from == s.node && to == s.person) && time.Now().Before(s.until)
 }
 
 // NewNetwork builds the router. It must run inside Isolate.
@@ -83,6 +96,9 @@ func (n *Network) detour(tunnel *os.File) {
 			continue
 		}
 		from, to := netip.AddrFrom4([4]byte(packet[12:])), netip.AddrFrom4([4]byte(packet[16:]))
+		if n.stall.Load().drops(from, to) {
+			continue
+		}
 		arrive := func(lost bool) {
 			if !lost {
 				_, _ = tunnel.Write(packet[:size]) // One more loss does no harm.
@@ -113,6 +129,11 @@ func (n *Network) CutPeople(node *Node, inbound, outbound bool) {
 			access.(*link.Link).Down.Cut(node.Address)
 		}
 	}
+}
+
+// Stall drops a person's TCP to and from a node for a while, and leaves their media alone.
+func (n *Network) Stall(person netip.Addr, node *Node, length time.Duration) {
+	n.stall.Store(&stall{person, node.Address, time.Now().Add(length)})
 }
 
 // Cut silently drops what one node sends to another, from or to a port.
