@@ -13,6 +13,9 @@ const (
 	// ExpiryMargin is how long before its expiry a packet is already dropped. It
 	// covers the system call, inside which the clock cannot be read.
 	ExpiryMargin = 2 * time.Millisecond
+	// On a busy machine a thread loses its processor inside calls, for about as long each
+	// time. So the margin grows by the slowest recent call, but a single pause must not stop all repair.
+	slowCallLasts, maxSlowCall = 2 * time.Second, 40 * time.Millisecond
 )
 
 // SendStats counts what became of an Outbox's packets.
@@ -39,6 +42,8 @@ type Outbox struct {
 	packets []outgoing
 	now     func() time.Duration
 	system  outboxSystem
+
+	slowCall, slowCallAt time.Duration
 }
 
 type outgoing struct {
@@ -88,8 +93,8 @@ func (o *Outbox) AddFrom(packet []byte, local netip.Addr, to netip.AddrPort, exp
 func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }
 
 // tooLate reports whether something that expires then must not be sent now.
-func tooLate(expires, now time.Duration) bool {
-	return expires != 0 && now+ExpiryMargin > expires
+func (o *Outbox) tooLate(expires, now time.Duration) bool {
+	return expires != 0 && now+ExpiryMargin+o.slowCall > expires
 }
 
 // drop counts a packet that is not sent.
@@ -105,9 +110,9 @@ func (o *Outbox) dropLate(packets []outgoing, now time.Duration) []outgoing {
 	kept := packets[:0]
 	for _, p := range packets {
 		switch {
-		case tooLate(p.expires, now):
+		case o.tooLate(p.expires, now):
 			o.drop(p, &o.Stats.Expired)
-		case tooLate(o.Deadline, now):
+		case o.tooLate(o.Deadline, now):
 			o.drop(p, &o.Stats.Stale)
 		default:
 			kept = append(kept, p)
@@ -116,8 +121,11 @@ func (o *Outbox) dropLate(packets []outgoing, now time.Duration) []outgoing {
 	return kept
 }
 
-// countSent records packets that a system call, which returned at now, took.
-func (o *Outbox) countSent(packets []outgoing, now time.Duration) {
+// countSent records the packets that a system call took between two times.
+func (o *Outbox) countSent(packets []outgoing, began, now time.Duration) {
+	if took := min(now-began, maxSlowCall); took >= o.slowCall || now-o.slowCallAt > slowCallLasts {
+		o.slowCall, o.slowCallAt = took, now
+	}
 	for i := range packets {
 		o.Stats.Packets++
 		o.Stats.Bytes += uint64(packets[i].size)

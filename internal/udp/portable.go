@@ -97,14 +97,15 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 // Send empties the Outbox.
 func (c *Conn) Send(o *Outbox) {
 	for i, p := range o.packets {
-		if len(o.dropLate(o.packets[i:i+1], o.now())) == 0 {
+		began := o.now()
+		if len(o.dropLate(o.packets[i:i+1], began)) == 0 {
 			continue
 		}
 		if _, err := c.socket.WriteToUDPAddrPort(o.data[p.start:][:p.size], p.to); err != nil {
 			o.drop(p, &o.Stats.Failed)
 		} else {
 			o.Stats.Messages++
-			o.countSent(o.packets[i:i+1], o.now())
+			o.countSent(o.packets[i:i+1], began, o.now())
 		}
 	}
 	o.reset()

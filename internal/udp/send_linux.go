@@ -44,8 +44,9 @@ func (c *Conn) Send(o *Outbox) {
 	for waiting := o.packets; len(waiting) > 0; {
 		count, expires := o.buildMessages(nextCall(waiting, start), gso)
 		// Nothing may come between this reading of the clock and the system call.
-		if now := o.now(); tooLate(expires, now) {
-			waiting = o.dropLate(waiting, now)
+		began := o.now()
+		if o.tooLate(expires, began) {
+			waiting = o.dropLate(waiting, began)
 			continue
 		}
 		sent, errno := c.transfer(unix.SYS_SENDMMSG, o.system.messages[:count])
@@ -53,7 +54,7 @@ func (c *Conn) Send(o *Outbox) {
 		switch {
 		case errno == 0:
 			end := o.system.ends[sent-1]
-			o.countSent(waiting[:end], now)
+			o.countSent(waiting[:end], began, now)
 			o.Stats.Messages += uint64(sent)
 			waiting = waiting[end:]
 		case errno == unix.EAGAIN && now < giveUp:

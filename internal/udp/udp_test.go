@@ -112,6 +112,30 @@ func TestPauseAtAnyMomentDropsOrCountsTheResend(t *testing.T) {
 	}
 }
 
+func TestASlowCallWidensTheMarginForAWhile(t *testing.T) {
+	conn, out := listen(t, "127.0.0.1"), NewOutbox()
+	now := time.Minute
+	out.now = func() time.Duration { return now }
+	for _, c := range []struct {
+		took, later, left time.Duration
+		sent              bool
+	}{
+		{10 * time.Millisecond, 0, 11 * time.Millisecond, false},
+		{0, time.Second, 11 * time.Millisecond, false},
+		{0, 0, 13 * time.Millisecond, true},
+		{0, slowCallLasts, 3 * time.Millisecond, true},
+		{5 * time.Second, 0, 50 * time.Millisecond, true},
+	} {
+		now += c.later
+		out.countSent(nil, now-c.took, now)
+		before := out.Stats.Packets
+		out.Add([]byte{1}, conn.Addr(), now+c.left)
+		if conn.Send(out); (out.Stats.Packets > before) != c.sent {
+			t.Errorf("%+v: %+v", c, out.Stats)
+		}
+	}
+}
+
 func TestUnsentPacketsAreReportedAndSpareTheRest(t *testing.T) {
 	conn, out := listen(t, "127.0.0.1"), NewOutbox()
 	dropped := 0
