@@ -243,3 +243,39 @@ func TestStretchedTicksKeepUpButAPauseEndsInNoBurst(t *testing.T) {
 		t.Errorf("%d packets after a pause, and %d in a usual tick", woken, usual)
 	}
 }
+
+// A stopped stream is kept in step by its newest packet, unless that has been passed over.
+func TestStreamThatJumpsAndThenFallsSilentSendsNothingMore(t *testing.T) {
+	p := newPair(t, Budget{MaxAge: 2 * time.Second})
+	p.play(3 * time.Second)
+	for range 20 { // These use up the pacer's credit.
+		p.publish(false)
+	}
+	p.room.Tick(p.now)
+	sent := p.viewed.mediaBytes
+	p.seq += keepInStep
+	p.publish(true)
+	p.room.Tick(p.now)
+	for wait := longestQueued; wait < 2*time.Second; wait += TickInterval {
+		p.room.Tick(p.now + wait)
+	}
+	if p.viewed.mediaBytes != sent {
+		t.Errorf("%d more bytes forwarded", p.viewed.mediaBytes-sent)
+	}
+}
+
+func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
+	p := newPair(t, Budget{MaxAge: 50 * ms})
+	var viewed recorder
+	late := p.room.Join(p.now, PeerConfig{Output: &viewed})
+	p.viewer.Leave()
+	p.play(time.Second)
+	p.publish(true)
+	p.seq++
+	p.play(250 * ms)
+	late.Subscribe(p.now, p.publisher)
+	p.play(100 * ms)
+	if asked := late.Stats().KeyframeRequests; viewed.mediaBytes != 0 || asked != 1 {
+		t.Errorf("%d bytes forwarded, %d keyframes asked for", viewed.mediaBytes, asked)
+	}
+}

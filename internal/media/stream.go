@@ -38,6 +38,7 @@ type stream struct {
 	keyframeTimestamp uint32
 	keyframeBytes     int
 
+	brokenAt   int64 // the newest video packet that will never come
 	run        openRun
 	staleRun   int
 	advancedAt time.Duration // arrival of the newest number
@@ -173,8 +174,11 @@ func (s *stream) abandon(now time.Duration, seq int64) {
 	s.broke(now, seq)
 }
 
-// broke tells the subscriptions that seq will never come.
+// broke tells the subscriptions, and those still to be made, that seq will never come.
 func (s *stream) broke(now time.Duration, seq int64) {
+	if s.video {
+		s.brokenAt = max(s.brokenAt, seq)
+	}
 	for _, sub := range s.subscriptions {
 		sub.breakAt(now, seq)
 	}

@@ -55,7 +55,7 @@ type subscription struct {
 }
 
 func (d *downlink) subscribe(now time.Duration, s *stream) {
-	sub := &subscription{down: d, stream: s, repairAt: never, waitingSince: now, share: maxPublishLimit}
+	sub := &subscription{down: d, stream: s, repairAt: never, brokenAt: s.brokenAt, waitingSince: now, share: maxPublishLimit}
 	s.subscriptions = append(s.subscriptions, sub)
 	d.subscriptions = append(d.subscriptions, sub)
 	d.measureDemand(now)
@@ -239,7 +239,8 @@ func (sub *subscription) upkeep(now time.Duration) {
 	if !sub.hasKeyframe(now) && (sub.lastSent != 0 || !sub.nearWrap(newest) || now-sub.waitingSince > maxWrapWait) {
 		sub.askForKeyframe(now)
 	}
-	if sub.lastSent != 0 && newest-sub.lastSent >= keepInStep && s.packets.has(newest) && s.bytes(s.packets.at(newest)) != nil {
+	behind := sub.lastSent != 0 && newest-sub.lastSent >= keepInStep
+	if behind && newest >= sub.deliveries.end && s.packets.has(newest) && s.bytes(s.packets.at(newest)) != nil {
 		sub.skipTo(newest)
 		sub.down.forward(now, sub)
 		sub.deliveries.at(newest).state, sub.brokenAt = skipped, newest
