@@ -1,7 +1,7 @@
 // Package media is the relay's pure core: packets and the time go in, packets
 // come out. It has no socket, clock, lock or goroutine, so the same code runs in
-// a shard and in the simulator. Times are durations since any fixed origin, and
-// are above zero.
+// a shard and in the simulator. Times are durations since any fixed origin that
+// lies a minute or more in the past: zero stands for "never, or long ago".
 //
 // A packet enters through its publisher's uplink, which asks again for what is
 // missing, and is kept once, in its stream. Each subscriber's downlink has a

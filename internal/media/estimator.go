@@ -79,7 +79,7 @@ func (e *estimator) pace() rate {
 func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	elapsed := min(now-e.updatedAt, maxReportGap)
 	e.updatedAt = now
-	e.rival.observe(now, e.delay.queue, e.estimate)
+	e.rival.observe(now, elapsed, e.delay.queue, e.estimate)
 	e.estimate = max(e.estimate, e.rival.floor)
 	e.dip.observe(now, e.drops.scattered())
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {

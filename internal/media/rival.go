@@ -4,11 +4,21 @@ import "time"
 
 const (
 	// rivalAfter is how long a queue may outlast this sender's backing off before it
-	// counts as a rival's. Senders like this one have all backed off by then.
-	rivalAfter = 4500 * ms
+	// counts as a rival's. A crowd of senders like this one needs up to 7 s to drain its
+	// queue, and if a few of them stop yielding sooner, it never does.
+	rivalAfter = 9 * time.Second
+	// Half of that will do for a queue that has stayed above its mean over trendSpan for
+	// steadyAfter. A download's creeps up like that; a crowd's is by then full or draining.
+	steadyAfter = 2 * time.Second
+	trendSpan   = 500 * ms
+	// clearWeight is how much time without a queue counts against time with one. A download's
+	// seems to clear in each cycle, once its lowest point has passed for the link's own delay.
+	clearWeight = 2
 	// rivalShare is the most of its earlier estimate that the sender then keeps.
 	// Publishers are asked to fill less than all of it, which makes about half.
 	rivalShare = 0.55
+	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
+	leastFloor = 400 * kbps
 	// rivalMemory outlasts the cycle of a download, whose queue empties now and then.
 	rivalMemory = 10 * time.Second
 	// The floor settles where the queue drops rivalLoss of the packets, about what a
@@ -27,31 +37,39 @@ const (
 type rival struct {
 	floor rate // zero if there is no rival
 
-	before   rate          // the estimate when the trouble began
-	since    time.Duration // start of the present queue, or zero
+	most     rate          // the highest floor, from the estimate when the trouble began
+	lasted   time.Duration // by how much the queue has been there more than not
+	mean     time.Duration // of the queue
+	levelAt  time.Duration // the last time that it was not growing
 	queuedAt time.Duration // the last sight of a queue
 	seenAt   time.Duration // the last sight of one that lasted
 }
 
-func (r *rival) observe(now, queue time.Duration, estimate rate) {
-	calm := now - r.queuedAt
+// observe follows a report that came so long after the last.
+func (r *rival) observe(now, elapsed, queue time.Duration, estimate rate) {
+	r.mean += time.Duration(float64(queue-r.mean) * float64(elapsed) / float64(trendSpan))
+	if queue <= r.mean {
+		r.levelAt = now
+	}
 	if now-r.seenAt > rivalMemory {
 		r.floor = 0
 	}
 	if queue <= congestedQueue {
-		r.since = 0
+		r.lasted = max(0, r.lasted-clearWeight*elapsed)
 		return
 	}
-	if calm > calmAfter && r.floor == 0 {
-		r.before = estimate
+	if now-r.queuedAt > calmAfter && r.floor == 0 {
+		r.most = max(estimate*rivalShare, leastFloor)
 	}
-	if r.queuedAt = now; r.since == 0 || queue > unbearableQueue {
-		r.since = now
+	r.queuedAt, r.lasted = now, min(r.lasted+elapsed, rivalAfter)
+	if queue > unbearableQueue {
+		r.lasted = 0
 	}
-	switch lasted := now - r.since; {
-	case r.floor == 0 && lasted > rivalAfter:
-		r.floor, r.seenAt = r.before*rivalShare, now
-	case lasted > rivalAfter/2:
+	steady := r.lasted > rivalAfter/2 && now-r.levelAt > steadyAfter
+	switch {
+	case r.floor == 0 && (steady || r.lasted == rivalAfter):
+		r.floor, r.seenAt = r.most, now
+	case r.lasted > rivalAfter/4:
 		r.seenAt = now
 	}
 }
@@ -62,10 +80,11 @@ func (r *rival) onQueued(lost bool, chance float64) {
 	if lost {
 		change--
 	}
-	r.floor = min(r.floor.times(1+rivalStep*change), r.before*rivalShare)
+	least := min(r.floor, leastFloor)
+	r.floor = min(max(r.floor.times(1+rivalStep*change), least), r.most)
 }
 
 // yield lowers the floor at once.
 func (r *rival) yield(to rate) {
-	r.floor, r.since = min(r.floor, to), 0
+	r.floor, r.lasted = min(r.floor, to), 0
 }

@@ -22,8 +22,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 )
 
-// runStart is the virtual time at which a run begins, since zero means "none".
-const runStart = time.Second
+// runStart is the virtual time at which a run begins. Zero means "none", and as on
+// a relay's clock it must lie long ago, or the core takes it for a recent event.
+const runStart = time.Minute
 
 // Options are the choices that a scenario does not make.
 type Options struct {

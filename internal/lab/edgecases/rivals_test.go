@@ -1,0 +1,30 @@
+package edgecases
+
+import "testing"
+
+// Those who joined first see a queue that outlasts their backing off. If they take it
+// for a download's, they keep it full, and half of all frames are late for good.
+func TestCrowdOnATightLinkDoesNotTakeItselfForADownload(t *testing.T) {
+	play(t, `
+duration: 10s
+warmup: 12s
+media: {adapts: true}
+shared: {campus: {down: 0.2x, up: 2x, queue: 200ms}}
+rooms: [{name: behind, count: 40, join_over: 3s, people: [{count: 2, link: wifi2, via: campus}]}]
+expect:
+  behind.late_frames: {max: 0.02}
+  behind.fairness: {min: 0.85}
+`, nil)
+}
+
+func TestVideoGoesOnBesideADownloadWhoseQueueSeemsToClear(t *testing.T) {
+	play(t, `
+duration: 60s
+media: {adapts: true}
+links: {shallow: {delay: 25ms, down: 2Mbps, up: 20Mbps, queue: 100ms}}
+rooms: [{name: pairs, count: 4, join_over: 2s, people: [{count: 2, link: shallow}]}]
+events: [{at: 0s, competing_flow: shallow, rtt: 60ms}]
+expect:
+  pairs.late_frames: {max: 0.25}           # up to 9 s pass before the queue counts as a rival's
+`, nil)
+}
