@@ -24,6 +24,8 @@ const (
 	obeyedAfter = time.Second
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
 	evenGrowth = 80 * kbps
+	// sharedGrowth is the same for media that was cut down to fit, which gets no slowGrowth.
+	sharedGrowth = 100 * kbps
 )
 
 // expect makes room for new media on a link that has shown no limit lately.
@@ -47,5 +49,9 @@ func (e *estimator) growth(now time.Duration, demand rate) rate {
 		return e.estimate * starvedGrowth
 	}
 	ripe := min(1, float64(since)/float64(growthRamp))
+	if e.wanting {
+		// Growth in proportion gives a large share back what its cut took, so it comes late.
+		return e.estimate.times(fastGrowth*ripe*ripe*ripe*ripe) + sharedGrowth
+	}
 	return e.estimate.times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
 }
