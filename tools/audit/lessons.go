@@ -42,6 +42,7 @@ func (s *school) startLesson(ctx, wires context.Context, room string, kind lesso
 		client := s.seat(wires, kind)(record.Person{Room: room, Member: "m" + strconv.Itoa(number)})
 		client.Token = s.api.admit(ctx, client.Person)
 		if !kind.harsh {
+			client.Habits.OwnSSRCs = false // Resuming is promised in full only with presets.
 			s.regulars = append(s.regulars, client)
 		}
 		s.work.Go(func() { client.Run(ctx) })
@@ -66,6 +67,7 @@ func (s *school) startLesson(ctx, wires context.Context, room string, kind lesso
 func (s *school) seat(wires context.Context, kind lesson) func(record.Person) *peer.Client {
 	shape := link.Shape{Loss: pick(s.random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(s.random, 5, 40)}
 	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0}
+	habits.OwnSSRCs = habits.Odd
 	if kind.harsh {
 		shape.Loss, shape.DownBPS = pick(s.random, 0.05, 0.15, 0.2), pick(s.random, 0, 0, 2_000_000)
 		// The slow intervals put NACKs on both sides of the age limit.

@@ -29,6 +29,7 @@ type Habits struct {
 	NACKInterval time.Duration
 	Greedy       bool // Also asks for packets that it has.
 	Odd          bool // Sends CSRCs, padding, and packets with no extension.
+	OwnSSRCs     bool // Ignores its preset, as Firefox does.
 }
 
 // Client is one stay of one person.
@@ -128,7 +129,7 @@ func (c *Client) handle(e event) bool {
 			c.retryOwner()
 		}
 	case "offer":
-		s.streams = len(e.Streams)
+		s.streams = e.Streams
 		if e.ID > 1 && s.url == c.route.Standby.URL {
 			c.probe(s)
 		}

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,6 +36,7 @@ type media struct {
 	mux          *ice.UDPMuxDefault
 	connection   *webrtc.PeerConnection
 	audio, video *webrtc.RTPSender
+	presetRTX    uint32
 	connected    atomic.Bool
 	keyWanted    atomic.Bool
 }
@@ -79,20 +81,31 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 			m.connected.Store(true)
 		}
 	})
-	if m.audio, err = m.addSender(webrtc.MimeTypeOpus); err != nil {
-		return nil, err
-	}
-	m.video, err = m.addSender(webrtc.MimeTypeVP8)
-	return m, err
+	return m, nil
 }
 
-func (m *media) addSender(mimeType string) (*webrtc.RTPSender, error) {
+// addSenders leaves the SSRCs to pion if there is no preset.
+func (m *media) addSenders(preset ssrcs) (err error) {
+	if m.habits.OwnSSRCs {
+		preset = ssrcs{}
+	}
+	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, preset.Audio); err != nil {
+		return err
+	}
+	m.presetRTX = preset.RTX
+	m.video, err = m.addSender(webrtc.MimeTypeVP8, preset.Video)
+	return err
+}
+
+func (m *media) addSender(mimeType string, ssrc uint32) (*webrtc.RTPSender, error) {
 	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "audit")
 	if err != nil {
 		return nil, err
 	}
-	transceiver, err := m.connection.AddTransceiverFromTrack(track,
-		webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
+	coding := webrtc.RTPCodingParameters{SSRC: webrtc.SSRC(ssrc)}
+	transceiver, err := m.connection.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{
+		Direction: webrtc.RTPTransceiverDirectionSendonly, SendEncodings: []webrtc.RTPEncodingParameters{{RTPCodingParameters: coding}},
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +132,11 @@ func readFeedback(read func() ([]rtcp.Packet, interceptor.Attributes, error), ha
 }
 
 func (m *media) answer(offer message) (string, error) {
+	if m.video == nil {
+		if err := m.addSenders(offer.Preset); err != nil {
+			return "", err
+		}
+	}
 	own := m.video.GetParameters().Encodings[0]
 	m.tap.edit(func() {
 		codecs := &m.tap.codecs
@@ -144,7 +162,12 @@ func (m *media) answer(offer message) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return answer.SDP, m.connection.SetLocalDescription(answer)
+	sent := answer.SDP
+	if m.presetRTX != 0 && own.RTX.SSRC != 0 {
+		// pion ignores an RTX SSRC in SendEncodings. It names one of its own, though it resends to a relay without RTX.
+		sent = strings.ReplaceAll(sent, fmt.Sprint(own.RTX.SSRC), fmt.Sprint(m.presetRTX))
+	}
+	return sent, m.connection.SetLocalDescription(answer)
 }
 
 func (m *media) publish(ctx context.Context) {

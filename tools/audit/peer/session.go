@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +31,10 @@ type session struct {
 	publishing        bool
 	switchedAt        int64
 	unheard           bool
-	streams           int // In its last offer.
+	streams           []stream // In its last offer.
 	lastPong          int
 	pinged, ponged    time.Time
-	lagging           time.Time // Since when it offers fewer streams than the owner.
+	lagging           time.Time // Since when it lacks one of the owner's streams.
 }
 
 type event struct {
@@ -52,6 +53,13 @@ func (s *session) send(m message) {
 func (s *session) connected() bool {
 	m := s.media.Load()
 	return m != nil && m.connected.Load()
+}
+
+// lacks reports whether a standby's session could not yet play all that the owner's does.
+func (s *session) lacks(owner *session) bool {
+	return slices.ContainsFunc(owner.streams, func(wanted stream) bool {
+		return !slices.ContainsFunc(s.streams, func(had stream) bool { return had.Member == wanted.Member && (wanted.Preset || !had.Preset) })
+	})
 }
 
 // serve runs a session to its end. It answers offers, and passes the other messages to the client's loop.

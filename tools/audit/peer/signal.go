@@ -21,22 +21,33 @@ const (
 
 // message is any message of docs/protocol.md.
 type message struct {
-	Type    string `json:"type"`
-	ID      int    `json:"id,omitempty"`
-	Epoch   int64  `json:"epoch,omitempty"`
-	SDP     string `json:"sdp,omitempty"`
-	Relay   string `json:"relay,omitempty"`
-	Token   string `json:"token,omitempty"`
-	Route   route  `json:"route,omitzero"`
-	Streams []struct {
-		Video uint32 `json:"video_ssrc"`
-		RTX   uint32 `json:"video_rtx_ssrc"`
-	} `json:"streams,omitempty"`
-	Error struct {
+	Type    string   `json:"type"`
+	ID      int      `json:"id,omitempty"`
+	Epoch   int64    `json:"epoch,omitempty"`
+	SDP     string   `json:"sdp,omitempty"`
+	Relay   string   `json:"relay,omitempty"`
+	Token   string   `json:"token,omitempty"`
+	Route   route    `json:"route,omitzero"`
+	Streams []stream `json:"streams,omitempty"`
+	Preset  ssrcs    `json:"preset,omitzero"`
+	Error   struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 		Final   bool   `json:"final"`
 	} `json:"error,omitzero"`
+}
+
+// ssrcs are those of one publisher.
+type ssrcs struct {
+	Audio uint32 `json:"audio_ssrc"`
+	Video uint32 `json:"video_ssrc"`
+	RTX   uint32 `json:"video_rtx_ssrc"`
+}
+
+type stream struct {
+	ssrcs
+	Member string `json:"member"`
+	Preset bool   `json:"preset"`
 }
 
 type place struct {
@@ -62,7 +73,7 @@ type Dialer struct {
 }
 
 func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration) (*websocket.Conn, error) {
-	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d", url, client, age.Milliseconds())
+	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&presets=1", url, client, age.Milliseconds())
 	transport := &http.Transport{
 		TLSClientConfig: d.TLS, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },

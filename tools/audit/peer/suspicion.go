@@ -102,7 +102,7 @@ func (c *Client) watchOwner() {
 
 // watchStandby replaces a session whose later offer or answer is stuck in TCP.
 func (c *Client) watchStandby(owner, standby *session) {
-	if standby.streams >= owner.streams {
+	if !standby.lacks(owner) {
 		standby.lagging = time.Time{}
 	} else if standby.lagging.IsZero() {
 		standby.lagging = time.Now()
