@@ -30,13 +30,6 @@ A longer route is told from a queue by its shape: it jumps between two packets, 
 Policers are found by comparing the loss of packets sent in a rush with that of the others, counting only the first
 loss of a run. A radio burst hits both alike. `thin` leaves no frame late behind its policer.
 
-## Still missed
-
-- Against the download, 14 to 26% of frames are late, and the scenario asks for 10%. Each overflow of that queue drops
-  some of our packets, and a 350 ms round trip leaves no time to repair them. Aiming at 0.4% loss made it worse: 33%
-  late, at 370 kbit/s.
-- With round trips from 20 to 300 ms, the farthest subscriber gets about twice the nearest one's rate. Jain's index is 0.92.
-
 ## Sharing a link among publishers that adapt
 
 After a fall to 600 kbit/s, video could stay paused for 9 s: the share sent to the publisher left out the audio, so the
@@ -67,6 +60,82 @@ all in its first 10 s. Allowing two dips at most, judged by unhurried packets al
 Fairness in `crowd` was then 0.84, because those at the full rate rode out each short queue. Slowing them when queues recur gave
 0.87. Not regrowing fast until the publisher has obeyed gave 0.91, and 0.92 to 0.98 in the variants. It also slowed the recovery behind a
 lossy policer, so a backlog now overrides it, at some cost: 0.83 to 0.98.
+
+## Unequal round trips
+
+`rfc8867-rtt` passed 70 of 100 seeds. In a trace, everyone cuts in the same episodes, about 4 s apart: the nearest to 0.60 to 0.68 of the estimate, and the
+farthest to 0.66 to 0.72. A far publisher obeys late, so its backlog keeps the delivered rate up. That difference is small, but growth in proportion gave
+back a quarter in each cycle, and so magnified it.
+
+| For slowed media, 18 seeds | Jain's index | Late frames |
+| --- | --- | --- |
+| Before: 3% a second, a cubic ramp and 80 kbit/s | 0.905 | 0.23% |
+| No fast regrowth for a backlog | 0.932 | 0.45% |
+| Never believe a delivered rate above the pace | 0.938 | 2.1%, and `rfc8867-steps` fails |
+| Without the 3% | 0.922 | 0.26% |
+| That, with 100 kbit/s | 0.938 | 0.23% |
+| Without the 3%, and a ramp of the fourth power | 0.931 | 0.15% |
+| **That, with 100 kbit/s** | 0.949 | 0.13% |
+
+On 100 fresh seeds it gives 0.943, and 98 pass. Five other bottlenecks gained 0.007 to 0.045. It costs up to 0.8% of the rate on a link of one's own that
+shrinks and returns. A crowd of classes of five lost 1.6% of its rate, and went from 0.91 to 0.88.
+
+## A crowd or a download
+
+Tracing `rfc8867-download` showed one subscriber whose video never came back. The simulator's clock began at 1 s, so a queue in a run's first 2 s
+did not count as new, and the floor was 0.55 of nothing. A relay's clock begins at a minute. With the two alike, the starving was gone, and **tight crowds
+collapsed**: the flaw had kept their first members from ever getting a floor. The zeros in the table of crowds above were measured with that flaw.
+
+Such a crowd needs 5 to 7 s to drain its queue, as its last members join behind it. After 4.5 s a third of them took it for a download's and returned at
+1.5 Mbit/s. That starved the rest, who then did the same.
+
+Late frames, with 3 to 5 seeds for a crowd and 9 to 15 for a download. The first crowd has 0.2 of its need. In the second, 30 people join 10 on 0.3.
+
+| Option | First crowd | Second | `rfc8867-download` | A download in 100 ms of buffer |
+| --- | --- | --- | --- | --- |
+| Before | 59% | 50% | 15% | 60% |
+| Time with heavy loss does not count | 47 | 55 | 15 | 40 |
+| No rival while the queue drains | 41 | 28 | 15 | 38 |
+| No rival in a connection's first 10 s | 0.1 | 54 | 15 | 36 |
+| Time without a queue counts against time with one, and does not restart it; so do all below | | | | |
+| Dip when young and slowed | 64 | 48 | | |
+| Wait 7 s; a crowd with a 300 ms buffer still had 18% | 0.1 | 13 | 18 | 15 |
+| Wait 9 s | 0.1 | 13 | 20 | 18 |
+| A thin floor after 1.5 s and the full one after 12 s; that crowd had 57%, and fixed-rate video paused for 12 s | 0.2 | 11 | 12 | 4 |
+| 9 s, or 4.5 s if the queue has been above its 1 s mean for 2 s | 0.1 | 27 | 15 | 18 |
+| **The same with a mean over 0.5 s** | 0.1 | 13 | 16 | 18 |
+
+The download in the shallow buffer had starved for another reason. After 10 to 20 s its lowest queue passes for the link's own delay, so the queue seemed to clear in
+every cycle, and the floor lapsed for good. Loss could also wear the floor down until no video fitted, so it now stops at 400 kbit/s.
+
+On fresh seeds, 8 for a crowd and 24 for a download, both with the relay's clock:
+
+| Late frames | Before | After |
+| --- | --- | --- |
+| 80 people on 0.2 of their need | 50% | 0.06% |
+| 40 on 0.3, with a 300 ms buffer | 39% | 0 |
+| 30 on 0.22, with a 400 ms buffer | 71% | 46% |
+| Six crowds that join lessons under way | 3.2, 3.7, 40, 41, 41, 45% | 2.8, 4.3, 23, 12, 7.4, 22% |
+| A download: 2 Mbit/s and 100 ms; 1 Mbit/s; one that began before the call | 58, 27, 30% | 18, 20, 16% |
+| Downloads with a short cycle, which now wait 9 s: 3 Mbit/s and 200 ms; the same with 150 ms and 4% loss | 13, 20% | **16, 22%** |
+| Five other downloads | 8.8, 11, 11, 12, 55% | 9.3, 11, 11, 13, 55% |
+
+`lossy`, the storms, `own-queue`, `thin` and `first-call` did not move.
+
+## Still missed
+
+- `rfc8867-download` leaves 16% of frames late, and asks for 10%. About 6 points are the first 5.5 s, in which the relay yields as it must to a crowd. The rest
+  is one overflow every 5.5 s. Word of a drop takes 350 ms, so it costs about 230 ms of frames if the resend makes the age limit, and 700 ms if not.
+
+  | Option | Late | kbit/s |
+  | --- | --- | --- |
+  | As it is | 15.7% | 743 |
+  | Aim at 0.5% of loss, or 0.3% | 14.1, 13.5% | 629, 573; fixed-rate video beside a download goes from 11% late to 24 and 45% |
+  | A floor of 0.3 of the earlier rate | 13.1% | 544; fixed-rate video never plays |
+  | Pace at 0.9, 1.3 or 2 times the floor | 16.1, 15.6, 14.0% | 750, 702, 679; fairness falls from 0.98 to 0.94 at 2 |
+  | No early keyframe beside a download | 15.9 against 15.1% | 756 |
+
+- A crowd that has taken itself for a download does not recover. That needs a test which all of its relays make at once.
 
 ## The brief's second failure
 

@@ -23,6 +23,11 @@ Viewers out of 2,000 a column, one seed:
 Late frames in those first seconds fell or stayed level in every column. Borrowing the four from the usual limit would have left the next seconds without any, so they are
 a reserve of their own.
 
+## A keyframe whose chain was already broken
+
+Found by reading: a subscription could start at a recent keyframe although the uplink had given up a later packet before the subscription was made. Nobody then asked for
+a keyframe. It takes an age limit under 300 ms, or a publisher above its rate limit. The stream now remembers its newest such packet.
+
 ## What is left
 
 A browser makes a keyframe every 300 ms at most, so there are seven tries and no more. With a ratio below the link's loss, about one viewer in a hundred still misses.
