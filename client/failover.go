@@ -156,7 +156,6 @@ func (c *Client) check() {
 		c.probe()
 	}
 	if c.live != nil && !suspect {
-		c.checkStandby()
 		c.setStatus(Connected)
 	} else if c.Status() == Connected {
 		c.setStatus(Reconnecting)

@@ -132,16 +132,14 @@ func TestAnOwnerThatResetsALessonGetsNoRetries(t *testing.T) {
 	}
 }
 
-func TestAStuckStandbyIsReplacedOnlyIfItLacksAStream(t *testing.T) {
-	for _, adopted := range []bool{true, false} {
-		c := seated(t, "owner", "standby")
-		standby := c.standby()
-		standby.media.streams = []protocol.Stream{{Member: "ann", Preset: true}}
-		c.live.media.streams = []protocol.Stream{{Member: "ann", Preset: adopted}}
-		complainsAt(c, except(0, 0), both(except(0, time.Hour)), checkInterval)
-		if standby.dropped == adopted {
-			t.Errorf("the preset was adopted: %v; the standby was replaced: %v", adopted, standby.dropped)
-		}
+// A new session would take seconds on a lossy link, and the old one's media needs no signalling.
+func TestAStandbyWhoseSignallingStallsIsKept(t *testing.T) {
+	c := seated(t, "owner", "standby")
+	standby := c.standby()
+	c.live.media.streams = []protocol.Stream{{Member: "ann"}}
+	complainsAt(c, except(0, 0), both(except(0, time.Hour)), checkInterval)
+	if standby.dropped {
+		t.Error("it was replaced")
 	}
 }
 

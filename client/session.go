@@ -21,10 +21,9 @@ type session struct {
 	dropped bool
 	media   *connection // from its first offer
 
-	people    []Person
-	paused    []string // members
-	readiness readiness
-	unheard   bool
+	people  []Person
+	paused  []string // members
+	unheard bool
 }
 
 func (c *Client) dial(url string) {
@@ -68,7 +67,6 @@ func (s *session) receive(m protocol.Message) {
 	case protocol.TypeToken:
 		c.token = m.Token
 	case protocol.TypePong:
-		s.readiness.awaitsPong = false
 		if s == c.standby() {
 			c.doubt.pong(c.now, m.ID)
 		}
@@ -107,9 +105,6 @@ func (s *session) answer(offer protocol.Message) {
 		return
 	}
 	s.socket.send(protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID, SDP: sdp})
-	if offer.ID > 1 && s == s.client.standby() {
-		s.ask()
-	}
 }
 
 func (s *session) sendState() {

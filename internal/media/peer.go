@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,9 @@ type PeerConfig struct {
 	ID     string
 	Tutor  bool // a tutor's video is the last to be paused
 	Tracks wire.Tracks
-	Output Output
+	// OfferedRTX is the SSRC under which others get its video again. The default is its own for RTX.
+	OfferedRTX uint32
+	Output     Output
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
@@ -69,6 +72,7 @@ const (
 )
 
 func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
+	config.OfferedRTX = cmp.Or(config.OfferedRTX, config.Tracks.VideoRTX)
 	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + r.core.upTo(upkeepInterval)}
 	p.up.init(p)
 	p.down.init(p)

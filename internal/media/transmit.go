@@ -61,7 +61,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	}
 	if s.video {
 		sub.rtxIndex++
-		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.Tracks.VideoRTX)
+		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.OfferedRTX)
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
@@ -86,7 +86,7 @@ func (sub *subscription) onSent(now time.Duration, seq int64, record *delivery, 
 func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	header := wire.AppendRTPHeader(d.core.header, wire.RTP{
 		PayloadType: wire.PayloadTypeRTX, Seq: uint16(sub.rtxIndex),
-		SSRC: sub.stream.up.peer.config.Tracks.VideoRTX, PaddingSize: maxPadding,
+		SSRC: sub.stream.up.peer.config.OfferedRTX, PaddingSize: maxPadding,
 	})
 	header = wire.AppendTransportSeq(header, uint16(d.ledger.sends.end))
 	d.enter(now, send{kind: padding}, udpSize(header, paddingPayload[:]))

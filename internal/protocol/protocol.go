@@ -123,7 +123,6 @@ type Stream struct {
 	AudioMid string `json:"audio_mid,omitempty"`
 	VideoMid string `json:"video_mid,omitempty"`
 	SSRCs
-	Preset bool `json:"preset,omitempty"` // the relay chose the SSRCs
 }
 
 // SSRCs are one member's. Zero is a track that they do not publish.

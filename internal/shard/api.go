@@ -96,7 +96,6 @@ type Stream struct {
 type source struct {
 	ID     string // the publisher's SessionConfig.ID
 	Tracks wire.Tracks
-	Preset bool // the relay chose them
 }
 
 // Status is one shard's state. Reading it never waits for the shard.

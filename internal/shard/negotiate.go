@@ -17,7 +17,7 @@ type negotiation struct {
 	slots   []source          // of the last offer; the zero value marks a free slot
 	offered []wire.Tracks     // in any offer so far
 	answer  *transport.Answer // the first one
-	tracks  wire.Tracks       // the answer's, with an RTX SSRC for video in any case
+	tracks  wire.Tracks       // the answer's
 	source  source            // how others' offers name them; zero if it publishes nothing
 }
 
@@ -73,7 +73,7 @@ func (s *Session) sources(members []string) (sources []source) {
 		case publisher != nil && publisher.source != source{}:
 			sources = append(sources, publisher.source)
 		case s.config.Presets:
-			sources = append(sources, source{ID: member, Tracks: s.room.presetOf(member).tracks, Preset: true})
+			sources = append(sources, source{ID: member, Tracks: s.room.presetOf(member).tracks})
 		}
 	}
 	return sources

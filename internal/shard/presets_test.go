@@ -48,6 +48,22 @@ func TestAStandbysFirstOfferIsEnoughForThoseWhoComeLater(t *testing.T) {
 	r.hears(ann, cat)
 }
 
+func TestAnAdopterMayKeepItsOwnRTXButNotTakeAnothers(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(false)
+	ann := r.adopter(room, "ann", whole)
+	r.adopter(room, "bob", func(t *wire.Tracks) { t.VideoRTX = 77 })
+	if ann.session.OfferDue(class) {
+		t.Error("ann needs another offer")
+	}
+	cat := r.open(room, "cat")
+	cat.offer, cat.answer.Tracks = must(transport.ParseOffer(cat.session.Offer(class).SDP)), ann.offer.Slots[1].Tracks
+	cat.answer.Tracks.VideoRTX = ann.offer.Slots[0].Tracks.VideoRTX
+	if err := cat.session.Answer(cat.answer.Marshal(cat.offer)); !errors.Is(err, ErrSSRCConflict) {
+		t.Errorf("cat took the RTX of bob's preset: %v", err)
+	}
+}
+
 func TestAPresetThatCarriedMediaIsNeverUsedAgain(t *testing.T) {
 	r := newRig(t, 1)
 	room := r.room(false)

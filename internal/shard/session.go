@@ -115,7 +115,7 @@ func (s *Session) join() {
 	}
 	s.carried.Store(true)
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks,
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks, OfferedRTX: s.source.Tracks.VideoRTX,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)

@@ -25,10 +25,10 @@ func (p *preset) held() bool { return p.holder != nil && !p.holder.ended.Load() 
 // so a member who connects to it again costs the others nothing.
 func (p *preset) spent() bool { return p.holder != nil && !p.held() && p.holder.carried.Load() }
 
-// covers reports whether a publisher uses these SSRCs and no others.
+// covers reports whether a publisher's audio and video have these SSRCs. Its RTX may
+// have any, since that ends at the relay.
 func (p *preset) covers(t wire.Tracks) bool {
-	return t != wire.Tracks{} && sameOrAbsent(p.tracks.Audio, t.Audio) &&
-		sameOrAbsent(p.tracks.Video, t.Video) && sameOrAbsent(p.tracks.VideoRTX, t.VideoRTX)
+	return t != wire.Tracks{} && sameOrAbsent(p.tracks.Audio, t.Audio) && sameOrAbsent(p.tracks.Video, t.Video)
 }
 
 func sameOrAbsent(expected, ssrc uint32) bool { return ssrc == 0 || ssrc == expected }
@@ -47,27 +47,24 @@ func (r *Room) keepPresetsOf(members []string) {
 	})
 }
 
-// claim gives a session the SSRCs of its first answer, and one for RTX if it has none.
+// claim gives a session the SSRCs of its first answer, and settles how offers name them.
 func (r *Room) claim(s *Session, tracks wire.Tracks) error {
-	lacksRTX := tracks.Video != 0 && tracks.VideoRTX == 0
-	if p := r.presetOf(s.config.ID); !p.held() && p.covers(tracks) {
-		if lacksRTX {
-			tracks.VideoRTX = p.tracks.VideoRTX
-		}
-		p.holder, s.tracks = s, tracks
-		s.source = source{ID: s.config.ID, Tracks: p.tracks, Preset: true}
-		return nil
-	}
-	if lacksRTX {
-		tracks.VideoRTX = r.freeTracks().VideoRTX
-	}
+	p := r.presetOf(s.config.ID)
+	adopts := !p.held() && p.covers(tracks)
 	ssrcs := tracks.SSRCs()
 	for i, ssrc := range ssrcs {
-		if r.taken(ssrc) || slices.Contains(ssrcs[:i], ssrc) {
+		granted := adopts && slices.Contains(p.tracks.SSRCs(), ssrc)
+		if !granted && r.taken(ssrc) || slices.Contains(ssrcs[:i], ssrc) {
 			return ErrSSRCConflict
 		}
 	}
-	if s.tracks = tracks; len(ssrcs) > 0 {
+	s.tracks = tracks
+	if adopts {
+		p.holder, tracks = s, p.tracks
+	} else if tracks.Video != 0 && tracks.VideoRTX == 0 {
+		tracks.VideoRTX = r.freeTracks().VideoRTX
+	}
+	if len(ssrcs) > 0 {
 		s.source = source{ID: s.config.ID, Tracks: tracks}
 	}
 	return nil
@@ -91,6 +88,6 @@ func (r *Room) taken(ssrc uint32) bool {
 		}
 	}
 	return slices.Contains(reservedSSRCs, ssrc) || slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return !s.ended.Load() && (has(s.tracks) || slices.ContainsFunc(s.offered, has))
+		return !s.ended.Load() && (has(s.tracks) || has(s.source.Tracks) || slices.ContainsFunc(s.offered, has))
 	})
 }

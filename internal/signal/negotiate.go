@@ -26,7 +26,7 @@ func offerMessage(id uint64, offer shard.Offer) protocol.Message {
 	for _, stream := range offer.Streams {
 		m.Streams = append(m.Streams, protocol.Stream{
 			Member: stream.ID, AudioMid: stream.AudioMid, VideoMid: stream.VideoMid,
-			SSRCs: protocol.SSRCs(stream.Tracks), Preset: stream.Preset,
+			SSRCs: protocol.SSRCs(stream.Tracks),
 		})
 	}
 	return m

@@ -1,7 +1,7 @@
 import { answerWithPreset } from "./preset.js";
 import { AUDIO_MID, VIDEO_MID } from "./protocol.js";
 
-/** @import { Offer, Stream } from "./protocol.js" */
+/** @import { Offer } from "./protocol.js" */
 /** @typedef {{audio: MediaStreamTrack | null, video: MediaStreamTrack | null}} Tracks */
 /** @typedef {{audio?: RTCRtpReceiver, video?: RTCRtpReceiver}} Receivers */
 
@@ -15,8 +15,6 @@ const PUBLISHED = /** @type {const} */ ([
 export class Connection {
   /** @type {Map<string, Receivers>} by member */
   receivers = new Map();
-  /** @type {Stream[]} those of the last offer */
-  streams = [];
   #peer;
   /** @type {Tracks} */
   #tracks = { audio: null, video: null };
@@ -58,9 +56,8 @@ export class Connection {
       this.#negotiated = true;
       await this.publish(this.#tracks);
     }
-    this.streams = offer.streams ?? [];
     this.receivers = new Map(
-      this.streams.map(({ member, audio_mid, video_mid }) => [
+      (offer.streams ?? []).map(({ member, audio_mid, video_mid }) => [
         member,
         { audio: this.#transceiver(audio_mid)?.receiver, video: this.#transceiver(video_mid)?.receiver },
       ]),

@@ -8,7 +8,7 @@ export const VIDEO_MID = "1";
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standby?: Relay}} Route */
 /** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean}} MediaState */
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState}} RosterEntry */
-/** @typedef {{member: string, audio_mid?: string, video_mid?: string, preset?: boolean}} Stream */
+/** @typedef {{member: string, audio_mid?: string, video_mid?: string}} Stream */
 /** @typedef {{audio_ssrc: number, video_ssrc: number, video_rtx_ssrc: number}} Preset */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
 /**

@@ -1,7 +1,6 @@
 import { Nodes } from "./nodes.js";
 import { isHigher } from "./protocol.js";
 import { Pulse } from "./pulse.js";
-import { lacksAny } from "./readiness.js";
 import { Session } from "./session.js";
 import { Suspicion } from "./suspicion.js";
 
@@ -120,7 +119,6 @@ export class Relays {
     this.#dropStuck(now);
     this.#retryOwner(now);
     this.#watchOwner(now);
-    this.#watchStandby(now);
     this.#reconcile();
   }
 
@@ -319,16 +317,6 @@ export class Relays {
     this.#follow({ epoch: route.epoch + 1, owner: route.standby });
     this.#guessed = true;
     this.#reconcile();
-  }
-
-  /** @param {number} now */
-  #watchStandby(now) {
-    const standby = this.#sessionWith(this.#route?.standby);
-    if (!standby?.wasConnected) return;
-    if (this.#suspicion || !this.flowing) return standby.readiness.clear();
-    const verdict = standby.readiness.check(now, lacksAny(standby.connection?.streams, this.owner?.connection?.streams));
-    if (verdict === "ping") standby.send({ type: "ping", id: ++this.#pings });
-    if (verdict === "stalled") this.#fail(standby, "the standby's signalling has stalled");
   }
 
   /** @param {number} now */

@@ -1,6 +1,5 @@
 import { Connection } from "./connection.js";
 import { PROTOCOL } from "./protocol.js";
-import { Readiness } from "./readiness.js";
 
 /** @import { Tracks } from "./connection.js" */
 /** @import { Message, Offer, RosterEntry, Welcome } from "./protocol.js" */
@@ -26,7 +25,6 @@ export class Session {
   /** This standby has passed on that our packets do not reach the owner. */
   unheard = false;
   wasConnected = false;
-  readiness = new Readiness();
   /** When it was dialled, and later when it was welcomed. */
   since = performance.now();
   /** From the dial to the welcome. */
@@ -94,9 +92,6 @@ export class Session {
       case "resumed":
         this.paused.delete(message.member);
         break;
-      case "pong":
-        this.readiness.clear();
-        break;
       case "unheard":
       case "heard":
         this.unheard = message.type === "unheard";
@@ -124,7 +119,6 @@ export class Session {
     const sdp = await this.connection?.answer(offer);
     if (this.#closed) return;
     this.send({ type: "answer", id: offer.id, sdp });
-    this.readiness.answered();
     this.#hooks.changed(this);
   }
 

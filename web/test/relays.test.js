@@ -111,27 +111,13 @@ test("an isolated owner with no standby is left for the room's new owner", async
   assert.equal(world.relays.owner?.relay, "c");
 });
 
-for (const stuck of [false, true]) {
-  test(`a standby that lacks a stream is ${stuck ? "replaced if its signalling is stuck" : "kept if it answers"}`, async (t) => {
-    const world = await joined(t);
-    if (stuck) world.cut.add("b");
-    world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer" }] });
-    await world.pass(3000);
-    assert.equal(world.told("dial").length, stuck ? 3 : 2);
-  });
-}
-
-for (const preset of [true, false]) {
-  test(`a stuck standby's preset is ${preset ? "enough" : "of no use for a publisher with SSRCs of their own"}`, async (t) => {
-    const world = await joined(t);
-    world.say("b", { type: "offer", id: 2, sdp: "b", streams: [{ member: "newcomer", preset: true }] });
-    await world.pass(200);
-    world.cut.add("b");
-    world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer", preset }] });
-    await world.pass(3500);
-    assert.equal(world.told("dial").length, preset ? 2 : 3);
-  });
-}
+test("a standby whose signalling stalls is kept, since its media needs none", async (t) => {
+  const world = await joined(t);
+  world.cut.add("b");
+  world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer" }] });
+  await world.pass(5000);
+  assert.equal(world.told("dial").length, 2);
+});
 
 test("a bad token on the standby spares the lesson, but a removal does not", async (t) => {
   const world = await joined(t);

@@ -16,6 +16,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -30,6 +31,11 @@ const (
 )
 
 func TestStockPionReceivesThePublishersBytesThroughLoss(t *testing.T) {
+	t.Run("under its own SSRCs", func(t *testing.T) { teach(t, false) })
+	t.Run("under a preset", func(t *testing.T) { teach(t, true) })
+}
+
+func teach(t *testing.T, presets bool) {
 	node := harnesstest.Start(t, 1).Nodes[0]
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	var running sync.WaitGroup
@@ -39,13 +45,20 @@ func TestStockPionReceivesThePublishersBytesThroughLoss(t *testing.T) {
 
 	record := &tap{t: t, published: map[packetID][]byte{}, received: map[byte]int{}}
 	tutor, student := newPeer(t, record), newPeer(t, record)
-	video, audio := addTrack(tutor, webrtc.MimeTypeVP8), addTrack(tutor, webrtc.MimeTypeOpus)
+	video, audio := newTrack(webrtc.MimeTypeVP8), newTrack(webrtc.MimeTypeOpus)
 	lossy := link.Config{Loss: 0.05, Delay: 5 * time.Millisecond}
 	for member, pc := range map[string]*webrtc.PeerConnection{"tutor": tutor, "student": student} {
 		token := must(node.API().Token(ctx, "maths", member, 0))
 		running.Go(func() {
 			path := link.Path{Access: link.NewAccess(lossy, link.Config{}, 1, 0)}
-			if err := attend(ctx, pc, node.URL, token.Token, path); ctx.Err() == nil {
+			join := protocol.Join{Token: token.Token, Client: "stock-pion", Presets: presets}
+			err := attend(ctx, pc, node.URL, join, path, func(preset protocol.SSRCs) {
+				if pc == tutor {
+					publish(pc, video, preset.Video)
+					publish(pc, audio, preset.Audio)
+				}
+			})
+			if ctx.Err() == nil {
 				t.Errorf("%s: %v", member, err)
 				cancel()
 			}
@@ -64,10 +77,16 @@ func TestStockPionReceivesThePublishersBytesThroughLoss(t *testing.T) {
 	}
 }
 
-func addTrack(pc *webrtc.PeerConnection, mimeType string) *webrtc.TrackLocalStaticRTP {
-	track := must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "tutor"))
-	go drain(must(pc.AddTrack(track)).Read)
-	return track
+func newTrack(mimeType string) *webrtc.TrackLocalStaticRTP {
+	return must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "tutor"))
+}
+
+// publish leaves the SSRC to pion if it is zero. pion picks the one for RTX in any case.
+func publish(pc *webrtc.PeerConnection, track webrtc.TrackLocal, ssrc uint32) {
+	go drain(must(pc.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{
+		Direction:     webrtc.RTPTransceiverDirectionSendonly,
+		SendEncodings: []webrtc.RTPEncodingParameters{{RTPCodingParameters: webrtc.RTPCodingParameters{SSRC: webrtc.SSRC(ssrc)}}},
+	})).Sender().Read)
 }
 
 // randomPacket has no extension block, a one-byte one and a two-byte one in turn.

@@ -59,9 +59,8 @@ func drain(read func([]byte) (int, interceptor.Attributes, error)) {
 var candidateAddress = regexp.MustCompile(`127\.0\.0\.1 (\d+) typ host`)
 
 // attend is the smallest client of docs/protocol.md, with its media behind a
-// link. It returns when the session ends.
-func attend(ctx context.Context, pc *webrtc.PeerConnection, url, token string, path link.Path) error {
-	join := protocol.Join{Token: token, Client: "stock-pion"}
+// link. It calls prepare before its first answer, and returns when the session ends.
+func attend(ctx context.Context, pc *webrtc.PeerConnection, url string, join protocol.Join, path link.Path, prepare func(preset protocol.SSRCs)) error {
 	socket, _, err := websocket.Dial(ctx, join.URL(url), &websocket.DialOptions{Subprotocols: join.Subprotocols()})
 	if err != nil {
 		return err
@@ -77,6 +76,7 @@ func attend(ctx context.Context, pc *webrtc.PeerConnection, url, token string, p
 			if proxy == nil {
 				proxy = must(link.ListenUDP("127.0.0.1:0", "127.0.0.1:"+candidateAddress.FindStringSubmatch(m.SDP)[1], path))
 				defer proxy.Close()
+				prepare(m.Preset)
 			}
 			var sdp string
 			if sdp, err = answer(pc, candidateAddress.ReplaceAllString(m.SDP, fmt.Sprintf("127.0.0.1 %d typ host", proxy.Addr().Port()))); err == nil {
