@@ -43,7 +43,8 @@ takes 300 ms to sync will cause them.
 - *Starved.* At 2% of a CPU, a relay answered every ping, no shard was ever 350 ms overdue, and its calls
   were dead for the whole 5 s. Shards now sum the time lost to very late ticks, and 0.7 s of it moves the
   rooms. My first version never fired: it barred any standby that was being passed over for any reason.
-  Only one that was itself starved in the last minute is barred, so that overload is not passed in a circle.
+  Next I barred only one that was itself starved in the last minute, so that overload is not passed in a circle
+  ([too many still](#starved-in-turn)).
   My second version took all the rooms at once. On an overloaded machine it fired 3 to 4 s after a takeover,
   while the new standbys were still connecting, and turned slow calls into cold reconnects. A starved relay
   is now drained: 50 rooms a round, each when its clients are ready, and only until it has kept up for a
@@ -70,5 +71,22 @@ later, ordinary freeze. The late-frame share gave it away: it was too low for su
 
 Moves that had no fault behind them are in [needless-moves.md](needless-moves.md).
 
-**Left as it is.** A node whose heartbeat port is blocked but which reaches the store
+## Starved in turn
+
+When the audit starved one node after another, the standby had always been starved within the minute, and took nothing. Pictures froze for up to 6 s, in 33 of
+76 such faults. The bar mixed up two things: a relay that was starved by something else, and one that starves of the rooms that it takes. Only the second passes overload
+on. It is now barred only if it starves within 3 s of relieving a starved owner (ed034a5), and 0 of 37 were late.
+
+To see whether rooms now circle, three relays ran at nice 15, each beside a CPU hog, with 90 pairs for 42 s. One run each:
+
+| | Rooms moved from a "dead" owner | From a starved one | Late frames |
+| --- | --- | --- | --- |
+| Before | 172 | 13 | 80.7% |
+| After | 192 | 110, in 6 batches | 78.1% |
+
+So there are more moves, but they are bounded, and nobody is worse off. At nice 8 and 11 no room moved. Most circling comes from verdicts of death, which no bar can hold back.
+
+## Left as it is
+
+A node whose heartbeat port is blocked but which reaches the store
 thinks its peers dead, and takes rooms from them.

@@ -80,6 +80,11 @@ Both were resends past the age limit, which no run at a healthy load had shown.
   its own, which shrinks the window from a batch's 250 µs to a few. It does not close it, so such
   sends are still counted.
 
+Saturated relays went on losing the processor inside that one call. A fixed wider margin costs everyone, so it now grows by the slowest
+send of the last 2 s, up to 40 ms (f88ee1d). With three relays on one core, 4 of 6 runs had one or two resends up to 9.8 ms late before, and none of
+5 after, in 13.5 million resends. Beside 0, 2 and 4 CPU hogs neither version had a violation. Late frames were level up to 2 hogs, and went from
+6.2 to 6.7% to 6.4 to 7.1% with 4. The first slow call after a calm spell is still uncovered.
+
 ## The creep in the soak
 
 In an hour's soak a plain relay's memory rose from 70 to 79 MB, most of it in the first half. A heap profile is too coarse to

@@ -42,8 +42,8 @@ were 636 and 660 ms before, and 736 and 650 ms after.
   again. Over all sessions on those links, dial to DTLS had been 0.44 s at the median and 3.0 s at p99.
 - *So can a later offer.* Of 7,055 later offers on those links, 22 went unanswered for over 2 s, and 2 for
   over 8 s. A stream is then missing at the takeover, which fits one viewer's 3.9 s in six runs of `failover`
-  (the simulator puts the media's own start over 2 s once in 24,000). Clients now ping the standby after
-  such an answer, or while it lacks a stream, and replace the session if no pong comes in 2 s.
+  (the simulator puts the media's own start over 2 s once in 24,000). For a while clients pinged the standby after
+  such an answer, and replaced the session if no pong came in 2 s. [Presets](presets.md) took the place of that.
 - *A relay that is cut from the cluster looks healthy to its clients.* One with no standby session stayed
   on it for 5.7 s, until the cut healed, while its partner had moved. The relay now says `isolated`.
 
