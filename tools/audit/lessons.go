@@ -18,6 +18,7 @@ const (
 	// lingering is how long someone who was removed goes on sending and listening.
 	lingering     = 1500 * time.Millisecond
 	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
+	plainEvery    = 4 // One seat in so many does not compress its WebSocket, since no promise assumes that.
 )
 
 // lesson is a kind of room.
@@ -74,10 +75,10 @@ func (s *school) seat(wires context.Context, kind lesson) func(record.Person) *p
 		habits.NACKInterval, habits.Greedy = time.Duration(pick(s.random, 10, 100, 370))*time.Millisecond, s.random.IntN(2) == 0
 	}
 	access := link.New(wires, shape, s.random.Uint64())
-	dialer := peer.Dialer{Local: s.attach(len(s.links), access), TLS: s.api.tls}
+	dialer := peer.Dialer{Local: s.attach(len(s.links), access), TLS: s.api.tls, Compress: len(s.links)%plainEvery != 0}
 	s.links = append(s.links, access)
 	return func(who record.Person) *peer.Client {
-		slog.Debug("seat", "who", who, "link", shape, "habits", habits)
+		slog.Debug("seat", "who", who, "link", shape, "habits", habits, "compress", dialer.Compress)
 		return &peer.Client{Person: who, Habits: habits, Dialer: dialer, Link: access, Recorder: s.api.recorder, URLs: s.api.urls}
 	}
 }

@@ -128,13 +128,8 @@ func (c *Client) handle(e event) bool {
 		if s.url == c.route.Standby.URL {
 			c.retryOwner()
 		}
-	case "offer":
-		s.streams = e.Streams
-		if e.ID > 1 && s.url == c.route.Standby.URL {
-			c.probe(s)
-		}
 	case "pong":
-		s.ponged, s.lastPong = time.Now(), e.ID
+		s.lastPong = e.ID
 		c.doubt.pong(e.ID)
 	case "unheard", "heard":
 		c.trace(e.Type, s.url)

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -36,7 +35,6 @@ type media struct {
 	mux          *ice.UDPMuxDefault
 	connection   *webrtc.PeerConnection
 	audio, video *webrtc.RTPSender
-	presetRTX    uint32
 	connected    atomic.Bool
 	keyWanted    atomic.Bool
 }
@@ -92,7 +90,6 @@ func (m *media) addSenders(preset ssrcs) (err error) {
 	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, preset.Audio); err != nil {
 		return err
 	}
-	m.presetRTX = preset.RTX
 	m.video, err = m.addSender(webrtc.MimeTypeVP8, preset.Video)
 	return err
 }
@@ -162,12 +159,7 @@ func (m *media) answer(offer message) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	sent := answer.SDP
-	if m.presetRTX != 0 && own.RTX.SSRC != 0 {
-		// pion ignores an RTX SSRC in SendEncodings. It names one of its own, though it resends to a relay without RTX.
-		sent = strings.ReplaceAll(sent, fmt.Sprint(own.RTX.SSRC), fmt.Sprint(m.presetRTX))
-	}
-	return sent, m.connection.SetLocalDescription(answer)
+	return answer.SDP, m.connection.SetLocalDescription(answer)
 }
 
 func (m *media) publish(ctx context.Context) {

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,10 +30,7 @@ type session struct {
 	publishing        bool
 	switchedAt        int64
 	unheard           bool
-	streams           []stream // In its last offer.
 	lastPong          int
-	pinged, ponged    time.Time
-	lagging           time.Time // Since when it lacks one of the owner's streams.
 }
 
 type event struct {
@@ -55,13 +51,6 @@ func (s *session) connected() bool {
 	return m != nil && m.connected.Load()
 }
 
-// lacks reports whether a standby's session could not yet play all that the owner's does.
-func (s *session) lacks(owner *session) bool {
-	return slices.ContainsFunc(owner.streams, func(wanted stream) bool {
-		return !slices.ContainsFunc(s.streams, func(had stream) bool { return had.Member == wanted.Member && (wanted.Preset || !had.Preset) })
-	})
-}
-
 // serve runs a session to its end. It answers offers, and passes the other messages to the client's loop.
 func (c *Client) serve(s *session, token string) {
 	tell := func(m message) {
@@ -78,6 +67,9 @@ func (c *Client) serve(s *session, token string) {
 		}
 	}()
 	socket, err := c.Dialer.dial(s.ctx, s.url, token, c.id, time.Since(c.began))
+	if errors.Is(err, errUncompressed) {
+		c.Recorder.Mishap("%v at %s: %v", c.Person, s.url, err)
+	}
 	if err != nil {
 		return
 	}

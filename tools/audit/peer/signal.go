@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,15 +22,15 @@ const (
 
 // message is any message of docs/protocol.md.
 type message struct {
-	Type    string   `json:"type"`
-	ID      int      `json:"id,omitempty"`
-	Epoch   int64    `json:"epoch,omitempty"`
-	SDP     string   `json:"sdp,omitempty"`
-	Relay   string   `json:"relay,omitempty"`
-	Token   string   `json:"token,omitempty"`
-	Route   route    `json:"route,omitzero"`
-	Streams []stream `json:"streams,omitempty"`
-	Preset  ssrcs    `json:"preset,omitzero"`
+	Type    string  `json:"type"`
+	ID      int     `json:"id,omitempty"`
+	Epoch   int64   `json:"epoch,omitempty"`
+	SDP     string  `json:"sdp,omitempty"`
+	Relay   string  `json:"relay,omitempty"`
+	Token   string  `json:"token,omitempty"`
+	Route   route   `json:"route,omitzero"`
+	Streams []ssrcs `json:"streams,omitempty"`
+	Preset  ssrcs   `json:"preset,omitzero"`
 	Error   struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
@@ -42,12 +43,6 @@ type ssrcs struct {
 	Audio uint32 `json:"audio_ssrc"`
 	Video uint32 `json:"video_ssrc"`
 	RTX   uint32 `json:"video_rtx_ssrc"`
-}
-
-type stream struct {
-	ssrcs
-	Member string `json:"member"`
-	Preset bool   `json:"preset"`
 }
 
 type place struct {
@@ -68,9 +63,12 @@ func (r route) above(o route) bool {
 
 // Dialer opens WebSockets from one address.
 type Dialer struct {
-	Local netip.Addr
-	TLS   *tls.Config
+	Local    netip.Addr
+	TLS      *tls.Config
+	Compress bool // Offers permessage-deflate, as browsers do.
 }
+
+var errUncompressed = errors.New("the relay declined permessage-deflate")
 
 func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration) (*websocket.Conn, error) {
 	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&presets=1", url, client, age.Milliseconds())
@@ -78,13 +76,19 @@ func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Du
 		TLSClientConfig: d.TLS, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },
 	}
-	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{ //nolint:bodyclose // The library owns the body.
-		HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{"brightrelay.v1", "token." + token},
-	})
-	if err == nil {
-		socket.SetReadLimit(maxMessage)
+	options := websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{"brightrelay.v1", "token." + token}}
+	if d.Compress {
+		options.CompressionMode = websocket.CompressionContextTakeover
 	}
-	return socket, err
+	socket, response, err := websocket.Dial(ctx, url, &options) //nolint:bodyclose // The library owns the body.
+	if err != nil {
+		return nil, err
+	}
+	if d.Compress && response.Header.Get("Sec-WebSocket-Extensions") == "" {
+		return nil, errors.Join(errUncompressed, socket.CloseNow())
+	}
+	socket.SetReadLimit(maxMessage)
+	return socket, nil
 }
 
 // race gets past a lost SYN by starting further connections.

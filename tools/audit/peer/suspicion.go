@@ -9,8 +9,6 @@ const (
 	proofTime       = 500 * time.Millisecond
 	standbyPatience = time.Second
 	standbyWait     = 2500 * time.Millisecond
-	pongTimeout     = 2 * time.Second
-	laggingFor      = 10 * time.Second
 	searchInterval  = 500 * time.Millisecond
 	ownerTries      = 3
 )
@@ -77,9 +75,6 @@ func (c *Client) watchOwner() {
 	}
 	if !c.suspects(owner, standby) {
 		c.doubt = suspicion{}
-		if owner != nil && standby != nil {
-			c.watchStandby(owner, standby)
-		}
 		return
 	}
 	now := time.Now()
@@ -97,30 +92,6 @@ func (c *Client) watchOwner() {
 		if c.doubt.proven {
 			standby.send(message{Type: "complain", Epoch: c.route.Epoch, ID: standby.lastPong})
 		}
-	}
-}
-
-// watchStandby replaces a session whose later offer or answer is stuck in TCP.
-func (c *Client) watchStandby(owner, standby *session) {
-	if !standby.lacks(owner) {
-		standby.lagging = time.Time{}
-	} else if standby.lagging.IsZero() {
-		standby.lagging = time.Now()
-	}
-	switch waited := time.Since(standby.pinged); {
-	case standby.pinged.After(standby.ponged) && waited > pongTimeout:
-		c.drop(standby, "no pong")
-	case waited > time.Second && time.Since(standby.lagging) < laggingFor:
-		c.probe(standby)
-	}
-}
-
-// probe pings, unless an earlier probe is unanswered.
-func (c *Client) probe(s *session) {
-	if !s.pinged.After(s.ponged) {
-		s.pinged = time.Now()
-		c.search.pingID++
-		s.send(message{Type: "ping", ID: c.search.pingID})
 	}
 }
 
