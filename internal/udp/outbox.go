@@ -43,7 +43,8 @@ type Outbox struct {
 	now     func() time.Duration
 	system  outboxSystem
 
-	slowCall, slowCallAt time.Duration
+	slowCall  time.Duration // the longest of slowCalls that still counts
+	slowCalls [slowCallLasts/time.Second + 1]struct{ second, took time.Duration }
 }
 
 type outgoing struct {
@@ -121,11 +122,23 @@ func (o *Outbox) dropLate(packets []outgoing, now time.Duration) []outgoing {
 	return kept
 }
 
+// noteCall keeps the slowest call of each second, so that when one is forgotten the next slowest takes its place.
+func (o *Outbox) noteCall(took, second time.Duration) {
+	latest := &o.slowCalls[int(second/time.Second)%len(o.slowCalls)]
+	if latest.second != second || took > latest.took {
+		latest.second, latest.took = second, took
+	}
+	o.slowCall = 0
+	for _, call := range o.slowCalls {
+		if second-call.second <= slowCallLasts {
+			o.slowCall = max(o.slowCall, call.took)
+		}
+	}
+}
+
 // countSent records the packets that a system call took between two times.
 func (o *Outbox) countSent(packets []outgoing, began, now time.Duration) {
-	if took := min(now-began, maxSlowCall); took >= o.slowCall || now-o.slowCallAt > slowCallLasts {
-		o.slowCall, o.slowCallAt = took, now
-	}
+	o.noteCall(min(now-began, maxSlowCall), now.Truncate(time.Second))
 	for i := range packets {
 		o.Stats.Packets++
 		o.Stats.Bytes += uint64(packets[i].size)

@@ -125,6 +125,9 @@ func TestASlowCallWidensTheMarginForAWhile(t *testing.T) {
 		{0, 0, 13 * time.Millisecond, true},
 		{0, slowCallLasts, 3 * time.Millisecond, true},
 		{5 * time.Second, 0, 50 * time.Millisecond, true},
+		{30 * time.Millisecond, slowCallLasts, 31 * time.Millisecond, false},
+		{0, slowCallLasts / 2, 31 * time.Millisecond, false}, // the slowest is forgotten, but not the next
+		{0, 0, 33 * time.Millisecond, true},
 	} {
 		now += c.later
 		out.countSent(nil, now-c.took, now)
