@@ -175,6 +175,7 @@ func dial(t *testing.T, url string, join protocol.Join) *socket {
 	//nolint:bodyclose // the connection owns it
 	conn, _, err := websocket.Dial(t.Context(), join.URL(url), &websocket.DialOptions{
 		Subprotocols: join.Subprotocols(), HTTPHeader: http.Header{"Origin": {"https://school.example"}},
+		CompressionMode: protocol.Compression,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
@@ -96,6 +97,24 @@ func TestAClientPastALimitIsRefusedAndOthersGoOn(t *testing.T) {
 
 	bystander.send(protocol.Message{Type: "from a newer client"})
 	bystander.expectAlive()
+}
+
+// Each of these messages takes some 100 bytes on the wire, and the relay must not inflate them all.
+func TestAnEndedSessionIsReadNoFasterThanItsLimit(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+	for _, kind := range []protocol.Type{protocol.TypeAnswer, protocol.TypePing} {
+		s := enter(t, n.url, join)
+		text := must(json.Marshal(protocol.Message{Type: kind, SDP: strings.Repeat("x", protocol.MaxMessageBytes-100)}))
+		for range 100 {
+			_ = s.conn.Write(t.Context(), websocket.MessageText, text)
+		}
+		s.expectEnd(protocol.CodeBadMessage)
+		if err := s.conn.Ping(s.conn.CloseRead(t.Context())); err == nil {
+			t.Errorf("the relay read every %s", kind)
+		}
+	}
 }
 
 func TestConnectionsPastTheLimitAreRefusedUntilOneCloses(t *testing.T) {

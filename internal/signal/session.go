@@ -95,6 +95,10 @@ func (s *session) serve(admitted bool) {
 		default:
 			s.handle(m)
 		}
+		// A short message can inflate to the full limit, and ending the session does not stop them.
+		if s.hasEnded() {
+			_ = bytes.WaitN(context.Background(), len(data))
+		}
 	}
 	if admitted {
 		s.end(nil)
@@ -115,6 +119,12 @@ func (s *session) end(reason *protocol.Error) {
 	s.lesson.mu.Lock()
 	defer s.lesson.mu.Unlock()
 	s.lesson.end(s, reason)
+}
+
+func (s *session) hasEnded() bool {
+	s.lesson.mu.Lock()
+	defer s.lesson.mu.Unlock()
+	return s.ended
 }
 
 func (s *session) handle(m protocol.Message) {
