@@ -125,7 +125,7 @@ type Stream struct {
 	SSRCs
 }
 
-// SSRCs are one member's. Zero is a track that they do not publish.
+// SSRCs are one member's. Zero is a track that they do not publish, but a preset names all.
 type SSRCs struct {
 	Audio    uint32 `json:"audio_ssrc,omitempty"`
 	Video    uint32 `json:"video_ssrc,omitempty"`

@@ -42,6 +42,11 @@ func (s *Session) Offer(members []string) Offer {
 	s.assignSlots(s.sources(members))
 	s.version++
 	s.waiting = true
+	// An unused preset may come back before the answer, when the client no longer expects it.
+	named := s.accepted(&transport.Answer{})
+	s.shard.commands.Post(func() {
+		s.wanted = slices.DeleteFunc(s.wanted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
+	})
 
 	description := transport.Offer{
 		Version:     s.version,

@@ -126,3 +126,30 @@ func TestAPublisherWithItsOwnSSRCsIsOfferedInPlaceOfItsPreset(t *testing.T) {
 	r.hears(ann, bob)
 	r.hears(bob, ann)
 }
+
+// An unused preset can come back before the offer that withdrew it is answered.
+func TestAStreamThatTheLastOfferWithdrewIsNotSent(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(false)
+	firstTry, ann := r.adopter(room, "bob", whole), r.open(room, "ann")
+	if err := ann.negotiate(firstTry); err != nil {
+		t.Fatal(err)
+	}
+	ann.connect()
+	firstTry.session.Close()
+	ann.takeOffer(firstTry)
+
+	bob, cat := r.adopter(room, "bob", whole), r.adopter(room, "cat", whole)
+	bob.connect()
+	cat.connect()
+	for range 3 {
+		r.hears(cat, bob)
+	}
+	if ann.audioReceived > 0 {
+		t.Errorf("ann got %d packets, and her offer is %+v", ann.audioReceived, ann.offer.Slots)
+	}
+	if err := errors.Join(ann.session.Answer(ann.answer.Marshal(ann.offer)), ann.negotiate(bob)); err != nil {
+		t.Fatal(err)
+	}
+	r.hears(ann, bob)
+}
