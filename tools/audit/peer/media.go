@@ -82,7 +82,7 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	return m, nil
 }
 
-// addSenders leaves the SSRCs to pion if there is no preset.
+// addSenders leaves the RTX SSRC to pion, which cannot be given one.
 func (m *media) addSenders(preset ssrcs) (err error) {
 	if m.habits.OwnSSRCs {
 		preset = ssrcs{}
@@ -130,6 +130,9 @@ func readFeedback(read func() ([]rtcp.Packet, interceptor.Attributes, error), ha
 
 func (m *media) answer(offer message) (string, error) {
 	if m.video == nil {
+		if offer.Preset.Audio == 0 || offer.Preset.Video == 0 || offer.Preset.RTX == 0 {
+			return "", errors.New("the first has no whole preset")
+		}
 		if err := m.addSenders(offer.Preset); err != nil {
 			return "", err
 		}
