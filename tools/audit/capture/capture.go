@@ -44,11 +44,15 @@ func Run(ctx context.Context, file io.Writer) error {
 			} else if err != nil {
 				return fmt.Errorf("read a packet: %w", err)
 			}
+			link, ok := from.(*unix.SockaddrLinklayer)
+			if !ok || link.Protocol != networkOrder(unix.ETH_P_IP) {
+				continue
+			}
 			sighting := record.Sighting{At: monotonic(Stamp(control))}
-			if link, ok := from.(*unix.SockaddrLinklayer); ok && link.Pkttype == unix.PACKET_OUTGOING {
+			if link.Pkttype == unix.PACKET_OUTGOING {
 				sighting.Way = record.Out
 			}
-			for _, datagram := range datagrams(frame[:size]) {
+			for _, datagram := range datagrams(frame[:size], link.Hatype) {
 				if record.IsRTP(datagram) {
 					sighting.Wire = record.Wire(datagram)
 					batch = sighting.Append(batch)
@@ -65,9 +69,12 @@ func Run(ctx context.Context, file io.Writer) error {
 	return nil
 }
 
+func networkOrder(protocol uint16) uint16 {
+	return binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, protocol))
+}
+
 func open() (int, error) {
-	everything := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
-	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, int(everything))
+	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, int(networkOrder(unix.ETH_P_ALL)))
 	if err != nil {
 		return 0, err
 	}
@@ -94,10 +101,13 @@ func monotonic(stamp time.Time) time.Duration {
 	return now.Sub(started) - now.Round(0).Sub(stamp)
 }
 
-// datagrams gives the payloads in a frame of UDP over IPv4. With segmentation offload there are several.
-func datagrams(frame []byte) [][]byte {
-	const ip = offloadHeader + ethernetHeader
-	if len(frame) < ip+ipv4Header || binary.BigEndian.Uint16(frame[ip-2:]) != unix.ETH_P_IP || frame[ip+9] != unix.IPPROTO_UDP {
+// datagrams gives the payloads in a frame of IPv4, if it is UDP. With segmentation offload there are several.
+func datagrams(frame []byte, device uint16) [][]byte {
+	ip := offloadHeader
+	if device != unix.ARPHRD_NONE { // A tunnel's frames have no header of their own.
+		ip += ethernetHeader
+	}
+	if len(frame) < ip+ipv4Header || frame[ip+9] != unix.IPPROTO_UDP {
 		return nil
 	}
 	start, end := ip+4*int(frame[ip]&0x0f)+udpHeader, ip+int(binary.BigEndian.Uint16(frame[ip+2:]))

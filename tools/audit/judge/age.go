@@ -58,6 +58,9 @@ func (t *trial) age() *Check {
 	c.Note = fmt.Sprintf("; the oldest had %v left; %d more were late but counted as in the gap", -closest.Round(10*time.Microsecond), excused)
 	if len(t.Captures) > 0 {
 		c.Note += fmt.Sprintf("; %d timed by a capture", captured)
+		if captured == 0 {
+			t.doubt("the captures timed no resend")
+		}
 	}
 	return c
 }

@@ -298,11 +298,12 @@ func TestAMoveIsNeedlessUnlessAFaultHitTheOwner(t *testing.T) {
 }
 
 func TestAWeakRunIsInconclusive(t *testing.T) {
-	stalled, excused := lesson(), lesson()
+	stalled, excused, blind := lesson(), lesson(), lesson()
+	blind.Captures = [][]record.Sighting{nil}
 	stalled.Stalls = []record.Span{{From: 2000 * ms, To: 3000 * ms}}
 	excused.Stalls = []record.Span{{From: 7000 * ms, To: 7150 * ms}}
 	silence(excused.Sessions[bobNew], record.Video, 0, 8000*ms)
-	for name, r := range map[string]*record.Record{"empty": {}, "stalled": stalled, "late in a stall": excused} {
+	for name, r := range map[string]*record.Record{"empty": {}, "stalled": stalled, "late in a stall": excused, "an empty capture": blind} {
 		if v := Judge(r); v.Violated() || len(v.Doubts) == 0 {
 			t.Errorf("%s:\n%v", name, v)
 		}
