@@ -98,7 +98,9 @@ func (c *Cluster) Placement(r room.Room) (owner, standby string) {
 // claimReservation gives a room the relays that it has reserved, if it still can.
 func (c *Cluster) claimReservation(r *room.Room) {
 	if r.Reserved.Owner != "" {
-		r.Owner, r.Standby = c.Placement(*r)
+		if r.Owner, r.Standby = c.Placement(*r); r.Owner == "" {
+			r.MoveTo("") // the API has shown the reserved relay as this epoch's owner
+		}
 		r.Reserved, r.Used = room.Reservation{}, c.config.Clock.Now().UTC()
 	}
 }

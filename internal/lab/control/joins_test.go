@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -169,6 +170,19 @@ func TestANewRoomIsCountedAndJoinedWhereItWasReserved(t *testing.T) {
 		}
 		return nil
 	}))
+	// A join can overtake the verdict on a dead relay, but a drain is known at once.
+	i := slices.IndexFunc(made[3:], func(r api.Room) bool { return r.Owner != lost.Name })
+	reserved := made[3+i]
+	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error { return node.Drain(ctx, reserved.Owner, true) }))
+	must(t, s.insist(ctx, func(context.Context, *api.Client) error {
+		if s.room(reserved.ID).Owner != "" {
+			return notYet("it is still reserved")
+		}
+		return nil
+	}))
+	if owner, epoch := join(reserved.ID), s.room(reserved.ID).Epoch; owner == reserved.Owner || epoch <= reserved.Epoch {
+		t.Errorf("it was on %s in epoch %d, and is on %s in epoch %d", reserved.Owner, reserved.Epoch, owner, epoch)
+	}
 }
 
 // notYet is an error for which insist tries again.
