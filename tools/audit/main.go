@@ -113,8 +113,8 @@ func (o *options) run() (int, error) {
 			err = os.RemoveAll(dir)
 			return
 		}
-		fmt.Printf("Seed %d. The logs and the record are in %s\n", o.Seed, dir)
 		err = r.Save(filepath.Join(dir, "record"))
+		fmt.Printf("Seed %d. The logs and the record are in %s\n", o.Seed, dir)
 	})
 	return code, err
 }

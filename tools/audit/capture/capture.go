@@ -35,6 +35,7 @@ func Run(ctx context.Context, file io.Writer) error {
 	}
 	defer unix.Close(socket)
 	frame, control := make([]byte, maxFrame), make([]byte, unix.CmsgSpace(16))
+	clock := newClock()
 	for ctx.Err() == nil {
 		var batch []byte
 		for began := time.Now(); time.Since(began) < flushPause; {
@@ -48,7 +49,7 @@ func Run(ctx context.Context, file io.Writer) error {
 			if !ok || link.Protocol != networkOrder(unix.ETH_P_IP) {
 				continue
 			}
-			sighting := record.Sighting{At: monotonic(Stamp(control))}
+			sighting := record.Sighting{At: clock.monotonic(Stamp(control))}
 			if link.Pkttype == unix.PACKET_OUTGOING {
 				sighting.Way = record.Out
 			}
@@ -91,14 +92,6 @@ func open() (int, error) {
 func Stamp(control []byte) time.Time {
 	stamp := control[unix.CmsgLen(0):]
 	return time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
-}
-
-var started = time.Now()
-
-// monotonic converts a recent wall-clock time, so that a step of the clock shifts only what was unread just then.
-func monotonic(stamp time.Time) time.Duration {
-	now := time.Now()
-	return now.Sub(started) - now.Round(0).Sub(stamp)
 }
 
 // datagrams gives the payloads in a frame of IPv4, if it is UDP. With segmentation offload there are several.

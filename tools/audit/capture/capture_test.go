@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +31,24 @@ func TestAFrameGivesItsDatagrams(t *testing.T) {
 		bare := slices.Delete(frame, offloadHeader, offloadHeader+ethernetHeader)
 		if got := fmt.Sprintf("%s", datagrams(bare, unix.ARPHRD_NONE)); got != want {
 			t.Errorf("in a tunnel: got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAStepOfTheClockMovesNoPacket(t *testing.T) {
+	const ms, stepAt = time.Millisecond, 1000 * time.Millisecond
+	for _, step := range []time.Duration{300 * ms, -300 * ms, 200 * time.Hour, -20 * time.Hour} {
+		wall := func(at time.Duration) time.Time {
+			if at >= stepAt {
+				at += step
+			}
+			return time.Unix(1e9, 0).Add(at)
+		}
+		c := clock{zero: wall(0)}
+		for at := stepAt - 50*ms; at < stepAt+50*ms; at += ms {
+			if read := at + 20*ms; c.date(wall(at), wall(read), read) != at {
+				t.Errorf("a step of %v moved the packet of %v", step, at)
+			}
 		}
 	}
 }
