@@ -1,7 +1,7 @@
 # The outside audit
 
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
-binary. The source was read only after it had landed (8eb6739). The second round, from d7f1f19, did not read it.
+binary. The source was read only after it had landed (8eb6739). The second round, from d7f1f19, and the third, from a16a711, did not read it.
 
 ## Design
 
@@ -35,8 +35,14 @@ reads it, and there is a brief cut from the store, which connections outlive. Th
 | A store member could stay out of the quorum for over 25 s after a cut of 5 s. | Only once `/readyz` told the truth: 1 of 32 seeds, then 8 of 24 on other machines. | It [starts again](store.md#a-member-that-does-not-catch-up), and later [the cause was cured](store-rejoin.md). |
 | A cut API connection outlived its 3 s, and delivered changes 5.5 s late. | `held`, on its second run. Keepalive does not run while an answer is unacknowledged: `ss` showed 20 of 20 such connections alive. | A user timeout (8ccca28). 8 of 30 calls before, none of 2,380 held-up calls since. |
 | A node restarted with its clock 8 days ahead refused good tokens for good, until it had joined. | 1 of 1,333 sessions by chance. Then 19, restarting it behind a partition. | b159da1. None under the same faults. |
-| A stream that was offered on the standby's session just before a fault can come late. | 3.62 s (seed 704) and 3.81 s (seed 11). | **Open.** See below. |
-| When nodes are starved in turn, rooms stay on a starved one. | 5 of 6 seeds with a starvation every 8 s or so: 231 gaps, of up to 6 s. | **Open,** and by design, so that overload is not passed round. The audit keeps starvations a minute apart. |
+| A stream that was offered on the standby's session just before a fault can come late. | 3.62 s (seed 704) and 3.81 s (seed 11). | [Presets](presets.md) (895c810). See below. |
+| When nodes are starved in turn, rooms stay on a starved one. | 5 of 6 seeds with a starvation every 8 s or so: 231 gaps, of up to 6 s. | Late after 33 of 76 starvations on 26d6907, and 0 of 37 on ed034a5. [Some remain](#starvation-in-turn). |
+| The client's rule to replace a standby after an unanswered ping cost a viewer its standby. | 8 feeds, up to 3.70 s: seed 3 with 5 nodes on 26d6907. Seeds 1 and 2 passed. | The rule is gone (a16a711). |
+| pion ignores the RTX SSRC in `SendEncodings`, so it could not adopt a whole preset. | `ssrc_conflict`. The audit edited its answer. | The relay accepts any (a16a711). |
+| A new room's reserved owner and its first real one shared epoch 1. | Seed 1031: a starved node read itself as the owner, and the first route named another. | 9946104. None in the 9 starvation runs since. |
+| A damaged disk won at a restart of all nodes, and crashed two of three. | Seed 1002, 1 of 134 such faults. Two members copied it, and bbolt panicked on a garbled key that was out of order. No quorum to the run's end. | **Open.** The damage is not drawn from the seed. |
+| After a power loss of all five, with one clock 20 hours behind, a new token was refused as expired. | Seed 2006, 1 of 1,178 sessions, 47 ms after that node had joined. It probably signed by its own clock; the record does not say who signed. | **Open.** |
+| A change was made after 1.001 s in a pause. | Seed 3005, 1 of 1,845 held-up calls. The audit's stamp comes just before the request is flushed, so the true wait may be under 1 s. | **Open.** The check was left as it is. |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -62,13 +68,21 @@ The guess was [proved later, and cured](store-rejoin.md).
 In seed 11 a viewer at 15% loss connected to a new standby just ahead of three others. That socket then delivered nothing for
 5 s, and the owner was killed after 2 s. She took the takeover from the standby's media, and her other streams played, but
 those three began only once TCP had recovered. In seed 704 the relay's messages did arrive, and two streams began together after 3.5 s.
-So there her answer was probably the one that stalled; the logs do not show offers. The protocol's ping finds such a stall, but needs
-2 to 3 s. An offer that named every member's streams from the start would close the gap. That was not tried.
-The audit's client pings a lagging standby only within 10 s of the owner's last offer, which is less than the protocol asks. In seed 11 a ping could at best have ended that session 0.1 s before the kill.
+So there her answer was probably the one that stalled; the logs do not show offers. A ping to find such a stall needed
+2 to 3 s, and did harm of its own. Presets name every member's streams in the first offer.
+
+Chance seldom shows it: "kill, at a new standby" was late in 0 of 262 faults on 26d6907 (worst 2.40 s). So a variant stalls the TCP. That was
+late in 30 of 40 (worst 9.16 s), then in 0 of 55 with presets (worst 1.22 s), and in 0 of 107 without the ping (worst 1.58 s).
 
 Seed 220 (3.14 s) is a relative. A route that named a new standby sat in TCP for 5 s, so one publisher took the cold path,
 which has no time limit. The former standby had told it `elsewhere`, with no newer route. The audit's client waited for that socket's
 end, and so still counted as having a standby. It now ends a session at its error.
+
+### Starvation in turn
+
+The third round was late after 11 of 365 starvations in turn, in 3 of 12 runs: 38 feeds. The worst that the judge listed took 9.97 s. In each of the three, a node took one
+straggling room 4 to 5 s into another's starvation, and was itself starved 1.0 to 1.3 s later. By its log it then took no starved owner's rooms for a minute, and
+the gaps that the judge listed lie in that minute. The promise excepts this. The judge does not, since only the logs can show it. None of the 105 starvations among other faults was late.
 
 ## Changes to the judge
 
@@ -83,17 +97,31 @@ when a double fault came. The judge charged the whole gap, up to 10 s, to the si
 The first failure of `held` was ambiguous: Go's pool keeps connections that never made a call, and those may live 15 s. That was our
 first guess at the cause. With one used connection for each call the failures stayed, and were the product's.
 
+A hole in the judge was closed in 9aceb43. The third round loosened nothing. It fails a first offer without a preset and a relay that declines compression, and mended the capture twice:
+
+- It saw nothing on a TUN device, and judging with empty captures passed. That is now inconclusive.
+- A packet that lay unread during a step of the clock was misdated by that step. Four resends of 0.13 to 0.15 s so failed `age` in seed 2002, which stays counted as failed.
+  A stamp now takes the later of its two possible times, unless that is still to come. A run with over 100 steps then passed.
+
 ## Results
 
-The last build's figures are in [the audit's page](../docs/audit.md#results), with the long run. No failed seed was run again, and no run was inconclusive.
-Earlier builds of the second round, each seed alone on an 8-core virtual machine:
+The third round's figures are in [the audit's page](../docs/audit.md#results). Seeds were fixed beforehand, and no failed one was run again. Two runs are not in them: a trial of 12 s, which was
+inconclusive since `held` had nothing to check, and one across machines that was stopped after 20 s for a mistake in its list of faults.
+On one machine no resend left late, and 3 lessons left a relay that no fault hit.
+
+Across machines it made 37 power losses of one node and 16 of all, 41 partitions (20 one-way), 13 pauses and 14 spells of a wrong clock.
+At the tap 10 resends were over the 20 ms allowed for the network, and the captures cleared them all. In the three runs that no misdating touched,
+captures timed 1.57 million resends, and the oldest had 3.6 ms left. The first run's captures were empty.
+
+The second round, each seed alone on an 8-core virtual machine but for two:
 
 | Commit | Seeds passed | Faults | Packets | Resends | Reads | Failures |
 | --- | --- | --- | --- | --- | --- | --- |
 | bb18165 | 45 of 48 | 1,116 | 71.2 M | 10.8 M | 5.9 M | 214, 220 and 239, all `resume`, as above |
 | a49b3fe | 28 of 30 | 687 | 44.4 M | 6.7 M | 3.7 M | 404 and 406, likewise |
+| b159da1 | 24 of 26 | 569 | 38.9 M | 5.7 M | 3.2 M | 11 and 704, the stalled offer |
 
-With the last build and the long run, that is 2,577 faults: 133 to 145 of each of 18 kinds, and 65 starvations. The worst resume of a
+With a long run of 205 faults, that is 2,577 faults: 133 to 145 of each of 18 kinds, and 65 starvations. The worst resume of a
 run that passed was 2.71 s. One resend left late, and its relay had counted it. 26 lessons left a relay that no fault hit, all in each machine's first run. The likely
 cause is the audit's own pause of each node to copy its disk, on a cold machine. Those records were not kept.
 
