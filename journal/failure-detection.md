@@ -84,7 +84,14 @@ To see whether rooms now circle, three relays ran at nice 15, each beside a CPU 
 | Before | 172 | 13 | 80.7% |
 | After | 192 | 110, in 6 batches | 78.1% |
 
-So there are more moves, but they are bounded, and nobody is worse off. At nice 8 and 11 no room moved. Most circling comes from verdicts of death, which no bar can hold back.
+At nice 8 and 11 no room moved. I concluded that the extra moves were bounded and harmless. They were not harmless: that load was too heavy to show a difference.
+With three relays on one core, and about a quarter more streams than it carries, a standby is often full but not yet starved. So it must now have had time to spare for a second.
+
+| A standby takes a starved owner's rooms | Runs | Rooms moved | Resumes over 3 s | Late frames | Join, p99 |
+| --- | --- | --- | --- | --- | --- |
+| Unless it was starved in the last minute | 4 | 21 to 44 | 57 to 71 | 50 to 72% | 6.2 to 16 s |
+| Unless it starved of the last ones | 8 | 53 to 86 | 49 to 170 | 48 to 70% | 3.8 to 14 s |
+| **And unless it is over 85% busy** | 4 | 0, 0, 9, 0 | 0, 0, 22, 0 | 38 to 47% | 3.1 to 5.0 s |
 
 ## Left as it is
 

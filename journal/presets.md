@@ -59,7 +59,8 @@ answers. Three seeds of lossy classes, before and after:
 | `rush`, p99, two runs | 5.7, 7.1 s | 5.8, 4.9 s |
 | **On saturated relays,** p99, two runs | 3.0, 5.4 s | 6.7, 13.0 s |
 
-A relay needs about 12 MB more. The loss under saturation was not traced; larger first offers and their compression are the suspects. With still more load, both took 44 s.
+A relay needs about 12 MB more. I blamed the loss under saturation on compression, but four more seeds gave 6.2 to 16 s before and 6.3 to 7.0 s after.
+The spread came from [rooms that moved between overloaded relays](failure-detection.md#starved-in-turn). At the edge of saturation it was 2.1 to 2.7 s before, and 2.4 to 3.2 s after.
 
 ## What went wrong
 

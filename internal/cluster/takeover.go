@@ -167,7 +167,7 @@ func (c *Cluster) failure(owner string) cause {
 		return ownerDead
 	case !isAlive || c.draining():
 		return ""
-	case r.Starved && c.starvation.mayRelieve(now):
+	case r.Starved && c.starvation.mayRelieve(now) && !c.checkShards().busy:
 		return ownerStarved
 	case r.Deaf && now-c.unreached[owner] < unreachedFor:
 		return ownerDeaf
