@@ -15,19 +15,24 @@ const (
 type starvation struct {
 	starved  time.Duration
 	relieved time.Duration // it took rooms from a starved owner
-	overrun  time.Duration // it starved of taking them
+	overrun  time.Duration // it starved soon after
+	barred   time.Duration // that happened again within shunFor, so it was no coincidence
 }
 
 func (s *starvation) note(now time.Duration) {
-	if s.starved = now; now-s.relieved < overloadShowsIn {
-		s.overrun = now
+	if s.starved = now; now-s.relieved >= overloadShowsIn || s.overrun > s.relieved {
+		return
 	}
+	if now-s.overrun < shunFor {
+		s.barred = now
+	}
+	s.overrun = now
 }
 
 func (s *starvation) ongoing(now time.Duration) bool { return now-s.starved < starvedLasts }
 
-// mayRelieve reports whether to take a starved owner's rooms. If the last ones
-// starved this relay too, the load is the cause, and would be passed round and round.
+// mayRelieve reports whether to take a starved owner's rooms. If such rooms keep
+// starving this relay too, the load is the cause, and would be passed round and round.
 func (s *starvation) mayRelieve(now time.Duration) bool {
-	return !s.ongoing(now) && now-s.overrun > shunFor
+	return !s.ongoing(now) && now-s.barred > shunFor
 }

@@ -36,6 +36,18 @@ const (
 // a few at a time, each once its clients are ready, and never past this relay's capacity.
 func (why cause) gradual() bool { return why == ownerDraining || why == ownerStarved }
 
+// enoughReady reports whether a gradual takeover need wait for no more of a room's clients.
+// A starved owner's pictures are frozen, so two who could see each other wait for no third.
+func (why cause) enoughReady(clients, ready []string) bool {
+	count := 0
+	for _, client := range clients {
+		if slices.Contains(ready, client) {
+			count++
+		}
+	}
+	return count == len(clients) || why == ownerStarved && count >= 2
+}
+
 // standsAs reports whether a takeover begun for this cause may go on, given the owner's
 // present failure. A starved owner seems dead and alive by turns.
 func (why cause) standsAs(present cause) bool {
@@ -68,13 +80,14 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 				epochs[r.ID] = r.Epoch
 			}
 		})
-		taken := map[cause]int{}
+		taken, relieved := map[cause]int{}, false
 		for _, r := range records {
 			if r.Owner == c.name && r.Epoch == epochs[r.ID] {
 				taken[causes[r.ID]]++
+				relieved = relieved || causes[r.ID] == ownerStarved && len(r.Clients) > 1 // fewer are no load
 			}
 		}
-		if taken[ownerStarved] > 0 {
+		if relieved {
 			c.mu.Lock()
 			c.starvation.relieved = c.now()
 			c.mu.Unlock()
@@ -95,7 +108,7 @@ func (c *Cluster) roomsToTake(drainSeen map[string]time.Duration) map[string]cau
 		switch {
 		case !r.cause.gradual():
 			causes[r.ID] = r.cause
-		case drained < drainPerRound && c.readyToDrain(r.Room, drainSeen):
+		case drained < drainPerRound && c.readyToDrain(r, drainSeen):
 			causes[r.ID] = r.cause
 			drained++
 		}
@@ -179,13 +192,11 @@ func (c *Cluster) failure(owner string) cause {
 	return ""
 }
 
-func (c *Cluster) readyToDrain(r room.Room, drainSeen map[string]time.Duration) bool {
+func (c *Cluster) readyToDrain(r failingRoom, drainSeen map[string]time.Duration) bool {
 	if _, seen := drainSeen[r.ID]; !seen {
 		drainSeen[r.ID] = c.now()
 	}
-	ready := c.config.Hub.Presence(r.ID).Ready
-	missing := slices.ContainsFunc(r.Clients, func(client string) bool { return !slices.Contains(ready, client) })
-	return !missing || c.now()-drainSeen[r.ID] > drainWaitsFor
+	return r.cause.enoughReady(r.Clients, c.config.Hub.Presence(r.ID).Ready) || c.now()-drainSeen[r.ID] > drainWaitsFor
 }
 
 // take makes this relay a room's owner, if the cause still holds. It is checked

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -14,7 +12,9 @@ const (
 	crawlLate  = 50 * time.Millisecond
 	crawlSteps = 3
 	// resignEvery keeps members that are all overloaded from passing the lead round and round.
-	resignEvery = time.Minute
+	// One that has kept pace for recoveredAfter was starved by something else, and need not wait.
+	resignEvery    = time.Minute
+	recoveredAfter = 2 * time.Second
 )
 
 // resignWhenCrawling hands over the lead while this process is starved of CPU. It would
@@ -24,24 +24,32 @@ func (m *Member) resignWhenCrawling(ctx context.Context, etcd *running) {
 		return
 	}
 	var pace crawl
-	limit := rate.NewLimiter(rate.Every(resignEvery), 1)
 	for began := time.Now(); wait.Sleep(ctx, heartbeat); began = time.Now() {
 		leads := etcd.Leader() == etcd.MemberID()
-		if pace.note(time.Since(began)-heartbeat) && leads && limit.Tokens() >= 1 {
+		if pace.note(time.Since(began)-heartbeat) && leads {
 			if handOver(etcd.EtcdServer); etcd.Leader() != etcd.MemberID() {
-				limit.Allow()
+				pace.rest = resignEvery
 				m.config.Log.Warn("store member gave up the lead, because this process is short of CPU")
 			}
 		}
 	}
 }
 
-// crawl counts late wakes in a row.
-type crawl int
+// crawl follows how late this process wakes.
+type crawl struct {
+	lateWakes int           // in a row
+	calm      time.Duration // since the last of them
+	rest      time.Duration // until it may resign again
+}
 
-func (c *crawl) note(late time.Duration) (crawling bool) {
-	if *c++; late < crawlLate {
-		*c = 0
+func (c *crawl) note(late time.Duration) (resign bool) {
+	if late < crawlLate {
+		c.lateWakes, c.calm = 0, c.calm+heartbeat
+	} else {
+		c.lateWakes, c.calm = c.lateWakes+1, 0
 	}
-	return *c >= crawlSteps
+	if c.rest -= heartbeat + late; c.calm >= recoveredAfter {
+		c.rest = 0
+	}
+	return c.lateWakes >= crawlSteps && c.rest <= 0
 }

@@ -26,3 +26,28 @@ func TestOnlyLateWakesInARowAreACrawl(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberResignsAgainSoonOnlyIfItHadRecovered(t *testing.T) {
+	const throttled = 70 * time.Millisecond
+	for _, c := range []struct {
+		calm, crawling time.Duration
+		want           bool
+	}{
+		{0, resignEvery / 2, false},
+		{recoveredAfter / 2, time.Second, false},
+		{recoveredAfter + heartbeat, time.Second, true},
+		{0, resignEvery, true},
+	} {
+		pace := crawl{rest: resignEvery}
+		for range c.calm / heartbeat {
+			pace.note(0)
+		}
+		var got bool
+		for range c.crawling / (heartbeat + throttled) {
+			got = pace.note(throttled)
+		}
+		if got != c.want {
+			t.Errorf("after %v of calm and %v of crawling, it resigns: %v", c.calm, c.crawling, got)
+		}
+	}
+}
