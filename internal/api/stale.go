@@ -10,16 +10,20 @@ import (
 // Without a deadline, a node cannot know that a change's caller has given up. But it
 // can see two of the ways in which a change comes late: it lay in the socket of a
 // paused node, or it was held up by a cut.
+//
+// Each limit is clearly under the time that the manual gives, since the kernel counts
+// in ticks and lets a timer run late by up to an eighth.
 const (
 	// maxSocketWait is far longer than a running node leaves a request unread.
-	maxSocketWait = time.Second
+	maxSocketWait = 800 * time.Millisecond
 	// A connection is probed each second and dropped after this many go unanswered,
 	// so what its caller sent into a longer cut is never delivered.
-	maxLostProbes = 2
+	maxLostProbes = 1
 	// No probes are sent while an answer is unacknowledged, so that has its own limit.
-	maxUnacknowledged = 2500 * time.Millisecond
+	// On Linux it also replaces maxLostProbes, and is rounded up to the next probe.
+	maxUnacknowledged = 1900 * time.Millisecond
 	// The same limit ends a caller who stops reading, so a page of rooms gets longer.
-	maxPageUnread = 15 * time.Second
+	maxPageUnread = 12 * time.Second
 )
 
 var errStale = &Error{Code: CodeUnavailable, Message: "the call waited while this node was stalled, so its caller may have given up"}

@@ -35,7 +35,7 @@ func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T)
 	}
 
 	must(t, add.Write(conn))
-	time.Sleep(maxSocketWait * 3 / 2)
+	time.Sleep(900 * time.Millisecond) // the manual says 1 s
 	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
 	paused.Start()
 	expect(http.StatusServiceUnavailable, 1)
@@ -59,7 +59,7 @@ func TestAnAnswerThatIsNotAcknowledgedEndsItsConnection(t *testing.T) {
 	_, _ = client.Rooms(t.Context(), "", 1)
 	afterPage := <-limits
 	_, _ = client.Room(t.Context(), "a")
-	if afterCall := <-limits; afterPage != 15_000 || afterCall != 2500 {
+	if afterCall := <-limits; afterPage != 12_000 || afterCall != 1900 {
 		t.Errorf("the kernel waits %d ms after a page, and %d ms after another call", afterPage, afterCall)
 	}
 }

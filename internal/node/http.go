@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// requestWithin covers a TLS handshake and a request on a bad mobile link.
-	requestWithin = 15 * time.Second
+	// requestWithin covers a TLS handshake and a request on a bad mobile link. It is
+	// under the 15 s after which a first call that was sent into a cut must be void.
+	requestWithin = 14 * time.Second
 	idleFor       = time.Minute
 	// maxHeaderBytes has room for a token and a browser's cookies.
 	maxHeaderBytes = 32 << 10
