@@ -36,6 +36,8 @@ type Config struct {
 	Shards func() []shard.Status
 	Keys   *pki.Keys
 	Clock  *wallclock.Clock
+	// StoreMembers is how many nodes embed the store. They count before they have registered.
+	StoreMembers int
 	// Heartbeats and Calls are the peer port's two sockets. Run closes them.
 	Heartbeats *net.UDPConn
 	Calls      net.Listener
@@ -127,9 +129,9 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
 		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
 		tasks.Go(func() { every(ctx, pingEvery, c.probeStore) })
+		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 	}
-	if received(ctx, roomsKnown) {
-		c.settleClock(ctx)
+	if received(ctx, roomsKnown) && c.settleClock(ctx) {
 		c.yieldLessons(ctx)
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")
@@ -137,7 +139,6 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, signal.SilentEvery, c.reportSilent) })
 		tasks.Go(func() { every(ctx, warnEvery, c.warnIfIsolated) })
 		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
-		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 		tasks.Go(func() { c.expireRooms(ctx) })
 	}
 	tasks.Wait()

@@ -25,7 +25,7 @@ const (
 	promptStore = 400 * time.Millisecond
 )
 
-// heartbeat is a ping, or with a Report a pong. A pong repeats its ping's Run
+// heartbeat is a ping, or with a Clock or a Report a pong. A pong repeats its ping's Run
 // and Sent, which proves it fresh without any shared clock.
 type heartbeat struct {
 	Version   int           `json:"v"`
@@ -140,9 +140,12 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			c.onAsk(h, from)
 		case h.Applied != nil:
 			c.onApplied(h)
-		case h.Report != nil:
+		case h.Report != nil || !h.Clock.IsZero():
 			c.onPong(h)
-		case c.hasJoined(): // until then this node cannot serve its rooms, and is as good as dead
+		case !c.hasJoined():
+			// Without a report, this node stays as good as dead. But nodes that start together need each other's clocks.
+			c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
+		default:
 			c.mu.Lock()
 			if h.Unreached {
 				c.lastUnreached = c.now()
@@ -166,6 +169,9 @@ func (c *Cluster) onPong(h heartbeat) {
 	}
 	if !h.Clock.IsZero() {
 		c.config.Clock.Observe(h.From, h.Clock)
+	}
+	if h.Report == nil {
+		return
 	}
 	c.detector.pong(now, h.From, *h.Report, h.Testimony)
 	if len(h.Testimony.Silent) > 0 {

@@ -51,6 +51,7 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 			return
 		}
 		c.setRing(newRing(slices.Collect(maps.Values(entries))), batch.Put)
+		c.config.Clock.Retain(func(name string) bool { _, ok := entries[name]; return ok })
 		go c.resolve(ctx, batch.Put)
 		caughtUp()
 	})

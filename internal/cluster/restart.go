@@ -6,15 +6,45 @@ import (
 	"time"
 )
 
-// yieldWithin covers a standby's verdict and an election in the store.
-const yieldWithin = 2 * time.Second
+const (
+	// yieldWithin covers a standby's verdict and an election in the store.
+	yieldWithin = 2 * time.Second
+	// lastNodeAfter is how long a node must reach the store, and no peer, to believe that it is the only one left.
+	lastNodeAfter = 10 * time.Second
+	// warnOfClockEvery keeps a long wait from filling the log.
+	warnOfClockEvery = 10 * time.Second
+)
 
-// settleClock gives the peers time to outvote this node's clock, which a restart may have reset.
-func (c *Cluster) settleClock(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, deadAfter)
-	defer cancel()
-	until(ctx, c.sureOfTime)
-	c.config.Clock.Settle()
+// settleClock waits until the peers could outvote this node's clock, which a restart
+// may have reset. It returns false if ctx ends first.
+func (c *Cluster) settleClock(ctx context.Context) bool {
+	clock, began := c.config.Clock, c.now()
+	lastStoreless, warnAt := began, began+yieldWithin
+	settled := until(ctx, func() bool {
+		c.mu.Lock()
+		now, nodes, storeSeen := c.now(), max(len(c.ring.relays), c.config.StoreMembers), c.storeSeen
+		c.mu.Unlock()
+		if now-storeSeen > yieldWithin {
+			lastStoreless = now
+		}
+		if now > warnAt {
+			warnAt = now + warnOfClockEvery
+			c.config.Log.Warn("waiting for another node to confirm the time; check this clock, the other nodes and their peer ports",
+				"hears_a_peer", !clock.Alone())
+		}
+		switch {
+		case nodes <= 1 || clock.Corroborated():
+			return true
+		case nodes == 2: // neither can outvote the other
+			return !clock.Alone() || now-began > deadAfter
+		default: // a store of several members answers only while a peer runs
+			return c.config.StoreMembers <= 1 && clock.Alone() && now-lastStoreless > lastNodeAfter
+		}
+	})
+	if settled {
+		clock.Settle()
+	}
+	return settled
 }
 
 // yieldLessons keeps a relay that has just started as good as dead, until standbys have

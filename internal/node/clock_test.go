@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,4 +46,51 @@ func TestOneWrongClockLosesNoRoomAndRefusesNoToken(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANodeThatStartsWithAWrongClockSignsNothingUntilItIsOutvoted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first := s.start("first")
+	s.start("second").stop()
+	s.start("third").stop()
+	makeRoom(t, first.api, "a", "ann")
+
+	s.clock = func() time.Time { return time.Now().Add(-20 * time.Hour) }
+	wrong := s.launch("third")
+	eventually(t, "listen", func(context.Context) error { return expectStatus(s.http, wrong.url+"/healthz", http.StatusOK) })
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(20 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		token, err := wrong.api.Token(ctx, "a", "ann", 0)
+		cancel()
+		if err == nil {
+			t.Fatalf("with one clock against one, it signed a token that expires in %v", time.Until(token.Expires))
+		}
+	}
+
+	s.clock = time.Now
+	s.start("second")
+	dial(t, first.url, joinAs(makeRoom(t, wrong.api, "a", "ann")["ann"])).expect("route")
+}
+
+func TestANodeWithAWrongClockLearnsTheTimeFromPeersThatAreStartingToo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.store += ",second=" + freeAddress(t) + ",third=" + freeAddress(t)
+	first := s.launch("first")
+	s.launch("second")
+	s.clock = func() time.Time { return time.Now().Add(-20 * time.Hour) }
+	wrong := s.launch("third")
+	dial(t, first.url, joinAs(makeRoom(t, wrong.api, "a", "ann")["ann"])).expect("route")
+}
+
+func TestTheLastOfThreeNodesStartsWithoutTheOthers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	dir := t.TempDir()
+	first := s.start("first", "--data-dir", dir)
+	s.start("second").stop()
+	s.start("third").stop()
+	first.stop()
+	makeRoom(t, s.start("first", "--data-dir", dir).api, "a", "ann")
 }

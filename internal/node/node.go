@@ -155,7 +155,7 @@ func (n *node) startCluster(sockets *sockets) {
 			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
 			PeerAddr: n.advertised(n.PeerAdvertise, sockets.calls),
 		},
-		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys, Clock: n.clock,
+		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys, Clock: n.clock, StoreMembers: len(n.members),
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -92,8 +92,8 @@ func newSite(t *testing.T) *site {
 	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient, clock: time.Now}
 }
 
-func (s *site) start(name string, args ...string) *local {
-	s.t.Helper()
+// launch does not wait for the node to be ready.
+func (s *site) launch(name string, args ...string) *local {
 	settings := must(parse(append([]string{
 		"--name", name, "--url", "http://" + freeAddress(s.t), "--keys", s.keys.Dir, "--data-dir", s.t.TempDir(),
 		"--peer-listen", freeAddress(s.t), "--store-members", s.store, "--media-port", "0", "--shards", "1", "--log-level", "error",
@@ -108,6 +108,12 @@ func (s *site) start(name string, args ...string) *local {
 		n.err = run(ctx, settings, clock)
 	}()
 	s.t.Cleanup(n.stop)
+	return n
+}
+
+func (s *site) start(name string, args ...string) *local {
+	s.t.Helper()
+	n := s.launch(name, args...)
 	eventually(s.t, name+" is not ready", func(context.Context) error {
 		select {
 		case <-n.done:

@@ -15,7 +15,9 @@ const (
 	// tolerance is how far two clocks may differ and still agree. It is far above a
 	// heartbeat's delay, and far below the minutes in which tokens are renewed.
 	tolerance = 5 * time.Second
-	// rememberFor keeps a dead peer's vote through the failover that its death causes.
+	// roughly is how far two clocks may differ without either spoiling a token of the usual length.
+	roughly = time.Minute
+	// rememberFor is how long a silent peer's vote counts, if enough others are left to outvote a wrong clock.
 	rememberFor = 10 * time.Minute
 	// maxPeers outvote any few wrong clocks, and keep the cost of Now from growing with the cluster.
 	maxPeers = 16
@@ -45,12 +47,37 @@ func (c *Clock) Observe(peer string, said time.Time) {
 	defer c.mu.Unlock()
 	c.peers[peer] = reading{said, time.Now()}
 	if len(c.peers) > maxPeers {
-		oldest := slices.MinFunc(slices.Collect(maps.Keys(c.peers)), func(a, b string) int { return c.peers[a].at.Compare(c.peers[b].at) })
-		delete(c.peers, oldest)
+		delete(c.peers, c.oldest())
 	}
 }
 
-// Settle says that the other nodes have had their chance to vote.
+// oldest needs mu held.
+func (c *Clock) oldest() (name string) {
+	for peer, r := range c.peers {
+		if name == "" || r.at.Before(c.peers[name].at) {
+			name = peer
+		}
+	}
+	return name
+}
+
+// Retain drops the votes of peers that have left for good.
+func (c *Clock) Retain(isPeer func(string) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.peers, func(peer string, _ reading) bool { return !isPeer(peer) })
+}
+
+// Alone reports whether no peer has voted.
+func (c *Clock) Alone() bool { return len(c.votes(c.System())) == 1 }
+
+// Corroborated reports whether no one wrong clock can have decided Now.
+func (c *Clock) Corroborated() bool {
+	votes := c.votes(c.System())
+	return len(votes) > 2 || len(votes) == 2 && votes[1].Sub(votes[0]) <= roughly
+}
+
+// Settle says that Now is corroborated, or that no node is there to do so.
 func (c *Clock) Settle() { c.settled.Store(true) }
 
 // Settled reports whether Now may be written into a token or a record.
@@ -68,15 +95,7 @@ func (c *Clock) Now() time.Time {
 // Vote is Now, with the number of clocks that agree with it.
 func (c *Clock) Vote() (now time.Time, agreeing int) {
 	now = c.System()
-	votes := []time.Time{now}
-	c.mu.Lock()
-	maps.DeleteFunc(c.peers, func(_ string, r reading) bool { return time.Since(r.at) > rememberFor })
-	for _, r := range c.peers {
-		votes = append(votes, r.said.Add(time.Since(r.at)))
-	}
-	c.mu.Unlock()
-
-	slices.SortFunc(votes, time.Time.Compare)
+	votes := c.votes(now)
 	// An even number of votes has two medians, and anything between them will do.
 	if low, high := votes[(len(votes)-1)/2], votes[len(votes)/2]; low.Sub(now) > tolerance {
 		now = low
@@ -89,4 +108,19 @@ func (c *Clock) Vote() (now time.Time, agreeing int) {
 		}
 	}
 	return now, agreeing
+}
+
+// votes returns the time by each known clock, in order.
+func (c *Clock) votes(own time.Time) []time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.peers) > 2 && time.Since(c.peers[c.oldest()].at) > rememberFor {
+		delete(c.peers, c.oldest())
+	}
+	votes := []time.Time{own}
+	for _, r := range c.peers {
+		votes = append(votes, r.said.Add(time.Since(r.at)))
+	}
+	slices.SortFunc(votes, time.Time.Compare)
+	return votes
 }

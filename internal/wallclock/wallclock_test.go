@@ -35,3 +35,30 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentPeersOutvoteAWrongClockUntilTheyAreForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := New(func() time.Time { return time.Now().Add(time.Hour) })
+		clock.Observe("a", time.Now())
+		if clock.Corroborated() {
+			t.Error("one against one is corroborated")
+		}
+		clock.Observe("b", time.Now())
+		time.Sleep(2 * rememberFor)
+		if lead := time.Until(clock.Now()); lead != 0 || !clock.Corroborated() {
+			t.Errorf("after a long cut, it is %v ahead", lead)
+		}
+		clock.Retain(func(string) bool { return false })
+		if lead := time.Until(clock.Now()); lead != time.Hour || !clock.Alone() {
+			t.Errorf("alone, it is %v ahead", lead)
+		}
+	})
+}
+
+func TestTwoClocksThatDifferBySecondsCorroborateEachOther(t *testing.T) {
+	clock := New(time.Now)
+	clock.Observe("a", time.Now().Add(-30*time.Second))
+	if !clock.Corroborated() {
+		t.Error("not corroborated")
+	}
+}
