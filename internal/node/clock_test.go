@@ -80,8 +80,9 @@ func TestANodeWithAWrongClockLearnsTheTimeFromPeersThatAreStartingToo(t *testing
 	first := s.launch("first")
 	s.launch("second")
 	s.clock = func() time.Time { return time.Now().Add(-20 * time.Hour) }
-	wrong := s.launch("third")
-	dial(t, first.url, joinAs(makeRoom(t, wrong.api, "a", "ann")["ann"])).expect("route")
+	signed := makeRoom(t, s.launch("third").api, "a", "ann")["ann"]
+	eventually(t, "be ready", func(context.Context) error { return expectStatus(s.http, first.url+"/readyz", http.StatusOK) })
+	dial(t, first.url, joinAs(signed)).expect("route")
 }
 
 func TestTheLastOfThreeNodesStartsWithoutTheOthers(t *testing.T) {
