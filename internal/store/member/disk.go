@@ -1,22 +1,16 @@
 package member
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 
-	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -78,45 +72,6 @@ func (l *raftLog) diskState() diskState {
 		last = position{l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()}
 	}
 	return diskState{Last: last, Term: max(l.state.GetTerm(), last.Term)}
-}
-
-// database is what recovery needs to know of etcd's bbolt file.
-type database struct {
-	applied uint64 // the index of the last log entry in it
-	members []membership.Member
-}
-
-// readDatabase walks the whole of a file that is not in use, to find damage now
-// and not after other members have copied it.
-func readDatabase(path string) (db database, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { // bbolt panics on a bad page, and faults past the end of a short file
-		if damage := recover(); damage != nil {
-			err = fmt.Errorf("%s is damaged: %v", path, damage)
-		}
-	}()
-	file, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: statusTimeout})
-	if err != nil {
-		return db, err
-	}
-	defer file.Close()
-	err = file.View(func(tx *bolt.Tx) error {
-		return tx.ForEach(func(bucket []byte, b *bolt.Bucket) error {
-			return b.ForEach(func(key, value []byte) error { return db.note(bucket, key, value) })
-		})
-	})
-	return db, err
-}
-
-func (db *database) note(bucket, key, value []byte) error {
-	switch {
-	case slices.Equal(bucket, schema.Meta.Name()) && slices.Equal(key, schema.MetaConsistentIndexKeyName):
-		db.applied = binary.BigEndian.Uint64(value)
-	case slices.Equal(bucket, schema.Members.Name()):
-		db.members = append(db.members, membership.Member{})
-		return json.Unmarshal(value, &db.members[len(db.members)-1])
-	}
-	return nil
 }
 
 // readStopped returns the log of a member that is not running, and the path of
