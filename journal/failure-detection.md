@@ -85,13 +85,26 @@ To see whether rooms now circle, three relays ran at nice 15, each beside a CPU 
 | After | 192 | 110, in 6 batches | 78.1% |
 
 At nice 8 and 11 no room moved. I concluded that the extra moves were bounded and harmless. They were not harmless: that load was too heavy to show a difference.
-With three relays on one core, and about a quarter more streams than it carries, a standby is often full but not yet starved. So it must now have had time to spare for a second.
+With three relays on one core, and about a quarter more streams than it carries, a standby is often full but not yet starved. So it must now have time to spare.
 
 | A standby takes a starved owner's rooms | Runs | Rooms moved | Resumes over 3 s | Late frames | Join, p99 |
 | --- | --- | --- | --- | --- | --- |
 | Unless it was starved in the last minute | 4 | 21 to 44 | 57 to 71 | 50 to 72% | 6.2 to 16 s |
 | Unless it starved of the last ones | 8 | 53 to 86 | 49 to 170 | 48 to 70% | 3.8 to 14 s |
-| **And unless it is over 85% busy** | 4 | 0, 0, 9, 0 | 0, 0, 22, 0 | 38 to 47% | 3.1 to 5.0 s |
+| And unless it was over 85% busy in the last second | 4 | 0, 0, 9, 0 | 0, 0, 22, 0 | 38 to 47% | 3.1 to 5.0 s |
+
+The 37 clean starvations had been luck, too. In longer runs of the audit, every version was late after 1 to 7 of 30. I first blamed the new rule, whose reading lags,
+and dropped its second of memory. Logging each refusal then showed three other guards against overload, each of which delayed the rescue from a single fault:
+
+| Guard | What it did | Now |
+| --- | --- | --- |
+| The store's leader resigns once a minute at most | A starved leader that had resigned 30 s before kept the lead. Takeovers took 1.1 to 2.4 s to store. | It may again after 2 s of keeping pace. |
+| A drain waits 3 s for a room's last client | One guest who was still joining froze the rest. | A starved owner's room waits for two people. |
+| One starvation within 3 s of a relief bars a standby | It took one straggling room, and the next fault hit it a second later. | It takes two in a minute, and a room with one person is no relief. |
+
+With the first two changed, 4 of 86 faults were late, all behind the bar. With all three, none of 89 was, and the worst resume was 1.7 s. Those were the seeds that I had
+traced; [the audit](audit.md#results) then ran fresh ones. On the overloaded core, four more pairs of runs moved no room, against 0, 29, 41 and 51 under the first rule.
+Telling load from deprivation by the CPU time received would be sharper than any count. It was not built.
 
 ## Left as it is
 

@@ -51,3 +51,14 @@ a caller who stops reading, so it is longer after a page of rooms.
 
 The 2 s cut was caught by luck: it is shorter than the 3 s that the probes need at most. Short faults, proxies and
 a suspended machine remain, and the API's page says so. The cut is not in the test suite, since it needs root.
+
+## Limits need slack
+
+The limits in the code were the manual's own, and the audit saw a change stored after 1.001 s in a pause. Measured in a network namespace, the other two were over as well:
+the kernel probes in whole seconds, and lets timers run late. Each is now well under its promise (8fb00a9). The price is that one lost probe ends an idle API connection.
+
+| A change is void after | Promised | Before | After |
+| --- | --- | --- | --- |
+| A pause | 1 s | 1 s | 0.8 s |
+| A cut | 3 s | 2.93 to 3.06 s | 2.03 to 2.32 s |
+| A cut after a page of rooms | 15 s | 15.3 to 15.4 s | 12.3 to 12.5 s |

@@ -100,3 +100,18 @@ above. With 30,000 rooms under load, [the restart did not help much](store-rejoi
 | The same after the fix: 11 power losses of one node, 11 of all, 26 partitions | 48 | 237,401 | 1,428 | linearizable |
 
 The runs on separate machines came before the changes to hedging and to the election timers.
+
+## A garbled sector
+
+The audit's 134th restart of all nodes with one damaged disk stopped the store for good. That disk had the longest log and passed our walk of its database, so a
+second member copied it, and both crashed on a key out of order. I had taken a walk that bbolt survives for a check. bbolt has checksums only for its two meta pages.
+
+| Option | Outcome |
+| --- | --- |
+| bbolt's `Tx.Check` | It finds bad order, but no bad value. On damage it also leaves a goroutine reading the unmapped file, and our test crashed. |
+| A checksum in each record | A new stored format, which would still not cover etcd's revisions and keys. Not built. |
+| Compare hashes of two members' databases | They differ by revision and compaction, and two that disagree name no culprit. Not built. |
+| **Check the form of every record,** and find each key by search as well as by walking | Kept. It reads about 550 MB/s. |
+
+It found the audit's disk, and passed 124 others. Of 42,000 single bad sectors in a real 24 MB database, it found 37,836, and 4,094 changed nothing. Two changed one byte of
+etcd's count of a key's versions, which we never read. A flipped bit inside a name or a number would pass too, and the manual says so.
