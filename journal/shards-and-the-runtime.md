@@ -73,7 +73,8 @@ Both were resends past the age limit, which no run at a healthy load had shown.
 - The shard tells the core of packets that the relay itself loses (a full buffer, a pause, an address
   not yet proved), so that their gap is dated early enough. But a stream's last packets leave no gap:
   the core asked for them when the stream went quiet, and dated the resends from their own arrival.
-  Dating those early too took up to 64,000 violations a run to none in twelve overloaded runs.
+  Dating those early too took up to 64,000 violations a run to none in twelve overloaded runs. That knew a resend by its RTX, and
+  the audit's pion repeats plainly: such a repeat passed for a new packet, and one resend left 12 ms late. Any number that was asked for ahead now counts.
 - The thread was preempted between reading the clock and the end of `sendmmsg`. Widening the core's
   margin from 4 to 14 ms looked free, but raised late frames at 15% loss from 1.64 to 2.04% in the
   simulator: the last resend is worth a lot. Instead a resend near its limit gets a system call of

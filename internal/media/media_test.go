@@ -222,6 +222,29 @@ func TestAgeOfAResendAheadOfTheStreamRunsFromBeforeTheDrop(t *testing.T) {
 	}
 }
 
+// A plain repeat looks like a new packet, but does not show that nothing later was dropped.
+func TestAgeOfADroppedPacketIsNotResetByARepeatOfAnEarlierOne(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	for range 300 { // Enough loss that the relay asks for what is overdue.
+		p.play(2 * TickInterval)
+		p.seq++
+	}
+	p.publish(true)
+	before, dropped := p.now, p.seq+1
+	p.room.Tick(p.now + 2*quietAfter)
+	p.now += 100 * ms
+	p.core.Overflowed(p.now)
+	p.now += 10 * ms
+	p.publish(false)
+	p.now += 10 * ms
+	p.seq += 100
+	p.publish(false)
+	video := p.publisher.up.video
+	if born := video.packets.at(wire.Extend(video.packets.end-1, dropped)).born; born != before {
+		t.Errorf("its age runs from %v after the last packet before the drop", born-before)
+	}
+}
+
 func TestStretchedTicksKeepUpButAPauseEndsInNoBurst(t *testing.T) {
 	// sentAfter is how many packets leave in a tick that comes so late, with many waiting.
 	sentAfter := func(gap time.Duration) int {

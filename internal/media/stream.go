@@ -45,6 +45,7 @@ type stream struct {
 
 	missing      int   // packets that are still being asked for
 	firstMissing int64 // none of them is before this
+	askedAhead   int64 // numbers below this were asked for before they came
 	reception    reception
 }
 
@@ -77,7 +78,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	seq := wire.Extend(s.packets.end-1, h.Seq)
 	switch {
 	case seq >= s.packets.end:
-		s.advanceTo(now, seq, resent)
+		s.advanceTo(now, seq, resent || seq < s.askedAhead) // some publishers repeat without RTX
 	case seq < s.packets.first:
 		core.count(DroppedStale)
 		if !resent { // a backlog of late repairs is no restart

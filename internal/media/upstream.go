@@ -65,6 +65,7 @@ func (u *uplink) overdueTail(now time.Duration) []uint16 {
 	const usualPacket = 1100
 	for i := range min(int64(s.meter.rate.bytesIn(quiet)/usualPacket), maxNACKed) {
 		seqs = append(seqs, uint16(s.packets.end+i))
+		s.askedAhead = max(s.askedAhead, s.packets.end+i+1)
 	}
 	u.dueAt = min(u.dueAt, now+upstreamRepeat)
 	return seqs
