@@ -1,7 +1,7 @@
 # The outside audit
 
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
-binary. The source was read only after it had landed (8eb6739). The second round, from d7f1f19, and the third, from a16a711, did not read it.
+binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711 and a0ca055, did not read it.
 
 ## Design
 
@@ -36,13 +36,15 @@ reads it, and there is a brief cut from the store, which connections outlive. Th
 | A cut API connection outlived its 3 s, and delivered changes 5.5 s late. | `held`, on its second run. Keepalive does not run while an answer is unacknowledged: `ss` showed 20 of 20 such connections alive. | A user timeout (8ccca28). 8 of 30 calls before, none of 2,380 held-up calls since. |
 | A node restarted with its clock 8 days ahead refused good tokens for good, until it had joined. | 1 of 1,333 sessions by chance. Then 19, restarting it behind a partition. | b159da1. None under the same faults. |
 | A stream that was offered on the standby's session just before a fault can come late. | 3.62 s (seed 704) and 3.81 s (seed 11). | [Presets](presets.md) (895c810). See below. |
-| When nodes are starved in turn, rooms stay on a starved one. | 5 of 6 seeds with a starvation every 8 s or so: 231 gaps, of up to 6 s. | Late after 33 of 76 starvations on 26d6907, and 0 of 37 on ed034a5. [Some remain](#starvation-in-turn). |
+| When nodes are starved in turn, rooms stay on a starved one. | 5 of 6 seeds with a starvation every 8 s or so: 231 gaps, of up to 6 s. | Late after 33 of 76 starvations on 26d6907, and 0 of 37 on ed034a5. [The rest](#starvation-in-turn) ended with e734528 and 312a837: 0 of 761. |
 | The client's rule to replace a standby after an unanswered ping cost a viewer its standby. | 8 feeds, up to 3.70 s: seed 3 with 5 nodes on 26d6907. Seeds 1 and 2 passed. | The rule is gone (a16a711). |
 | pion ignores the RTX SSRC in `SendEncodings`, so it could not adopt a whole preset. | `ssrc_conflict`. The audit edited its answer. | The relay accepts any (a16a711). |
-| A new room's reserved owner and its first real one shared epoch 1. | Seed 1031: a starved node read itself as the owner, and the first route named another. | 9946104. None in the 9 starvation runs since. |
-| A damaged disk won at a restart of all nodes, and crashed two of three. | Seed 1002, 1 of 134 such faults. Two members copied it, and bbolt panicked on a garbled key that was out of order. No quorum to the run's end. | **Open.** The damage is not drawn from the seed. |
-| After a power loss of all five, with one clock 20 hours behind, a new token was refused as expired. | Seed 2006, 1 of 1,178 sessions, 47 ms after that node had joined. It probably signed by its own clock; the record does not say who signed. | **Open.** |
-| A change was made after 1.001 s in a pause. | Seed 3005, 1 of 1,845 held-up calls. The audit's stamp comes just before the request is flushed, so the true wait may be under 1 s. | **Open.** The check was left as it is. |
+| A new room's reserved owner and its first real one shared epoch 1. | Seed 1031: a starved node read itself as the owner, and the first route named another. | 9946104. None in the 34 starvation runs since. |
+| A damaged disk won at a restart of all nodes, and crashed two of three. | Seed 1002, 1 of 134 such faults. Two members copied it, and bbolt panicked on a garbled key that was out of order. No quorum to the run's end. | 173ad92. None in 630 such faults since, nor in 229 of one node. The damage is not drawn from the seed, so [single sectors](#results) were tried too. |
+| After a power loss of all five, with one clock 20 hours behind, a new token was refused as expired. | Seed 2006, 1 of 1,178 sessions, 47 ms after that node had joined. It probably signed by its own clock; the record does not say who signed. | 964eeca. None of 3,632 sessions, through 28 such power losses of three or five nodes. |
+| A change was made after 1.001 s in a pause. | Seed 3005, 1 of 1,845 held-up calls. The audit's stamp comes just before the request is flushed, so the true wait may be under 1 s. | 8fb00a9. None of 1,481 since, with the check as it was. |
+| A change was stored after its deadline, and undid an acknowledged one. | Seed 6155, 1 of 857 starvations. All five nodes read the older name again. | **Open.** [See below](#the-write-after-its-deadline). |
+| After a pause, a packet that was dropped and then repeated by its publisher got too young an age. | Seeds 6099 and 6416: 14 resends, 12 to 54 ms late, and not counted as in the gap. | d641564, which no round has audited. [See below](#the-packet-that-came-twice). |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -84,6 +86,32 @@ The third round was late after 11 of 365 starvations in turn, in 3 of 12 runs: 3
 straggling room 4 to 5 s into another's starvation, and was itself starved 1.0 to 1.3 s later. By its log it then took no starved owner's rooms for a minute, and
 the gaps that the judge listed lie in that minute. The promise excepts this. The judge does not, since only the logs can show it. None of the 105 starvations among other faults was late.
 
+The fourth round was late after none of 761 in turn, and none of 96 among other faults. The worst took 2.33 s.
+
+### The write after its deadline
+
+One writer renames a member, and gives each try 300 ms and a deadline. In seed 6155, with one node starved to 2%, a try of name 617 got no answer.
+Its deadline was at 86.807 s. Its repeat was acknowledged at 86.865 s and name 618 at 86.869 s, and a read showed 618 at 86.93 s. From 87.094 s all nodes read 617.
+The store's log has these transactions on the room, in order:
+
+| Name | On revision | Outcome |
+| --- | --- | --- |
+| 617 | 12856 | Stored: the repeat. |
+| 618 | 12864 | Stored. |
+| 617 | 12856 | Refused, so the voiding worked. |
+| 617 | 12865 | Stored. |
+
+So a node lost its compare-and-swap, and tried again on a revision that was made after the deadline. The guess is that only a timer
+enforces the deadline there, and that it had not yet fired in the starved process. The record does not say which node got the try.
+
+### The packet that came twice
+
+A relay that wakes drops the packets that have waited too long: in both runs it kept those of up to 299 ms, and none of 310 ms or more. It then asks the publisher for
+the gap, and dates the repeats by the first later packet, as for any loss on the uplink. But these had reached its kernel earlier, and the promise counts from then.
+Both times the first packet that it kept was a plain repeat of an earlier one, which d641564 names as the cause.
+It takes a pause just long enough to drop packets and too short to lose the room. Seed 6099 met it before its first fault, by the timing in the audit's own pause to copy a disk.
+Twenty runs of short pauses were then added, and met it once in 1,014.
+
 ## Changes to the judge
 
 Both came after a failed run. A gap that began just before a double fault was charged to the single fault before it
@@ -105,7 +133,30 @@ A hole in the judge was closed in 9aceb43. The third round loosened nothing. It 
 
 ## Results
 
-The third round's figures are in [the audit's page](../docs/audit.md#results). Seeds were fixed beforehand, and no failed one was run again. Two runs are not in them: a trial of 12 s, which was
+The fourth round's figures, all of a0ca055, are in [the audit's page](../docs/audit.md#results). Seeds were fixed before their runs, every run is counted, and the judge was not changed.
+Of 188 runs, 142 passed, 3 failed and 43 were inconclusive. They made 5,352 faults, and checked 357.8 million packets, 51.5 million resends and 31.4 million reads.
+On one machine there were 95 or more faults of each of 24 kinds. 44 lessons left a relay that no fault hit, 33 of them in a machine's first runs.
+
+Across machines it made 13 power losses of one node and 28 of all, 13 partitions (5 one-way), 4 pauses and 3 spells of a stepped clock. At each power loss of all,
+one clock was 20 hours behind or 8 days ahead. Captures timed 2.21 million resends, and the oldest had 3.3 ms left. At the tap alone seed 6202 fails, with 3 resends 22 to 43 ms late.
+
+Apart from the runs, one sector with live data in a stopped member's database was garbled or zeroed, and the member was started alone.
+It called the disk damaged in 1,050 of 1,050 tries, and did not with the sound disk.
+
+The third round, over a16a711, a557879 and 9946104, failed 8 of 115 runs:
+
+| Runs, with 3 to 5 nodes | Passed | Faults | Packets | Resends | Reads | Worst resume |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seeds, as `make audit` runs them | 80 of 82 | 2,155 | 149.2 M | 20.7 M | 12.9 M | 2.24 s |
+| `--duration` of 20 to 22 minutes | 3 of 3 | 531 | 34.2 M | 4.4 M | 3.0 M | 1.77 s |
+| Only kills at a new standby | 4 of 4 | 91 | 7.8 M | 1.0 M | 0.7 M | 1.52 s |
+| The same, TCP stalled | 5 of 5 | 107 | 9.6 M | 1.3 M | 0.8 M | 1.58 s |
+| Only second kills, in a takeover or a rejoin | 4 of 4 | 73 | 7.2 M | 1.1 M | 0.6 M | 1.13 s |
+| Only starvation, every 6 s or so | 8 of 12 | 365 | 23.2 M | 3.3 M | 1.6 M | **9.97 s or more** |
+| `--cluster`, one fault at a time | 2 of 3 | 83 | 17.1 M | 2.8 M | 1.3 M | 1.57 s |
+| `--cluster --overlap` | 1 of 2 | 38 | 6.5 M | 1.0 M | 0.5 M | Not timed |
+
+Its seeds were fixed beforehand too, and no failed one was run again. Two runs are not in the table: a trial of 12 s, which was
 inconclusive since `held` had nothing to check, and one across machines that was stopped after 20 s for a mistake in its list of faults.
 On one machine no resend left late, and 3 lessons left a relay that no fault hit.
 
