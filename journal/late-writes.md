@@ -62,3 +62,10 @@ the kernel probes in whole seconds, and lets timers run late. Each is now well u
 | A pause | 1 s | 1 s | 0.8 s |
 | A cut | 3 s | 2.93 to 3.06 s | 2.03 to 2.32 s |
 | A cut after a page of rooms | 15 s | 15.3 to 15.4 s | 12.3 to 12.5 s |
+
+## A deadline turned into a duration
+
+Once in 857 starvations, the audit saw a change land after its deadline and undo two acknowledged ones. The store's log showed a lost comparison, and then a
+retry that won. The first guess was a context whose timer had not fired yet, but gRPC reads the clock before each call. The gap was ours: we took the time
+left by the cluster's clock, and then started a timer. A process that was stopped between the two gained that long. A test with a clock that sleeps reproduces it.
+The monotonic clock is now read first, and the store checks it again between its read and its write.

@@ -71,11 +71,12 @@ func (s *server) byDeadline(r *http.Request, handle handler) (any, error) {
 	if err != nil {
 		return nil, invalid(deadlineHeader, "must be a time such as 2030-01-01T12:00:00.5Z")
 	}
+	began := time.Now() // first, so that a pause in between cannot extend the deadline
 	left := deadline.Sub(s.Clock.Now())
 	if left <= 0 {
 		return nil, &Error{Code: CodeUnavailable, Message: "the call's " + deadlineHeader + " has passed by this node's clock"}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), left)
+	ctx, cancel := context.WithDeadline(r.Context(), began.Add(left))
 	defer cancel()
 	return handle(r.WithContext(ctx))
 }

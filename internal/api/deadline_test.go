@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
@@ -29,6 +31,24 @@ func TestACallIsNotCarriedOutTooLateOrTooSoon(t *testing.T) {
 	expect("past its deadline", in(-time.Millisecond), http.StatusServiceUnavailable)
 	expect("with a bad deadline", "soon", http.StatusBadRequest)
 	expect("in time, and the first to add the member", in(time.Hour), http.StatusCreated)
+}
+
+func TestAPauseRightAfterReadingTheClockDoesNotExtendADeadline(t *testing.T) {
+	const pause = 400 * time.Millisecond
+	r, clock := newRig(t), wallclock.New(func() time.Time {
+		defer time.Sleep(pause)
+		return time.Now()
+	})
+	clock.Settle()
+	request := httptest.NewRequest(http.MethodPut, "/v1/rooms/a", nil)
+	request.Header.Set(deadlineHeader, time.Now().Add(pause/2).Format(time.RFC3339Nano))
+	s := &server{Config: Config{Store: r.stores.Stores[0], Clock: clock}}
+	_, err := s.byDeadline(request, func(call *http.Request) (any, error) {
+		return s.Store.Upsert(call.Context(), "a", func(*room.Room) error { return nil })
+	})
+	if _, missing := s.Store.Get(t.Context(), "a"); err == nil || !errors.Is(missing, store.ErrNotFound) {
+		t.Errorf("the change got %v, and a read of it %v", err, missing)
+	}
 }
 
 // slowLink holds a change until its caller has given up, as TCP does in a partition.

@@ -83,6 +83,11 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 // be the first to arrive, nor the last. Once one copy has been tried, all others fail.
 // By the receipt they tell whether that one succeeded.
 func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
+	// Keys that were read in time make the write safe however late it lands. After a pause, ctx may not know that time is up.
+	if end, limited := ctx.Deadline(); limited && time.Now().After(end) {
+		s.counters.unavailable.Add(1)
+		return 0, ErrUnavailable
+	}
 	receipt := s.receipts.take(readAt)
 	request := &pb.TxnRequest{
 		Success: append(writes, putOp(receipt.key, nil)),
