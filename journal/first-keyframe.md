@@ -31,4 +31,6 @@ a keyframe. It takes an age limit under 300 ms, or a publisher above its rate li
 ## What is left
 
 A browser makes a keyframe every 300 ms at most, so there are seven tries and no more. With a ratio below the link's loss, about one viewer in a hundred still misses.
+`odd-faults` sets a ratio of 0.1 on `wifi8`, and two runs of five had one such viewer, at 3.1 and 3.2 s. That looked like a regression, so the same fault was made 24 times on 45 such rooms.
+Three builds, from before presets to then, had 2, 2 and 0 late in 17,000 checks each. So it is not one, though two in five is more than those rates explain.
 The budget is a promise too, and it wins. Smaller keyframes, by asking the publisher for a lower rate at first, were not tried.
