@@ -1,7 +1,7 @@
 # The outside audit
 
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
-binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711 and a0ca055, did not read it.
+binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711, a0ca055 and f12199c, did not read it.
 
 ## Design
 
@@ -43,8 +43,8 @@ reads it, and there is a brief cut from the store, which connections outlive. Th
 | A damaged disk won at a restart of all nodes, and crashed two of three. | Seed 1002, 1 of 134 such faults. Two members copied it, and bbolt panicked on a garbled key that was out of order. No quorum to the run's end. | 173ad92. None in 630 such faults since, nor in 229 of one node. The damage is not drawn from the seed, so [single sectors](#results) were tried too. |
 | After a power loss of all five, with one clock 20 hours behind, a new token was refused as expired. | Seed 2006, 1 of 1,178 sessions, 47 ms after that node had joined. It probably signed by its own clock; the record does not say who signed. | 964eeca. None of 3,632 sessions, through 28 such power losses of three or five nodes. |
 | A change was made after 1.001 s in a pause. | Seed 3005, 1 of 1,845 held-up calls. The audit's stamp comes just before the request is flushed, so the true wait may be under 1 s. | 8fb00a9. None of 1,481 since, with the check as it was. |
-| A change was stored after its deadline, and undid an acknowledged one. | Seed 6155, 1 of 857 starvations. All five nodes read the older name again. | **Open.** [See below](#the-write-after-its-deadline). |
-| After a pause, a packet that was dropped and then repeated by its publisher got too young an age. | Seeds 6099 and 6416: 14 resends, 12 to 54 ms late, and not counted as in the gap. | d641564, which no round has audited. [See below](#the-packet-that-came-twice). |
+| A change was stored after its deadline, and undid an acknowledged one. | Seed 6155, 1 of 857 starvations. All five nodes read the older name again. | f12199c. None in 799 starvations since, which [proves little](#the-write-after-its-deadline). |
+| After a pause, a packet that was dropped and then repeated by its publisher got too young an age. | Seeds 6099 and 6416: 14 resends, 12 to 54 ms late, and not counted as in the gap. | d641564. None in 797 short pauses since, which [proves little](#the-packet-that-came-twice). |
 
 A wrong guess: closing the connection of an abandoned call seemed enough. On a paused node, 0 of 100 closed calls took
 effect, against 100 of 100 left open. A partition then delivered requests well ahead of their FINs.
@@ -101,8 +101,12 @@ The store's log has these transactions on the room, in order:
 | 617 | 12856 | Refused, so the voiding worked. |
 | 617 | 12865 | Stored. |
 
-So a node lost its compare-and-swap, and tried again on a revision that was made after the deadline. The guess is that only a timer
-enforces the deadline there, and that it had not yet fired in the starved process. The record does not say which node got the try.
+So a node lost its compare-and-swap, and tried again on a revision that was made after the deadline. The record does not say which node got the try.
+We blamed the retry loop, wrongly. As f12199c explains, the time left was read from the clock and then given to a timer, so a pause between the two extended the deadline.
+
+The fifth round had no such write in 799 starvations, 797 long pauses and 797 short ones. At the old rate of 1 in 857, an unfixed build would pass
+that many starvations 39 times in 100, and that rate rests on one event. About 2,600 clean ones would bring it to 5 in 100.
+So the runs show no harm from the fix, and are weak evidence that it works.
 
 ### The packet that came twice
 
@@ -111,6 +115,9 @@ the gap, and dates the repeats by the first later packet, as for any loss on the
 Both times the first packet that it kept was a plain repeat of an earlier one, which d641564 names as the cause.
 It takes a pause just long enough to drop packets and too short to lose the room. Seed 6099 met it before its first fault, by the timing in the audit's own pause to copy a disk.
 Twenty runs of short pauses were then added, and met it once in 1,014.
+
+The fifth round had no late resend in 797 such pauses, nor in four of 0.31 to 0.4 s across machines. At that rate an unfixed build would pass 46 times in 100,
+so this too is weak evidence.
 
 ## Changes to the judge
 
@@ -133,7 +140,30 @@ A hole in the judge was closed in 9aceb43. The third round loosened nothing. It 
 
 ## Results
 
-The fourth round's figures, all of a0ca055, are in [the audit's page](../docs/audit.md#results). Seeds were fixed before their runs, every run is counted, and the judge was not changed.
+The fifth round's figures, all of f12199c, are in [the audit's page](../docs/audit.md#results). Its seeds, 7001 to 7128 and 7201, were fixed before their runs, every run is counted, and the judge was not changed.
+All 129 runs passed. They made 3,991 faults, and checked 253.4 million packets, 36.9 million resends and 21.0 million reads.
+On one machine there were 69 or more faults of each of 23 kinds. No resend was excused as in the gap. 40 lessons left a relay that no fault hit, all in a machine's first runs.
+
+Across machines it made 6 power losses of one node, 5 partitions (2 one-way), 7 pauses and 3 spells of a stepped clock. Captures timed 823,882 of 824,180 resends,
+and the oldest had 3.9 ms left. At the tap the oldest was 4.6 ms over, within the 20 ms allowed for the network. Overlapping faults across machines and stalled TCP were not repeated.
+
+The fourth round, all of a0ca055, was run by the same rules:
+
+| Runs, with 3 to 5 nodes | Passed | Failed | Inconclusive | Faults | Packets | Resends | Reads | Worst resume |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds, as `make audit` runs them | 81 | **1** | 0 | 2,103 | 150.1 M | 22.1 M | 12.9 M | 2.26 s |
+| `--duration 20m` | 2 | 0 | 0 | 315 | 22.1 M | 3.2 M | 1.9 M | 2.35 s |
+| Only kills at a new standby | 8 | 0 | 0 | 169 | 15.5 M | 2.2 M | 1.4 M | 1.34 s |
+| The same, TCP stalled | 7 | 0 | 0 | 152 | 13.4 M | 1.8 M | 1.1 M | 1.20 s |
+| Only second kills, in a takeover or a rejoin | 7 | 0 | 0 | 128 | 13.5 M | 2.3 M | 1.1 M | 1.17 s |
+| Only starvation, every 6 s or so | 24 | **1** | 0 | 761 | 47.9 M | 6.3 M | 3.6 M | 2.33 s |
+| Only damaged, old and empty disks | 9 | 0 | 0 | 193 | 12.7 M | 1.8 M | 1.3 M | 1.08 s |
+| Only "kill all, one disk damaged" | 1 | 0 | 24 | 456 | 30.9 M | 4.1 M | 3.5 M | 1.21 s |
+| Only pauses of under 1 s | 0 | **1** | 19 | 1,014 | 38.2 M | 5.5 M | 3.6 M | 2.11 s |
+| `--cluster`, one fault at a time | 1 | 0 | 0 | 22 | 5.1 M | 1.0 M | 0.3 M | 1.57 s |
+| `--cluster --overlap` | 2 | 0 | 0 | 39 | 8.3 M | 1.3 M | 0.7 M | Not timed |
+
+The inconclusive runs had no violation: their one kind of fault left `resume` or `held` nothing to check. The failures were seeds 6099, 6155 and 6416, above.
 Of 188 runs, 142 passed, 3 failed and 43 were inconclusive. They made 5,352 faults, and checked 357.8 million packets, 51.5 million resends and 31.4 million reads.
 On one machine there were 95 or more faults of each of 24 kinds. 44 lessons left a relay that no fault hit, 33 of them in a machine's first runs.
 
