@@ -113,5 +113,7 @@ second member copied it, and both crashed on a key out of order. I had taken a w
 | Compare hashes of two members' databases | They differ by revision and compaction, and two that disagree name no culprit. Not built. |
 | **Check the form of every record,** and find each key by search as well as by walking | Kept. It reads about 550 MB/s. |
 
-It found the audit's disk, and passed 124 others. Of 42,000 single bad sectors in a real 24 MB database, it found 37,836, and 4,094 changed nothing. Two changed one byte of
+The test of this then failed one time in five: a zeroed sector can turn a small bucket into a branch that points at itself, and the walk never ends. That is now checked first.
+
+The check found the audit's disk, and passed 124 others. Of 42,000 single bad sectors in a real 24 MB database, it found 37,836, and 4,094 changed nothing. Two changed one byte of
 etcd's count of a key's versions, which we never read. A flipped bit inside a name or a number would pass too, and the manual says so.

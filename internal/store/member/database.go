@@ -45,6 +45,10 @@ func readDatabase(path string) (db database, err error) {
 // read does without bbolt's own Check, whose goroutines crash the process on a bad page.
 func (db *database) read(tx *bolt.Tx) error {
 	return tx.ForEach(func(bucket []byte, b *bolt.Bucket) error {
+		// A small bucket lies inside its parent's page. If it is no leaf, a walk can loop until memory runs out.
+		if b.Root() == 0 && b.Stats().InlineBucketInuse == 0 {
+			return fmt.Errorf("bucket %x is garbled", bucket)
+		}
 		var last []byte
 		search := b.Cursor()
 		return b.ForEach(func(key, value []byte) error {
