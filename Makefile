@@ -6,8 +6,6 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
-# Tests give bbolt garbled files. The pointer checks that come with -race would abort where the product recovers.
-BOLTFLAGS := -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0
 
 .PHONY: build audit test test-go test-web browsers lint lint-go lint-web cross release clean
 
@@ -21,8 +19,8 @@ test: test-go test-web
 # Go's cache of results cannot see the binary that those tests build. Vet is part of lint,
 # and the race detector would sleep for a second after each package.
 test-go: bin/etcd
-	go build $(BOLTFLAGS) $(filter -race,$(TESTFLAGS)) ./...
-	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(BOLTFLAGS) $(TESTFLAGS) ./...
+	go build $(filter -race,$(TESTFLAGS)) ./...
+	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) ./...
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
 
 # For the tests of an external store.

@@ -45,7 +45,7 @@ follows the idea of Viewstamped Replication's recovery.
   most complete log wins, in a new term. A test tries every quorum, bad disk and set of members present.
 - The new state is built aside and renamed into place, so a crash during it leaves nothing to undo.
 
-It costs a full copy at every restart, even of a good disk, and some knowledge of etcd's files (`member/disk.go`),
+It costs a full copy at every restart, even of a good disk, and some knowledge of etcd's files (`member/disk.go`, `pages.go`),
 which an etcd upgrade must recheck. The guard has to answer before etcd runs, so the member owns its port and does
 not use etcd's `embed` package. That also left one port where etcd has two.
 
@@ -109,11 +109,39 @@ second member copied it, and both crashed on a key out of order. I had taken a w
 | Option | Outcome |
 | --- | --- |
 | bbolt's `Tx.Check` | It finds bad order, but no bad value. On damage it also leaves a goroutine reading the unmapped file, and our test crashed. |
-| A checksum in each record | A new stored format, which would still not cover etcd's revisions and keys. Not built. |
+| A checksum in each record | It does not cover etcd's revisions. Built later: see below. |
 | Compare hashes of two members' databases | They differ by revision and compaction, and two that disagree name no culprit. Not built. |
 | **Check the form of every record,** and find each key by search as well as by walking | Kept. It reads about 550 MB/s. |
 
 The test of this then failed one time in five: a zeroed sector can turn a small bucket into a branch that points at itself, and the walk never ends. That is now checked first.
 
 The check found the audit's disk, and passed 124 others. Of 42,000 single bad sectors in a real 24 MB database, it found 37,836, and 4,094 changed nothing. Two changed one byte of
-etcd's count of a key's versions, which we never read. A flipped bit inside a name or a number would pass too, and the manual says so.
+etcd's count of a key's versions, which we never read. A flipped bit inside a name or a number passed too.
+
+## A flipped bit
+
+That was a known wrong answer, and the guard made it worse: every restart copies a peer, so one bad bit could reach all members.
+I had rejected a checksum as a new format. It need not be one: as the JSON object's last field, the first release ignores it, and a record without one still opens.
+An `Update` that alters nothing compares without the sum, or an old and a new node could rewrite one room in turn for ever.
+
+One random bit at a time was flipped in a 280 kB database of 200 rooms, and the live keys were compared:
+
+| Check | Flips | A room wrong, lost or back | etcd's own buckets changed | Crashes |
+| --- | --- | --- | --- | --- |
+| By form, through bbolt | 40,000 | 12,664 | 48 | |
+| With a CRC of key and value | 40,000 | 13 | 50 | 2 in 9 such runs |
+| **That, and our own walk of the pages** | 320,000 | 66 | 345 | 0 in 8 |
+
+The crashes were `found bad pointer in Go heap`, which no `recover` catches. bbolt copies a small bucket to the heap and follows its offsets with unsafe pointers.
+The race detector's pointer checks had said so, and I had turned them off for bbolt as a false alarm (95a8af3). Another read made it print 700 MB of the heap into an error.
+
+| Option | Outcome |
+| --- | --- |
+| Check in a child process | It survives a crash, but not an endless loop without a limit, and each program that embeds a member would have to be that child. Not built. |
+| **Walk the pages with plain slices** (`member/pages.go`) | Kept. bbolt still picks the meta page. It is as fast: 2.4 to 2.6 s for 673 MB of half-kilobyte records, against 2.1 to 2.8 s. |
+
+The walk also sees what bbolt's cursor hid. A page's keys follow its elements with no gap, so a wrong count, offset or size shows. Its own test found the exception, a count
+flipped to zero. Calling a sound disk damaged would be worse than the fault, so it read 28,800 random trees and 147 disks from audit runs, and refused only the two that were garbled.
+
+Left: all 66 were in the key of a deletion, which has no value to hold a sum. Asking that a deletion follow a write would find most, but fails on a half-finished compaction.
+Most of etcd's own buckets are names that nothing reads, but one is the index of the last applied entry, which is checked only against the log's ends.

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
 const (
@@ -195,7 +196,7 @@ func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.Reques
 		return before, nil, err
 	}
 	value, err := json.Marshal(after)
-	if err != nil || !e.upsert && bytes.Equal(value, current.GetValue()) {
+	if err != nil || !e.upsert && bytes.Equal(value, checksum.Remove(current.GetValue())) {
 		return before, nil, err
 	}
 	relays := after.Relays()

@@ -1,6 +1,9 @@
 package store
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // Sweep does at once what takes two sweep intervals.
 func (s *Store) Sweep(ctx context.Context) (err error) {
@@ -19,3 +22,6 @@ func (s *Store) Receipts(ctx context.Context) (int, error) {
 
 // LoseOwnMember leaves the store with only the other members to ask.
 func (s *Store) LoseOwnMember() { _ = s.own.conn.Close() }
+
+// PreferOwnMember sends the next call to the embedded member first.
+func (s *Store) PreferOwnMember() { s.preferred.Store(int32(slices.Index(s.endpoints, s.own))) }

@@ -158,11 +158,15 @@ func TestAnEarlierWritesReceiptDoesNotPassForThatOfOneThatLostItsRace(t *testing
 	c := storetest.NewCluster(t, 1)
 	raise := func(r *room.Room) error { r.Epoch++; return nil }
 	var racing atomic.Bool
-	f := &front{beforeWrite: func(*pb.TxnRequest) (err error) {
-		if racing.Swap(false) {
-			_, err = c.Stores[0].Update(t.Context(), "room", raise)
-		}
+	race := sync.OnceValue(func() error { // a hedged copy must wait for it too
+		_, err := c.Stores[0].Update(t.Context(), "room", raise)
 		return err
+	})
+	f := &front{beforeWrite: func(*pb.TxnRequest) error {
+		if racing.Load() {
+			return race()
+		}
+		return nil
 	}}
 	s := external(t, f.serve(t, c))
 	first := put(t, s, "room", "", "")

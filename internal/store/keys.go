@@ -2,9 +2,12 @@ package store
 
 import (
 	"context"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
 // The store's keys. A relay watches its own part of assignedPrefix, which holds
@@ -34,7 +37,11 @@ func getOp(key string) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
 }
 
+// putOp takes a JSON object, or nil.
 func putOp(key string, value []byte) *pb.RequestOp {
+	if value != nil {
+		value = checksum.Add([]byte(key), value)
+	}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
 }
 
@@ -62,6 +69,17 @@ func (s *Store) readPrefix(ctx context.Context, prefix string) (*pb.RangeRespons
 }
 
 type decoder[T any] func(*mvccpb.KeyValue) (T, error)
+
+// unmarshal reads a record that putOp wrote.
+func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
+	if !checksum.Holds(kv.Key, kv.Value) {
+		return fmt.Errorf("store: %s does not match its checksum", kv.Key)
+	}
+	if err := into(kv.Value); err != nil {
+		return fmt.Errorf("store: %s: %w", kv.Key, err)
+	}
+	return nil
+}
 
 func decodeAll[T any](kvs []*mvccpb.KeyValue, decode decoder[T]) ([]T, error) {
 	values := make([]T, len(kvs))

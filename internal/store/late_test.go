@@ -26,7 +26,11 @@ func holdingFront(t *testing.T, c *storetest.Cluster) (s *store.Store, lands fun
 		return status.Error(codes.InvalidArgument, "held")
 	}}
 	return external(t, f.serve(t, c)), func() bool {
-		response, err := pb.NewKVClient(f.member).Txn(t.Context(), held.Swap(nil))
+		request := held.Swap(nil)
+		if request == nil { // an empty transaction would succeed
+			t.Fatal("no write was held")
+		}
+		response, err := pb.NewKVClient(f.member).Txn(t.Context(), request)
 		must(t, err)
 		return response.Succeeded
 	}

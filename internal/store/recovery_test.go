@@ -22,11 +22,9 @@ func must(t *testing.T, err error) {
 
 // badDisks spoil a stopped member's directory, given an earlier copy of it.
 var badDisks = map[string]func(dir, earlier string) error{
-	"old":   func(dir, earlier string) error { return errors.Join(os.RemoveAll(dir), os.Rename(earlier, dir)) },
-	"empty": func(dir, _ string) error { return os.RemoveAll(dir) },
-	"damaged": func(dir, _ string) error {
-		return os.Truncate(filepath.Join(dir, "store", "etcd", "member", "snap", "db"), 8192)
-	},
+	"old":     func(dir, earlier string) error { return errors.Join(os.RemoveAll(dir), os.Rename(earlier, dir)) },
+	"empty":   func(dir, _ string) error { return os.RemoveAll(dir) },
+	"damaged": func(dir, _ string) error { return os.Truncate(databaseIn(dir), 8192) },
 }
 
 // copyDisk restarts a member in order to copy its disk.

@@ -79,8 +79,8 @@ func (s *Store) WatchRelays(ctx context.Context, apply func(Batch[Relay])) {
 
 func decodeRelay(kv *mvccpb.KeyValue) (Relay, error) {
 	var stored storedRelay
-	if err := json.Unmarshal(kv.Value, &stored); err != nil {
-		return Relay{}, fmt.Errorf("store: %s: %w", kv.Key, err)
+	if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &stored) }); err != nil {
+		return Relay{}, err
 	}
 	if stored.Version != relayVersion {
 		return Relay{}, fmt.Errorf("store: %s has version %d, and this program reads version %d",

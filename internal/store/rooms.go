@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -74,8 +73,8 @@ func assignedTo(relay string) string { return assignedPrefix + relay + "/" }
 
 func decodeRoom(kv *mvccpb.KeyValue) (room.Room, error) {
 	var r room.Room
-	if err := r.UnmarshalJSON(kv.Value); err != nil {
-		return room.Room{}, fmt.Errorf("store: %s: %w", kv.Key, err)
+	if err := unmarshal(kv, r.UnmarshalJSON); err != nil {
+		return room.Room{}, err
 	}
 	r.Revision = kv.ModRevision
 	return r, nil

@@ -17,7 +17,7 @@ type Stats struct {
 	CaughtUp, Leading bool
 	HasLeader         bool
 	Bytes, QuotaBytes int64
-	Restarts          uint64 // times that it fell behind and started again
+	Restarts          uint64 // times that it started again, behind or damaged
 }
 
 // Stats asks no other node.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,8 +19,17 @@ import (
 
 // newClientServer serves etcd's API. A call that etcd would leave hanging is
 // refused instead, so that the client can send it again at once: one made without
-// a leader, or one that went to a leader that has since been replaced.
-func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
+// a leader, or one that went to a leader that has since been replaced. So is one
+// whose answer is damaged, which sets damaged.
+func newClientServer(etcd *etcdserver.EtcdServer, damaged *atomic.Bool) *grpc.Server {
+	refuseDamaged := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		answer, err := handle(ctx, request)
+		if isDamaged(answer) {
+			damaged.Store(true)
+			return nil, errDamaged
+		}
+		return answer, err
+	}
 	refuseLost := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		changed := etcd.LeaderChangedNotify()
 		if etcd.Lead() == 0 {
@@ -39,7 +49,8 @@ func newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
 		}
 		return handle(ctx, request)
 	}
-	return v3rpc.Server(etcd, nil, refuseLost,
+	return v3rpc.Server(etcd, nil, refuseDamaged,
+		grpc.ChainUnaryInterceptor(refuseLost),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
 		grpc.WaitForHandlers(true),                              // none may be reading when the database closes
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),

@@ -15,6 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
 func must[T any](value T, err error) T {
@@ -33,7 +35,7 @@ func usedDatabase(ctx context.Context, dir string) []byte {
 	<-etcd.ReadyNotify()
 	for i := range 150 {
 		key := fmt.Appendf(nil, "rooms/%d", i%40)
-		must(etcd.Put(ctx, &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, `{"name":%q}`, strings.Repeat("ü", i*i%700))}))
+		must(etcd.Put(ctx, &pb.PutRequest{Key: key, Value: checksum.Add(key, fmt.Appendf(nil, `{"name":%q}`, strings.Repeat("ü", i*i%700)))}))
 		must(etcd.Put(ctx, &pb.PutRequest{Key: fmt.Appendf(nil, "receipts/%d", i)}))
 		if i%7 == 0 {
 			must(etcd.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}))
@@ -83,6 +85,31 @@ func TestABadSectorIsFoundOrHarmless(t *testing.T) {
 			if read(file) == nil && contents(path) != want {
 				t.Errorf("a %s sector at %d changed the contents unnoticed", name, at)
 			}
+		}
+	}
+}
+
+// Offsets, sizes and counts steer the walk, so no value of theirs may crash it or lose a record.
+func TestAFlippedBitInTheFormOfAPageIsFoundOrHarmless(t *testing.T) {
+	sound, path := usedDatabase(t.Context(), t.TempDir()), filepath.Join(t.TempDir(), "db")
+	file := must(os.Create(path))
+	defer file.Close()
+	must(file.Write(sound))
+	records := func() (all []byte, err error) {
+		err = walkDatabase(path, func(bucket, key, value []byte) error {
+			all = append(append(append(all, bucket...), key...), value...)
+			return (&database{}).note(bucket, key, value)
+		})
+		return all, err
+	}
+	want := must(records())
+	for page := 2 * os.Getpagesize(); page < len(bytes.TrimRight(sound, "\x00")); page += os.Getpagesize() {
+		for at := page; at < page+pageHeaderSize+elementSize; at++ {
+			must(file.WriteAt([]byte{sound[at] ^ 1<<(page/os.Getpagesize()%8)}, int64(at)))
+			if got, err := records(); err == nil && !bytes.Equal(got, want) {
+				t.Errorf("a flipped bit at %d changed the contents unnoticed", at)
+			}
+			must(file.WriteAt(sound[at:][:1], int64(at)))
 		}
 	}
 }

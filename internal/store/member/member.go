@@ -5,7 +5,8 @@
 // disk: before etcd starts, it takes a state that is known to hold every
 // acknowledged write (recover.go). Its identity and the membership stay as they
 // are, so a crash at any point of this leaves nothing to undo. A member that raft
-// fails to catch up starts again in the same way (stuck.go).
+// fails to catch up starts again in the same way (stuck.go), and so does one whose
+// disk goes bad (damage.go).
 package member
 
 import (
@@ -75,6 +76,7 @@ type running struct {
 	raft     http.Handler
 	clients  *grpc.Server
 	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
+	damaged  atomic.Bool
 }
 
 // Start returns at once. The member answers its peers from now on, and clients
@@ -129,7 +131,7 @@ func lockDir(dir string) (*fileutil.LockedFile, error) {
 func (m *Member) run(ctx context.Context) error {
 	for {
 		err := m.runEtcd(ctx)
-		if !errors.Is(err, errStuck) {
+		if !errors.Is(err, errStuck) && !errors.Is(err, errDamaged) {
 			return err
 		}
 		m.config.Log.Warn("store member is starting again", "reason", err)
@@ -155,6 +157,11 @@ func (m *Member) runEtcd(ctx context.Context) error {
 	watcher.Go(func() {
 		if m.awaitStuck(ctx, etcd) {
 			cancel(errStuck)
+		}
+	})
+	watcher.Go(func() {
+		if m.awaitDamage(ctx, etcd) {
+			cancel(errDamaged)
 		}
 	})
 	watcher.Go(func() { m.resignWhenCrawling(ctx, etcd) })
@@ -207,7 +214,9 @@ func (m *Member) startEtcd() error {
 		return err
 	}
 	server.Start()
-	m.etcd.Store(&running{EtcdServer: server, raft: etcdhttp.NewPeerHandler(m.zap, server), clients: newClientServer(server)})
+	etcd := &running{EtcdServer: server, raft: etcdhttp.NewPeerHandler(m.zap, server)}
+	etcd.clients = newClientServer(server, &etcd.damaged)
+	m.etcd.Store(etcd)
 	return nil
 }
 

@@ -1,0 +1,47 @@
+// Package checksum ties a stored JSON object to its key, since etcd's database has no
+// checksums. The sum is the object's last field, which a reader that does not know it ignores.
+package checksum
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"slices"
+)
+
+const (
+	opening  = `,"crc":"`
+	closing  = `"}`
+	tailSize = len(opening) + 2*crc32.Size + len(closing)
+)
+
+// Add returns a copy of an object, which must have a field, with its sum.
+func Add(key, object []byte) []byte {
+	fields := object[:len(object)-1]
+	return appendTail(append(make([]byte, 0, len(fields)+tailSize), fields...), key, fields)
+}
+
+// Holds reports whether a record matches its sum. The first release wrote none, so one without passes.
+func Holds(key, record []byte) bool {
+	fields, summed := split(record)
+	return !summed || bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
+}
+
+// Remove undoes Add.
+func Remove(record []byte) []byte {
+	if fields, summed := split(record); summed {
+		return append(slices.Clip(fields), '}')
+	}
+	return record
+}
+
+func split(record []byte) (fields []byte, summed bool) {
+	at := max(0, len(record)-tailSize)
+	return record[:at], bytes.HasPrefix(record[at:], []byte(opening))
+}
+
+func appendTail(to, key, fields []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, fields)
+	return append(hex.AppendEncode(append(to, opening...), binary.BigEndian.AppendUint32(nil, sum)), closing...)
+}
