@@ -43,7 +43,7 @@ func (s *Session) Offer(members []string) Offer {
 	s.version++
 	s.waiting = true
 	// An unused preset may come back before the answer, when the client no longer expects it.
-	named := s.accepted(&transport.Answer{})
+	named := s.offeredSSRCs(nil)
 	s.shard.commands.Post(func() {
 		s.wanted = slices.DeleteFunc(s.wanted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
 	})
@@ -142,21 +142,21 @@ func (s *Session) Answer(sdp string) error {
 	s.waiting = false
 	s.shard.call(func() {
 		s.answered = true
-		s.wanted = s.accepted(answer)
+		s.wanted = s.offeredSSRCs(answer.Declined)
 		s.connect()
 		s.subscribe()
 	})
 	return nil
 }
 
-// accepted returns the last offer's SSRCs, but for those that the answer declines.
-func (n *negotiation) accepted(answer *transport.Answer) (ssrcs []uint32) {
+// offeredSSRCs returns those of the last offer, but for the mids that are declined.
+func (n *negotiation) offeredSSRCs(declined []string) (ssrcs []uint32) {
 	for i, slot := range n.slots {
 		audio, video := transport.SlotMids(i)
-		if slot.Tracks.Audio != 0 && !slices.Contains(answer.Declined, audio) {
+		if slot.Tracks.Audio != 0 && !slices.Contains(declined, audio) {
 			ssrcs = append(ssrcs, slot.Tracks.Audio)
 		}
-		if slot.Tracks.Video != 0 && !slices.Contains(answer.Declined, video) {
+		if slot.Tracks.Video != 0 && !slices.Contains(declined, video) {
 			ssrcs = append(ssrcs, slot.Tracks.Video)
 		}
 	}
