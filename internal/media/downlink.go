@@ -43,6 +43,8 @@ type downlink struct {
 	sentAt      time.Duration // the last packet of any kind
 	lastArrived bool          // the fate of the last packet reported
 	totals      PeerStats
+
+	openingTokens int // kept for a picture that has yet to appear
 }
 
 func (d *downlink) init(p *Peer) {
@@ -179,6 +181,7 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.reportLoss.roll()
 	d.nackTrust.upkeep()
 	d.weighOdds()
+	d.watchOpenings(now)
 	for _, sub := range d.subscriptions {
 		sub.upkeep(now)
 	}

@@ -32,8 +32,9 @@ type stream struct {
 	subscriptions []*subscription
 	meter         meter
 
-	// The newest keyframe: its first packet, or zero if there was none, and its size so far.
+	// The newest keyframe: its first packet, or zero if there was none, and its end and size so far.
 	keyframe          int64
+	keyframeEnd       int64
 	keyframeAt        time.Duration
 	keyframeTimestamp uint32
 	keyframeBytes     int
@@ -110,7 +111,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 		s.up.keyframes.arrived(now)
 	}
 	if s.keyframe != 0 && h.Timestamp == s.keyframeTimestamp {
-		s.keyframeBytes += len(bytes)
+		s.keyframeBytes, s.keyframeEnd = s.keyframeBytes+len(bytes), max(s.keyframeEnd, seq+1)
 	}
 	for _, sub := range s.subscriptions {
 		sub.down.dueAt = 0

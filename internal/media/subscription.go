@@ -37,6 +37,7 @@ type subscription struct {
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing  bool
 	paused   bool // for lack of bandwidth
+	opening  bool // a newcomer's video, until a keyframe has arrived whole
 	repairAt time.Duration
 	settled  int64 // no delivery before this needs repair
 
@@ -56,6 +57,7 @@ type subscription struct {
 
 func (d *downlink) subscribe(now time.Duration, s *stream) {
 	sub := &subscription{down: d, stream: s, repairAt: never, brokenAt: s.brokenAt, waitingSince: now, share: maxPublishLimit}
+	sub.opening = s.video
 	s.subscriptions = append(s.subscriptions, sub)
 	d.subscriptions = append(d.subscriptions, sub)
 	d.measureDemand(now)
