@@ -2,13 +2,18 @@ package media
 
 import "time"
 
+// smallRatio is one under which a lossy link spends each token as it is earned. A picture
+// that has yet to appear then needs some kept for it. With more, keeping any only makes
+// frames late. journal/first-keyframe.md has the measurements.
+const smallRatio = 0.4
+
 // watchOpenings sets the tokens that are kept for the first keyframes of a newcomer.
 func (d *downlink) watchOpenings(now time.Duration) {
 	d.openingTokens = 0
 	budget := &d.peer.room.budget
 	for _, sub := range d.subscriptions {
 		sub.opening = sub.opening && now-d.peer.joinedAt < newcomerFor && !sub.hasWholeKeyframe()
-		if sub.opening && !sub.paused {
+		if sub.opening && !sub.paused && budget.Ratio < smallRatio {
 			d.openingTokens = max(d.openingTokens, min(sub.stream.keyframeBytes, budget.BurstBytes/2))
 		}
 	}
