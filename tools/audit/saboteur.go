@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/judge"
@@ -44,12 +43,12 @@ type blow struct {
 // run deals rounds of faults until the time is up.
 func (s *saboteur) run(until time.Time) error {
 	for _, node := range s.nodes {
-		node.Signal(syscall.SIGSTOP)
-		err := node.KeepOldDisk()
-		node.Signal(syscall.SIGCONT)
+		var err error
+		pause := s.during(func() { err = node.KeepOldDiskLive() })
 		if err != nil {
 			return err
 		}
+		s.school.api.recorder.Edit(func(r *record.Record) { r.Copies = append(r.Copies, record.Copy{Span: pause, Node: node.Name}) })
 		s.school.awaitWhole(s.ctx, "a copy of the disk")
 	}
 	for {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,6 +200,18 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Faults = append(r.Faults, record.Fault{Kind: "pause", Node: "new", Span: record.Span{From: 8000 * ms, To: 9000 * ms}})
 			silence(r.Sessions[bobNew], record.Video, 8000*ms, 11500*ms)
 		}},
+		{"resume", "a frozen picture after a long pause to copy a disk", func(r *record.Record, _ *record.Session) {
+			r.Copies = []record.Copy{{Node: "new", Span: record.Span{From: 8100 * ms, To: 8400 * ms}}}
+			silence(r.Sessions[bobNew], record.Video, 8100*ms, 11500*ms)
+		}},
+		{"resume", "a late move after a pause to copy a disk", func(r *record.Record, _ *record.Session) {
+			r.Faults, r.Copies = nil, []record.Copy{{Node: "old", Span: record.Span{From: 5000 * ms, To: 5600 * ms}}}
+			silence(r.Sessions[bobNew], record.Audio, 0, 8000*ms)
+		}},
+		{"resume", "silence, with a pause to copy a disk before it is too long", func(r *record.Record, _ *record.Session) {
+			r.Copies = []record.Copy{{Node: "new", Span: record.Span{From: 10000 * ms, To: 10600 * ms}}}
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		}},
 		{"resume", "a late picture, with another fault before it is due", func(r *record.Record, _ *record.Session) {
 			r.Faults = append(r.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 7500 * ms, To: 9000 * ms}})
 			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
@@ -291,8 +304,31 @@ func TestAMoveIsNeedlessUnlessAFaultHitTheOwner(t *testing.T) {
 	for node, want := range map[string]int{"old": 0, "third": 1} {
 		r := lesson()
 		r.Routes[1].At, r.Faults[0].Node = 5500*ms, node
-		if got := (&trial{Record: r}).needlessMoves(); got != want {
-			t.Errorf("after a fault on %s: %d needless moves, want %d", node, got, want)
+		if got, _ := (&trial{Record: r}).movesWithoutFault(); len(got) != want {
+			t.Errorf("after a fault on %s: needless moves %q, want %d", node, got, want)
+		}
+	}
+}
+
+func TestACopyExplainsOnlyAMoveThatItCanHaveCaused(t *testing.T) {
+	for name, c := range map[string]struct {
+		node     string
+		from, to record.Time
+		explains bool
+	}{
+		"a long pause of the owner":   {"old", 5100 * ms, 5400 * ms, true},
+		"a short one":                 {"old", 5100 * ms, 5340 * ms, false},
+		"one that had only begun":     {"old", 5400 * ms, 6400 * ms, false},
+		"one long before":             {"old", 1000 * ms, 2400 * ms, false},
+		"a long pause of its standby": {"new", 5100 * ms, 5400 * ms, false},
+	} {
+		r := lesson()
+		r.Routes[1].At, r.Faults[0].Node = 5500*ms, "third"
+		r.Copies = []record.Copy{{Node: c.node, Span: record.Span{From: c.from, To: c.to}}}
+		v := Judge(r)
+		counted, listed := strings.Contains(v.String(), "disks moved 1"), strings.Contains(v.String(), "5.500s r left old for new")
+		if v.Violated() || counted != c.explains || listed == c.explains {
+			t.Errorf("%s:\n%v", name, v)
 		}
 	}
 }

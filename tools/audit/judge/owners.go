@@ -8,8 +8,12 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// drainLimit is the 3 s for which a standby waits, and time to store its takeover.
-const drainLimit = 3500 * time.Millisecond
+const (
+	// drainLimit is the 3 s for which a standby waits, and time to store its takeover.
+	drainLimit = 3500 * time.Millisecond
+	// fatalPause is the shortest that can cost a node its rooms: 350 ms of silence, less the time between two pings.
+	fatalPause = 250 * time.Millisecond
+)
 
 func (t *trial) oneOwner() *Check {
 	c := &Check{Name: "one owner", Unit: "epochs"}
@@ -26,14 +30,25 @@ func (t *trial) oneOwner() *Check {
 		}
 		owners[epoch] = route.Owner
 	}
-	if len(t.Faults) > 0 {
-		c.Note = fmt.Sprintf("; %d lessons left a relay that no fault hit", t.needlessMoves())
+	if len(t.Faults)+len(t.Copies) > 0 {
+		needless, byCopy := t.movesWithoutFault()
+		c.Note = fmt.Sprintf("; %d lessons left a relay that no fault hit", len(needless))
+		// A run that passes keeps no record, so this is all that is left to trace them by.
+		c.Examples = append(c.Examples, needless[:min(len(needless), examples)]...)
+		var longest time.Duration
+		for _, pause := range t.Copies {
+			longest = max(longest, pause.To-pause.From)
+		}
+		if longest > 0 {
+			c.Note += fmt.Sprintf("; pauses of up to %.3f s to copy disks moved %d", longest.Seconds(), byCopy)
+		}
 	}
 	return c
 }
 
-// needlessMoves are counted, and are no violation: no promise says that a room stays.
-func (t *trial) needlessMoves() (count int) {
+// movesWithoutFault lists the needless moves, and counts those that the audit's own pauses caused.
+// They are no violation: no promise says that a room stays.
+func (t *trial) movesWithoutFault() (needless []string, byCopy int) {
 	last := map[string]record.Route{}
 	for _, route := range t.Routes {
 		former := last[route.Room]
@@ -43,11 +58,24 @@ func (t *trial) needlessMoves() (count int) {
 		last[route.Room] = route
 		moment := record.Span{From: route.At - ResumeLimit, To: route.At}
 		explains := func(f record.Fault) bool { return f.Overlaps(moment) && (f.Double || f.Node == former.Owner) }
-		if former.Owner != "" && t.Measured.Overlaps(record.Span{From: route.At, To: route.At}) && !slices.ContainsFunc(t.Faults, explains) {
-			count++
+		switch {
+		case former.Owner == "" || !t.Measured.Overlaps(record.Span{From: route.At, To: route.At}) || slices.ContainsFunc(t.Faults, explains):
+		case t.hitByCopy(former.Owner, moment):
+			byCopy++
+		default:
+			needless = append(needless, fmt.Sprintf("%.3fs %s left %s for %s, which is only counted", route.At.Seconds(), route.Room, former.Owner, route.Owner))
 		}
 	}
-	return count
+	return needless, byCopy
+}
+
+// hitByCopy reports whether the audit's own pause of a node had become a fault within span.
+// Such pauses are kept apart from Faults, which would restart the clock of a gap.
+func (t *trial) hitByCopy(node string, span record.Span) bool {
+	return slices.ContainsFunc(t.Copies, func(pause record.Copy) bool {
+		fatal := record.Span{From: pause.From + fatalPause, To: pause.To}
+		return pause.Node == node && fatal.From <= fatal.To && fatal.Overlaps(span)
+	})
 }
 
 func (t *trial) hasRegulars(room string) bool {

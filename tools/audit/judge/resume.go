@@ -120,15 +120,20 @@ func (t *trial) resume() *Check {
 			if g.moved() {
 				times, resuming = append(times, took), from+ResumeLimit
 			}
+			copied := t.hitByCopy(g.last.relay, g.span())
 			switch {
 			case took <= ResumeLimit:
-			case name.kind == record.Video && !g.moved() && fault.Node != g.last.relay && g.last.at >= resuming && g.next.relay != "":
+			case name.kind == record.Video && !g.moved() && fault.Node != g.last.relay && !copied && g.last.at >= resuming && g.next.relay != "":
 				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
 			case took-t.stalled(g.span()) <= ResumeLimit:
 				t.doubt("%v for %v, but the audit was stalled", name, took)
 			default:
 				missed[fault] = true
-				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), g.last.relay, g.next.relay, cmp.Or(fault.Kind, "no known fault"))
+				why := "no known fault"
+				if copied {
+					why = "a pause to copy a disk"
+				}
+				c.fail(from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), g.last.relay, g.next.relay, cmp.Or(fault.Kind, why))
 			}
 		}
 	}

@@ -3,11 +3,15 @@ package lab
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Disk says what a node finds when it starts again.
@@ -21,11 +25,77 @@ const (
 	Damaged Disk = "damaged"
 )
 
-// KeepOldDisk copies the disk of a stopped or paused node, for a later start with Old.
+// KeepOldDisk copies the disk of a stopped node, for a later start with Old.
 func (n *Node) KeepOldDisk() error { return copyDir(n.data, n.data+".old") }
 
+// KeepOldDiskLive is KeepOldDisk for a running node, which it pauses meanwhile.
+func (n *Node) KeepOldDiskLive() error {
+	n.Signal(syscall.SIGSTOP)
+	defer n.Signal(syscall.SIGCONT)
+	// Its threads may write until the last has stopped. An exit is already on record.
+	_ = unix.Waitid(unix.P_PID, n.process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	return n.KeepOldDisk()
+}
+
+// copyDir does not use cp, which reads all the 128 MB that a store allocates ahead. That can take
+// long enough for a paused node to lose its rooms.
 func copyDir(from, to string) error {
-	return errors.Join(os.RemoveAll(to), run(exec.Command("cp", "-a", "--sparse=always", from, to)))
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.Mkdir(filepath.Join(to, path), 0o700)
+		}
+		return copyFile(filepath.Join(from, path), filepath.Join(to, path))
+	})
+}
+
+// copyFile skips the parts of a file that were never written.
+func copyFile(from, to string) (err error) {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	parts, err := writtenParts(source)
+	if err != nil {
+		return err
+	}
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	for _, p := range parts {
+		if _, err := io.Copy(io.NewOffsetWriter(target, p.from), io.NewSectionReader(source, p.from, p.to-p.from)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(target.Truncate(info.Size()), os.Chtimes(to, time.Time{}, info.ModTime()))
+}
+
+type part struct{ from, to int64 }
+
+// writtenParts must come before any read, since zeros that the kernel has read ahead count as written.
+func writtenParts(file *os.File) (parts []part, err error) {
+	for next := (part{}); ; parts = append(parts, next) {
+		if next.from, err = file.Seek(next.to, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			return parts, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if next.to, err = file.Seek(next.from, unix.SEEK_HOLE); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (n *Node) prepare(disk Disk) error {

@@ -33,6 +33,7 @@ type Record struct {
 	Reads    []Read
 	Held     []Held
 	Faults   []Fault
+	Copies   []Copy
 	Scrapes  []Scrape
 	Stalls   []Span
 	Mishaps  []Mishap
@@ -181,6 +182,12 @@ type Fault struct {
 	Spared string
 	// NoQuorum is when most of the store was certainly down, and Draining when Node was certainly told to drain.
 	NoQuorum, Draining Span
+}
+
+// Copy is the audit's own pause of a node, to copy its disk before the first fault.
+type Copy struct {
+	Span
+	Node string
 }
 
 // Scrape is one reading of a relay's counters.
