@@ -119,6 +119,37 @@ Twenty runs of short pauses were then added, and met it once in 1,014.
 The fifth round had no late resend in 797 such pauses, nor in four of 0.31 to 0.4 s across machines. At that rate an unfixed build would pass 46 times in 100,
 so this too is weak evidence.
 
+### Lessons that left a sound relay
+
+The cause was the audit's own pause of each node to copy its disk. A store allocates two logs of 64 MB ahead, and since they have no holes, `cp` read
+all their zeros into the page cache. That took 17 to 23 ms when the memory had just been freed, and 166 to 279 ms when it had not, probably because a
+virtual machine's host must first supply it. A relay is taken for dead after 350 ms.
+
+| Evidence | Result |
+| --- | --- |
+| The fifth round's output | The 40 moves were in 15 of the 20 first runs on a virtual machine, and in none of the 108 other runs. The four runs with 5 to 7 moves reached their first fault after 18 to 23 s, where 11 to 13 s is usual. |
+| Kept logs of runs with such moves: seeds 1031, 6155, 6409 and 6410, with 5 moves | Each has takeovers with the cause `dead` before its first fault. The 26 kept runs without such moves have none. |
+| The two of those with a record | The nodes fall silent in the order of the copies, for 0.14 to 0.38 s. Each lesson left a node that was silent for 0.34 or 0.35 s, 0.32 or 0.33 s after that began. |
+| 40 pauses with `cp`, timed | 18 to 377 ms, median 134 ms. Those of 347 and 377 ms each moved a lesson. |
+| `cp` delayed by 0.3 to 2 s, in 5 runs | 31 moves. These and the two above came 0.32 to 0.49 s after the owner's pause began, each with a `dead` in the new owner's log. |
+| 40 pauses that copy only what was written, in runs that alternated with those of `cp` | 15 ms at most, and no move. |
+| That copy delayed by 0.15 to 2 s, in 5 runs | No move up to 0.31 s. Then 19, all charged to the pauses. The worst resume took 1.11 s. |
+| 12 of the 15 seeds again, on 95a8af3 | 356 faults, pauses of 9 ms at most, and no such move. 11 passed, and [seed 7001 failed](#too-few-cores). |
+
+The fifth round's own 40 cannot be tied to a pause one by one, since a run that passes keeps no record. The judge now lists such moves. The new copy has not run on a fresh virtual machine.
+
+The old guess was right about the pause, and too narrow about the cold machine: 11 of the fourth round's 44 came in later runs, and the two timed above on a machine that had run for hours.
+We first meant to record the pause as a fault. That would have loosened the judge, since a fault restarts the clock of a gap, and excuses any move from its node however short it was.
+
+### Too few cores
+
+Seed 7001 failed `resume` in 5 of 5 runs on 3 cores of a busy machine (load 50 to 70 on 32 cores), two of them with the audit as it was before the new copy. Pictures were missing for 3.0 to 12.4 s.
+On 6 cores it passed with a worst resume of 1.62 s, and kept 4.25 of them busy. The failed runs had 41 to 158 `paused` messages, and that one had 3.
+
+Only the first failure was traced. As a node started, the audit's publishers fell up to 144 ms behind their clocks. A sound relay then paused video in five rooms at once, presumably taking the delay for a queue.
+It gave one viewer her seven streams back one at a time, and two were still paused 5.3 s later, when it was killed.
+The audit notes only stalls of over 100 ms, and saw 0 to 3 in these runs. So a run that is short of CPU throughout can fail where it should be inconclusive. The judge was left as it is.
+
 ## Changes to the judge
 
 Both came after a failed run. A gap that began just before a double fault was charged to the single fault before it
@@ -138,11 +169,13 @@ A hole in the judge was closed in 9aceb43. The third round loosened nothing. It 
 - A packet that lay unread during a step of the clock was misdated by that step. Four resends of 0.13 to 0.15 s so failed `age` in seed 2002, which stays counted as failed.
   A stamp now takes the later of its two possible times, unless that is still to come. A run with over 100 steps then passed.
 
+Since the pauses to copy disks are recorded, one of 250 ms or more explains a move from its node. A long freeze on that node then fails `resume`, where it was only counted.
+
 ## Results
 
 The fifth round's figures, all of f12199c, are in [the audit's page](../docs/audit.md#results). Its seeds, 7001 to 7128 and 7201, were fixed before their runs, every run is counted, and the judge was not changed.
 All 129 runs passed. They made 3,991 faults, and checked 253.4 million packets, 36.9 million resends and 21.0 million reads.
-On one machine there were 69 or more faults of each of 23 kinds. No resend was excused as in the gap. 40 lessons left a relay that no fault hit, all in a machine's first runs.
+On one machine there were 69 or more faults of each of 23 kinds. No resend was excused as in the gap. 40 lessons left a relay that no fault hit, all in a machine's first runs, [probably in the audit's own pauses](#lessons-that-left-a-sound-relay).
 
 Across machines it made 6 power losses of one node, 5 partitions (2 one-way), 7 pauses and 3 spells of a stepped clock. Captures timed 823,882 of 824,180 resends,
 and the oldest had 3.9 ms left. At the tap the oldest was 4.6 ms over, within the 20 ms allowed for the network. Overlapping faults across machines and stalled TCP were not repeated.
