@@ -129,7 +129,7 @@ One random bit at a time was flipped in a 280 kB database of 200 rooms, and the 
 | Check | Flips | A room wrong, lost or back | etcd's own buckets changed | Crashes |
 | --- | --- | --- | --- | --- |
 | By form, through bbolt | 40,000 | 12,664 | 48 | |
-| With a CRC of key and value | 40,000 | 13 | 50 | 2 in 9 such runs |
+| With a CRC of key and value | 40,000 | 13 | 50 | 3 in 10 such runs |
 | **That, and our own walk of the pages** | 320,000 | 66 | 345 | 0 in 8 |
 
 The crashes were `found bad pointer in Go heap`, which no `recover` catches. bbolt copies a small bucket to the heap and follows its offsets with unsafe pointers.
