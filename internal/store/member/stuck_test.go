@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -85,6 +86,14 @@ func startThree(t *testing.T) []*Member {
 	}
 	for _, m := range members {
 		eventually(t, "a ready member", func() bool { return m.Ready() == nil })
+	}
+	// Applying a new cluster's version and names takes a lock that raft needs, so a stall then would stop raft too.
+	for _, m := range members {
+		eventually(t, "the cluster's first entries", func() bool {
+			etcd := m.etcd.Load()
+			agreed := etcd.ClusterVersion()
+			return agreed != nil && version.Cluster(agreed.String()) == version.Cluster(version.Version) && etcd.read(t.Context()) == nil
+		})
 	}
 	return members
 }
