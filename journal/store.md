@@ -143,5 +143,13 @@ The race detector's pointer checks had said so, and I had turned them off for bb
 The walk also sees what bbolt's cursor hid. A page's keys follow its elements with no gap, so a wrong count, offset or size shows. Its own test found the exception, a count
 flipped to zero. Calling a sound disk damaged would be worse than the fault, so it read 28,800 random trees and 147 disks from audit runs, and refused only the two that were garbled.
 
+A review of the first version (ec54918) found five faults, four of them in what a member does *after* it has found damage:
+
+- Two damaged members each counted the other toward a quorum, and both stopped (1 of 24 tries). A damaged one now does not count.
+- A starting member kept choosing its nearest peer, whose copy it kept refusing. It now passes that one over.
+- A watch took a bad record for a deletion, and the relay would have dropped the lesson.
+- A store of one would not start, nor be salvaged, for a bit in a record long since replaced. Finding more damage had made it lose more data.
+- A flip in the sum's own name turned the sum off.
+
 Left: all 66 were in the key of a deletion, which has no value to hold a sum. Asking that a deletion follow a write would find most, but fails on a half-finished compaction.
 Most of etcd's own buckets are names that nothing reads, but one is the index of the last applied entry, which is checked only against the log's ends.

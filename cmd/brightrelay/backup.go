@@ -46,7 +46,11 @@ func (c *backupCommand) Run() error {
 
 func (c *backupCommand) read() ([]room.Room, error) {
 	if c.FromDisk != "" {
-		return store.Salvage(context.Background(), c.FromDisk)
+		rooms, damaged, err := store.Salvage(context.Background(), c.FromDisk)
+		for _, id := range damaged {
+			fmt.Fprintf(os.Stderr, "room %q is damaged, and is left out\n", id)
+		}
+		return rooms, err
 	}
 	var all api.BackupPage
 	for more := true; more; more = all.Next != "" {

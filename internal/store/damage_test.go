@@ -2,13 +2,18 @@ package store_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -34,12 +39,34 @@ func flipBit(t *testing.T, dir string) (found bool) {
 	return found
 }
 
+// flipBitWhileRunning returns once the first member has read the bad record, which etcd's cache puts off until a later write.
+func flipBitWhileRunning(t *testing.T, c *storetest.Cluster, f *front) {
+	t.Helper()
+	eventually(t, "a read of the bad record", func() bool {
+		flipBit(t, c.Dir(0))
+		answer, err := f.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/room")})
+		if strings.Contains(fmt.Sprint(err), "checksum") || strings.Contains(fmt.Sprint(answer), "relax") {
+			return true
+		}
+		put(t, c.Stores[0], "later", "", "")
+		return false
+	})
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("waited a minute for", what)
+		}
+	}
+}
+
 func TestAFlippedBitIsNotCopiedWhenAllMembersRestart(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 3)
 	put(t, c.Stores[0], "room", "relay", "")
-	c.Stop(2) // the last to stop has the longest log, so the others would copy it
-	put(t, c.Stores[0], "later", "", "")
+	c.Stop(2) // the first member stops last, so no log is longer than its own
 	c.Stop(1)
 	c.Stop(0)
 	if !flipBit(t, c.Dir(0)) {
@@ -49,47 +76,75 @@ func TestAFlippedBitIsNotCopiedWhenAllMembersRestart(t *testing.T) {
 		c.Start(i)
 	}
 	c.AwaitReady()
-	for i, s := range c.Stores {
-		if got := get(t, s, "room"); got.Owner != "relay" || s.Stats().Restarts != 0 {
-			t.Errorf("member %d has %+v after %d restarts", i, got, s.Stats().Restarts)
+	for i := range 3 {
+		c.Stop(i)
+	}
+	for i := range 3 {
+		if rooms, damaged, err := store.Salvage(t.Context(), c.Dir(i)); err != nil || len(damaged) > 0 || len(rooms) != 1 {
+			t.Errorf("member %d holds %v, and %v is damaged; %v", i, rooms, damaged, err)
 		}
 	}
 }
 
 func TestARunningMemberWithAFlippedBitLetsOthersAnswerAndReplacesItsDisk(t *testing.T) {
 	t.Parallel()
-	c := storetest.NewCluster(t, 3)
+	c, f := storetest.NewCluster(t, 3), &front{}
+	f.serve(t, c)
 	s := c.Stores[0]
-	saved := put(t, s, "room", "relay", "")
-	for deadline := time.Now().Add(time.Minute); !flipBit(t, c.Dir(0)); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the record never reached the disk")
-		}
-	}
-	for deadline := time.Now().Add(time.Minute); s.Stats().Restarts == 0; time.Sleep(10 * time.Millisecond) {
+	put(t, s, "room", "relay", "")
+	flipBitWhileRunning(t, c, f)
+	eventually(t, "a restart", func() bool {
 		s.PreferOwnMember()
-		if got := get(t, s, "room"); got.Owner != "relay" || got.Revision != saved.Revision || time.Now().After(deadline) {
-			t.Fatalf("got %+v, and no restart", got)
+		changed := patiently(t, func() (room.Room, error) {
+			return s.Update(t.Context(), "room", func(*room.Room) error { return nil })
+		})
+		s.PreferOwnMember()
+		if got := get(t, s, "room"); got.Owner != "relay" || changed.Owner != "relay" {
+			t.Fatalf("got %+v and %+v", got, changed)
 		}
-	}
+		return s.Stats().Restarts > 0
+	})
 	c.AwaitReady()
 	c.Stop(0)
-	if !flipBit(t, c.Dir(0)) {
-		t.Error("the sound record is not back on the disk")
+	if _, damaged, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || len(damaged) > 0 {
+		t.Errorf("%v is still damaged; %v", damaged, err)
 	}
 }
 
-func TestADamagedRecordIsNoAnswerWhenNoOtherMemberHasIt(t *testing.T) {
+func TestAWatchDoesNotTakeABadRecordForADeletion(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{refuseWatches: make(chan struct{})}
+	first := put(t, c.Stores[0], "room", "other", "relay")
+	m := watchRelay(t, external(t, f.serve(t, c)), "relay")
+	m.await(t, first)
+	put(t, c.Stores[0], "room", "relay", "")
+	flipBitWhileRunning(t, c, f)
+	close(f.refuseWatches)
+	time.Sleep(time.Second) // for what must not happen
+	m.await(t, first)
+}
+
+func TestAStoreOfOneLosesOnlyTheRoomWithTheFlippedBit(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)
-	s, f := c.Stores[0], &front{}
-	f.serve(t, c)
-	put(t, s, "room", "relay", "")
-	kv := pb.NewKVClient(f.member)
-	stored, err := kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/room")})
-	must(t, err)
-	_, err = kv.Put(t.Context(), &pb.PutRequest{Key: []byte("brightrelay/rooms/roon"), Value: stored.Kvs[0].Value})
-	must(t, err)
-	refusesToAnswer(t, s, "roon")
-	get(t, s, "room")
+	put(t, c.Stores[0], "room", "relay", "")
+	put(t, c.Stores[0], "sound", "", "")
+	c.Stop(0)
+	flipBit(t, c.Dir(0))
+	rooms, damaged, err := store.Salvage(t.Context(), c.Dir(0))
+	if err != nil || !slices.Equal(idsOf(rooms), []string{"sound"}) || !slices.Equal(damaged, []string{"room"}) {
+		t.Errorf("salvaged %v, and %v is damaged; %v", rooms, damaged, err)
+	}
+	c.Start(0)
+	get(t, c.Stores[0], "sound")
+	patiently(t, func() (room.Room, error) {
+		r, err := c.Stores[0].Get(t.Context(), "room")
+		switch {
+		case err == nil:
+			t.Errorf("got %+v", r)
+		case strings.Contains(err.Error(), "rooms/room does not match its checksum"):
+			err = nil
+		}
+		return r, err
+	})
 }

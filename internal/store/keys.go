@@ -70,10 +70,17 @@ func (s *Store) readPrefix(ctx context.Context, prefix string) (*pb.RangeRespons
 
 type decoder[T any] func(*mvccpb.KeyValue) (T, error)
 
-// unmarshal reads a record that putOp wrote.
-func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
+func verify(kv *mvccpb.KeyValue) error {
 	if !checksum.Holds(kv.Key, kv.Value) {
 		return fmt.Errorf("store: %s does not match its checksum", kv.Key)
+	}
+	return nil
+}
+
+// unmarshal reads a record that putOp wrote.
+func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
+	if err := verify(kv); err != nil {
+		return err
 	}
 	if err := into(kv.Value); err != nil {
 		return fmt.Errorf("store: %s: %w", kv.Key, err)

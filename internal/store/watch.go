@@ -110,6 +110,12 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 		if err != nil {
 			return err
 		}
+		for _, event := range response.Events {
+			if err := verify(event.Kv); err != nil { // another member's stream brings a sound copy
+				w.store.warning.Do(func() { w.store.log.Error("unreadable record", "error", err, "member", e.conn.Target()) })
+				return err
+			}
+		}
 		select {
 		case responses <- response:
 		case <-ctx.Done():

@@ -6,8 +6,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"hash/crc32"
 	"slices"
+	"unicode/utf8"
 )
 
 const (
@@ -22,10 +24,13 @@ func Add(key, object []byte) []byte {
 	return appendTail(append(make([]byte, 0, len(fields)+tailSize), fields...), key, fields)
 }
 
-// Holds reports whether a record matches its sum. The first release wrote none, so one without passes.
+// Holds reports whether a record matches its sum. The first release wrote none,
+// so a record without one passes if it is empty or well formed.
 func Holds(key, record []byte) bool {
-	fields, summed := split(record)
-	return !summed || bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
+	if fields, summed := split(record); summed {
+		return bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
+	}
+	return len(record) == 0 || utf8.Valid(record) && json.Valid(record)
 }
 
 // Remove undoes Add.

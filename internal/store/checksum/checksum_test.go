@@ -25,7 +25,8 @@ func TestEveryFlippedBitIsFoundOrLeavesTheFieldsAlone(t *testing.T) {
 	for bit := range 8 * len(sound) {
 		both := bytes.Clone(sound)
 		both[bit/8] ^= 1 << (bit % 8)
-		if inName := bit/8 >= fieldsEnd && bit/8 < fieldsEnd+len(opening); !inName && Holds(both[:len(key)], both[len(key):]) {
+		inName := bit/8 >= fieldsEnd+len(`,"`) && bit/8 < fieldsEnd+len(`,"crc`)
+		if !inName && Holds(both[:len(key)], both[len(key):]) {
 			t.Errorf("%s passes", both)
 		}
 	}

@@ -20,11 +20,11 @@ import (
 // newClientServer serves etcd's API. A call that etcd would leave hanging is
 // refused instead, so that the client can send it again at once: one made without
 // a leader, or one that went to a leader that has since been replaced. So is one
-// whose answer is damaged, which sets damaged.
+// whose answer is damaged, which sets damaged, if there is another member to ask.
 func newClientServer(etcd *etcdserver.EtcdServer, damaged *atomic.Bool) *grpc.Server {
 	refuseDamaged := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, request)
-		if isDamaged(answer) {
+		if isDamaged(answer) && len(etcd.Cluster().Members()) > 1 {
 			damaged.Store(true)
 			return nil, errDamaged
 		}

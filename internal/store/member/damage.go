@@ -12,7 +12,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-var errDamaged = errors.New("a record on this member's disk does not match its checksum")
+var errDamaged = errors.New("a record on the disk does not match its checksum")
 
 // awaitDamage returns true when the member should replace its database, or false when ctx ends.
 // While the quorum needs it, it goes on, and others answer for its bad records.

@@ -20,13 +20,19 @@ import (
 type database struct {
 	applied uint64 // the index of the last log entry in it
 	members []membership.Member
+	// badRecord is the first that does not match its checksum. etcd can run on such a file.
+	badRecord []byte
 }
 
 // readDatabase checks the whole of a file that is not in use, to find damage now and
 // not after other members have copied it. Only our own values have checksums, so the rest goes by form.
+// With errDamaged, the database is returned too.
 func readDatabase(path string) (db database, err error) {
 	if err := walkDatabase(path, db.note); err != nil {
 		return db, fmt.Errorf("%s cannot be read: %w", path, err)
+	}
+	if db.badRecord != nil {
+		return db, fmt.Errorf("%s: %w: %.100q", path, errDamaged, db.badRecord)
 	}
 	return db, nil
 }
@@ -34,7 +40,7 @@ func readDatabase(path string) (db database, err error) {
 func (db *database) note(bucket, key, value []byte) error {
 	switch {
 	case bytes.Equal(bucket, schema.Key.Name()):
-		return checkRevision(key, value)
+		return db.checkRevision(key, value)
 	case bytes.Equal(bucket, schema.Alarm.Name()), bytes.Equal(bucket, schema.Lease.Name()): // their keys are binary
 	case !isText(bucket) || !isText(key):
 		return fmt.Errorf("a garbled name, %.32x/%.32x", bucket, key)
@@ -48,20 +54,22 @@ func (db *database) note(bucket, key, value []byte) error {
 	return nil
 }
 
-// checkRevision relies on the store's keys being text, and its values JSON or empty.
-func checkRevision(revision, record []byte) error {
+// checkRevision relies on the store's keys being text.
+func (db *database) checkRevision(revision, record []byte) error {
 	if !isRevision(revision) {
 		return fmt.Errorf("%.32x is no revision", revision)
 	}
 	var kv mvccpb.KeyValue
 	// A bad tag makes a field unknown, or hides another by repeating it.
-	sound := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, &kv) == nil && proto.Size(&kv) == len(record) &&
-		isText(kv.Key) && checksum.Holds(kv.Key, kv.Value)
+	sound := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, &kv) == nil && proto.Size(&kv) == len(record) && isText(kv.Key)
 	if number := mvcc.BytesToRev(revision).Main; !mvcc.IsTombstone(revision) {
-		sound = sound && kv.ModRevision == number && kv.Version > 0 && (kv.Value == nil || isText(kv.Value) && json.Valid(kv.Value))
+		sound = sound && kv.ModRevision == number && kv.Version > 0
 	}
 	if !sound {
 		return fmt.Errorf("revision %.32x is garbled", revision)
+	}
+	if db.badRecord == nil && !checksum.Holds(kv.Key, kv.Value) {
+		db.badRecord = kv.Key
 	}
 	return nil
 }

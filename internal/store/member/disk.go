@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,7 +76,7 @@ func (l *raftLog) diskState() diskState {
 }
 
 // readStopped returns the log of a member that is not running, and the path of
-// the database that goes with it.
+// the database that goes with it. With errDamaged, it returns them too.
 func readStopped(dir string) (*raftLog, string, error) {
 	log, err := readLog(dir, anyIndex)
 	if err != nil {
@@ -87,10 +88,10 @@ func readStopped(dir string) (*raftLog, string, error) {
 		path = datadir.ToBackendFileName(dir)
 	}
 	db, err := readDatabase(path)
-	if err != nil {
+	if err != nil && !errors.Is(err, errDamaged) {
 		return nil, "", err
 	}
-	return log, path, log.covers(db)
+	return log, path, cmp.Or(log.covers(db), err)
 }
 
 // covers checks that replaying the log continues where the database ends.
@@ -110,7 +111,10 @@ func (m *Member) inspectDisk() diskState {
 	log, _, err := readStopped(dir)
 	if err != nil {
 		m.config.Log.Error("the store's disk is damaged", "dir", dir, "error", err)
-		return diskState{Damaged: true}
+		// With no other copy, one bad record must not cost all the rest.
+		if len(m.config.Members) > 1 || !errors.Is(err, errDamaged) {
+			return diskState{Damaged: true}
+		}
 	}
 	return log.diskState()
 }

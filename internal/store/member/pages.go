@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -39,8 +40,14 @@ type entry struct {
 }
 
 // walkDatabase visits each record in order, in a file that is not in use.
-func walkDatabase(path string, visit func(bucket, key, value []byte) error) error {
-	// bbolt takes the lock and reads the first two pages, which have checksums.
+func walkDatabase(path string, visit func(bucket, key, value []byte) error) (err error) {
+	// bbolt takes the lock and reads the first two pages, which have checksums. It maps them, so a read error is a fault.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("%v", fault)
+		}
+	}()
 	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: statusTimeout})
 	if err != nil {
 		return err

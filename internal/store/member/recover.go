@@ -28,6 +28,8 @@ const (
 // errMisconfigured marks a failure that no waiting will mend.
 var errMisconfigured = errors.New("the store's members differ from those that it was created with")
 
+var errBadCopy = errors.New("the copy of the database")
+
 // recoverAndStart starts etcd once its directory holds every acknowledged write.
 func (m *Member) recoverAndStart(ctx context.Context) error {
 	if err := m.finishReplacing(); err != nil {
@@ -37,11 +39,16 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 		return m.startAlone()
 	}
 	logged := time.Now()
+	var failedDonor string
 	for {
-		answers, absences := m.survey(ctx)
+		answers, absences := m.survey(ctx, failedDonor)
 		d, err := decide(m.config.Name, m.names(), answers)
 		if err == nil && d.donor != "" {
 			err = m.stage(ctx, d)
+			failedDonor = ""
+			if errors.Is(err, errBadCopy) {
+				failedDonor = d.donor
+			}
 		}
 		if err == nil {
 			return m.startFrom(d)
@@ -68,7 +75,7 @@ func (m *Member) startAlone() error {
 	if m.stopped().Damaged {
 		return errors.New("the disk is damaged: empty it and restore a backup")
 	}
-	if db, err := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); err == nil && len(db.members) > 1 {
+	if db, _ := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); len(db.members) > 1 {
 		return fmt.Errorf("%w: it had %d", errMisconfigured, len(db.members))
 	}
 	return m.startEtcd()
@@ -121,7 +128,7 @@ func (m *Member) stage(ctx context.Context, d decision) error {
 	}
 	db, err := readDatabase(datadir.ToBackendFileName(dir))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w of %s: %w", errBadCopy, d.donor, err)
 	}
 	if err := log.covers(db); err != nil {
 		return err

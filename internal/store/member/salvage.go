@@ -57,7 +57,7 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (*pb.Ran
 
 func copyCommitted(from, to string) error {
 	log, path, err := readStopped(from)
-	if err != nil {
+	if err != nil && !errors.Is(err, errDamaged) { // the caller leaves bad records out
 		return err
 	}
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {

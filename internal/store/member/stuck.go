@@ -100,10 +100,11 @@ func (m *Member) othersHaveQuorum(ctx context.Context) bool {
 	return false
 }
 
+// serveRead fails on a damaged member, or two such could each leave the quorum to the other.
 func (m *Member) serveRead(w http.ResponseWriter, r *http.Request) {
 	m.disk.RLock()
 	defer m.disk.RUnlock()
-	if etcd := m.etcd.Load(); etcd == nil || etcd.read(r.Context()) != nil {
+	if etcd := m.etcd.Load(); etcd == nil || etcd.damaged.Load() || etcd.read(r.Context()) != nil {
 		http.Error(w, "this member is not in a quorum", http.StatusServiceUnavailable)
 	}
 }

@@ -105,7 +105,8 @@ func decide(self string, members []string, answers map[string]status) (decision,
 
 // survey asks every member for its status. It stops early at one that is serving,
 // so that a paused one delays nobody. The error says why any gave no answer.
-func (m *Member) survey(ctx context.Context) (answers map[string]status, absences error) {
+// A running member may not know that its disk is bad, so lastResort counts as serving only if no other is.
+func (m *Member) survey(ctx context.Context, lastResort string) (answers map[string]status, absences error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type answer struct {
@@ -127,7 +128,8 @@ func (m *Member) survey(ctx context.Context) (answers map[string]status, absence
 			absences = errors.Join(absences, fmt.Errorf("%s: %w", a.name, a.err))
 			continue
 		}
-		if answers[a.name] = a.status; a.status.Serving {
+		if answers[a.name] = a.status; a.status.Serving && a.name != lastResort {
+			delete(answers, lastResort)
 			break
 		}
 	}
