@@ -55,7 +55,9 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
 	switch record.state {
 	case sent:
-		if !sub.down.trustsNACKs() {
+		// With its report lost, only a NACK can save a keyframe, and the next costs far more than a false one.
+		onlyWord := record.flying == 0 && sub.stream.inKeyframe(seq) && !late
+		if !sub.down.trustsNACKs() && !onlyWord {
 			reason = RefusedDistrusted
 			break
 		}

@@ -21,7 +21,7 @@ func (d *downlink) watchOpenings(now time.Duration) {
 
 // keptFrom returns the tokens that a resend of this packet must leave.
 func (sub *subscription) keptFrom(seq int64) int {
-	if s := sub.stream; !s.video || sub.opening && seq >= s.keyframe && seq < s.keyframeEnd {
+	if s := sub.stream; !s.video || sub.opening && s.inKeyframe(seq) {
 		return 0
 	}
 	return sub.down.openingTokens
@@ -41,5 +41,5 @@ func (sub *subscription) hasWholeKeyframe() bool {
 			return false
 		}
 	}
-	return s.keyframe != 0
+	return s.packets.has(s.keyframeEnd) && s.packets.at(s.keyframeEnd).state == held // or its end is still to come
 }

@@ -225,6 +225,8 @@ func (s *stream) demand() rate {
 	return usualAudio
 }
 
+func (s *stream) inKeyframe(seq int64) bool { return seq >= s.keyframe && seq < s.keyframeEnd }
+
 // recentKeyframe is the size of a keyframe that may still be queued. A still
 // screen's is many seconds' worth of its usual rate.
 func (s *stream) recentKeyframe(now time.Duration) int {
