@@ -27,6 +27,34 @@ func TestRepeatedNACKBringsOneResendARoundTrip(t *testing.T) {
 	}
 }
 
+func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	keyframe := p.seq - 1
+	p.play(50 * ms)
+	d := &p.viewer.down
+	d.nackTrust.distrusted, d.ledger.reportedAt, d.subscriptions[0].lastConfirmed = true, p.now, 1
+	refused := func(seq uint16) bool {
+		before := p.core.Counters[RefusedDistrusted]
+		p.nack(seq)
+		return p.core.Counters[RefusedDistrusted] > before
+	}
+	if !refused(keyframe) {
+		t.Error("it was believed while a report could still come")
+	}
+	d.onPassed(p.now, d.ledger.sends.first)
+	d.onPassed(p.now, d.ledger.sends.first+1)
+	if !refused(keyframe + 1) {
+		t.Error("it was believed for another frame")
+	}
+	if d.subscriptions[0].opening = false; !refused(keyframe) {
+		t.Error("it was believed once the picture had appeared")
+	}
+	d.subscriptions[0].opening = true
+	if refused(keyframe) || d.subscriptions[0].delivery(firstCycle+int64(keyframe)).state != lost {
+		t.Error("it was not believed")
+	}
+}
+
 func TestResendCarriesItsAgeLimitAndALateNACKIsCounted(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	p.play(3 * time.Second)

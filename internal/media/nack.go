@@ -55,8 +55,8 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	late := now > sub.down.peer.room.resendDeadline(packets.at(seq).born)
 	switch record.state {
 	case sent:
-		// With its report lost, only a NACK can save a keyframe, and the next costs far more than a false one.
-		onlyWord := record.flying == 0 && sub.stream.inKeyframe(seq) && !late
+		// With its report lost, only a NACK can save a first keyframe. Believing a false one costs little.
+		onlyWord := sub.opening && record.flying == 0 && sub.stream.inKeyframe(seq) && !late
 		if !sub.down.trustsNACKs() && !onlyWord {
 			reason = RefusedDistrusted
 			break
@@ -97,7 +97,10 @@ func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
 		d.core.count(DroppedUnknownStream)
 		return
 	}
-	if s := sub.stream; !sub.flowing || s.packets.has(s.keyframe) && s.keyframe > sub.brokenAt {
+	s := sub.stream
+	// Nothing more can be done for a first keyframe that is past repair, and not known to be whole.
+	failed := sub.opening && now > d.peer.room.resendDeadline(s.keyframeAt)
+	if !sub.flowing || s.packets.has(s.keyframe) && s.keyframe > sub.brokenAt && !failed {
 		d.core.count(KeyframeRequestsLimited)
 		return
 	}

@@ -54,31 +54,27 @@ rooms: [{name: group, people: [{count: 4, link: clean}]}]
 	}
 }
 
-func TestAKeyframeWhoseReportWasLostIsRepairedForOneWhoNACKsEverything(t *testing.T) {
+func TestARequestIsPassedOnOnceAFirstKeyframeIsPastRepair(t *testing.T) {
 	var lost uint16
-	var lostAt, resentAt time.Duration
-	simulate(t, `
-duration: 4s
-rooms: [{name: pair, people: [{link: clean}, {link: clean, behaviour: greedy}]}]
-`, sim.Options{Tap: func(p sim.Packet) bool {
-		if len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP && p.Up)) > 0 {
-			return lostAt == 0 || p.At > lostAt+100*ms
+	var lostAt, nextAt time.Duration
+	simulate(t, "warmup: 0s\nduration: 4s\n"+cleanPair, sim.Options{Tap: func(p sim.Packet) bool {
+		if p.Person != student {
+			return true
+		}
+		if p.RTCP { // only requests for a keyframe get through
+			return !p.Up || len(ofKind(wire.KindKeyframeRequest, p.Data, true)) > 0
 		}
 		seq, payload, resent, isVideo := video(p.Data)
-		switch {
-		case !isVideo || p.RTCP || p.At < time.Second:
-		case p.Up:
-			return p.Person != tutor || p.At > 1700*ms // an outage, for a keyframe once the NACKs are distrusted
-		case p.Person != student:
-		case lostAt == 0 && wire.StartsKeyframe(payload):
-			lost, lostAt = seq, p.At
-			return false
-		case resent && seq == lost && resentAt == 0:
-			resentAt = p.At
+		if isVideo && !p.Up && !resent && wire.StartsKeyframe(payload) {
+			if lostAt == 0 {
+				lost, lostAt = seq, p.Now
+			} else if nextAt == 0 {
+				nextAt = p.Now
+			}
 		}
-		return true
+		return !isVideo || p.Up || seq != lost
 	}})
-	if lostAt == 0 || resentAt == 0 || resentAt > lostAt+250*ms {
-		t.Errorf("lost at %v, and resent at %v", lostAt, resentAt)
+	if nextAt == 0 || nextAt > lostAt+time.Second {
+		t.Errorf("the next keyframe came %v after the one that was lost", nextAt-lostAt)
 	}
 }
