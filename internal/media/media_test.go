@@ -32,7 +32,7 @@ func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *tes
 	keyframe := p.seq - 1
 	p.play(50 * ms)
 	d := &p.viewer.down
-	d.nackTrust.distrusted, d.ledger.reportedAt, d.subscriptions[0].lastConfirmed = true, p.now, 1
+	d.nackTrust.distrusted, d.ledger.reportedAt, d.subscriptionTo(videoSSRC).lastConfirmed = true, p.now, 1
 	refused := func(seq uint16) bool {
 		before := p.core.Counters[RefusedDistrusted]
 		p.nack(seq)
@@ -46,11 +46,11 @@ func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *tes
 	if !refused(keyframe + 1) {
 		t.Error("it was believed for another frame")
 	}
-	if d.subscriptions[0].opening = false; !refused(keyframe) {
+	if d.subscriptionTo(videoSSRC).opening = false; !refused(keyframe) {
 		t.Error("it was believed once the picture had appeared")
 	}
-	d.subscriptions[0].opening = true
-	if refused(keyframe) || d.subscriptions[0].delivery(firstCycle+int64(keyframe)).state != lost {
+	d.subscriptionTo(videoSSRC).opening = true
+	if refused(keyframe) || d.subscriptionTo(videoSSRC).delivery(firstCycle+int64(keyframe)).state != lost {
 		t.Error("it was not believed")
 	}
 }

@@ -58,7 +58,7 @@ func newPair(t testing.TB, budget Budget) *pair {
 }
 
 func (p *pair) publish(keyframe bool) {
-	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: p.seq, SSRC: videoSSRC})
+	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: p.seq, Timestamp: uint32(p.seq), SSRC: videoSSRC})
 	packet = append(packet, 0x10, 1)
 	if keyframe {
 		packet[len(packet)-1] = 0
