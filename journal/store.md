@@ -151,5 +151,12 @@ A review of the first version (ec54918) found five faults, four of them in what 
 - A store of one would not start, nor be salvaged, for a bit in a record long since replaced. Finding more damage had made it lose more data.
 - A flip in the sum's own name turned the sum off.
 
+A second review broke two of those fixes (d6abc12), and found an older fault:
+
+- Letting a store of one start was worse. A flip in a record's *key* makes the record before it current, with a good sum, so an acknowledged write was undone in silence.
+  It refuses again, and only the salvage goes on, naming every bad record.
+- The watch skipped the bad event by asking again from the same revision, and so stalled until compaction. It now reads the whole prefix again.
+- A running member with no leader, the longest log and a bad disk was chosen as the donor for ever (4 of 4). The one who refuses its copy now tells it, and it starts again and checks itself.
+
 Left: all 66 were in the key of a deletion, which has no value to hold a sum. Asking that a deletion follow a write would find most, but fails on a half-finished compaction.
 Most of etcd's own buckets are names that nothing reads, but one is the index of the last applied entry, which is checked only against the log's ends.

@@ -46,9 +46,9 @@ func (c *backupCommand) Run() error {
 
 func (c *backupCommand) read() ([]room.Room, error) {
 	if c.FromDisk != "" {
-		rooms, damaged, err := store.Salvage(context.Background(), c.FromDisk)
-		for _, id := range damaged {
-			fmt.Fprintf(os.Stderr, "room %q is damaged, and is left out\n", id)
+		rooms, badKeys, err := store.Salvage(context.Background(), c.FromDisk)
+		for _, key := range badKeys {
+			fmt.Fprintf(os.Stderr, "the record under %q is damaged, so its room may be missing or out of date\n", key)
 		}
 		return rooms, err
 	}

@@ -137,7 +137,7 @@ func (s sink) store(stats store.Stats) {
 	s.flag("store_caught_up", "Whether this node's store member has caught up since it started.", stats.CaughtUp)
 	s.flag("store_has_leader", "Whether this node's store member is in a quorum.", stats.HasLeader)
 	s.flag("store_leading", "Whether this node's store member leads.", stats.Leading)
-	s.counter("store_restarts_total", "Times that this node's store member started again, after falling behind or reading a bad record.", stats.Restarts)
+	s.counter("store_restarts_total", "Times that this node's store member started again, because it fell behind or its disk was damaged.", stats.Restarts)
 	s.gauge("store_size_bytes", "Size of the store's database.", float64(stats.Bytes))
 	s.gauge("store_quota_bytes", "Size at which the store refuses writes.", float64(stats.QuotaBytes))
 }

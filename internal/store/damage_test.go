@@ -40,11 +40,11 @@ func flipBit(t *testing.T, dir string) (found bool) {
 }
 
 // flipBitWhileRunning returns once the first member has read the bad record, which etcd's cache puts off until a later write.
-func flipBitWhileRunning(t *testing.T, c *storetest.Cluster, f *front) {
+func flipBitWhileRunning(t *testing.T, c *storetest.Cluster, f *front, bad room.Room) {
 	t.Helper()
 	eventually(t, "a read of the bad record", func() bool {
 		flipBit(t, c.Dir(0))
-		answer, err := f.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/room")})
+		answer, err := f.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/room"), Revision: bad.Revision})
 		if strings.Contains(fmt.Sprint(err), "checksum") || strings.Contains(fmt.Sprint(answer), "relax") {
 			return true
 		}
@@ -91,8 +91,7 @@ func TestARunningMemberWithAFlippedBitLetsOthersAnswerAndReplacesItsDisk(t *test
 	c, f := storetest.NewCluster(t, 3), &front{}
 	f.serve(t, c)
 	s := c.Stores[0]
-	put(t, s, "room", "relay", "")
-	flipBitWhileRunning(t, c, f)
+	flipBitWhileRunning(t, c, f, put(t, s, "room", "relay", ""))
 	eventually(t, "a restart", func() bool {
 		s.PreferOwnMember()
 		changed := patiently(t, func() (room.Room, error) {
@@ -111,40 +110,70 @@ func TestARunningMemberWithAFlippedBitLetsOthersAnswerAndReplacesItsDisk(t *test
 	}
 }
 
-func TestAWatchDoesNotTakeABadRecordForADeletion(t *testing.T) {
+func TestAWatchThatMeetsABadRecordGetsASoundOne(t *testing.T) {
 	t.Parallel()
-	c, f := storetest.NewCluster(t, 1), &front{refuseWatches: make(chan struct{})}
-	first := put(t, c.Stores[0], "room", "other", "relay")
-	m := watchRelay(t, external(t, f.serve(t, c)), "relay")
-	m.await(t, first)
-	put(t, c.Stores[0], "room", "relay", "")
-	flipBitWhileRunning(t, c, f)
-	close(f.refuseWatches)
-	time.Sleep(time.Second) // for what must not happen
-	m.await(t, first)
+	for name, members := range map[string]int{"from another member": 3, "that replaced it": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, f := storetest.NewCluster(t, members), &front{refuseWatches: make(chan struct{})}
+			first := put(t, c.Stores[0], "room", "other", "relay")
+			m := watchRelay(t, external(t, f.serve(t, c)), "relay")
+			m.await(t, first)
+			bad := put(t, c.Stores[0], "room", "relay", "")
+			last := bad
+			if members > 1 {
+				c.Stop(2) // so that the first keeps its bad disk
+			} else {
+				last = put(t, c.Stores[0], "room", "third", "relay")
+			}
+			flipBitWhileRunning(t, c, f, bad)
+			close(f.refuseWatches)
+			if members > 1 {
+				time.Sleep(500 * time.Millisecond) // several of the watch's tries
+				c.Start(2)
+			}
+			m.await(t, last)
+		})
+	}
 }
 
-func TestAStoreOfOneLosesOnlyTheRoomWithTheFlippedBit(t *testing.T) {
+func TestABadDiskWithTheLongestLogAndNoLeaderDoesNotKeepTheOthersOut(t *testing.T) {
 	t.Parallel()
-	c := storetest.NewCluster(t, 1)
+	c := storetest.NewCluster(t, 3)
 	put(t, c.Stores[0], "room", "relay", "")
-	put(t, c.Stores[0], "sound", "", "")
-	c.Stop(0)
+	eventually(t, "the record on the disk", func() bool { return flipBit(t, c.Dir(0)) })
+	c.Stop(2)
+	put(t, c.Stores[0], "saved", "", "")
+	c.Stop(1)
+	c.Stores[0].ProposeWithoutQuorum(t.Context())
 	flipBit(t, c.Dir(0))
-	rooms, damaged, err := store.Salvage(t.Context(), c.Dir(0))
-	if err != nil || !slices.Equal(idsOf(rooms), []string{"sound"}) || !slices.Equal(damaged, []string{"room"}) {
-		t.Errorf("salvaged %v, and %v is damaged; %v", rooms, damaged, err)
+	c.Start(1)
+	c.Start(2)
+	c.AwaitReady()
+	get(t, c.Stores[0], "saved")
+	if got := get(t, c.Stores[0], "room"); got.Owner != "relay" {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAStoreOfOneAnswersNothingFromABadRecordAndCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{}
+	f.serve(t, c)
+	put(t, c.Stores[0], "later", "", "")
+	flipBitWhileRunning(t, c, f, put(t, c.Stores[0], "room", "relay", ""))
+	eventually(t, "an error that names the record", func() bool {
+		r, err := c.Stores[0].Get(t.Context(), "room")
+		if err == nil {
+			t.Fatalf("got %+v", r)
+		}
+		return strings.Contains(err.Error(), "rooms/room does not match its checksum")
+	})
+	c.Stop(0)
+	rooms, badKeys, err := store.Salvage(t.Context(), c.Dir(0))
+	if err != nil || !slices.Equal(idsOf(rooms), []string{"later"}) || !slices.Contains(badKeys, "brightrelay/rooms/room") {
+		t.Errorf("salvaged %v, and %v are bad; %v", rooms, badKeys, err)
 	}
 	c.Start(0)
-	get(t, c.Stores[0], "sound")
-	patiently(t, func() (room.Room, error) {
-		r, err := c.Stores[0].Get(t.Context(), "room")
-		switch {
-		case err == nil:
-			t.Errorf("got %+v", r)
-		case strings.Contains(err.Error(), "rooms/room does not match its checksum"):
-			err = nil
-		}
-		return r, err
-	})
+	eventually(t, "a refusal to start", func() bool { return len(c.Stores[0].Failed()) > 0 })
 }

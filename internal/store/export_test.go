@@ -3,6 +3,9 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // Sweep does at once what takes two sweep intervals.
@@ -25,3 +28,10 @@ func (s *Store) LoseOwnMember() { _ = s.own.conn.Close() }
 
 // PreferOwnMember sends the next call to the embedded member first.
 func (s *Store) PreferOwnMember() { s.preferred.Store(int32(slices.Index(s.endpoints, s.own))) }
+
+// ProposeWithoutQuorum makes a leader's log longer than the others'.
+func (s *Store) ProposeWithoutQuorum(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = pb.NewKVClient(s.own.conn).Put(ctx, &pb.PutRequest{Key: []byte(sweepKey)})
+}

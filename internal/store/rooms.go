@@ -47,23 +47,15 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 	return Page{Rooms: rooms, More: response.More, Revision: revision}, err
 }
 
-// Salvage returns the rooms on the disk of one stopped member, for when the quorum
-// is lost for good, and the IDs of those that are damaged. They may lack the last acknowledged changes.
-func Salvage(ctx context.Context, dir string) (rooms []room.Room, damaged []string, err error) {
-	response, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
+// Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
+// They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
+func Salvage(ctx context.Context, dir string) (rooms []room.Room, badKeys []string, err error) {
+	response, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
 	if err != nil {
 		return nil, nil, err
 	}
-	var sound []*mvccpb.KeyValue
-	for _, kv := range response.Kvs {
-		if verify(kv) == nil {
-			sound = append(sound, kv)
-		} else {
-			damaged = append(damaged, string(kv.Key[len(roomPrefix):]))
-		}
-	}
-	rooms, err = decodeAll(sound, decodeRoom)
-	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), damaged, err
+	rooms, err = decodeAll(slices.DeleteFunc(response.Kvs, func(kv *mvccpb.KeyValue) bool { return verify(kv) != nil }), decodeRoom)
+	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), badKeys, err
 }
 
 // Assigned returns the rooms that name a relay as owner, standby or former owner.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,7 @@ type watcher[T any] struct {
 	seen   atomic.Int64 // everything up to this revision has been applied
 }
 
-// follow returns when ctx ends, or when the store has dropped history that is needed.
+// follow returns when ctx ends, or when the store has dropped or damaged history that is needed.
 func (w *watcher[T]) follow(ctx context.Context) {
 	var streams sync.WaitGroup
 	defer streams.Wait()
@@ -79,13 +80,15 @@ func (w *watcher[T]) follow(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case response := <-responses:
-			if response.CompactRevision > w.seen.Load()+1 {
+			if response.CompactRevision > w.seen.Load()+1 || slices.ContainsFunc(response.Events, isBad) {
 				return
 			}
 			w.receive(response)
 		}
 	}
 }
+
+func isBad(event *mvccpb.Event) bool { return verify(event.Kv) != nil }
 
 // stream passes on one member's responses, which have no gaps, until it fails.
 func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *pb.WatchResponse) error {
@@ -109,12 +112,6 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 		response, err := stream.Recv()
 		if err != nil {
 			return err
-		}
-		for _, event := range response.Events {
-			if err := verify(event.Kv); err != nil { // another member's stream brings a sound copy
-				w.store.warning.Do(func() { w.store.log.Error("unreadable record", "error", err, "member", e.conn.Target()) })
-				return err
-			}
 		}
 		select {
 		case responses <- response:

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,17 +13,40 @@ import (
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
+const refusalPath = "/brightrelay/v1/refusal"
+
 var errDamaged = errors.New("a record on the disk does not match its checksum")
 
-// awaitDamage returns true when the member should replace its database, or false when ctx ends.
+// errRefused says that members wait for the longest log, which is this one's, and that its copy was bad.
+var errRefused = errors.New("there is no quorum, and a starting member found this one's database damaged")
+
+// awaitDamage returns why the member should replace its database, or nil when ctx ends.
 // While the quorum needs it, it goes on, and others answer for its bad records.
-func (m *Member) awaitDamage(ctx context.Context, etcd *running) bool {
+func (m *Member) awaitDamage(ctx context.Context, etcd *running) error {
 	for wait.Sleep(ctx, readPause) {
-		if etcd.damaged.Load() && m.othersHaveQuorum(ctx) && m.restartLimit.Allow() {
-			return true
+		switch {
+		case etcd.refused.Swap(false) && etcd.Lead() == 0 && m.restartLimit.Allow():
+			return errRefused
+		case etcd.damaged.Load() && m.othersHaveQuorum(ctx) && m.restartLimit.Allow():
+			return errDamaged
 		}
 	}
-	return false
+	return nil
+}
+
+// reportBadCopy has a donor with no leader start again, so that it checks its own disk. Until then it would be chosen each time.
+func (m *Member) reportBadCopy(ctx context.Context, donor string) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if body, err := m.call(ctx, http.MethodPost, donor, refusalPath); err == nil { // the next bad copy repeats it
+		_ = body.Close()
+	}
+}
+
+func (m *Member) serveRefusal(http.ResponseWriter, *http.Request) {
+	if etcd := m.etcd.Load(); etcd != nil && etcd.Lead() == 0 {
+		etcd.refused.Store(true)
+	}
 }
 
 // isDamaged reports whether an answer holds a record that has changed on the disk.

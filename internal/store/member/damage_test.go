@@ -1,6 +1,10 @@
 package member
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+)
 
 func TestADamagedMemberDoesNotCountOnAnotherThatIsDamaged(t *testing.T) {
 	t.Parallel()
@@ -17,11 +21,27 @@ func TestADonorWhoseCopyWasBadIsPassedOver(t *testing.T) {
 	t.Parallel()
 	members := startThree(t)
 	m := members[0]
-	for _, bad := range m.names() { // its own answer always comes first
-		eventually(t, "another donor", func() bool {
+	for range 20 { // the answers come in any order
+		for _, bad := range m.names() {
 			answers, _ := m.survey(t.Context(), bad)
-			d, err := decide(m.config.Name, m.names(), answers)
-			return err == nil && d.live && d.donor != bad
-		})
+			d, _ := decide(m.config.Name, m.names(), answers)
+			othersServe := slices.ContainsFunc(m.names(), func(name string) bool { return name != bad && answers[name].Serving })
+			if d.donor == bad && (othersServe || len(answers) < len(members)) {
+				t.Fatalf("%s was chosen again from %v", bad, answers)
+			}
+		}
+	}
+}
+
+func TestADamagedMemberStaysWhileTheQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	members[2].stop()
+	<-members[2].done
+	members[2].stopEtcd()
+	members[0].etcd.Load().damaged.Store(true)
+	time.Sleep(2 * (readPause + readTimeout))
+	if members[0].State().Restarts > 0 {
+		t.Error("it started again, which stops the store until the third member is back")
 	}
 }

@@ -20,19 +20,26 @@ import (
 type database struct {
 	applied uint64 // the index of the last log entry in it
 	members []membership.Member
-	// badRecord is the first that does not match its checksum. etcd can run on such a file.
-	badRecord []byte
+	bad     badRecordsError
+}
+
+// badRecordsError lists the keys of records that do not match their checksums. etcd can
+// run on such a file, but a bad key brings back the record before it.
+type badRecordsError []string
+
+func (e badRecordsError) Error() string {
+	return fmt.Sprintf("%d record(s) do not match their checksums, the first under %.100q", len(e), e[0])
 }
 
 // readDatabase checks the whole of a file that is not in use, to find damage now and
 // not after other members have copied it. Only our own values have checksums, so the rest goes by form.
-// With errDamaged, the database is returned too.
+// With a badRecordsError, the database is returned too.
 func readDatabase(path string) (db database, err error) {
 	if err := walkDatabase(path, db.note); err != nil {
 		return db, fmt.Errorf("%s cannot be read: %w", path, err)
 	}
-	if db.badRecord != nil {
-		return db, fmt.Errorf("%s: %w: %.100q", path, errDamaged, db.badRecord)
+	if db.bad != nil {
+		return db, fmt.Errorf("%s: %w", path, db.bad)
 	}
 	return db, nil
 }
@@ -68,8 +75,8 @@ func (db *database) checkRevision(revision, record []byte) error {
 	if !sound {
 		return fmt.Errorf("revision %.32x is garbled", revision)
 	}
-	if db.badRecord == nil && !checksum.Holds(kv.Key, kv.Value) {
-		db.badRecord = kv.Key
+	if !checksum.Holds(kv.Key, kv.Value) {
+		db.bad = append(db.bad, string(kv.Key))
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (l *raftLog) diskState() diskState {
 }
 
 // readStopped returns the log of a member that is not running, and the path of
-// the database that goes with it. With errDamaged, it returns them too.
+// the database that goes with it. With a badRecordsError, it returns them too.
 func readStopped(dir string) (*raftLog, string, error) {
 	log, err := readLog(dir, anyIndex)
 	if err != nil {
@@ -88,7 +88,7 @@ func readStopped(dir string) (*raftLog, string, error) {
 		path = datadir.ToBackendFileName(dir)
 	}
 	db, err := readDatabase(path)
-	if err != nil && !errors.Is(err, errDamaged) {
+	if err != nil && !errors.As(err, new(badRecordsError)) {
 		return nil, "", err
 	}
 	return log, path, cmp.Or(log.covers(db), err)
@@ -111,10 +111,7 @@ func (m *Member) inspectDisk() diskState {
 	log, _, err := readStopped(dir)
 	if err != nil {
 		m.config.Log.Error("the store's disk is damaged", "dir", dir, "error", err)
-		// With no other copy, one bad record must not cost all the rest.
-		if len(m.config.Members) > 1 || !errors.Is(err, errDamaged) {
-			return diskState{Damaged: true}
-		}
+		return diskState{Damaged: true}
 	}
 	return log.diskState()
 }

@@ -76,7 +76,8 @@ type running struct {
 	raft     http.Handler
 	clients  *grpc.Server
 	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
-	damaged  atomic.Bool
+	damaged  atomic.Bool               // it has read a bad record
+	refused  atomic.Bool               // a starting member could not use its copy
 }
 
 // Start returns at once. The member answers its peers from now on, and clients
@@ -131,7 +132,7 @@ func lockDir(dir string) (*fileutil.LockedFile, error) {
 func (m *Member) run(ctx context.Context) error {
 	for {
 		err := m.runEtcd(ctx)
-		if !errors.Is(err, errStuck) && !errors.Is(err, errDamaged) {
+		if !errors.Is(err, errStuck) && !errors.Is(err, errDamaged) && !errors.Is(err, errRefused) {
 			return err
 		}
 		m.config.Log.Warn("store member is starting again", "reason", err)
@@ -160,8 +161,8 @@ func (m *Member) runEtcd(ctx context.Context) error {
 		}
 	})
 	watcher.Go(func() {
-		if m.awaitDamage(ctx, etcd) {
-			cancel(errDamaged)
+		if reason := m.awaitDamage(ctx, etcd); reason != nil {
+			cancel(reason)
 		}
 	})
 	watcher.Go(func() { m.resignWhenCrawling(ctx, etcd) })

@@ -17,6 +17,7 @@ func (m *Member) routes() http.Handler {
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
 	mux.HandleFunc("GET "+readPath, m.serveRead)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
+	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
 			etcd.raft.ServeHTTP(thinReplies(w, r, etcd.behind), r)

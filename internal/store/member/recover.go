@@ -48,6 +48,7 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 			failedDonor = ""
 			if errors.Is(err, errBadCopy) {
 				failedDonor = d.donor
+				m.reportBadCopy(ctx, d.donor)
 			}
 		}
 		if err == nil {
@@ -73,9 +74,9 @@ func (m *Member) startAlone() error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
 	if m.stopped().Damaged {
-		return errors.New("the disk is damaged: empty it and restore a backup")
+		return errors.New("the disk is damaged: try backup --from-disk, then empty the disk and restore")
 	}
-	if db, _ := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); len(db.members) > 1 {
+	if db, err := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); err == nil && len(db.members) > 1 {
 		return fmt.Errorf("%w: it had %d", errMisconfigured, len(db.members))
 	}
 	return m.startEtcd()

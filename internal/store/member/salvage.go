@@ -15,51 +15,53 @@ import (
 
 // Salvage reads from the disk of one stopped member, without a quorum and without
 // changing the disk. It counts the whole log as committed: a follower learns only
-// afterwards that a write was acknowledged.
-func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+// afterwards that a write was acknowledged. It names every record that fails its checksum, old ones too.
+func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.RangeResponse, badKeys []string, _ error) {
 	if _, err := os.Stat(dataDir(dir)); err != nil {
-		return nil, fmt.Errorf("%s holds no store: %w", dir, err)
+		return nil, nil, fmt.Errorf("%s holds no store: %w", dir, err)
 	}
 	lock, err := lockDir(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer lock.Close()
 	scratch, err := os.MkdirTemp("", "brightrelay-salvage")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	if err := copyCommitted(dataDir(dir), dataDir(scratch)); err != nil {
-		return nil, err
+	var bad badRecordsError
+	log, path, err := readStopped(dataDir(dir))
+	if err != nil && !errors.As(err, &bad) {
+		return nil, nil, err
+	}
+	if err := copyCommitted(log, path, dataDir(scratch)); err != nil {
+		return nil, nil, err
 	}
 
 	// It has no certificate, so the old members, if any still run, will not listen to it.
 	const name = "salvage"
 	config, err := etcdConfig(name, map[string]string{name: "127.0.0.1:0"}, scratch, newZap(slog.New(slog.DiscardHandler)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	config.ForceNewCluster = true
 	etcd, err := etcdserver.NewServer(config)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	etcd.Start()
 	defer etcd.HardStop()
 	select {
 	case <-etcd.ReadyNotify():
-		return etcd.Range(ctx, request)
+		response, err := etcd.Range(ctx, request)
+		return response, bad, err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, nil, ctx.Err()
 	}
 }
 
-func copyCommitted(from, to string) error {
-	log, path, err := readStopped(from)
-	if err != nil && !errors.Is(err, errDamaged) { // the caller leaves bad records out
-		return err
-	}
+func copyCommitted(log *raftLog, path, to string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
 		return err
 	}
