@@ -28,9 +28,40 @@ a reserve of their own.
 Found by reading: a subscription could start at a recent keyframe although the uplink had given up a later packet before the subscription was made. Nobody then asked for
 a keyframe. It takes an age limit under 300 ms, or a publisher above its rate limit. The stream now remembers its newest such packet.
 
+## The misses that were left
+
+`odd-faults` sets a ratio of 0.1 on `wifi8`, and two runs of five still had one late viewer, at 3.1 and 3.2 s. I blamed the budget, wrote that into the manual, and moved on.
+That was mostly wrong.
+
+**First try: keep tokens for the picture that has none** (cc13425). The other pictures spend each token as it comes. In `sim` this cut the slow viewers from 45 to 8 of 8,000.
+On real relays it cut them by less than half, and two still took over 3 s. It also made 8.5% of a pair's first frames late at the default ratio, against 7.4%, so it is now for small ratios only (c89b261).
+
+**Then I traced the slow viewers on real relays,** which I should have done first. Most had 30 kB of tokens unspent, and some had the default ratio. Each had lost part of a keyframe *and* the report on it.
+Their NACKs were distrusted, so the relay never learned of it. Their requests for a keyframe were then ignored for as long as the last one was remembered: a whole second, each time.
+
+Viewers who NACK everything and had no picture of someone after 2 s, of 8,000 on `wifi8` at 0.1, in `sim`. The last row is of another seed than the rest:
+
+| Option | Slow | Cost |
+| --- | --- | --- |
+| Before | 43 | |
+| Keep a keyframe's worth of tokens | 6 | 0.3 to 1 more frame in 100 is late in the first 4 s, on small ratios. |
+| Keep them only from streams that already show | 31 | |
+| Take a request for a keyframe as a NACK for its unreported packets | 24 | Those who spam requests had 6.2% late, against 5.8%. |
+| Believe any NACK for a keyframe whose report was lost (0ac8c1b) | 9 | At 15% loss and a ratio of 0.1, 57% of a whole lesson's frames were late, against 54%. |
+| **That for the first keyframe only, the kept tokens, and pass a request on once that keyframe is past repair** (7e55a8b) | 3, from 45 | Only the tokens'. |
+
+Ordinary viewers gain less: from 213 to 110 on `mobile15` at 0.1, from 48 to 32 at 0.25, and nothing at the default.
+
+| On real relays, alternately | Before | After |
+| --- | --- | --- |
+| 24,000 resumes each, on a busy machine: over 2 s; over 3 s; worst | 99; 6; 3.8 s | 4; 0; 2.3 s |
+| Late frames in those six runs | 6.1 to 6.3% | 6.3 to 7.2% |
+| `small-budget` on a machine of its own, the same four seeds three times: runs passed | 5 of 12 | 12 of 12 |
+| Late frames in those | 5.7 to 6.3% | 5.6 to 6.1% |
+
+The higher late share on the busy machine came with fewer bytes resent, as in one earlier run of the old build. I did not find its cause, and it did not come back.
+
 ## What is left
 
-A browser makes a keyframe every 300 ms at most, so there are seven tries and no more. With a ratio below the link's loss, about one viewer in a hundred still misses.
-`odd-faults` sets a ratio of 0.1 on `wifi8`, and two runs of five had one such viewer, at 3.1 and 3.2 s. That looked like a regression, so the same fault was made 24 times on 45 such rooms.
-Three builds, from before presets to then, had 2, 2 and 0 late in 17,000 checks each. So it is not one, though two in five is more than those rates explain.
+A browser makes a keyframe every 300 ms at most, so there are seven tries and no more. With a ratio below the link's loss, up to one viewer in a hundred still misses.
 The budget is a promise too, and it wins. Smaller keyframes, by asking the publisher for a lower rate at first, were not tried.
