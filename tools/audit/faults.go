@@ -22,6 +22,8 @@ var openers = []fault{
 	{"kill, damaged disk", false, restart(syscall.SIGKILL, lab.Damaged)},
 	{"kill all but one", true, (*saboteur).killOthers},
 	{"kill all, one disk damaged", true, killAll(func(*saboteur) lab.Disk { return lab.Damaged })},
+	{"kill, flipped bits", false, restart(syscall.SIGKILL, lab.Flipped)},
+	{"kill all, one disk with flipped bits", true, killAll(func(*saboteur) lab.Disk { return lab.Flipped })},
 }
 
 var faults = []fault{

@@ -51,7 +51,7 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 		node.Stop(syscall.SIGKILL)
 		log, readErr := os.ReadFile(node.LogFile)
 		err = errors.Join(err, readErr)
-		if secret := judge.Leak(log, namePrefix, api.key); secret != "" {
+		if secret := judge.Leak(log, record.NamePrefix, api.key); secret != "" {
 			recorder.Mishap("the log of %s holds %s", node.Name, secret)
 		}
 	}

@@ -12,13 +12,10 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// namePrefix starts every display name, so that logs can be searched for them.
-const namePrefix = "Pupil No. "
-
 var defaultBudget = record.Budget{Ratio: 0.6, Burst: 512 << 10, MaxAgeMS: 400}
 
 // Numbered values tell a read which write it saw.
-func numberedName(n int) record.Value { return record.Value{Name: namePrefix + strconv.Itoa(n)} }
+func numberedName(n int) record.Value { return record.Value{Name: record.NamePrefix + strconv.Itoa(n)} }
 
 func numberedBudget(n int) record.Value {
 	return record.Value{Budget: record.Budget{Ratio: 1, Burst: n, MaxAgeMS: 400}}

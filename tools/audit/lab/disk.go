@@ -3,6 +3,7 @@ package lab
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
 // Disk says what a node finds when it starts again.
@@ -23,6 +26,7 @@ const (
 	Old     Disk = "old"
 	Empty   Disk = "empty"
 	Damaged Disk = "damaged"
+	Flipped Disk = "flipped"
 )
 
 // KeepOldDisk copies the disk of a stopped node, for a later start with Old.
@@ -111,6 +115,10 @@ func (n *Node) prepare(disk Disk) error {
 			}
 			return damage(path)
 		})
+	case Flipped:
+		if n.embedsStore {
+			return flipNames(filepath.Join(n.data, "store", "etcd", "member", "snap", "db"))
+		}
 	}
 	return nil
 }
@@ -133,6 +141,25 @@ func damage(path string) error {
 		from := rand.N(used) / sector * sector
 		for i := from; i < min(from+sector, used); i++ {
 			content[i] = byte(rand.Uint32())
+		}
+	}
+	return os.WriteFile(path, content, 0o600)
+}
+
+// flipNames flips one bit in each display name, and leaves every record well formed.
+// It takes them all, since most are in history that nobody reads.
+func flipNames(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	parts := bytes.Split(content, []byte(record.NamePrefix))
+	if len(parts) == 1 {
+		return fmt.Errorf("%s holds no name to flip a bit in", path)
+	}
+	for _, number := range parts[1:] {
+		if len(number) > 0 {
+			number[0] ^= 1 // A digit stays a digit.
 		}
 	}
 	return os.WriteFile(path, content, 0o600)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
 func must(t *testing.T, err error) {
@@ -53,5 +55,22 @@ func TestACopyHasEveryByteAndSkipsWhatWasOnlyAllocated(t *testing.T) {
 	must(t, syscall.Stat(filepath.Join(to, "wal", "log"), &copied))
 	if written := copied.Blocks * 512; written > size/4 {
 		t.Errorf("%d bytes were copied", written)
+	}
+}
+
+func TestFlippingChangesOneBitOfEachName(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "db")
+	must(t, os.WriteFile(path, []byte("7 "+record.NamePrefix+"80, "+record.NamePrefix+"1"), 0o600))
+
+	must(t, flipNames(path))
+
+	got, err := os.ReadFile(path)
+	must(t, err)
+	if want := "7 " + record.NamePrefix + "90, " + record.NamePrefix + "0"; string(got) != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	must(t, os.WriteFile(path, []byte("no names"), 0o600))
+	if flipNames(path) == nil {
+		t.Error("a fault that changed nothing was no error")
 	}
 }

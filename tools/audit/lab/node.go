@@ -29,12 +29,13 @@ type Node struct {
 	Name, URL, LogFile string
 	Address            netip.Addr
 
-	args     []string
-	data     string
-	recorder *record.Recorder
-	process  *os.Process
-	exited   chan struct{}
-	doomed   atomic.Bool
+	args        []string
+	data        string
+	embedsStore bool
+	recorder    *record.Recorder
+	process     *os.Process
+	exited      chan struct{}
+	doomed      atomic.Bool
 }
 
 // StartCluster makes keys in dir/keys and starts count nodes. The store is on three of them, or on five.
@@ -47,12 +48,13 @@ func StartCluster(network *Network, binary, dir string, count int, recorder *rec
 		if err != nil {
 			return nil, err
 		}
+		embedsStore := number <= 3 || count == 5
 		nodes = append(nodes, &Node{
 			Name: name, Address: address, URL: "https://" + netip.AddrPortFrom(address, 7440).String(), recorder: recorder,
-			data: filepath.Join(dir, name), LogFile: filepath.Join(dir, name+".log"),
+			data: filepath.Join(dir, name), LogFile: filepath.Join(dir, name+".log"), embedsStore: embedsStore,
 		})
 		hosts = append(hosts, address.String())
-		if number <= 3 || count == 5 {
+		if embedsStore {
 			members = append(members, name+"="+netip.AddrPortFrom(address, StorePort).String())
 		}
 	}

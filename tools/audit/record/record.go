@@ -127,6 +127,9 @@ type Replay struct {
 	Welcomed bool
 }
 
+// NamePrefix starts every display name, so that logs and disks can be searched for them.
+const NamePrefix = "Pupil No. "
+
 // BudgetKey is the Key of a room's budget. Every other key is a member's id.
 const BudgetKey = "(budget)"
 
