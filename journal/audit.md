@@ -1,7 +1,7 @@
 # The outside audit
 
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
-binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711, a0ca055 and f12199c, did not read it.
+binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711, a0ca055, f12199c and 9620a41, did not read it.
 
 ## Design
 
@@ -150,6 +150,34 @@ Only the first failure was traced. As a node started, the audit's publishers fel
 It gave one viewer her seven streams back one at a time, and two were still paused 5.3 s later, when it was killed.
 The audit notes only stalls of over 100 ms, and saw 0 to 3 in these runs. So a run that is short of CPU throughout can fail where it should be inconclusive. The judge was left as it is.
 
+### Flipped bits
+
+The audit's two faults flip a bit in every name on one stopped disk. On f12199c, which has no checksums, seed 9101 failed `stored` with 9,660 wrong reads, at all nodes.
+Seed 9100 passed on that build with two of each fault, presumably since the bad disk was never the most complete one. So a short run can miss it.
+
+A script, which is not in the repository, tried single records on 9620a41. It started three nodes on loopback with 20 rooms, and flipped one bit of one member's name or one room's id,
+in every copy of it in one database. It kept reading that room and the list at all nodes, and in half the tries changed the room through the damaged node.
+
+| The node was | Tries | Wrong reads | The disk was mended unaided |
+| --- | --- | --- | --- |
+| Stopped | 40 | 0 | 40, within 1.6 s |
+| Stopped with all others, and started first | 40 | 0 | 40, within 2.9 s |
+| Running, watched for 4 or 25 s | 56 | 0 | 27, within 1.9 s |
+| Running, and after 3 s the others restarted in turn, twice | 40 | 0 | 24 before any restart, 10 after one or two, and 6 not at all |
+
+That is 220,000 reads. Every cluster was ready at the end, and no sound node's log spoke of damage. On f12199c both tries with all nodes restarted served the bad record.
+
+The script wanted a clean disk, so it failed 35 tries with a running node. Those nodes logged nothing, though they were asked for that very room, and `backup --from-disk` named the bad record
+on the one disk that we tried. Who led the store did not explain it. Presumably a node's reads need not go to its own member. The docs promise a new start only of a member that reads the record,
+so this breaks no promise, but such damage can lie unnoticed until the node restarts.
+
+### Media after a removal, across machines
+
+In seed 9202 a guest's removal was acknowledged at 217.259 s, and her media kept arriving until 217.307 s. The judge names the first packet past its allowance, at 217.291 s.
+No packet arrives before it leaves, so the quickest one bounds the offset between the capture's clock and the tap's. By that bound her last packet left the relay's machine by 217.246 s.
+For all who were on that relay, the time from its device to the tap rose from 2 to 81 ms within 0.25 s, and fell back in 0.1 s. The resends that the judge listed as late at the tap are of that moment.
+The run stays counted as failed, and the judge was left as it is.
+
 ## Changes to the judge
 
 Both came after a failed run. A gap that began just before a double fault was charged to the single fault before it
@@ -173,7 +201,32 @@ Since the pauses to copy disks are recorded, one of 250 ms or more explains a mo
 
 ## Results
 
-The fifth round's figures, all of f12199c, are in [the audit's page](../docs/audit.md#results). Its seeds, 7001 to 7128 and 7201, were fixed before their runs, every run is counted, and the judge was not changed.
+The sixth round's figures, all of 9620a41, are in [the audit's page](../docs/audit.md#results). Its seeds, 9001 to 9033, 9201 and 9202, were fixed before their runs, and seed 1 was added near the end.
+Every run is counted, and the judge was not changed. The two faults with flipped bits were added before the runs on one machine. They make a round 25 faults, which is about all that a run has time for.
+The runs made 1,017 faults, and checked 78.3 million packets, 11.3 million resends and 6.6 million reads. On one machine there were 23 or more faults of each of 26 kinds.
+No resend was excused as in the gap, and no lesson left a relay that no fault hit. The longest pause to copy a disk took 29 ms.
+
+Seed 9202 [failed](#media-after-a-removal-across-machines). Seed 9026 was inconclusive: it got through only 21 faults, without the long pause, and shared its cores with the script that flips bits.
+Seeds 9001, 9006 and 9016 shared theirs with a benchmark for two minutes, and passed.
+
+In 1,192 starts of a member on one machine, the logs called a disk damaged 176 times, each in a fault that had damaged it: all 92 with flipped bits, and 84 of 96 others.
+That damage leaves each file alone one time in three, and may hit unused bytes; the other 12 were not traced. No member had to start again while it ran.
+
+Across machines it made 14 power losses of one node and 10 of all, 11 partitions (5 one-way), 7 pauses and 5 spells of a stepped clock, two of them from a power loss of all.
+After three other such losses, one disk had a bit flipped in each name. Captures timed 1,128,399 of 1,129,601 resends, and the oldest had 2.1 ms left.
+
+The fifth round, all of f12199c, had seeds 7001 to 7128 and 7201, and the same rules:
+
+| Runs, with 3 to 5 nodes | Passed | Faults | Packets | Resends | Reads | Worst resume |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seeds, as `make audit` runs them | 64 of 64 | 1,660 | 117.3 M | 17.0 M | 10.1 M | 2.58 s |
+| `--duration 17m` | 1 of 1 | 125 | 9.8 M | 1.8 M | 0.6 M | 1.97 s |
+| `--fault starve --fault pause --fault "pause, wake in the takeover"` | 63 of 63 | 2,185 | 121.0 M | 17.4 M | 10.0 M | 2.30 s |
+| `--cluster`, 8 minutes, one fault at a time | 1 of 1 | 21 | 5.2 M | 0.8 M | 0.3 M | 1.19 s |
+
+18 runs shared 12 EPYC cores, three at a time, and 110 shared 8-core EPYC virtual machines, two at a time.
+The `--cluster` run had three virtual machines of 2 cores, which met power loss, partitions, pauses and stepped clocks. It passed both at the tap and with captures.
+
 All 129 runs passed. They made 3,991 faults, and checked 253.4 million packets, 36.9 million resends and 21.0 million reads.
 On one machine there were 69 or more faults of each of 23 kinds. No resend was excused as in the gap. 40 lessons left a relay that no fault hit, all in a machine's first runs, [probably in the audit's own pauses](#lessons-that-left-a-sound-relay).
 
