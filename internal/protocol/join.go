@@ -37,6 +37,12 @@ type Join struct {
 	Age time.Duration
 	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time.
 	Presets bool
+	// Standbys asks the owner to negotiate the connections with the standbys too.
+	Standbys bool
+	// Connection names the client's connection with this relay, for the socket to attach to.
+	Connection string
+	// Unreached names an owner that the client has tried in vain.
+	Unreached string
 }
 
 // URL returns the address to dial at the node with the given http or https base URL.
@@ -47,6 +53,15 @@ func (j Join) URL(base string) string {
 	}
 	if j.Presets {
 		query.Set("presets", "1")
+	}
+	if j.Standbys {
+		query.Set("standbys", "1")
+	}
+	if j.Connection != "" {
+		query.Set("connection", j.Connection)
+	}
+	if j.Unreached != "" {
+		query.Set("unreached", j.Unreached)
 	}
 	if rest, ok := strings.CutPrefix(base, "http"); ok {
 		base = "ws" + rest
@@ -65,7 +80,10 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadVersion, "offer the subprotocol "+Subprotocol)
 	}
 	query := r.URL.Query()
-	join := Join{Client: query.Get("client"), Presets: query.Get("presets") == "1"}
+	join := Join{
+		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
+		Connection: query.Get("connection"), Unreached: query.Get("unreached"),
+	}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
 			join.Token = token

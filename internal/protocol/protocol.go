@@ -11,8 +11,8 @@ import (
 	"github.com/coder/websocket"
 )
 
-// MaxMessageBytes is several times the answer of a browser in a full room.
-const MaxMessageBytes = 64 << 10
+// MaxMessageBytes is several times a browser's answer to three relays in a full room.
+const MaxMessageBytes = 192 << 10
 
 // Compression fits an offer or an answer into a TCP segment or two, where a full room's
 // takes eight and often stalls under loss. Without a context, an idle socket holds no memory for it.
@@ -44,8 +44,8 @@ type Type string
 // Messages from a relay, with their fields.
 const (
 	TypeRoute    Type = "route"   // Route
-	TypeWelcome  Type = "welcome" // Relay, Room, Member, ICEServers
-	TypeOffer    Type = "offer"   // ID, SDP, Streams, Preset
+	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers
+	TypeOffer    Type = "offer"   // ID, SDP, Streams, Preset, Standbys
 	TypeRoster   Type = "roster"  // People
 	TypePaused   Type = "paused"  // Member
 	TypeResumed  Type = "resumed" // Member
@@ -60,32 +60,35 @@ const (
 
 // Messages from a client, with their fields.
 const (
-	TypeAnswer   Type = "answer"   // ID, SDP
+	TypeAnswer   Type = "answer"   // ID, SDP, Standbys
 	TypeState    Type = "state"    // State
 	TypeSwitched Type = "switched" // Epoch
 	TypePing     Type = "ping"     // ID
 	TypeComplain Type = "complain" // Epoch, ID
+	TypeReopen   Type = "reopen"   // Relay
 	TypeLeave    Type = "leave"
 )
 
 // Message is one WebSocket text message, in either direction.
 type Message struct {
-	Type       Type        `json:"type"`
-	ID         uint64      `json:"id,omitempty"`
-	Epoch      uint64      `json:"epoch,omitempty"`
-	Route      *Route      `json:"route,omitempty"`
-	Relay      string      `json:"relay,omitempty"`
-	Room       string      `json:"room,omitempty"`
-	Member     string      `json:"member,omitempty"`
-	ICEServers []ICEServer `json:"ice_servers,omitempty"`
-	SDP        string      `json:"sdp,omitempty"`
-	Streams    []Stream    `json:"streams,omitempty"`
-	Preset     SSRCs       `json:"preset,omitzero"`
-	People     []Person    `json:"people,omitempty"`
-	State      *State      `json:"state,omitempty"`
-	Quality    *Quality    `json:"quality,omitempty"`
-	Token      string      `json:"token,omitempty"`
-	Error      *Error      `json:"error,omitempty"`
+	Type       Type         `json:"type"`
+	ID         uint64       `json:"id,omitempty"`
+	Epoch      uint64       `json:"epoch,omitempty"`
+	Route      *Route       `json:"route,omitempty"`
+	Relay      string       `json:"relay,omitempty"`
+	Room       string       `json:"room,omitempty"`
+	Member     string       `json:"member,omitempty"`
+	Connection string       `json:"connection,omitempty"`
+	ICEServers []ICEServer  `json:"ice_servers,omitempty"`
+	SDP        string       `json:"sdp,omitempty"`
+	Streams    []Stream     `json:"streams,omitempty"`
+	Preset     SSRCs        `json:"preset,omitzero"`
+	Standbys   []StandbySDP `json:"standbys,omitempty"`
+	People     []Person     `json:"people,omitempty"`
+	State      *State       `json:"state,omitempty"`
+	Quality    *Quality     `json:"quality,omitempty"`
+	Token      string       `json:"token,omitempty"`
+	Error      *Error       `json:"error,omitempty"`
 }
 
 // Route says which relays serve a room.
@@ -93,7 +96,18 @@ type Route struct {
 	Epoch    uint64 `json:"epoch"`    // rises with each change of owner
 	Revision int64  `json:"revision"` // orders the routes of one epoch
 	Owner    Relay  `json:"owner"`
-	Standby  *Relay `json:"standby,omitempty"`
+	Standby  *Relay `json:"standby,omitempty"` // the first of Standbys
+	// Standbys take over in this order.
+	Standbys []Relay `json:"standbys,omitempty"`
+}
+
+// StandbySDP is a standby's part of an offer. Its part of an answer has only Relay and SDP.
+type StandbySDP struct {
+	Relay      string      `json:"relay"`
+	Connection string      `json:"connection,omitempty"`
+	SDP        string      `json:"sdp"`
+	Streams    []Stream    `json:"streams,omitempty"`
+	ICEServers []ICEServer `json:"ice_servers,omitempty"`
 }
 
 // After reports whether r replaces old.

@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"encoding/binary"
+
+	"github.com/pion/stun/v4"
+)
+
+// A probe is a connectivity check from the relay. Every ICE agent answers it at once,
+// with no help from the page, so it shows whether a path works both ways.
+
+// NewProbe builds the relay's check.
+func NewProbe(relay, client Credentials, id CheckID) []byte {
+	return stun.MustBuild(stun.BindingRequest, stun.NewTransactionIDSetter(id),
+		stun.NewUsername(client.Ufrag+":"+relay.Ufrag),
+		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
+		stun.NewShortTermIntegrity(client.Password), stun.Fingerprint).Raw
+}
+
+// AnswerProbe returns the client's reply, or nil if the datagram is no probe signed for it.
+func AnswerProbe(datagram []byte, client Credentials) []byte {
+	var m stun.Message
+	integrity := stun.NewShortTermIntegrity(client.Password)
+	if !decode(datagram, &m) || m.Type != stun.BindingRequest || integrity.Check(&m) != nil {
+		return nil
+	}
+	return stun.MustBuild(stun.BindingSuccess, stun.NewTransactionIDSetter(m.TransactionID), integrity, stun.Fingerprint).Raw
+}
+
+// ReplyID returns the id of the check that a datagram claims to answer. IsReply tells whether it does.
+func ReplyID(datagram []byte) (id CheckID, ok bool) {
+	const idAt = 8
+	if !stun.IsMessage(datagram) || binary.BigEndian.Uint16(datagram) != stun.BindingSuccess.Value() {
+		return id, false
+	}
+	return CheckID(datagram[idAt:]), true
+}
