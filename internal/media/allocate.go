@@ -76,7 +76,7 @@ func (d *downlink) resumeOrProbe(now time.Duration) {
 	}
 	needed, usable := (d.demand+next.demand())*resumeMargin, d.usable()
 	if usable >= needed && (!e.congested || e.rival.floor != 0) || d.ledger.reportedAt == 0 {
-		next.setPaused(now, false)
+		next.setPaused(now, byLink, false)
 		d.measureDemand(now)
 		return
 	}
@@ -109,27 +109,33 @@ func (sub *subscription) fromTutor() bool { return sub.stream.up.peer.config.Tut
 func (d *downlink) pauseOne(now time.Duration) bool {
 	var least *subscription
 	for _, sub := range d.subscriptions {
-		if sub.stream.video && !sub.paused && (least == nil || !sub.fromTutor() || least.fromTutor()) {
+		if sub.stream.video && sub.paused == 0 && (least == nil || !sub.fromTutor() || least.fromTutor()) {
 			least = sub
 		}
 	}
 	if least != nil {
-		least.setPaused(now, true)
+		least.setPaused(now, byLink, true)
 	}
 	return least != nil
 }
 
 func (d *downlink) nextToResume() (next *subscription) {
 	for _, sub := range d.subscriptions {
-		if sub.paused && (next == nil || sub.fromTutor() && !next.fromTutor()) {
+		if sub.paused == byLink && (next == nil || sub.fromTutor() && !next.fromTutor()) {
 			next = sub
 		}
 	}
 	return next
 }
 
-func (sub *subscription) setPaused(now time.Duration, paused bool) {
-	sub.paused = paused
+func (sub *subscription) setPaused(now time.Duration, cause pauseCause, paused bool) {
+	was := sub.paused != 0
+	if sub.paused &^= cause; paused {
+		sub.paused |= cause
+	}
+	if was == (sub.paused != 0) {
+		return
+	}
 	if paused {
 		sub.stop(now)
 		sub.down.core.count(StreamsPaused)
@@ -150,14 +156,14 @@ func (d *downlink) shareOut(usable rate) (short bool) {
 	}
 	var weights rate
 	for _, sub := range d.subscriptions {
-		if sub.stream.video {
-			weights += weight(sub)
-		} else {
+		if !sub.stream.video {
 			usable -= sub.stream.demand()
+		} else if !sub.stream.withheld {
+			weights += weight(sub)
 		}
 	}
 	for _, sub := range d.subscriptions {
-		if sub.stream.video {
+		if sub.stream.video && !sub.stream.withheld {
 			sub.share = usable * shareMargin * weight(sub) / weights
 			short = short || sub.share < usualVideo*resumeMargin
 		}

@@ -170,7 +170,7 @@ func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {
 	last.SetTutor(true)
 	down := &p.viewer.down
 	down.pauseOne(p.now)
-	if down.subscriptionTo(21).paused || !down.subscriptionTo(videoSSRC).paused {
+	if down.subscriptionTo(21).paused != 0 || down.subscriptionTo(videoSSRC).paused == 0 {
 		t.Error("the tutor was paused before the student")
 	}
 }

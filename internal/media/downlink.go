@@ -41,6 +41,7 @@ type downlink struct {
 	backlog     time.Duration // longestWait, as of the last upkeep
 	waited      time.Duration // by the last new video packet
 	sentAt      time.Duration // the last packet of any kind
+	confirmedAt time.Duration // the last report of an arrival
 	lastArrived bool          // the fate of the last packet reported
 	totals      PeerStats
 
@@ -194,7 +195,7 @@ func (d *downlink) upkeep(now time.Duration) {
 func (d *downlink) measureDemand(now time.Duration) {
 	d.demand, d.peakDemand = 0, 0
 	for _, sub := range d.subscriptions {
-		if s := sub.stream; !sub.paused {
+		if s := sub.stream; sub.paused == 0 {
 			d.demand += sub.demand()
 			d.peakDemand += max(s.demand(), rateOf(s.recentKeyframe(now), keyframeTime))
 		}

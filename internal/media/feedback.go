@@ -33,7 +33,10 @@ func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
 				newest = s.at
 			}
 		}
-		if follows = arrival.Received; follows && !s.arrived {
+		if follows = arrival.Received; follows {
+			d.confirmedAt = now
+		}
+		if follows && !s.arrived {
 			s.arrived = true
 			s.confirm()
 		}

@@ -46,8 +46,10 @@ func (k *keyframeLimiter) want(now time.Duration) {
 	}
 }
 
+func (k *keyframeLimiter) cancel() { k.wanted, k.newcomerWants, k.echoes = false, false, 0 }
+
 func (k *keyframeLimiter) arrived(now time.Duration) {
-	k.wanted, k.newcomerWants, k.echoes = false, false, 0
+	k.cancel()
 	k.nextAt = max(k.askedAt+keyframeGap, now+keyframeGap/2)
 }
 

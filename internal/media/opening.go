@@ -13,7 +13,7 @@ func (d *downlink) watchOpenings(now time.Duration) {
 	budget := &d.peer.room.budget
 	for _, sub := range d.subscriptions {
 		sub.opening = sub.opening && now-d.peer.joinedAt < newcomerFor && !sub.hasWholeKeyframe()
-		if sub.opening && !sub.paused && budget.Ratio < smallRatio {
+		if sub.opening && sub.paused == 0 && budget.Ratio < smallRatio {
 			d.openingTokens = max(d.openingTokens, min(sub.stream.keyframeBytes, budget.BurstBytes/2))
 		}
 	}

@@ -12,6 +12,7 @@ type recorder struct {
 	mediaBytes, resentBytes, resends int
 	latestExpiry                     time.Duration
 	desynced                         bool
+	pauses                           []bool
 }
 
 func (r *recorder) SendRTP(header, payload []byte, _ uint64, expires time.Duration) {
@@ -24,9 +25,9 @@ func (r *recorder) SendRTP(header, payload []byte, _ uint64, expires time.Durati
 	r.latestExpiry = max(r.latestExpiry, expires)
 }
 
-func (*recorder) SendRTCP([]byte)         {}
-func (*recorder) VideoPaused(*Peer, bool) {}
-func (r *recorder) Desynced()             { r.desynced = true }
+func (*recorder) SendRTCP([]byte)                    {}
+func (r *recorder) VideoPaused(_ *Peer, paused bool) { r.pauses = append(r.pauses, paused) }
+func (r *recorder) Desynced()                        { r.desynced = true }
 
 const (
 	videoSSRC   = 11

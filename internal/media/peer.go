@@ -28,7 +28,7 @@ type Output interface {
 	// has a non-zero expires, after which it must not leave the socket.
 	SendRTP(header, payload []byte, index uint64, expires time.Duration)
 	SendRTCP(packet []byte)
-	// VideoPaused says that a stream stopped, or started again, for lack of bandwidth.
+	// VideoPaused says that a stream stopped, or started again, for lack of bandwidth or under a VideoLimit.
 	VideoPaused(from *Peer, paused bool)
 	// Desynced says that only a new connection can make this peer's media flow again.
 	Desynced()
@@ -76,6 +76,7 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + r.core.upTo(upkeepInterval)}
 	p.up.init(p)
 	p.down.init(p)
+	p.obeyVideoLimit(now)
 	return p
 }
 
@@ -164,6 +165,10 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 	}
 }
 
+// LastFeedback is the arrival time of the last transport-wide report that confirmed a
+// packet, or zero. It proves that the path works both ways. A peer that is sent no media reports nothing.
+func (p *Peer) LastFeedback() time.Duration { return p.down.confirmedAt }
+
 // Unsent takes back the tokens of a first send that never left the socket. An
 // Output may call it at any time.
 func (p *Peer) Unsent(udpBytes int) { p.down.bucket.unearn(udpBytes) }
@@ -183,6 +188,7 @@ func (p *Peer) tick(now time.Duration) {
 
 func (p *Peer) upkeep(now time.Duration) {
 	p.upkeepAt = max(p.upkeepAt+upkeepInterval, now)
+	p.obeyVideoLimit(now)
 	p.up.upkeep(now)
 	p.down.upkeep(now)
 	p.sendReports(now)

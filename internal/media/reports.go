@@ -30,6 +30,9 @@ type reports struct {
 	referenceAt   time.Duration
 }
 
+// hurry has a changed limit sent at once, and repeated.
+func (r *reports) hurry() { r.urgent, r.sentAt = limitRepeats, 0 }
+
 // reception is what a receiver report says of one stream. It counts only what
 // repair failed to bring: told of every loss, a browser would cut its rate on
 // links that are not congested.
@@ -58,7 +61,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	r := &p.reports
 	limit := p.up.limit()
 	if limit < r.limit*limitStep {
-		r.urgent, r.sentAt = limitRepeats, 0
+		r.hurry()
 	}
 	interval := reportInterval
 	if r.urgent > 0 {

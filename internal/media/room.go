@@ -24,6 +24,8 @@ type Room struct {
 	history history
 	peers   []*Peer // in the order of joining
 
+	videoLimit VideoLimit
+
 	tickedAt time.Duration
 	burst    time.Duration // how much of its pace a downlink may send in this tick
 }

@@ -26,7 +26,7 @@ func (p *Peer) Stats() PeerStats {
 	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.ledger.rtt, d.estimator.delay.queue, d.waited
 	stats.Loss, stats.UplinkLoss = d.loss.share, p.up.loss.share
 	for _, sub := range d.subscriptions {
-		if sub.paused {
+		if sub.paused != 0 {
 			stats.PausedStreams++
 		}
 	}

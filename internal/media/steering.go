@@ -73,6 +73,9 @@ func (s *steering) update(now time.Duration, loss float64) {
 // what the better half of its viewers can take. So one weak student does not
 // spoil the picture for a class.
 func (u *uplink) limit() rate {
+	if u.video != nil && u.video.withheld {
+		return minPublishLimit
+	}
 	if u.video == nil || len(u.video.subscriptions) == 0 {
 		return u.steering.estimate
 	}

@@ -31,6 +31,7 @@ type stream struct {
 	packets       window[packet]
 	subscriptions []*subscription
 	meter         meter
+	withheld      bool // from everyone, by the room's VideoLimit
 
 	// The newest keyframe: its first packet, or zero if there was none, and its end and size so far.
 	keyframe          int64
@@ -113,6 +114,9 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	if s.keyframe != 0 && h.Timestamp == s.keyframeTimestamp {
 		s.keyframeBytes, s.keyframeEnd = s.keyframeBytes+len(bytes), max(s.keyframeEnd, seq+1)
 	}
+	if s.withheld {
+		return
+	}
 	for _, sub := range s.subscriptions {
 		sub.down.dueAt = 0
 	}
@@ -120,11 +124,14 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 
 // advanceTo makes seq the newest number, and those skipped missing.
 func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
-	skipped := int(seq - s.packets.end)
+	skipped, gap := int(seq-s.packets.end), missing
 	switch {
 	case skipped > maxGap || skipped > outageGap && now-s.advancedAt > outagePastRepair:
 		s.writeOff(now, seq)
 		skipped = 0
+	case skipped > 0 && s.withheld:
+		s.broke(now, seq-1)
+		gap = abandoned
 	case skipped > 0:
 		if s.missing == 0 {
 			s.firstMissing = s.packets.end
@@ -143,7 +150,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		}
 	}
 	for s.packets.end < seq {
-		s.packets.push(packet{born: born})
+		s.packets.push(packet{born: born, state: gap})
 	}
 	s.packets.push(packet{born: now})
 	s.advancedAt = now
@@ -157,6 +164,16 @@ func (s *stream) writeOff(now time.Duration, seq int64) {
 	s.missing = 0
 	s.packets.restart(seq)
 	s.broke(now, seq-1)
+}
+
+// forgetMissing stops asking for packets, and reports none of them as lost.
+func (s *stream) forgetMissing() {
+	for seq := max(s.firstMissing, s.packets.first); s.missing > 0 && seq < s.packets.end; seq++ {
+		if p := s.packets.at(seq); p.state == missing {
+			p.state, s.brokenAt = abandoned, max(s.brokenAt, seq)
+			s.missing--
+		}
+	}
 }
 
 func (s *stream) fill(now time.Duration, seq int64) {

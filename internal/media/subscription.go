@@ -28,6 +28,14 @@ const (
 	subscriberKeyframesPerSecond = 0.5
 )
 
+// pauseCause is a set of reasons not to send a video.
+type pauseCause uint8
+
+const (
+	byLink pauseCause = 1 << iota // it does not fit
+	byRoom                        // see VideoLimit
+)
+
 // subscription is one stream as one subscriber gets it.
 type subscription struct {
 	down   *downlink
@@ -36,7 +44,7 @@ type subscription struct {
 	deliveries window[delivery]
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing  bool
-	paused   bool // for lack of bandwidth
+	paused   pauseCause
 	opening  bool // a newcomer's video, until a keyframe has arrived whole
 	repairAt time.Duration
 	settled  int64 // no delivery before this needs repair
@@ -60,6 +68,7 @@ func (d *downlink) subscribe(now time.Duration, s *stream) {
 	sub.opening = s.video
 	s.subscriptions = append(s.subscriptions, sub)
 	d.subscriptions = append(d.subscriptions, sub)
+	sub.setPaused(now, byRoom, s.withheld)
 	d.measureDemand(now)
 	d.dueAt = 0
 	if s.video && !sub.hasKeyframe(now) {
@@ -123,7 +132,7 @@ func (sub *subscription) start(now time.Duration) bool {
 	s := sub.stream
 	from := s.packets.end - 1
 	switch {
-	case sub.paused:
+	case sub.paused != 0:
 		return false
 	case s.video && sub.hasKeyframe(now):
 		from = s.keyframe
@@ -149,7 +158,7 @@ func (sub *subscription) nearWrap(seq int64) bool {
 
 func (sub *subscription) hasKeyframe(now time.Duration) bool {
 	s := sub.stream
-	return s.keyframe > sub.brokenAt && s.keyframe >= sub.deliveries.end && sub.mayStartAt(now, s.keyframe)
+	return s.keyframe > max(sub.brokenAt, s.brokenAt) && s.keyframe >= sub.deliveries.end && sub.mayStartAt(now, s.keyframe)
 }
 
 // mayStartAt rules out a packet from before the peer joined: the same person's
@@ -208,7 +217,7 @@ func (sub *subscription) stop(now time.Duration) {
 
 func (sub *subscription) askForKeyframe(now time.Duration) {
 	up, d := sub.stream.up, sub.down
-	if sub.paused || d.silence.dark() {
+	if sub.paused != 0 || d.silence.dark() {
 		return
 	}
 	newcomer := now-d.peer.joinedAt < newcomerFor

@@ -55,7 +55,7 @@ func (u *uplink) bursty() bool { return u.loss.expected() >= quietLoss }
 // uplink has gone quiet. Waiting for the gap would add the burst's length to the repair.
 func (u *uplink) overdueTail(now time.Duration) []uint16 {
 	seqs, s, quiet := u.core.seqs, u.video, now-u.heardAt
-	if s == nil || !u.bursty() || quiet > quietUntil || u.steering.congested() {
+	if s == nil || s.withheld || !u.bursty() || quiet > quietUntil || u.steering.congested() {
 		return seqs
 	}
 	if quiet < quietAfter {

@@ -56,6 +56,9 @@ func newLesson(r *run, plan scenario.Lesson) *lesson {
 		r.options.OnCore(l.core)
 	}
 	l.room = l.core.NewRoom(l.budget)
+	if r.options.OnRoom != nil {
+		r.options.OnRoom(l.room)
+	}
 	l.checker = check.NewRoom(plan.Name, check.Budget(l.budget))
 	l.Room.Measure(r.measured)
 	for seat := range plan.People {

@@ -31,6 +31,8 @@ type Options struct {
 	// OnCore sees each Core before it is used. Every lesson has its own, and
 	// calls come from several goroutines.
 	OnCore func(*media.Core)
+	// OnRoom is the same for each Room.
+	OnRoom func(*media.Room)
 	// Tap sees each packet before any link does, and loses it by returning false.
 	// Calls for different lessons come from different goroutines.
 	Tap func(Packet) bool

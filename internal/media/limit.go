@@ -1,0 +1,38 @@
+package media
+
+import "time"
+
+// VideoLimit says whose video a room forwards. Audio always flows.
+type VideoLimit uint8
+
+// The limits, from the loosest.
+const (
+	AllVideo VideoLimit = iota
+	TutorVideo
+	NoVideo
+)
+
+// LimitVideo pauses or resumes videos, for a relay that is short of CPU. Each
+// publisher's video follows within 100 ms, so that their keyframes are spread out.
+func (r *Room) LimitVideo(limit VideoLimit) { r.videoLimit = limit }
+
+func (l VideoLimit) withholds(tutor bool) bool { return l == NoVideo || l == TutorVideo && !tutor }
+
+// obeyVideoLimit brings the peer's video in line with its room's limit and its own role.
+func (p *Peer) obeyVideoLimit(now time.Duration) {
+	s, withheld := p.up.video, p.room.videoLimit.withholds(p.config.Tutor)
+	if s == nil || s.withheld == withheld {
+		return
+	}
+	if s.withheld = withheld; withheld {
+		p.up.keyframes.cancel()
+		s.forgetMissing()
+	} else {
+		s.meter = meter{} // What it sent while it was slowed says nothing of what it will.
+		p.reports.hurry()
+	}
+	for _, sub := range s.subscriptions {
+		sub.setPaused(now, byRoom, withheld)
+		sub.down.measureDemand(now)
+	}
+}
