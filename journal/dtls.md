@@ -41,5 +41,8 @@ Starving three relays in turn, under 44 joins a second, wedged one for good in f
 showed the worker inside pion's `HandleDatagram` (dtls v4.0.3). In one dump its retransmission timer was waiting for a state machine that never answered, with the connection's lock
 held. We take it for a race between a late timer and the handshake's end, but did not trace it further.
 
-A step now keeps its worker for 500 ms at most, which covers any call that hangs. The same seven runs then had 9 to 19 failed joins each, though two still showed a hung call. The hung connection's goroutines can still be left behind,
-at about 60 KB each time.
+The first remedy let a step keep its worker for 500 ms at most. The same seven runs then had 9 to 19 failed joins each, but two still showed a hung call, and each leaked about 60 KB.
+
+The guess about the timer was wrong. We gave pion the context that `Close` cancels. Cancelled just as the handshake completes, pion stops its loops but reports success, and never marks the
+connection as ended, so its next call blocks for ever. Unaided, 4 of 137,000 handshakes hung. With the race widened by delays 1,316 of 2,926 did, and none of 2,720 once pion had a context
+that nothing cancels. It is now stopped only by its own `Close`, and the 500 ms guard is gone.

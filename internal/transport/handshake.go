@@ -141,8 +141,9 @@ func (r *handshakeRun) drive(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = r.conn.Close() }() // its close_notify is never sent
-	// A step's failure also arrives as an event, after the alert to send.
-	if err := r.Workers.begin(ctx, func() { _ = r.conn.Start(ctx) }); err != nil {
+	// A step's failure also arrives as an event, after the alert to send. Only Close may stop pion:
+	// cancelled just as it finishes, it reports success, and its next call never returns.
+	if err := r.Workers.begin(ctx, func() { _ = r.conn.Start(context.WithoutCancel(ctx)) }); err != nil {
 		return err
 	}
 	r.deadline = time.NewTimer(HandshakeTimeout)

@@ -1,14 +1,6 @@
 package transport
 
-import (
-	"context"
-	"sync"
-	"time"
-)
-
-// stepLasts is how long a step may hold a worker. One takes about a millisecond, but
-// pion's calls wait for its own goroutines, and one that hangs must not stop all the others.
-const stepLasts = 500 * time.Millisecond
+import "context"
 
 // Workers bounds how many handshakes compute at once, and finishes those that
 // have begun before it begins many more. If all shared the time evenly, a crowd
@@ -32,20 +24,13 @@ func (w *Workers) begin(ctx context.Context, step func()) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	w.busy <- struct{}{}
-	hold(step, func() { <-w.busy; <-w.door })
+	defer func() { <-w.door }()
+	w.do(step)
 	return nil
 }
 
 func (w *Workers) do(step func()) {
 	w.busy <- struct{}{}
-	hold(step, func() { <-w.busy })
-}
-
-// hold runs a step, and calls release when it ends or has had its time.
-func hold(step, release func()) {
-	release = sync.OnceFunc(release)
-	defer release()
-	defer time.AfterFunc(stepLasts, release).Stop()
+	defer func() { <-w.busy }()
 	step()
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -28,19 +27,6 @@ func TestARunningHandshakeGoesBeforeACrowdOfNewOnes(t *testing.T) {
 		all.Wait()
 		if waited := slices.Index(order, "running"); waited > 2 || len(order) != 101 {
 			t.Errorf("it waited for %d new ones, and %d steps ran", waited, len(order))
-		}
-	})
-}
-
-func TestAStepThatHangsDoesNotStopTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		workers := NewWorkers(1)
-		go workers.begin(t.Context(), func() { <-t.Context().Done() }) //nolint:errcheck // it ends with the test
-		synctest.Wait()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if err := workers.begin(ctx, func() {}); err != nil {
-			t.Errorf("no other handshake could begin: %v", err)
 		}
 	})
 }
