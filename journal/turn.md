@@ -24,3 +24,6 @@ connections to two relays, and use none. The price is 2 s on a blocked network, 
 **Checked.** The browser tests run Chromium through TURN over TCP, both held to relay candidates and with
 UDP disabled, the latter through a failover. TURN over TLS has a Go test, and was run once by hand from Chromium against `serve`
 (`relayProtocol` was `tls`, and frames decoded).
+
+**Dual-stack nodes carried nothing.** Go's resolver lists IPv6 first, and both families share one local socket. A reply was named after the first
+advertised address of that socket, so a browser's IPv4 allocation saw it come from a peer with no permission, and pion dropped it. An allocation now knows only the ports of its own family.

@@ -30,24 +30,24 @@ func (m *mediaPorts) permits(_ net.Addr, peer net.IP) bool {
 
 func (m *mediaPorts) Validate() error { return nil }
 
-// first finds a media port that is advertised in one address family.
-func (m *mediaPorts) first(ipv4 bool) int {
-	return slices.IndexFunc(m.ports, func(port MediaPort) bool { return port.Advertised.Addr().Unmap().Is4() == ipv4 })
+// family returns the media ports that are advertised in one address family.
+func (m *mediaPorts) family(ipv4 bool) []MediaPort {
+	return slices.DeleteFunc(slices.Clone(m.ports), func(port MediaPort) bool { return port.Advertised.Addr().Is4() != ipv4 })
 }
 
 func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	i := m.first(config.Network == "udp4")
-	if i < 0 {
+	ports := m.family(config.Network == "udp4")
+	if len(ports) == 0 {
 		return nil, nil, errFamily
 	}
-	port := m.ports[i]
+	port := ports[0]
 	local := netip.AddrPortFrom(port.Local.Addr(), uint16(config.RequestedPort))
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local))
 	if err != nil {
 		return nil, nil, err
 	}
 	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
-	return &relaySocket{PacketConn: conn, media: m}, net.UDPAddrFromAddrPort(relayed), nil
+	return &relaySocket{PacketConn: conn, ports: ports, refused: &m.refused}, net.UDPAddrFromAddrPort(relayed), nil
 }
 
 func (m *mediaPorts) AllocateListener(pion.AllocateListenerConfig) (net.Listener, net.Addr, error) {
@@ -61,16 +61,19 @@ func (m *mediaPorts) AllocateConn(pion.AllocateConnConfig) (net.Conn, error) {
 // relaySocket translates between advertised and local addresses, and drops what has neither.
 type relaySocket struct {
 	net.PacketConn
-	media *mediaPorts
+	// ports are those of the allocation's family. One socket may be advertised in both,
+	// and a client has no permission for a reply that bears the other's address.
+	ports   []MediaPort
+	refused *atomic.Uint64
 }
 
 func (r *relaySocket) WriteTo(packet []byte, to net.Addr) (int, error) {
-	for _, port := range r.media.ports {
+	for _, port := range r.ports {
 		if port.Advertised == addrPort(to) {
 			return r.PacketConn.WriteTo(packet, net.UDPAddrFromAddrPort(port.Local))
 		}
 	}
-	r.media.refused.Add(1)
+	r.refused.Add(1)
 	return len(packet), nil
 }
 
@@ -80,12 +83,12 @@ func (r *relaySocket) ReadFrom(packet []byte) (int, net.Addr, error) {
 		if err != nil {
 			return 0, nil, err
 		}
-		for _, port := range r.media.ports {
+		for _, port := range r.ports {
 			if port.Local == addrPort(from) {
 				return n, net.UDPAddrFromAddrPort(port.Advertised), nil
 			}
 		}
-		r.media.refused.Add(1)
+		r.refused.Add(1)
 	}
 }
 

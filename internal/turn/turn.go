@@ -118,7 +118,7 @@ func Start(config Config) (*Server, error) {
 		QuotaHandler:    s.withinQuota,
 		// Browsers name no family, and pion would go by how they came. A client that
 		// came over IPv6 could then not reach media ports that have only IPv4.
-		StrictAddressFamily: s.ports.first(true) >= 0,
+		StrictAddressFamily: len(s.ports.family(true)) > 0,
 		EventHandler: pion.EventHandler{
 			OnAllocationCreated: func(from, to net.Addr, _, user, _ string, _ net.Addr, _ int) {
 				s.conns.keep(from, to)

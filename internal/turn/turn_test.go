@@ -54,7 +54,8 @@ type fixture struct {
 
 func start(t *testing.T) *fixture { return startOn(t, listenTCP(t)) }
 
-func startOn(t *testing.T, tcp net.Listener) *fixture {
+// startOn advertises the media port under the aliases too, and those first.
+func startOn(t *testing.T, tcp net.Listener, aliases ...string) *fixture {
 	https := httptest.NewTLSServer(nil) // for its certificate
 	https.Close()
 	f := &fixture{media: listenUDP(t), advertised: listenUDP(t), roots: x509.NewCertPool()}
@@ -62,7 +63,9 @@ func startOn(t *testing.T, tcp net.Listener) *fixture {
 	f.config = Config{
 		TCP: tcp, TLS: listenTCP(t),
 		TLSConfig: &tls.Config{Certificates: https.TLS.Certificates},
-		Media:     []MediaPort{{Advertised: addrPort(f.advertised.LocalAddr()), Local: addrPort(f.media.LocalAddr())}},
+	}
+	for _, address := range append(aliases, f.advertised.LocalAddr().String()) {
+		f.config.Media = append(f.config.Media, MediaPort{Advertised: netip.MustParseAddrPort(address), Local: addrPort(f.media.LocalAddr())})
 	}
 	f.config.TCPAddress, f.config.TLSAddress = f.config.TCP.Addr().String(), f.config.TLS.Addr().String()
 	f.Server = closeAtEnd(t, must(Start(f.config)))
@@ -129,6 +132,14 @@ func TestClientThatComesOverIPv6ReachesIPv4Media(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect(t, f.media, "to the relay")
+}
+
+func TestRepliesReachTheClientOfANodeThatListsIPv6First(t *testing.T) {
+	f := startOn(t, listenTCP(t), "[2001:db8::1]:7450")
+	relay := must(f.client(t, f.Credentials("ada"), false).Allocate())
+	must(relay.WriteTo([]byte("to the relay"), f.advertised.LocalAddr()))
+	must(f.media.WriteTo([]byte("to the client"), expect(t, f.media, "to the relay")))
+	expect(t, relay, "to the client")
 }
 
 func TestAllocationHasTheFamilyAndPortAskedForOrFails(t *testing.T) {
