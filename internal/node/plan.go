@@ -123,7 +123,7 @@ func (p *plan) planMedia(ctx context.Context) error {
 		if err != nil || addr.Addr().IsUnspecified() {
 			return wrong("media-advertise", "%q is not an IP address that clients can reach", text)
 		}
-		p.mediaAdvertise = append(p.mediaAdvertise, addr)
+		p.mediaAdvertise = append(p.mediaAdvertise, netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()))
 	}
 	if len(p.mediaAdvertise) == 0 {
 		host, _, _ := net.SplitHostPort(p.everywhere("0"))
@@ -132,10 +132,10 @@ func (p *plan) planMedia(ctx context.Context) error {
 			return wrong("media-advertise", "is needed, since the host of --url has no address: %w", err)
 		}
 		for _, ip := range ips {
-			if ip.IsLoopback() && host == "" {
-				return wrong("media-advertise", "is needed, since %s is a loopback address on this machine", p.host)
-			}
 			p.mediaAdvertise = append(p.mediaAdvertise, netip.AddrPortFrom(ip.Unmap(), 0))
+		}
+		if err := checkResolved(p.host, p.mediaAdvertise); err != nil {
+			return err
 		}
 	}
 
@@ -153,6 +153,41 @@ func (p *plan) planMedia(ctx context.Context) error {
 	}
 	p.mediaListen = netip.AddrPortFrom(ip, p.MediaPort)
 	return nil
+}
+
+// checkResolved refuses to advertise what the URL's host means on this machine if it may mean something
+// else to clients. Behind a cloud's 1:1 NAT, a public name has a private address from the inside.
+func checkResolved(host string, addresses []netip.AddrPort) error {
+	if _, err := netip.ParseAddr(host); err == nil || isLoopback(host) {
+		return nil
+	}
+	var private netip.Addr
+	publicIPv4 := false // many clients have no IPv6
+	for _, address := range addresses {
+		switch ip := address.Addr(); {
+		case ip.IsLoopback():
+			return wrong("media-advertise", "is needed, since %s is a loopback address on this machine", host)
+		case ip.IsPrivate() || ip.IsLinkLocalUnicast() || carrierNAT.Contains(ip):
+			private = cmp.Or(private, ip)
+		case ip.Is4():
+			publicIPv4 = true
+		}
+	}
+	if !private.IsValid() || publicIPv4 || isPrivateName(host) {
+		return nil
+	}
+	return wrong("media-advertise", "is needed, since %s has the private address %s on this machine. Behind a NAT, give the node's public address. "+
+		"If clients are on the private network, say --media-advertise %[2]s", host, private)
+}
+
+// carrierNAT is the shared address space of RFC 6598, which clouds also use inside.
+var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+
+// isPrivateName reports whether only a private network can resolve a name, so that its clients are inside too.
+func isPrivateName(host string) bool {
+	host = strings.ToLower(strings.TrimSuffix(host, "."))
+	reserved := func(suffix string) bool { return strings.HasSuffix(host, suffix) }
+	return !strings.Contains(host, ".") || slices.ContainsFunc([]string{".internal", ".local", ".home.arpa"}, reserved)
 }
 
 func (p *plan) planStore() error {
