@@ -1,0 +1,152 @@
+package failover
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Past ownerSetup, the offer or the answer is probably deep in TCP's back-off, and a
+	// new socket is quicker. Nobody waits for a standby's connection, so it gets longer.
+	// Both double with each failure in a row, in case the relay is only busy.
+	ownerSetup, standbySetup, longestSetup = 2 * time.Second, 5 * time.Second, 16 * time.Second
+	// hopelessSilence is more than any takeover explains: the client's address has probably changed.
+	hopelessSilence = 4 * time.Second
+)
+
+// connection is the media connection with one relay.
+type connection struct {
+	relay string
+	id    string // "" from a relay that cannot attach a second socket to it
+	up    bool
+	upBy  time.Duration
+
+	used             bool
+	heardAt, silence time.Duration
+}
+
+// history is what outlasts the connections with one relay.
+type history struct {
+	failures int    // connections in a row that did not come up
+	closed   string // the id of the last one closed
+	reopenAt time.Duration
+}
+
+func (m *Machine) history(relay string) *history {
+	if m.histories[relay] == nil {
+		m.histories[relay] = &history{}
+	}
+	return m.histories[relay]
+}
+
+func (m *Machine) connectionWith(relay string) *connection {
+	for _, c := range m.connections {
+		if c.relay == relay {
+			return c
+		}
+	}
+	return nil
+}
+
+func (m *Machine) onConnection(c *connection, kind EventKind) {
+	switch kind {
+	case Up:
+		if !c.up {
+			c.up, c.heardAt, c.silence = true, m.now, 0
+			m.history(c.relay).failures = 0
+		}
+	case Failed:
+		m.giveUp(c, "")
+	case Media:
+		if !c.used {
+			c.up = true // a browser may report that later
+			m.tookOver(c)
+		}
+	case Heard:
+		c.heardAt, c.silence = m.now, 0
+	case Quiet:
+		if c.up && c.used {
+			c.silence = m.now - c.heardAt
+		}
+	default:
+	}
+}
+
+func (m *Machine) offered(relay, id string) {
+	if placeOf(m.route.Standbys, relay) >= 0 && !m.has(relay, id) && !m.hasClosed(relay, id) {
+		m.open(relay, id)
+	}
+}
+
+func (m *Machine) has(relay, id string) bool {
+	c := m.connectionWith(relay)
+	return c != nil && id != "" && c.id == id
+}
+
+// hasClosed reports whether a relay speaks of a connection whose end it has not yet noticed.
+func (m *Machine) hasClosed(relay, id string) bool { return id != "" && m.history(relay).closed == id }
+
+func (m *Machine) open(relay, id string) {
+	if old := m.connectionWith(relay); old != nil {
+		m.close(old, "")
+	}
+	m.connections = append(m.connections, &connection{relay: relay, id: id, upBy: m.now + m.setupTime(relay)})
+	m.do(Action{Kind: Open, Relay: relay, Connection: id})
+}
+
+func (m *Machine) setupTime(relay string) time.Duration {
+	first := standbySetup
+	if relay == m.route.Owner.ID {
+		first = ownerSetup
+	}
+	return doubled(first, m.history(relay).failures, longestSetup)
+}
+
+func (m *Machine) expireConnections() {
+	for _, c := range slices.Clone(m.connections) {
+		if m.connectionWith(c.relay) != c {
+			continue // it went with an assumed route
+		}
+		if !c.up && m.now >= c.upBy {
+			m.giveUp(c, Stalled)
+		} else if c.silence >= hopelessSilence {
+			m.giveUp(c, Silent)
+			// A change of address kills sockets without a word.
+			for _, s := range slices.Clone(m.sockets) {
+				if s.relay != "" {
+					m.hangUp(s, "")
+				}
+			}
+		}
+	}
+}
+
+// giveUp closes a connection that the client would have liked to keep.
+func (m *Machine) giveUp(c *connection, reason Reason) {
+	h := m.history(c.relay)
+	h.reopenAt = m.now + m.pause(h.failures)
+	if !c.up {
+		h.failures++
+	}
+	if s := m.socketWith(c.relay); s != nil {
+		m.backOff(s)
+	}
+	m.close(c, reason)
+	if c.used && m.assumed {
+		m.assumed = false
+		m.follow(m.told)
+	}
+}
+
+// close closes a connection, and the socket that belongs to it.
+func (m *Machine) close(c *connection, reason Reason) {
+	m.connections = slices.DeleteFunc(m.connections, func(other *connection) bool { return other == c })
+	m.history(c.relay).closed = c.id
+	m.do(Action{Kind: Close, Relay: c.relay, Reason: reason})
+	if s := m.socketWith(c.relay); s != nil {
+		m.hangUp(s, "")
+	}
+	if c.used {
+		m.ownerlessSince = m.now
+	}
+}

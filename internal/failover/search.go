@@ -1,0 +1,147 @@
+package failover
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The pause between dials to one node doubles between these, with each failure in a row.
+	firstPause, longestPause = 250 * time.Millisecond, 2 * time.Second
+	// searchEvery is half of what TCP would wait for a lost SYN.
+	searchEvery = 500 * time.Millisecond
+	// takeoverWithin is how long a relay that has a socket gets to announce a takeover.
+	takeoverWithin = time.Second
+	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
+	enoughTries = 3
+)
+
+// node is a URL that may be dialled.
+type node struct {
+	url      string
+	failures int // in a row
+	due      time.Duration
+}
+
+// tries is the case against an owner whose socket does not open.
+type tries struct {
+	failed int // in a row
+	fair   int // those during which another node answered, so that the client's own link was up
+
+	othersAnswered bool // since the last failure
+}
+
+func (m *Machine) node(url string) *node {
+	for _, n := range m.nodes {
+		if n.url == url {
+			return n
+		}
+	}
+	n := &node{url: url}
+	m.nodes = append(m.nodes, n)
+	return n
+}
+
+func (m *Machine) otherNodes(n *node) []*node {
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(other *node) bool { return other == n })
+}
+
+func (m *Machine) searchFirst(url string) {
+	n := m.node(url)
+	m.nodes = append([]*node{n}, m.otherNodes(n)...)
+}
+
+// pause has jitter, so that a dead relay's thousands of clients do not come back in step.
+func (m *Machine) pause(failures int) time.Duration {
+	return time.Duration(float64(doubled(firstPause, failures, longestPause)) * (0.75 + m.random()/2))
+}
+
+// backOff counts the pause from the dial, so that a socket which lasted is dialled again at once.
+func (m *Machine) backOff(s *socket) {
+	n := m.node(s.url)
+	if s.relay != "" && m.now-s.dialledAt >= welcomeWithin {
+		n.failures = 0 // its end is news, and not a repeated failure
+		return
+	}
+	n.due = s.dialledAt + m.pause(n.failures)
+	n.failures++
+}
+
+// dial does nothing if the node has a socket, or failed a moment ago.
+func (m *Machine) dial(url string) bool {
+	n := m.node(url)
+	if m.now < n.due || m.socketAt(url) != nil {
+		return false
+	}
+	m.nodes = append(m.otherNodes(n), n)
+	s := &socket{url: url, dialledAt: m.now}
+	m.sockets = append(m.sockets, s)
+	relay := m.relayAt(url)
+	if relay == "" {
+		relay = m.route.Owner.ID // the URL may lead there, and a dial without the id would replace the connection
+	}
+	if c := m.connectionWith(relay); c != nil {
+		s.connection = c.id
+	}
+	action := Action{Kind: Dial, URL: url, Connection: s.connection}
+	if m.unreached() && url != m.route.Owner.URL {
+		action.Unreached = m.route.Owner.ID
+	}
+	m.do(action)
+	return true
+}
+
+// lost reports whether the room may be somewhere that the client does not know.
+func (m *Machine) lost() bool {
+	if m.route.Owner.ID == "" {
+		return true
+	}
+	hasSocket := m.socketWith(m.route.Owner.ID) != nil
+	c := m.connectionWith(m.route.Owner.ID)
+	if c == nil || !c.up {
+		return !hasSocket && m.now-m.ownerlessSince >= searchEvery
+	}
+	if hasSocket || m.socketWith(m.firstStandby().ID) != nil {
+		return c.silence >= takeoverWithin
+	}
+	return c.silence >= searchEvery
+}
+
+// search asks the next of the other nodes for its route.
+func (m *Machine) search() {
+	if m.now < m.nextSearch && (m.route.Owner.ID != "" || len(m.sockets) > 0) {
+		return
+	}
+	for _, n := range m.nodes {
+		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
+			m.nextSearch = m.now + searchEvery
+			return
+		}
+	}
+}
+
+func (m *Machine) noteAnswer(s *socket) {
+	if s.url == m.route.Owner.URL {
+		m.tries.fair = 0 // even a refusal shows that it can be reached
+	} else {
+		m.tries.othersAnswered, m.othersTook = true, m.now-s.dialledAt
+	}
+}
+
+func (m *Machine) noteFailedTry() {
+	m.tries.failed++
+	if m.ownerWorks() {
+		m.tries.fair = 0
+	} else {
+		if m.tries.othersAnswered {
+			m.tries.fair++
+		}
+		// A socket that is already open proves nothing. The standby has to answer a new dial, as the owner must.
+		if s := m.socketWith(m.firstStandby().ID); s != nil {
+			m.hangUp(s, "")
+		}
+	}
+	m.tries.othersAnswered = false
+}
+
+func (m *Machine) unreached() bool { return m.tries.fair >= enoughTries && !m.ownerWorks() }

@@ -1,0 +1,196 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+const (
+	// welcomeWithin spans an election in the store, or two lost TCP segments.
+	welcomeWithin = 5 * time.Second
+	// quickTry is for the owner, whom the client is waiting for: a new dial beats TCP's back-off.
+	quickTry = 2 * time.Second
+	// ownerSpeaksWithin spans two of the owner's quality messages.
+	ownerSpeaksWithin = 5 * time.Second
+)
+
+// socket is the WebSocket to one node.
+type socket struct {
+	url        string
+	relay      string // from its welcome
+	connection string // the id that it asked for
+	switched   uint64 // the last epoch that it has reported
+
+	answered           bool
+	dialledAt, spokeAt time.Duration
+}
+
+func (m *Machine) socketAt(url string) *socket {
+	for _, s := range m.sockets {
+		if s.url == url {
+			return s
+		}
+	}
+	return nil
+}
+
+// socketWith is the socket that a relay has welcomed.
+func (m *Machine) socketWith(relay string) *socket {
+	for _, s := range m.sockets {
+		if s.relay == relay && relay != "" {
+			return s
+		}
+	}
+	return nil
+}
+
+func (m *Machine) onSocket(s *socket, event Event) {
+	if event.Kind == Disconnected {
+		m.lose(s, "")
+		return
+	}
+	if !s.answered {
+		m.noteAnswer(s)
+	}
+	s.answered, s.spokeAt = true, m.now
+	switch event.Kind {
+	case Routed:
+		m.routed(event.Route)
+	case Welcomed:
+		m.welcomed(s, event.Relay, event.Connection)
+	case Refused:
+		m.refused(s, event.Code, event.Final)
+	case Isolated:
+		if m.socketWith(m.firstStandby().ID) == nil {
+			m.search()
+		}
+	default:
+	}
+}
+
+func (m *Machine) welcomed(s *socket, relay, id string) {
+	if !m.names(relay) || m.hasClosed(relay, id) {
+		m.lose(s, "")
+		return
+	}
+	// A node may have several URLs, and it keeps only a client's latest socket.
+	for _, other := range slices.Clone(m.sockets) {
+		at := m.relayAt(other.url)
+		rival := other.relay == "" && (at == relay || at == "" && relay == m.route.Owner.ID)
+		if other != s && (other.relay == relay || rival) {
+			m.hangUp(other, "")
+		}
+	}
+	if !m.has(relay, id) {
+		m.open(relay, id)
+		for _, standby := range m.route.Standbys {
+			m.history(standby.ID).reopenAt = m.now + standbySetup // its first offer brings them
+		}
+	}
+	s.relay = relay
+	if relay == m.route.Owner.ID {
+		m.tries = tries{}
+	}
+}
+
+func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
+	// Another node may not know a new signing key yet, which must not end a lesson.
+	relay := s.relay
+	if relay == "" {
+		relay = m.relayAt(s.url)
+	}
+	served := m.socketWith(m.route.Owner.ID) != nil || m.ownerWorks()
+	if final && (code != protocol.CodeBadToken || !served || relay == m.route.Owner.ID) {
+		m.ended = true
+		m.do(Action{Kind: End})
+		return
+	}
+	// Before its welcome, a node that is merely busy says nothing about the connection.
+	ends := s.relay != "" || code == protocol.CodeElsewhere && m.has(relay, s.connection)
+	if code == protocol.CodeElsewhere && relay != m.route.Owner.ID {
+		n := m.node(s.url)
+		n.failures, n.due = 0, s.dialledAt+searchEvery // it has done what it was asked
+		m.hangUp(s, "")
+	} else {
+		m.lose(s, "")
+	}
+	if c := m.connectionWith(relay); c != nil && ends {
+		m.giveUp(c, "")
+	}
+}
+
+func (m *Machine) expireSockets() {
+	for _, s := range slices.Clone(m.sockets) {
+		if m.socketAt(s.url) != s {
+			continue // it went with an earlier one
+		}
+		if s.relay == "" && m.now-s.dialledAt >= m.welcomeTime(s) {
+			m.lose(s, Stalled)
+		} else if m.fellSilent(s) {
+			m.lose(s, Silent)
+		}
+	}
+}
+
+func (m *Machine) welcomeTime(s *socket) time.Duration {
+	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries {
+		return welcomeWithin
+	}
+	return min(max(quickTry, 2*m.othersTook), welcomeWithin)
+}
+
+// fellSilent finds an owner's socket that is dead or deep in TCP's back-off, if another can take its place.
+func (m *Machine) fellSilent(s *socket) bool {
+	c := m.connectionWith(s.relay)
+	if c == nil || !c.used || !c.up || c.id == "" {
+		return false
+	}
+	if m.assumed {
+		return m.now-s.spokeAt >= quickTry // the route is overdue, and new standbys wait behind it
+	}
+	return m.now-s.spokeAt >= ownerSpeaksWithin
+}
+
+// lose closes a socket that the client would have liked to keep.
+func (m *Machine) lose(s *socket, reason Reason) {
+	m.backOff(s)
+	m.hangUp(s, reason)
+	if s.url == m.route.Owner.URL && !s.answered {
+		m.noteFailedTry()
+	}
+}
+
+func (m *Machine) hangUp(s *socket, reason Reason) {
+	m.sockets = slices.DeleteFunc(m.sockets, func(other *socket) bool { return other == s })
+	m.do(Action{Kind: HangUp, URL: s.url, Reason: reason})
+	if s.relay != "" && s.relay == m.route.Owner.ID {
+		m.ownerlessSince = m.now
+	}
+	if c := m.connectionWith(s.relay); c != nil && c.id == "" {
+		m.giveUp(c, "")
+	}
+}
+
+// arrangeSockets keeps a socket with the owner, and one with the first standby: that
+// brings a takeover's route as an event, which no throttled timer delays.
+func (m *Machine) arrangeSockets() {
+	owner, first := m.route.Owner, m.firstStandby()
+	if owner.ID != "" && m.socketWith(owner.ID) == nil {
+		m.dial(owner.URL)
+	}
+	c := m.connectionWith(first.ID)
+	if first.ID != "" && m.socketWith(first.ID) == nil && (c != nil && c.up || m.unreached()) {
+		m.dial(first.URL)
+	}
+	if m.lost() {
+		m.search()
+		return
+	}
+	for _, s := range slices.Clone(m.sockets) {
+		if s.relay != "" && s.relay != owner.ID && s.relay != first.ID {
+			m.hangUp(s, "")
+		}
+	}
+}
