@@ -16,6 +16,9 @@ const (
 // publisher's video follows within 100 ms, so that their keyframes are spread out.
 func (r *Room) LimitVideo(limit VideoLimit) { r.videoLimit = limit }
 
+// VideoLimit is the limit in force.
+func (r *Room) VideoLimit() VideoLimit { return r.videoLimit }
+
 func (l VideoLimit) withholds(tutor bool) bool { return l == NoVideo || l == TutorVideo && !tutor }
 
 // obeyVideoLimit brings the peer's video in line with its room's limit and its own role.

@@ -33,6 +33,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out := sink(ch)
 	out.engine(c.Engine.Stats())
 	out.shards(c.Engine.Status())
+	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU, or is starved of it.", c.Engine.Load().Overloaded)
 	out.store(c.Store())
 	out.load(c.Load())
 	for event, n := range c.Cluster() {
@@ -111,6 +112,7 @@ func (s sink) shards(shards []shard.Status) {
 		index := strconv.Itoa(i)
 		s.gauge("shard_busy_ratio", "Share of the last second in which a shard was working.", status.Busy, "shard", index)
 		s.gauge("shard_streams", "Outgoing video streams on a shard.", float64(status.Streams), "shard", index)
+		s.gauge("shard_shed_streams", "Outgoing video streams that a shard has paused for lack of CPU.", float64(status.Shed), "shard", index)
 		s.gauge("shard_sessions", "Connections on a shard, standbys included.", float64(status.Sessions), "shard", index)
 	}
 }

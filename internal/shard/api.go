@@ -111,4 +111,6 @@ type Status struct {
 	Busy float64
 	// Rooms and Sessions include standbys. Streams counts outgoing video streams.
 	Rooms, Sessions, Streams int
+	// Shed is how many of Streams are paused for lack of CPU.
+	Shed int
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/capacity"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -28,6 +29,10 @@ type Engine struct {
 	identity  *transport.Identity
 	workers   *transport.Workers
 	placement sync.Mutex
+
+	cores      float64
+	estimating sync.Mutex
+	estimator  *capacity.Estimator
 }
 
 // Start binds the ports and starts the shards.
@@ -54,7 +59,8 @@ func newEngine(config Config) (*Engine, error) {
 		return nil, err
 	}
 	// Handshakes may use a quarter of the cores, so a rush of joins leaves the rest to media.
-	e := &Engine{identity: identity, workers: transport.NewWorkers(cores / 4)}
+	e := &Engine{identity: identity, workers: transport.NewWorkers(Cores() / 4), cores: min(cores, float64(config.Shards))}
+	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
 	for i := range config.Shards {
 		s, err := newShard(e, nthPort(config.Listen, i))
 		if err != nil {
@@ -84,7 +90,7 @@ func (c *Config) complete() error {
 		c.Logger = slog.Default()
 	}
 	if c.Shards <= 0 {
-		c.Shards = cores
+		c.Shards = Cores()
 	}
 	if len(c.Advertise) == 0 {
 		c.Advertise = []netip.AddrPort{c.Listen}
@@ -133,9 +139,10 @@ func (e *Engine) Status() []Status {
 			Addr:     s.conn.Addr(),
 			Overdue:  s.overdue(),
 			Behind:   time.Duration(s.shared.behind.Load()),
-			Busy:     math.Float64frombits(s.shared.busy.Load()),
+			Busy:     s.shared.busy.Load(),
 			Rooms:    int(s.shared.rooms.Load()),
 			Sessions: int(s.shared.sessions.Load()),
+			Shed:     int(s.shared.shed.Load()),
 			Streams:  int(s.shared.streams.Load()),
 		}
 	}

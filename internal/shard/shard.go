@@ -1,12 +1,12 @@
 package shard
 
 import (
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/capacity"
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -24,6 +24,7 @@ const (
 // shard is one thread's state. Only that thread may touch what follows the blank line.
 type shard struct {
 	engine     *Engine
+	index      int
 	candidates []netip.AddrPort
 	commands   mailbox.Mailbox // to the thread
 	events     mailbox.Mailbox // from it
@@ -48,6 +49,7 @@ type shard struct {
 
 	nextTick, lastSweep time.Duration
 	slept               time.Duration // since lastSweep
+	meter               meter
 	stats               Stats
 	stopping            bool
 }
@@ -65,6 +67,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 	waiter.KeepP = tuned
 	s := &shard{
 		engine:    e,
+		index:     len(e.shards),
 		newEvents: make(chan struct{}, 1),
 		stopped:   make(chan struct{}),
 		conn:      conn,
@@ -95,6 +98,7 @@ func (s *shard) call(work func()) { s.commands.Call(work) }
 
 func (s *shard) run() {
 	runtime.LockOSThread()
+	s.meter.from, s.meter.cpuAt = udp.Now(), threadCPU()
 	go func() {
 		for range s.newEvents {
 			s.events.Run()
@@ -126,6 +130,7 @@ func (s *shard) sleep() {
 		s.waiter.Wait(until, wakeOn)
 		end := udp.Now()
 		s.slept += end - start
+		s.meter.slept += end - start
 		s.shared.due.Store(int64(min(until, end)))
 	}
 }
@@ -143,28 +148,20 @@ func (s *shard) step() {
 	if now >= s.nextTick {
 		if !idle {
 			s.stats.Lateness.add(now - s.nextTick)
-			s.shared.behind.Store(int64(behind(time.Duration(s.shared.behind.Load()), now-s.nextTick)))
+			s.shared.behind.Store(int64(capacity.Behind(s.shared.behind.Load()).After(now-s.nextTick, media.TickInterval)))
 		}
 		s.nextTick = max(s.nextTick+media.TickInterval, now+media.TickInterval/2)
+		s.meter.ticks++
 		s.tick()
 	}
 	s.flush()
+	if now-s.meter.from >= capacity.Window {
+		s.endWindow(udp.Now())
+	}
 	if now-s.lastSweep >= sweepInterval {
 		s.sweep(now)
 	}
 	s.publish()
-}
-
-// behind gives Status.Behind after a tick that started this late.
-func behind(before, late time.Duration) time.Duration {
-	const (
-		veryLate = 30 * time.Millisecond  // a frame
-		onePause = 150 * time.Millisecond // the most that one tick counts for: a single pause is Overdue's matter
-	)
-	if late < veryLate {
-		return max(0, before-late-media.TickInterval)
-	}
-	return min(time.Second, before+min(late, onePause))
 }
 
 func (s *shard) tick() {
@@ -192,7 +189,7 @@ func (s *shard) sweep(now time.Duration) {
 	for _, session := range s.byUfrag {
 		session.checkTimeouts(now)
 	}
-	s.shared.busy.Store(math.Float64bits(1 - float64(s.slept)/float64(now-s.lastSweep)))
+	s.shared.busy.Store(1 - float64(s.slept)/float64(now-s.lastSweep))
 	s.lastSweep, s.slept = now, 0
 }
 

@@ -42,6 +42,7 @@ const (
 	ConnectTimeouts
 	ConsentExpiries
 	AddressChanges
+	RoomsShed // had more of their video paused for lack of CPU
 
 	NumCounters
 )
@@ -73,6 +74,7 @@ var counterNames = [NumCounters]string{
 	ConnectTimeouts:        "connect_timeouts",
 	ConsentExpiries:        "consent_expiries",
 	AddressChanges:         "address_changes",
+	RoomsShed:              "rooms_shed",
 }
 
 func (c Counter) String() string { return counterNames[c] }
@@ -106,12 +108,14 @@ func (h *Histogram) add(lateness time.Duration) {
 
 // shared is what a shard shows to other goroutines.
 type shared struct {
-	due                         atomic.Int64  // a time
-	behind                      atomic.Int64  // a duration
-	busy                        atomic.Uint64 // a float64
-	rooms, sessions, streams    atomic.Int64
-	activeWeight, standbyWeight atomic.Int64
-	historyBytes                atomic.Uint64
+	due                                atomic.Int64 // a time
+	behind                             atomic.Int64 // a duration
+	busy                               atomicFloat
+	cpu, carriedStreams, carriedPeople atomicFloat  // a capacity.Usage
+	shed                               atomic.Int64 // streams
+	rooms, sessions, streams           atomic.Int64
+	activeWeight, standbyWeight        atomic.Int64
+	historyBytes                       atomic.Uint64
 
 	counters    [NumCounters]atomic.Uint64
 	media       [media.NumCounters]atomic.Uint64

@@ -1,0 +1,139 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+const (
+	// Window is how often a shard is measured. A pause of a video also takes so long to act.
+	Window = 100 * time.Millisecond
+
+	// A shard that is never idle does more in each tick, and harms nobody until its
+	// ticks are too far apart for the pacers' bursts to make up for it.
+	saturated = 0.9
+	longTicks = 10 * time.Millisecond
+	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
+	shortFor, stillShortFor = 4, 3 // windows
+	// A cut is gentle, unless ticks are so long that the socket is about to overflow with audio in it.
+	gentleCut, deepCut = 0.15, 0.35
+	veryLongTicks      = 25 * time.Millisecond
+
+	// Videos come back while a shard is less busy than the target, and only up to refillTo.
+	refillTo = 0.85
+	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
+	leastRefill = 0.05
+	// The wait for that doubles whenever the last refill proved too much.
+	leastCalm, mostCalm = time.Second, 32 * time.Second
+)
+
+// Measure is how a shard fared in one Window.
+type Measure struct {
+	Elapsed time.Duration
+	Ticks   int
+	// Busy is the share of the time that it was awake, or of its CPU quota that it used.
+	Busy float64
+}
+
+// Room is a lesson as a Shedder sees it.
+type Room struct {
+	People int
+	Limit  media.VideoLimit
+}
+
+// Videos is how many people's video the room forwards, if it has one tutor.
+func (r Room) Videos() int {
+	switch r.Limit {
+	case media.AllVideo:
+		return r.People
+	case media.TutorVideo:
+		return min(1, r.People)
+	default:
+		return 0
+	}
+}
+
+// cost counts each video once on its way in, and once for each viewer.
+func (r Room) cost() int { return r.Videos() * r.People }
+
+// Shedder decides which videos an overloaded shard pauses. It keeps an allowance
+// and not a list, so videos come back as soon as other rooms leave. The zero value pauses none.
+type Shedder struct {
+	limited   bool
+	allowance int // in Room.cost
+
+	short          int           // windows in a row
+	calm, calmFor  time.Duration // so far, and as needed for a refill
+	peak           float64       // Busy during the calm
+	sinceRefill    time.Duration
+	refillOnParole bool
+}
+
+// Plan takes a window's measure, and sets the Limit of each room, oldest first.
+func (s *Shedder) Plan(m Measure, rooms []Room) {
+	carried, wanted := 0, 0
+	for _, r := range rooms {
+		carried, wanted = carried+r.cost(), wanted+Room{People: r.People}.cost()
+	}
+	if s.sinceRefill += m.Elapsed; s.sinceRefill > mostCalm {
+		s.refillOnParole, s.calmFor = false, 0
+	}
+	s.cutIfShort(m, carried)
+	s.refillIfCalm(m, wanted)
+	if !s.limited {
+		s.allowance = wanted
+	}
+	share(s.allowance, rooms)
+}
+
+func (s *Shedder) cutIfShort(m Measure, carried int) {
+	period := m.Elapsed / time.Duration(max(1, m.Ticks))
+	if m.Busy < saturated || period < longTicks {
+		s.short = 0
+		return
+	}
+	if s.short++; s.short < shortFor {
+		return
+	}
+	cut := gentleCut
+	if period >= veryLongTicks {
+		cut = deepCut
+	}
+	s.limited, s.allowance, s.short = true, int(float64(carried)*(1-cut)), shortFor-stillShortFor
+	if s.refillOnParole {
+		s.refillOnParole, s.calmFor = false, min(2*max(s.calmFor, leastCalm), mostCalm)
+	}
+}
+
+func (s *Shedder) refillIfCalm(m Measure, wanted int) {
+	if !s.limited || m.Busy >= targetBusy {
+		s.calm, s.peak = 0, 0
+		return
+	}
+	s.calm, s.peak = s.calm+m.Elapsed, max(s.peak, m.Busy)
+	if s.calm < max(s.calmFor, leastCalm) {
+		return
+	}
+	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
+	grown := min(float64(s.allowance)*refillTo/max(s.peak, leastRefill), float64(wanted))
+	s.allowance = max(int(grown), s.allowance+1+int(leastRefill*float64(wanted)))
+	s.limited = s.allowance < wanted
+	s.calm, s.peak, s.sinceRefill, s.refillOnParole = 0, 0, 0, true
+}
+
+// share spends an allowance on the tutors and then on the students, from the oldest room on.
+// It stops at the first that does not fit, so that a small change touches one room.
+func share(allowance int, rooms []Room) {
+	for i := range rooms {
+		rooms[i].Limit = media.NoVideo
+	}
+	for _, limit := range [...]media.VideoLimit{media.TutorVideo, media.AllVideo} {
+		for i, r := range rooms {
+			if allowance -= (Room{r.People, limit}).cost() - r.cost(); allowance < 0 {
+				return
+			}
+			rooms[i].Limit = limit
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/capacity"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// Load is what the relay can carry, and whether it is coping.
+type Load struct {
+	// Capacity is the outgoing video streams that it can carry in all, with its
+	// running lessons unharmed. It follows the measured cost of those lessons.
+	Capacity int
+	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
+	Cores float64
+	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
+	Overloaded bool
+}
+
+// Load never waits for a shard.
+func (e *Engine) Load() Load {
+	load := Load{Cores: e.cores}
+	var all capacity.Usage
+	for _, s := range e.shards {
+		all.CPU += s.shared.cpu.Load()
+		all.Streams += s.shared.carriedStreams.Load()
+		all.People += s.shared.carriedPeople.Load()
+		load.Overloaded = load.Overloaded || s.shared.shed.Load() > 0 || capacity.Behind(s.shared.behind.Load()).Starved()
+	}
+	e.estimating.Lock()
+	defer e.estimating.Unlock()
+	load.Capacity = e.estimator.Capacity(udp.Now(), all)
+	return load
+}
+
+// Shard is the index, in Engine.Status, of the shard that has the room.
+func (r *Room) Shard() int { return r.shard.index }
+
+// meter measures a shard, window by window. It belongs to the shard's thread.
+type meter struct {
+	from, cpuAt time.Duration // when the window began, by the clock and by the thread's CPU time
+	slept       time.Duration
+	ticks       int
+	usage       capacity.Usage
+	shedder     capacity.Shedder
+	rooms       []capacity.Room // in step with shard.active
+}
+
+// endWindow publishes what the shard has used, and pauses or resumes videos.
+func (s *shard) endWindow(now time.Duration) {
+	m := &s.meter
+	elapsed, cpuAt := now-m.from, threadCPU()
+	measured := capacity.Usage{CPU: float64(cpuAt-m.cpuAt) / float64(elapsed)}
+	m.rooms = m.rooms[:0]
+	for _, r := range s.active {
+		seen := capacity.Room{People: r.peers, Limit: r.media.VideoLimit()}
+		m.rooms = append(m.rooms, seen)
+		measured.People += float64(seen.Videos())
+		measured.Streams += float64(seen.Videos() * (r.peers - 1))
+	}
+	m.usage.Follow(measured, elapsed)
+	s.shared.cpu.Store(m.usage.CPU)
+	s.shared.carriedStreams.Store(m.usage.Streams)
+	s.shared.carriedPeople.Store(m.usage.People)
+
+	ownCores := s.engine.cores / float64(len(s.engine.shards))
+	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
+	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy}, m.rooms)
+	s.limitVideos(m.rooms)
+	m.from, m.cpuAt, m.slept, m.ticks = now, cpuAt, 0, 0
+}
+
+func (s *shard) limitVideos(plan []capacity.Room) {
+	shed := 0
+	for i, r := range s.active {
+		limit := plan[i].Limit
+		if limit > r.media.VideoLimit() {
+			s.count(RoomsShed)
+		}
+		r.media.LimitVideo(limit)
+		shed += (r.peers - plan[i].Videos()) * (r.peers - 1)
+	}
+	s.shared.shed.Store(int64(shed))
+}
+
+type atomicFloat struct{ bits atomic.Uint64 }
+
+func (f *atomicFloat) Load() float64       { return math.Float64frombits(f.bits.Load()) }
+func (f *atomicFloat) Store(value float64) { f.bits.Store(math.Float64bits(value)) }
