@@ -35,6 +35,9 @@ var candidate = regexp.MustCompile(`(?m)^(a=candidate:\S+ \d+ udp \d+) (\S+) (\d
 
 // Gate is one person's link. It is safe for concurrent use.
 type Gate struct {
+	// Cut, if set before first use, says which directions to the node at a URL are silently cut.
+	Cut func(node string) (up, down bool)
+
 	access *link.Access
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -43,6 +46,7 @@ type Gate struct {
 	link    scenario.Link
 	streams int               // how many others this person subscribes to
 	fronts  map[string]string // by a node's URL or a media address
+	nodes   map[string]string // URLs by relay id
 	closers []io.Closer
 	stalled string // a node's URL
 }
@@ -50,7 +54,7 @@ type Gate struct {
 // New returns a gate whose losses follow from the seed. A link's multiples refer
 // to the default media of however many others are in the lesson at the time.
 func New(l scenario.Link, seed uint64) *Gate {
-	g := &Gate{access: link.NewAccess(link.Config{}, link.Config{}, seed, 0), fronts: map[string]string{}}
+	g := &Gate{access: link.NewAccess(link.Config{}, link.Config{}, seed, 0), fronts: map[string]string{}, nodes: map[string]string{}}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.SetLink(l)
 	return g
@@ -142,7 +146,7 @@ func (g *Gate) listenSignalling(node string) (string, error) {
 	}
 	go func() { _ = server.Serve(listener) }() // until Close
 	g.closers = append(g.closers, server)
-	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), link.Path{Access: g.access})
+	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), g.path(node))
 	if err != nil {
 		return "", err
 	}
@@ -150,8 +154,16 @@ func (g *Gate) listenSignalling(node string) (string, error) {
 	return "http://" + proxy.Addr().String(), nil
 }
 
-func (g *Gate) listenMedia(address string) (string, error) {
-	proxy, err := link.ListenUDP(anyLoopbackPort, address, link.Path{Access: g.access})
+func (g *Gate) path(node string) link.Path {
+	path := link.Path{Access: g.access}
+	if g.Cut != nil {
+		path.Cut = func() (up, down bool) { return g.Cut(node) }
+	}
+	return path
+}
+
+func (g *Gate) listenMedia(node, address string) (string, error) {
+	proxy, err := link.ListenUDP(anyLoopbackPort, address, g.path(node))
 	if err != nil {
 		return "", err
 	}
@@ -188,7 +200,7 @@ func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
 		g.pump(node, browser, relay, func(*protocol.Message) error { return nil })
 		_ = relay.CloseNow()
 	}()
-	g.pump(node, relay, browser, g.rewrite)
+	g.pump(node, relay, browser, func(message *protocol.Message) error { return g.rewrite(node, message) })
 }
 
 func (g *Gate) pump(node string, from, to *websocket.Conn, change func(*protocol.Message) error) {
@@ -204,8 +216,8 @@ func (g *Gate) pump(node string, from, to *websocket.Conn, change func(*protocol
 	}
 }
 
-// rewrite points a relay's message at the gate's proxies.
-func (g *Gate) rewrite(message *protocol.Message) error {
+// rewrite points a node's message at the gate's proxies.
+func (g *Gate) rewrite(node string, message *protocol.Message) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var failed error
@@ -214,22 +226,36 @@ func (g *Gate) rewrite(message *protocol.Message) error {
 		failed = errors.Join(failed, err)
 		return address
 	}
+	frontRelay := func(relay *protocol.Relay) {
+		g.nodes[relay.ID] = relay.URL
+		relay.URL = front(relay.URL, g.listenSignalling)
+	}
+	frontMedia := func(node, sdp string) string {
+		return candidate.ReplaceAllStringFunc(sdp, func(line string) string {
+			parts := candidate.FindStringSubmatch(line)
+			address := net.JoinHostPort(parts[2], parts[3])
+			// Another node may take the port of one that has died.
+			return parts[1] + " " + front(node+" "+address, func(string) (string, error) { return g.listenMedia(node, address) })
+		})
+	}
 	message.ICEServers = nil // TURN would go around the link
 	if route := message.Route; route != nil {
-		route.Owner.URL = front(route.Owner.URL, g.listenSignalling)
+		frontRelay(&route.Owner)
 		if route.Standby != nil {
-			route.Standby.URL = front(route.Standby.URL, g.listenSignalling)
+			frontRelay(route.Standby)
+		}
+		for i := range route.Standbys {
+			frontRelay(&route.Standbys[i])
 		}
 	}
 	if message.Type == protocol.TypeRoster {
 		g.streams = len(message.People) - 1
 		g.resolve()
 	}
-	if message.Type == protocol.TypeOffer {
-		message.SDP = candidate.ReplaceAllStringFunc(message.SDP, func(line string) string {
-			parts := candidate.FindStringSubmatch(line)
-			return parts[1] + " " + front(net.JoinHostPort(parts[2], parts[3]), g.listenMedia)
-		})
+	message.SDP = frontMedia(node, message.SDP)
+	for i := range message.Standbys {
+		standby := &message.Standbys[i]
+		standby.SDP, standby.ICEServers = frontMedia(g.nodes[standby.Relay], standby.SDP), nil
 	}
 	return failed
 }

@@ -46,6 +46,8 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
   return puppeteer.launch({
     executablePath: locate("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]),
     defaultViewport: { width: 390, height: 640 }, // a phone, and cheap to draw
+    // Hidden tabs slow their timers, as they do for a student.
+    ignoreDefaultArgs: ["--disable-background-timer-throttling", "--disable-backgrounding-occluded-windows", "--disable-renderer-backgrounding"],
     args: [
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-gpu",

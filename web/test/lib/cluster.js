@@ -1,4 +1,4 @@
-import { start, until } from "./support.js";
+import { build, start, until } from "./support.js";
 
 /** @typedef {{name: string, downBps?: number, upBps?: number, sparePublished?: boolean, cut?: boolean}} Link */
 /**
@@ -6,7 +6,7 @@ import { start, until } from "./support.js";
  *   rebind: () => Promise<unknown>, stall: (node: string) => Promise<unknown>}} Member
  */
 
-/** The three nodes of `brightrelay dev`, and emulated links in front of them. */
+/** Three nodes, and emulated links in front of them. */
 export class Cluster {
   #dev;
   #rig;
@@ -22,6 +22,16 @@ export class Cluster {
       await rig.stop();
       throw error;
     }
+  }
+
+  /**
+   * Starts nodes that the rig can restart and cut off, in place of those of `brightrelay dev`.
+   * @param {{directory: string, seed: number, binary?: string}} options the directory gets their disks and logs
+   */
+  static async startForFaults({ directory, seed, binary }) {
+    const rig = await start("./test/rig");
+    const announced = await post(`${rig.announced}/cluster`, { binary: binary ?? (await build("../cmd/brightrelay")), directory });
+    return new Cluster({ announced, stop: async () => {} }, rig, seed); // they end with the rig
   }
 
   /**
@@ -62,10 +72,8 @@ export class Cluster {
    * @param {string} path
    * @param {object} body
    */
-  async rig(path, body = {}) {
-    const response = await fetch(this.#rig.announced + path, { method: "POST", body: JSON.stringify(body) });
-    if (!response.ok) throw new Error(await response.text());
-    return response.json();
+  rig(path, body = {}) {
+    return post(this.#rig.announced + path, body);
   }
 
   /**
@@ -113,4 +121,14 @@ export class Cluster {
     const { people } = await this.api("GET", `rooms/${room}/stats`);
     return people?.find((/** @type {{id: string}} */ { id }) => id === member.id)?.samples ?? [];
   }
+}
+
+/**
+ * @param {string} url
+ * @param {object} body
+ */
+async function post(url, body) {
+  const response = await fetch(url, { method: "POST", body: JSON.stringify(body) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
 }

@@ -1,6 +1,6 @@
-// Command rig gives the browser tests what JavaScript lacks: emulated links, and
-// a publisher that uses up sequence numbers fast. It prints its URL, takes JSON
-// by POST, and ends when its standard input does.
+// Command rig gives the browser tests what JavaScript lacks: emulated links, a cluster
+// to do faults to, and a publisher that uses up sequence numbers fast. It prints its URL,
+// takes JSON by POST, and ends when its standard input does.
 package main
 
 import (
@@ -20,6 +20,7 @@ import (
 type rig struct {
 	gates     map[uint64]*gate.Gate
 	publisher publisher
+	cluster   cluster
 }
 
 // linkRequest makes or changes the link of the person with this seed.
@@ -51,6 +52,9 @@ func (r *rig) setLink(request linkRequest) (any, error) {
 	l.LossyPublish = !request.Link.SparePublished
 	if r.gates[request.Seed] == nil {
 		r.gates[request.Seed] = gate.New(l, request.Seed)
+		if r.cluster.Cluster != nil {
+			r.gates[request.Seed].Cut = r.cluster.cutFromClients
+		}
 	}
 	r.gates[request.Seed].SetLink(l)
 	return r.gates[request.Seed].URLs(request.URLs)
@@ -87,6 +91,9 @@ func main() {
 		r.gates[request.Seed].Stall(request.URLs[0])
 		return nil, nil
 	})
+	handle("/cluster", r.cluster.start)
+	handle("/fault", r.cluster.fault)
+	handle("/heal", r.cluster.heal)
 	handle("/publish", r.publisher.start)
 	handle("/published", func(struct{}) (any, error) { return r.publisher.packets.Load(), nil })
 

@@ -1,0 +1,144 @@
+// One student's page for faults.js. It times their pictures and sound, and keeps a trace of the SDK's doings.
+
+/** @import { Lesson, Person } from "../../sdk/index.js" */
+
+/** @type {[number, string][]} */
+const trace = [];
+const note = (/** @type {string} */ text) => trace.push([Date.now(), text]);
+/** @type {WeakMap<MediaStreamTrack, RTCRtpReceiver>} */
+const receivers = new WeakMap();
+/** @type {RTCPeerConnection[]} */
+const connections = [];
+
+/** @param {string} data */
+function summary(data) {
+  const { type, route, id, standbys, relay, error, epoch } = JSON.parse(data);
+  const names = (/** @type {{id?: string, relay?: string}[]} */ all = []) => all.map((one) => one.id ?? one.relay);
+  const where = route && `${route.epoch}.${route.revision} ${route.owner.id} ${names(route.standbys)}`;
+  return [type, where, id, epoch, relay, names(standbys).join(), error?.code].filter(Boolean).join(" ");
+}
+
+window.WebSocket = class extends WebSocket {
+  /** @param {ConstructorParameters<typeof WebSocket>} args */
+  constructor(...args) {
+    super(...args);
+    const { port, searchParams } = new URL(this.url);
+    note(`:${port} dial ${["connection", "unreached"].filter((key) => searchParams.has(key))}`);
+    this.addEventListener("close", () => note(`:${port} closed`));
+    this.addEventListener("message", ({ data }) => note(`:${port} < ${summary(data)}`));
+  }
+
+  /** @param {string} data */
+  send(data) {
+    note(`:${new URL(this.url).port} > ${summary(data)}`);
+    super.send(data);
+  }
+};
+
+window.RTCPeerConnection = class extends RTCPeerConnection {
+  /** @param {RTCConfiguration} [config] */
+  constructor(config) {
+    super(config);
+    const name = `connection ${connections.push(this)}`;
+    note(`${name} made`);
+    this.addEventListener("connectionstatechange", () => note(`${name} ${this.connectionState}`));
+    this.addEventListener("track", ({ track, receiver }) => {
+      receivers.set(track, receiver);
+      track.addEventListener("unmute", () => note(`${name} ${track.kind} unmuted`));
+    });
+  }
+
+  close() {
+    note(`connection ${connections.indexOf(this) + 1} closed`);
+    super.close();
+  }
+};
+
+/** A worker's timer is not slowed in a hidden tab, as the SDK's own are. */
+const clock = new Worker(URL.createObjectURL(new Blob(["setInterval(() => postMessage(0), 10)"], { type: "text/javascript" })));
+const tick = () => new Promise((resolve) => clock.addEventListener("message", resolve, { once: true }));
+const trackOf = (/** @type {HTMLMediaElement} */ element) => /** @type {MediaStream | null} */ (element.srcObject)?.getTracks()[0];
+
+/**
+ * Resolves when an element plays any track but the given one. A hidden tab paints nothing,
+ * so there a picture counts once it is decoded and handed to the element.
+ * @param {HTMLMediaElement} element
+ * @param {MediaStreamTrack} [old]
+ */
+async function plays(element, old) {
+  let painted = false;
+  const paints = element instanceof HTMLVideoElement && !document.hidden;
+  if (paints) {
+    element.requestVideoFrameCallback(function presented() {
+      painted = trackOf(element) !== old;
+      if (!painted) element.requestVideoFrameCallback(presented);
+    });
+  }
+  for (;; await tick()) {
+    const track = trackOf(element);
+    if (!track || track === old || element.paused) continue;
+    if (paints ? painted : receivers.get(track)?.getSynchronizationSources().length) return Date.now();
+  }
+}
+
+/** @type {Lesson | undefined} */
+let lesson;
+/** @type {{picture: number, sound: number}[]} */
+let resumes = [];
+
+export const student = {
+  /** @param {{sdk: string, urls: string[], token: string}} options */
+  async join({ sdk, urls, token }) {
+    lesson?.leave();
+    const joining = (lesson = /** @type {Lesson} */ (new (await import(sdk)).Lesson()));
+    joining.on("state", (state) => note(`${state} ${joining.relay ?? ""}`));
+    joining.on("left", (person) => {
+      note(`${person.id} left`);
+      person.video.remove();
+    });
+    joining.on("joined", (person) => {
+      person.audio.volume = 0; // a tab that makes sound keeps its timers
+      document.body.append(Object.assign(person.video, { width: 160 }));
+    });
+    await Promise.all([joining.setCamera(true), joining.setMicrophone(true)]);
+    await joining.join({ url: urls, token });
+  },
+
+  /**
+   * Starts to time everyone else's picture and sound.
+   * @param {boolean} anew only a new track counts
+   */
+  watch(anew) {
+    resumes = (lesson?.people ?? []).map((person) => {
+      const back = { picture: 0, sound: 0 };
+      for (const [what, element] of /** @type {const} */ ([["picture", person.video], ["sound", person.audio]])) {
+        plays(element, anew ? trackOf(element) : undefined).then((at) => {
+          back[what] = at;
+          if (anew) note(`${what} of ${person.id}`);
+        });
+      }
+      return back;
+    });
+  },
+
+  status() {
+    const people = (lesson?.people ?? []).filter((/** @type {Person} */ { video }) => trackOf(video)?.readyState === "live");
+    const connected = connections.filter(({ connectionState }) => connectionState === "connected").length;
+    return { relay: lesson?.relay, state: lesson?.state, others: people.length, connected, resumes };
+  },
+
+  /** @param {number} since */
+  trace(since) {
+    return trace.filter(([at]) => at >= since);
+  },
+
+  /** How long a short timer really takes. */
+  async timerMs() {
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    const began = performance.now();
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    return Math.round(performance.now() - began);
+  },
+};
+
+Object.assign(window, { student });
