@@ -54,12 +54,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Changes wait for a relay that does not answer. If it is gone for good, forget it.
+      - alert: VideosPausedForCPU
+        expr: increase(brightrelay_socket_rooms_shed_total[5m]) > 0 or sum without (shard) (brightrelay_shard_shed_streams) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks CPU, and has paused videos to keep the sound. Look for what else uses its cores, or add relays."
       - alert: ShardsRunLate
         expr: histogram_quantile(0.999, rate(brightrelay_shard_lateness_seconds_bucket[5m])) > 0.02
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks CPU, which delays everyone's media. Lower its --capacity."
+          summary: "{{ $labels.instance }} lacks CPU, which delays everyone's media. Look for what else uses its cores."
       - alert: KernelDropsPackets
         expr: rate(brightrelay_socket_kernel_drops_total[5m]) > 1
         for: 5m

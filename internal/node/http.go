@@ -46,18 +46,19 @@ func (n *node) serveHTTP(sockets *sockets) {
 		mux.Handle("/debug/pprof/profile", n.forAPIKey(pprof.Profile))
 		mux.Handle("/debug/pprof/trace", n.forAPIKey(pprof.Trace))
 	}
-	metricsMux := mux
-	if sockets.metrics != nil {
-		metricsMux = http.NewServeMux()
-		n.serve(sockets.metrics, metricsMux)
-	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats
 	}
-	metricsMux.Handle("GET /metrics", n.metrics.Handler(sources))
+	scrape := n.metrics.Handler(sources)
+	mux.Handle("GET /metrics", n.forAPIKey(scrape.ServeHTTP))
+	if sockets.metrics != nil {
+		private := http.NewServeMux()
+		private.Handle("GET /metrics", scrape)
+		n.serve(sockets.metrics, private)
+	}
 
 	listener := netutil.LimitListener(api.Listener(sockets.http), n.MaxConnections+spareConnections)
 	if n.https {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,7 +15,12 @@ func TestEveryMetricInTheManualAndTheAlertsIsServed(t *testing.T) {
 	s := newSite(t)
 	n := s.start("first", "--turn-listen", "127.0.0.1:0")
 	enter(t, n.url, joinAs(makeRoom(t, n.api, "maths", "ann")["ann"]))
-	response, err := s.http.Get(n.url + "/metrics")
+	if err := expectStatus(s.http, n.url+"/metrics", http.StatusUnauthorized); err != nil {
+		t.Error(err)
+	}
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+n.api.Key)
+	response, err := s.http.Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ type Settings struct {
 	TLSCert       string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`
 	TLSKey        string `env:"TLS_KEY" group:"HTTP" placeholder:"FILE" help:"Default: server.key in --keys."`
 	PlainHTTP     bool   `env:"PLAIN_HTTP" group:"HTTP" help:"Listen without TLS, as behind a proxy that ends it."`
-	MetricsListen string `env:"METRICS_LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Serve /metrics here, in plain HTTP, and not on --listen."`
+	MetricsListen string `env:"METRICS_LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Serve /metrics here too, in plain HTTP and with no key."`
 	Pprof         bool   `env:"PPROF" group:"HTTP" help:"Serve /debug/pprof/ to holders of the API key."`
 
 	MediaListen    string   `env:"MEDIA_LISTEN" group:"Media" placeholder:"IP" help:"Default: every address."`

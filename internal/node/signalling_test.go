@@ -198,7 +198,7 @@ func TestHTTPSUsesTheKeyDirectorysCertificate(t *testing.T) {
 	if err := errors.Join(
 		expectStatus(s.http, n.url+"/", http.StatusOK),
 		expectStatus(s.http, n.url+"/debug/pprof/heap", http.StatusUnauthorized),
-		expectStatus(s.http, n.url+"/metrics", http.StatusNotFound),
+		expectStatus(s.http, n.url+"/metrics", http.StatusUnauthorized),
 		expectStatus(s.http, "http://"+metrics+"/metrics", http.StatusOK),
 	); err != nil {
 		t.Error(err)

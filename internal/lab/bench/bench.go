@@ -65,7 +65,7 @@ type run struct {
 	people  map[int]*person // by scenario.Person.Index
 
 	measuredFrom atomic.Int64 // a time.Duration; zero until it is known
-	joined       atomic.Int64 // people who have had media at least once
+	joined       atomic.Int64 // people who have had media at least once, or were turned away
 	packets      atomic.Int64 // from the relays
 
 	background sync.WaitGroup // the events, and what watches the relays

@@ -148,11 +148,15 @@ events:
 	}
 }
 
-func TestTwoRelaysHaveSpaceForEveryRoomOfAScenarioAboveTheirDefault(t *testing.T) {
-	t.Parallel()
-	// Nobody joins, but play fails if a room is refused.
-	play(t, parse(t, "name: full\nrelays: 2\nwarmup: 0s\nduration: 1s\n"+
-		"rooms: [{name: eights, count: 83, start: 999ms, join_over: 1h, people: [{count: 8, link: clean}]}]"), Options{})
+func TestAnIdleRelayCountsTowardImbalanceAndASplitLessonFails(t *testing.T) {
+	s := parse(t, "duration: 1s\nrooms: [{name: pair, people: [{count: 2}]}]")
+	part := &Part{Cost: Cost{Streams: []float64{40, 20, 0}}}
+	if r := part.judge(s); r.Relay.Imbalance != 2 || r.Verdict != report.Pass {
+		t.Errorf("imbalance %v, %s", r.Relay.Imbalance, r.Verdict)
+	}
+	if part.Split = 1; part.judge(s).Verdict != report.Fail {
+		t.Error("a lesson that was refused in part did not fail the run")
+	}
 }
 
 func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {

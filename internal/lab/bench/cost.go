@@ -22,6 +22,7 @@ const (
 
 	lateNacksMetric = `brightrelay_nacks_refused_total{reason="late"}`
 	inGapMetric     = "brightrelay_socket_resends_in_gap_total"
+	streamsMetric   = "brightrelay_streams"
 	// Prometheus's own collector reads these from the operating system.
 	cpuMetric, rssMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
 )
@@ -31,7 +32,8 @@ type Cost struct {
 	CPUSeconds float64
 	PeakRSS    float64 // bytes, of any one relay
 	LateNacks  float64
-	InGap      float64 // resends that expired during their system call
+	InGap      float64   // resends that expired during their system call
+	Streams    []float64 // of each relay that was live at the end
 }
 
 // measureRelays returns at the end of the measured time.
@@ -65,6 +67,7 @@ func (r *run) measureRelays(ctx context.Context, start, end time.Duration) (Cost
 	for _, cost := range costs {
 		total.LateNacks += cost.LateNacks
 		total.InGap += cost.InGap
+		total.Streams = append(total.Streams, cost.Streams...)
 		if r.relays.own == nil {
 			total.CPUSeconds += cost.CPUSeconds
 			total.PeakRSS = max(total.PeakRSS, cost.PeakRSS)
@@ -76,6 +79,7 @@ func (r *run) measureRelays(ctx context.Context, start, end time.Duration) (Cost
 // scrapeUntil adds up a node's counters across its restarts.
 func scrapeUntil(ctx context.Context, node *api.Client, end time.Duration) (cost Cost) {
 	var last map[string]float64
+	var lastAt time.Duration
 	rise := func(metrics map[string]float64, name string) float64 {
 		if metrics[cpuMetric] < last[cpuMetric] { // a new process counts from zero
 			return metrics[name]
@@ -91,8 +95,13 @@ func scrapeUntil(ctx context.Context, node *api.Client, end time.Duration) (cost
 				cost.LateNacks += rise(metrics, lateNacksMetric)
 			}
 			cost.PeakRSS, last = max(cost.PeakRSS, metrics[rssMetric]), metrics
+			lastAt = client.Now()
 		}
 		if final || !sleepUntil(ctx, min(end, client.Now()+scrapeEvery)) {
+			// One slow answer must not take a relay out of the mean.
+			if last != nil && end-lastAt < 2*scrapeEvery {
+				cost.Streams = []float64{last[streamsMetric]}
+			}
 			return cost
 		}
 	}

@@ -105,6 +105,18 @@ func (l *lesson) countBytes(end int) {
 	}
 }
 
+// admissions counts those who were turned away, and those who got in.
+func (l *lesson) admissions() (refused, admitted int) {
+	for _, p := range l.people {
+		if p.turnedAway() {
+			refused++
+		} else if p.speaker != nil {
+			admitted++
+		}
+	}
+	return refused, admitted
+}
+
 // score judges the lesson, once it is over.
 func (l *lesson) score() *cast.Score {
 	score := l.Finish(l.worker.ended, cast.Checked{
@@ -112,6 +124,15 @@ func (l *lesson) score() *cast.Score {
 		MediaBytes:  l.bytes[1].MediaBytes - l.bytes[0].MediaBytes,
 		ResentBytes: l.bytes[1].ResentBytes - l.bytes[0].ResentBytes,
 	})
+	if refused, _ := l.admissions(); refused > 0 {
+		group := score.Rooms[l.Rooms.Name]
+		if refused == len(l.people) {
+			group.Tally = standin.Tally{}
+		} else {
+			group.FailedJoins -= refused
+		}
+		group.RefusedJoins = refused
+	}
 	for _, p := range l.people {
 		p.judgeResumes(&l.promises.Resume)
 		p.judgeMembership(&l.promises.Durable)

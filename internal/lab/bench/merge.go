@@ -64,6 +64,7 @@ func (p *Part) add(other *Part) {
 	}
 	p.Competition.Add(other.Competition)
 	p.Moves += other.Moves
+	p.Split += other.Split
 	p.Acks = append(p.Acks, other.Acks...)
 	p.Lag.keepWorse(other.Lag)
 	p.RoundTrips.merge(other.RoundTrips)

@@ -118,6 +118,17 @@ func (p *person) changed(c *client.Client, status client.Status) {
 	if refused && !replaced {
 		p.refusal = refusal
 	}
+	if refused && p.turnedAway() {
+		p.lesson.worker.run.joined.Add(1)
+		p.leaveAt, p.due = p.lesson.worker.now, 0
+	}
+}
+
+// turnedAway reports whether the cluster was too full to let the person in.
+// The same answer to someone who had got in is a lesson cut short.
+func (p *person) turnedAway() bool {
+	refusal, refused := errors.AsType[*client.Error](p.refusal)
+	return refused && refusal.Code == client.CodeFull && p.speaker == nil
 }
 
 func (p *person) receive(packet *client.Packet) {

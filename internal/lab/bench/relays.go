@@ -47,7 +47,9 @@ func (r *run) startRelays(ctx context.Context) (*relays, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	config := r.options.Cluster
-	config.Nodes, config.Args = r.scenario.Relays, append(r.relayArgs(), config.Args...)
+	if config.Nodes = r.scenario.Relays; r.options.ProfileDir != "" {
+		config.Args = append([]string{"--pprof"}, config.Args...)
+	}
 	r.say("starting %d relay(s)", config.Nodes)
 	var err error
 	if cluster.own, err = harness.Start(ctx, config); err != nil {
@@ -64,28 +66,6 @@ func (r *run) startRelays(ctx context.Context) (*relays, error) {
 		return nil, fmt.Errorf("copy the disks: %w", err)
 	}
 	return cluster, nil
-}
-
-// relayArgs leaves the relays on their defaults, but for a capacity that admits the scenario.
-func (r *run) relayArgs() []string {
-	streams, largest := 0, 0
-	for _, l := range r.scenario.Lessons() {
-		cost := len(l.People) * (len(l.People) - 1)
-		streams, largest = streams+cost, max(largest, cost)
-	}
-	if relays := r.scenario.Relays; relays > 1 {
-		// Each keeps up to half of its capacity for a neighbour's death, and a room is never split.
-		streams = max(streams, 2*(streams/relays+1+largest))
-	}
-	const defaultCapacity = 4500 // of `serve`
-	var args []string
-	if streams > defaultCapacity {
-		args = append(args, fmt.Sprint("--capacity=", streams))
-	}
-	if r.options.ProfileDir != "" {
-		args = append(args, "--pprof")
-	}
-	return args
 }
 
 func (r *relays) connect(urls []string, key string) {

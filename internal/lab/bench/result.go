@@ -15,7 +15,7 @@ import (
 )
 
 // partVersion changes with any change to what a Part's fields mean.
-const partVersion = 2
+const partVersion = 3
 
 // Result is a judged run.
 type Result struct {
@@ -37,6 +37,7 @@ type Part struct {
 	Competition link.Competition
 	Cost        Cost
 	Moves       int
+	Split       int // lessons of which some people were turned away, and others got in
 	Acks        []time.Duration
 	Lag         histogram     // of the worst thread
 	RoundTrips  histogram     // over the real network, if there is one
@@ -78,6 +79,9 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 			part.Appealed.merge(l.appeals.judge(&l.promises.Age))
 			part.Score.Merge(l.score())
 			part.Moves += l.moves
+			if refused, admitted := l.admissions(); refused > 0 && admitted > 0 {
+				part.Split++
+			}
 			for _, p := range l.people {
 				if p.refusal != nil && !p.removal.asked {
 					refusals[p.refusal.Error()]++
@@ -103,13 +107,16 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	streams := watched.Seconds() / s.Duration.Seconds()
 	r.Relay = report.Relay{
 		VideoStreams: int(streams + 0.5), Cores: p.Cost.CPUSeconds / s.Duration.Seconds(), RSSMB: p.Cost.PeakRSS / 1e6,
-		LateNacks: uint64(p.Cost.LateNacks), RoomsMoved: p.Moves,
+		LateNacks: uint64(p.Cost.LateNacks), RoomsMoved: p.Moves, Imbalance: imbalance(p.Cost.Streams),
 	}
 	if r.Relay.Cores > 0 {
 		r.Relay.StreamsPerCore = streams / r.Relay.Cores
 	}
 	r.Harness = report.Harness{LagP99MS: float64(p.Lag.percentile(99)), SocketDrops: p.SocketDrops}
 	r.Notes = slices.Concat(p.Crashes, p.Troubles, p.Notes)
+	if p.Split > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d lessons were refused only in part, which fails the run.", p.Split))
+	}
 	if r.Promises.Age.Violations > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("The relays counted %.0f resends that expired inside their system call.", p.Cost.InGap))
 	}
@@ -130,13 +137,25 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	return r
 }
 
+// imbalance is the busiest relay's streams over the mean, or zero if there are none.
+func imbalance(streams []float64) float64 {
+	var sum float64
+	for _, n := range streams {
+		sum += n
+	}
+	if sum == 0 {
+		return 0
+	}
+	return slices.Max(streams) * float64(len(streams)) / sum
+}
+
 // judge goes by the part alone, so that a saved one gives the same report.
 func (p *Part) judge(s *scenario.Scenario) *report.Report {
 	r := p.figures(s)
 	r.Judge(s.Expect)
 	costUnknown := p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)
 	switch {
-	case len(p.Crashes) > 0:
+	case len(p.Crashes) > 0 || p.Split > 0:
 		r.Verdict = report.Fail
 	case r.Verdict == report.Pass && (len(p.Troubles) > 0 || costUnknown):
 		r.Verdict = report.Inconclusive
@@ -146,5 +165,5 @@ func (p *Part) judge(s *scenario.Scenario) *report.Report {
 
 // boundsCost reports whether an expectation would be met by relays that were never measured.
 func boundsCost(e report.Expectation) bool {
-	return e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "rss_mb", "late_nacks"}, e.Field)
+	return e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "rss_mb", "late_nacks", "imbalance"}, e.Field)
 }

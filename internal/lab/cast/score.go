@@ -117,7 +117,7 @@ func (g *Group) calls() report.Calls {
 		RepairP50MS: milliseconds(g.RepairDelay.Quantile(0.5)), RepairP99MS: milliseconds(g.RepairDelay.Quantile(0.99)),
 		ResentRatio: float64(g.ResentBytes) / float64(max(1, g.MediaBytes)),
 		VideoKbps:   all.Kbps(), Fairness: g.Fairness(),
-		JoinP99MS: milliseconds(quantile(g.Joins, 0.99)), FailedJoins: g.FailedJoins,
+		JoinP99MS: milliseconds(quantile(g.Joins, 0.99)), FailedJoins: g.FailedJoins, RefusedJoins: g.RefusedJoins,
 		ResumeP50MS: milliseconds(quantile(g.Resumes, 0.5)), ResumeMaxMS: milliseconds(quantile(g.Resumes, 1)),
 	}
 	if g.Published > 0 {

@@ -175,6 +175,7 @@ func scrape(ctx context.Context, node *api.Client) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	request.Header.Set("Authorization", "Bearer "+node.Key)
 	response, err := node.HTTP.Do(request)
 	if err != nil {
 		return "", err

@@ -106,6 +106,7 @@ type Calls struct {
 	KeyframesPerMin float64 `json:"keyframes_per_min"`
 	JoinP99MS       float64 `json:"join_p99_ms"`
 	FailedJoins     int     `json:"failed_joins"`
+	RefusedJoins    int     `json:"refused_joins"`
 	ResumeP50MS     float64 `json:"resume_p50_ms"`
 	ResumeMaxMS     float64 `json:"resume_max_ms"`
 	// What a browser's own statistics would count.
@@ -134,6 +135,7 @@ type Relay struct {
 	RSSMB          float64 `json:"rss_mb"`
 	LateNacks      uint64  `json:"late_nacks"`
 	RoomsMoved     int     `json:"rooms_moved"`
+	Imbalance      float64 `json:"imbalance"`
 	ChangeP99MS    float64 `json:"change_p99_ms"`
 }
 

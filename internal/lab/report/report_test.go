@@ -82,3 +82,15 @@ func TestMergedPromisesKeepFewExamples(t *testing.T) {
 		t.Errorf("merged: %+v", total.Budget)
 	}
 }
+
+func TestRefusalFailsUnlessTheScenarioBoundsIt(t *testing.T) {
+	for scope, want := range map[string]Verdict{"late": Pass, ScopeTotal: Pass, "early": Fail} {
+		r := &Report{Total: Calls{RefusedJoins: 2}, Rooms: map[string]Calls{"early": {}, "late": {RefusedJoins: 2}}}
+		if r.Judge([]Expectation{{Scope: scope, Field: "refused_joins", Max: new(2.0)}}); r.Verdict != want {
+			t.Errorf("with a bound on %s: %s", scope, r.Verdict)
+		}
+		if r.Judge(nil); r.Verdict != Fail {
+			t.Errorf("with no bound: %s", r.Verdict)
+		}
+	}
+}

@@ -60,6 +60,9 @@ func (r *Report) callRows() [][]string {
 		if c.FailedJoins > 0 {
 			join += fmt.Sprintf(" (%d failed)", c.FailedJoins)
 		}
+		if c.RefusedJoins > 0 {
+			join += fmt.Sprintf(" (%d refused)", c.RefusedJoins)
+		}
 		cells := []string{
 			name, percent(c.LateFrames), percent(c.LateAudio), percent(c.Frozen),
 			fmt.Sprintf("%.0f/%.0f ms", c.FrameDelayP50MS, c.FrameDelayP99MS), percent(c.ResentRatio),
@@ -96,6 +99,9 @@ func (r *Report) relayRows() [][]string {
 		heading = append(heading, "cores", "streams/core", "memory", "harness lag p99")
 		cells = append(cells, fmt.Sprintf("%.2f", r.Relay.Cores), fmt.Sprintf("%.0f", r.Relay.StreamsPerCore),
 			fmt.Sprintf("%.0f MB", r.Relay.RSSMB), fmt.Sprintf("%.1f ms", r.Harness.LagP99MS))
+	}
+	if r.Relay.Imbalance > 1 {
+		heading, cells = append(heading, "imbalance"), append(cells, fmt.Sprintf("%.2f", r.Relay.Imbalance))
 	}
 	if r.Total.CompetingKbps > 0 {
 		heading = append(heading, "competing flow")

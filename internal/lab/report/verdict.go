@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -65,7 +66,7 @@ type Outcome struct {
 // Judge sets Expectations and Verdict from the figures.
 func (r *Report) Judge(expectations []Expectation) {
 	r.Expectations = make([]Outcome, 0, len(expectations))
-	for _, e := range expectations {
+	for _, e := range slices.Concat(expectations, r.unboundedRefusals(expectations)) {
 		value, found := r.Value(e.Scope, e.Field)
 		met := found && (e.Min == nil || value >= *e.Min) && (e.Max == nil || value <= *e.Max)
 		r.Expectations = append(r.Expectations, Outcome{Expectation: e, Value: value, Met: met})
@@ -83,6 +84,20 @@ func (r *Report) Judge(expectations []Expectation) {
 	default:
 		r.Verdict = Pass
 	}
+}
+
+// unboundedRefusals forbids the refusals that no expectation allows for.
+func (r *Report) unboundedRefusals(expectations []Expectation) (implied []Expectation) {
+	const field = "refused_joins"
+	for _, name := range slices.Sorted(maps.Keys(r.Rooms)) {
+		bounded := slices.ContainsFunc(expectations, func(e Expectation) bool {
+			return e.Field == field && (e.Scope == name || e.Scope == ScopeTotal)
+		})
+		if r.Rooms[name].RefusedJoins > 0 && !bounded {
+			implied = append(implied, Expectation{Scope: name, Field: field, Max: new(0.0)})
+		}
+	}
+	return implied
 }
 
 func (p namedPromise) unchecked() bool { return p.Exercised && p.Checked == 0 }

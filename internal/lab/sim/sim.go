@@ -167,7 +167,7 @@ func (r *run) result(plans []scenario.Lesson) *Result {
 func (r *Result) judge(expectations []report.Expectation) {
 	var judged []report.Expectation
 	for _, e := range expectations {
-		cost := e.Scope == report.ScopeRelay && (e.Field == "cores" || e.Field == "streams_per_core" || e.Field == "rss_mb")
+		cost := e.Scope == report.ScopeRelay && (e.Field == "cores" || e.Field == "streams_per_core" || e.Field == "rss_mb" || e.Field == "imbalance")
 		if cost || e.Scope == report.ScopeHarness {
 			r.Report.Notes = append(r.Report.Notes, fmt.Sprintf("%s.%s is not judged: only bench measures it.", e.Scope, e.Field))
 		} else {

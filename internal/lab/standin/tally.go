@@ -18,6 +18,7 @@ type Tally struct {
 
 	Joins, Resumes []time.Duration
 	FailedJoins    int
+	RefusedJoins   int
 }
 
 // Counts is what one person saw of all the others' video.
@@ -110,6 +111,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.Joins = append(t.Joins, o.Joins...)
 	t.Resumes = append(t.Resumes, o.Resumes...)
 	t.FailedJoins += o.FailedJoins
+	t.RefusedJoins += o.RefusedJoins
 }
 
 // All sums what the viewers saw.
