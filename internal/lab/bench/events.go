@@ -59,6 +59,10 @@ func (r *run) playEvent(ctx context.Context, e scenario.Event, chosen []*person)
 		for _, p := range chosen {
 			p.lesson.worker.mail.Post(p.rebind)
 		}
+	case scenario.MuteStudents:
+		for _, p := range chosen {
+			p.lesson.worker.mail.Post(func() { p.standin.Mute(p.lesson.worker.now, e.For) })
+		}
 	case scenario.SecondConnection:
 		for _, p := range chosen {
 			p.lesson.worker.mail.Post(p.connectAgain)

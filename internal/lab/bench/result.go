@@ -152,6 +152,9 @@ func imbalance(streams []float64) float64 {
 // judge goes by the part alone, so that a saved one gives the same report.
 func (p *Part) judge(s *scenario.Scenario) *report.Report {
 	r := p.figures(s)
+	if cast.MarkUnplayed(r, s); len(p.Acks) == 0 {
+		r.NothingToCount(report.ScopeRelay, "change_p99_ms")
+	}
 	r.Judge(s.Expect)
 	costUnknown := p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)
 	switch {

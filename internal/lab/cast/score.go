@@ -78,9 +78,11 @@ func (s *Score) Fill(r *report.Report) {
 	r.Promises, r.Rooms = s.Promises, map[string]report.Calls{}
 	for _, name := range slices.Sorted(maps.Keys(s.Rooms)) {
 		r.Rooms[name] = s.Rooms[name].calls()
+		r.NothingToCount(name, s.Rooms[name].uncounted()...)
 		total.merge(s.Rooms[name])
 	}
 	r.Total = total.calls()
+	r.NothingToCount(report.ScopeTotal, total.uncounted()...)
 }
 
 // FillLinks sets a report's shared links and competing rate, after Fill. The

@@ -27,13 +27,14 @@ type Config struct {
 	Burst, Delay, Jitter time.Duration
 	Reorder, Duplicate   float64
 	SparePublished       bool // published media escapes Loss, but not the queue or an outage
+	Stall                scenario.Stall
 }
 
 // Resolve gives the two directions of a link whose multiples refer to the given rates.
 func Resolve(l scenario.Link, subscribedBps, publishedBps float64) (down, up Config) {
 	down = Config{
 		Queue: l.Queue, Loss: l.Loss, Burst: l.Burst, Delay: l.Delay, Jitter: l.Jitter,
-		Reorder: l.Reorder, Duplicate: l.Duplicate,
+		Reorder: l.Reorder, Duplicate: l.Duplicate, Stall: l.Stall,
 	}
 	up = down
 	down.Bps, up.Bps, up.SparePublished = l.Down.Of(subscribedBps), l.Up.Of(publishedBps), !l.LossyPublish
@@ -54,17 +55,18 @@ type Stats struct {
 	QueueDrops, Lost, OutageLosses uint64
 }
 
-// Link is one direction of one hop: a queue, then loss, then delay. It is safe
+// Link is one direction of one hop: a queue, then stalls, loss and delay. It is safe
 // for concurrent use, and callers' clocks may disagree by a few milliseconds.
 type Link struct {
-	mu      sync.Mutex
-	config  Config
-	queue   queue
-	loss    lossProcess
-	random  *rand.Rand
-	lastDue time.Duration
-	stats   Stats
-	plan    *plan // nil outside a Network
+	mu         sync.Mutex
+	config     Config
+	queue      queue
+	loss       lossProcess
+	random     *rand.Rand
+	lastDue    time.Duration
+	stallPhase float64 // as a share of the time between stalls
+	stats      Stats
+	plan       *plan // nil outside a Network
 }
 
 // New returns a link. Links with the same seed and different ids are independent.
@@ -112,6 +114,7 @@ func (l *Link) Admit(now time.Duration, size int, published bool) Fate {
 	l.plan.advance(l, now)
 	config := &l.config
 	left, fits := l.queue.enter(config, now, size)
+	left = l.afterStall(left)
 	dark := l.plan.dark(left)
 	l.plan.meter(now, size, config.Bps, true, !fits && !dark)
 	l.stats.Packets++
@@ -138,6 +141,16 @@ func (l *Link) Admit(now time.Duration, size int, published bool) Fate {
 		fate.Copies++
 	}
 	return fate
+}
+
+// afterStall holds a packet that has left the queue, so that a stall cannot fill it.
+func (l *Link) afterStall(left time.Duration) time.Duration {
+	stall := l.config.Stall
+	if stall.For == 0 {
+		return left
+	}
+	into := (left + time.Duration(l.stallPhase*float64(stall.Every))) % stall.Every
+	return left + max(0, stall.For-into)
 }
 
 func (l *Link) chance(share float64) bool { return share > 0 && l.random.Float64() < share }

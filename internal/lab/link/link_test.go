@@ -196,3 +196,30 @@ func TestPipeAllocatesNothingOnceGrown(t *testing.T) {
 		t.Errorf("%v allocations in 10,000 packets", allocations)
 	}
 }
+
+func TestStallHoldsBothDirectionsTogetherAndLosesNothing(t *testing.T) {
+	const step = ms
+	config := Config{Bps: 10e6, Queue: 10 * step, Stall: scenario.Stall{Every: 2 * time.Second, For: 150 * step}}
+	firstHeld := map[time.Duration]bool{}
+	for id := range uint64(5) {
+		access := NewAccess(config, config, 1, id)
+		var held int
+		for now := time.Second; now < 11*time.Second; now += step {
+			down, up := access.Down.Admit(now, 1000, false), access.Up.Admit(now, 1000, false)
+			if down != up || down.Copies != 1 || down.Due > now+config.Stall.For+step {
+				t.Fatalf("at %v: %+v down, %+v up", now, down, up)
+			}
+			if down.Due > now+step {
+				if held++; held == 1 {
+					firstHeld[now] = true
+				}
+			}
+		}
+		if held < 5*149 || held > 5*150 {
+			t.Errorf("%d packets were held", held)
+		}
+	}
+	if len(firstHeld) < 4 {
+		t.Errorf("the links share their phases: %v", firstHeld)
+	}
+}

@@ -30,20 +30,19 @@ func NewNetwork(s *scenario.Scenario) *Network {
 		people = append(people, lesson.People...)
 	}
 	for i, name := range slices.Sorted(maps.Keys(s.Shared)) {
-		var subscribed, published float64
+		var nominal scenario.Nominal
 		for _, p := range people {
 			if p.Via == name {
-				subscribed += p.SubscribedBps
-				published += p.PublishedBps
+				nominal.Add(p.Nominal)
 			}
 		}
-		shared := n.build(name, s.Shared[name], subscribed, published, sharedIDs+uint64(i))
+		shared := n.build(name, s.Shared[name], nominal, sharedIDs+uint64(i))
 		shared.Down.plan.load = &loadMeter{duration: s.Duration}
 		shared.Up.plan.load = &loadMeter{duration: s.Duration}
 		n.shared[name] = shared
 	}
 	for _, p := range people {
-		access := n.build(p.Link, s.Links[p.Link], p.SubscribedBps, p.PublishedBps, uint64(p.Index))
+		access := n.build(p.Link, s.Links[p.Link], p.Nominal, uint64(p.Index))
 		if shared := n.shared[p.Via]; shared != nil {
 			access.SharedDown, access.SharedUp = shared.Down, shared.Up
 		}
@@ -59,7 +58,8 @@ func (n *Network) Access(p scenario.Person) *Access { return n.people[p.Index] }
 // by. Call it once, at or before that time.
 func (n *Network) Begin(at time.Duration) { n.origin.Store(int64(at)) }
 
-func (n *Network) build(name string, base scenario.Link, subscribed, published float64, id uint64) *Access {
+func (n *Network) build(name string, base scenario.Link, nominal scenario.Nominal, id uint64) *Access {
+	subscribed, published := nominal.Down(), nominal.Up()
 	downConfig, upConfig := Resolve(base, subscribed, published)
 	access := NewAccess(downConfig, upConfig, n.scenario.Seed, id)
 	down, up := &plan{origin: &n.origin}, &plan{origin: &n.origin}

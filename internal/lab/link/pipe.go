@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -20,9 +21,12 @@ type Access struct {
 	SharedDown, SharedUp *Link
 }
 
-// NewAccess returns a person's links. Its two directions lose independently.
+// NewAccess returns a person's links. Its two directions lose independently, and stall together.
 func NewAccess(down, up Config, seed, id uint64) *Access {
-	return &Access{Down: New(down, seed, 2*id), Up: New(up, seed, 2*id+1)}
+	a := &Access{Down: New(down, seed, 2*id), Up: New(up, seed, 2*id+1)}
+	a.Down.stallPhase = rand.New(rand.NewPCG(seed, ^id)).Float64()
+	a.Up.stallPhase = a.Down.stallPhase
+	return a
 }
 
 // Set changes both directions from the next packet on.

@@ -27,6 +27,8 @@ type Report struct {
 
 	Expectations []Outcome `json:"expect"`
 	Verdict      Verdict   `json:"verdict"`
+
+	uncounted map[string]bool // see NothingToCount
 }
 
 // Promises holds what the checker saw of each of the five promises.

@@ -141,6 +141,9 @@ func (r *Report) expectationRows() [][]string {
 		if !o.Met {
 			result = "MISSED"
 		}
+		if o.Uncounted {
+			result += ": nothing to count"
+		}
 		rows = append(rows, []string{o.Scope + "." + o.Field, number(o.Value), strings.Join(bounds, ", "), result})
 	}
 	return rows

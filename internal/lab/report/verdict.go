@@ -61,6 +61,18 @@ type Outcome struct {
 	Expectation
 	Value float64 `json:"value"`
 	Met   bool    `json:"met"`
+	// Uncounted says that the figure had nothing to count, which misses any bound.
+	Uncounted bool `json:"uncounted,omitempty"`
+}
+
+// NothingToCount marks figures that are zero only because the run gave them nothing to count.
+func (r *Report) NothingToCount(scope string, fields ...string) {
+	if r.uncounted == nil {
+		r.uncounted = map[string]bool{}
+	}
+	for _, field := range fields {
+		r.uncounted[scope+"."+field] = true
+	}
 }
 
 // Judge sets Expectations and Verdict from the figures.
@@ -68,8 +80,9 @@ func (r *Report) Judge(expectations []Expectation) {
 	r.Expectations = make([]Outcome, 0, len(expectations))
 	for _, e := range slices.Concat(expectations, r.unboundedRefusals(expectations)) {
 		value, found := r.Value(e.Scope, e.Field)
-		met := found && (e.Min == nil || value >= *e.Min) && (e.Max == nil || value <= *e.Max)
-		r.Expectations = append(r.Expectations, Outcome{Expectation: e, Value: value, Met: met})
+		counted := found && !r.uncounted[e.Scope+"."+e.Field]
+		met := counted && (e.Min == nil || value >= *e.Min) && (e.Max == nil || value <= *e.Max)
+		r.Expectations = append(r.Expectations, Outcome{Expectation: e, Value: value, Met: met, Uncounted: !counted})
 	}
 	violated := slices.ContainsFunc(r.Promises.each(), func(p namedPromise) bool { return p.Violations > 0 })
 	missed := slices.ContainsFunc(r.Expectations, func(o Outcome) bool { return !o.Met })

@@ -22,6 +22,7 @@ const (
 	SetBudget        Kind = "set_budget"
 	RemoveMember     Kind = "remove_member"
 	SecondConnection Kind = "second_connection" // they join again on the same token
+	MuteStudents     Kind = "mute"              // they turn camera and microphone off
 )
 
 // Events on relays.
@@ -95,7 +96,7 @@ type Event struct {
 	Rate         Rate            // CrossTraffic
 	Flows        int             // CompetingFlow
 	RTT          time.Duration   // CompetingFlow, without the queue
-	Share        float64         // Rebind, RemoveMember, SecondConnection: see Scenario.Chosen
+	Share        float64         // Rebind, RemoveMember, SecondConnection, MuteStudents: see Scenario.Chosen
 	Budget       BudgetChange    // SetBudget
 	Over         time.Duration   // SetBudget: bench spreads its calls evenly over this
 	Restarts     bool            // Kill

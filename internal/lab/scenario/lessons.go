@@ -22,11 +22,29 @@ type Lesson struct {
 // Person is one participant of a scenario.
 type Person struct {
 	Seat
-	Index int // among all of the scenario's people
-	Tutor bool
-	// The nominal rates on this person's link, which multiples refer to.
-	SubscribedBps, PublishedBps float64
+	Index   int // among all of the scenario's people
+	Tutor   bool
+	Nominal Nominal
 }
+
+// Nominal is the media on a link at the join, with all headers.
+type Nominal struct {
+	SubscribedBps, PublishedBps float64
+	OnePersonBps                float64 // with camera and microphone on
+}
+
+// Add counts in one more person on a shared link.
+func (n *Nominal) Add(other Nominal) {
+	n.SubscribedBps += other.SubscribedBps
+	n.PublishedBps += other.PublishedBps
+	n.OnePersonBps = max(n.OnePersonBps, other.OnePersonBps)
+}
+
+// Down is what a multiple refers to downstream.
+func (n Nominal) Down() float64 { return max(n.SubscribedBps, n.OnePersonBps) }
+
+// Up is what a multiple refers to upstream.
+func (n Nominal) Up() float64 { return max(n.PublishedBps, n.OnePersonBps) }
 
 // Lessons lists every room and person, in the file's order.
 func (s *Scenario) Lessons() []Lesson {
@@ -34,16 +52,20 @@ func (s *Scenario) Lessons() []Lesson {
 	people := 0
 	for i := range s.Rooms {
 		rooms := &s.Rooms[i]
-		published := rooms.Media.WireBps()
+		var everyone float64
+		for _, seat := range rooms.Seats {
+			everyone += rooms.Media.wireBpsOf(seat)
+		}
 		for n := range rooms.Count {
 			lesson := Lesson{
 				Rooms: rooms, Index: len(lessons), Name: fmt.Sprintf("%s-%d", rooms.Name, n),
 				JoinAt: rooms.Start + time.Duration(float64(rooms.JoinOver)*float64(n)/float64(rooms.Count)),
 			}
 			for j, seat := range rooms.Seats {
+				own := rooms.Media.wireBpsOf(seat)
 				lesson.People = append(lesson.People, Person{
 					Seat: seat, Index: people, Tutor: j == 0,
-					SubscribedBps: published * float64(len(rooms.Seats)-1), PublishedBps: published,
+					Nominal: Nominal{SubscribedBps: everyone - own, PublishedBps: own, OnePersonBps: rooms.Media.WireBps()},
 				})
 				people++
 			}
@@ -53,15 +75,17 @@ func (s *Scenario) Lessons() []Lesson {
 	return lessons
 }
 
-// Chosen lists the Person.Index of those whom a Rebind, RemoveMember or
-// SecondConnection hits: its share of the people in its rooms, and at least one.
+// Chosen lists the Person.Index of those whom an event with a Share hits: that share of
+// the people in its rooms, or for MuteStudents of the students, and at least one.
 // The choice follows from the seed.
 func (s *Scenario) Chosen(e Event) []int {
 	var people []int
 	for _, lesson := range s.Lessons() {
 		if lesson.Rooms.Name == e.Target {
 			for _, person := range lesson.People {
-				people = append(people, person.Index)
+				if !person.Tutor || e.Kind != MuteStudents {
+					people = append(people, person.Index)
+				}
 			}
 		}
 	}
@@ -69,4 +93,14 @@ func (s *Scenario) Chosen(e Event) []int {
 	random.Shuffle(len(people), func(i, j int) { people[i], people[j] = people[j], people[i] })
 	count := max(1, int(math.Round(e.Share*float64(len(people)))))
 	return slices.Sorted(slices.Values(people[:min(count, len(people))]))
+}
+
+// VideoStreams is how many videos the lesson's relay forwards once everyone has joined.
+func (l Lesson) VideoStreams() (streams int) {
+	for _, p := range l.People {
+		if !p.CameraOff {
+			streams += len(l.People) - 1
+		}
+	}
+	return streams
 }

@@ -121,7 +121,15 @@ func (l *Link) accessFields() fields {
 	known["reorder"] = number(&l.Reorder, 0, 1)
 	known["duplicate"] = number(&l.Duplicate, 0, 1)
 	known["lossy_publish"] = boolean(&l.LossyPublish)
+	known["stall"] = l.Stall.read
 	return known
+}
+
+func (s *Stall) read(v value) {
+	v.read(fields{"every": duration(&s.Every, time.Millisecond), "for": duration(&s.For, 0)}, "every", "for")
+	if s.For >= s.Every {
+		v.fail("a stall must be shorter than the time between stalls")
+	}
 }
 
 // readLinks starts each link from the built-in one of its name, or from `clean`.
@@ -175,12 +183,16 @@ func (s *Scenario) readRooms(v value, rooms Rooms) {
 
 func (s *Scenario) readSeats(v value) []Seat {
 	seat, count := Seat{Link: "clean", Behaviour: Normal}, 1
+	camera, microphone := true, true
 	v.read(fields{
-		"count":     integer(&count, 1, maxPeople),
-		"link":      linkName(&seat.Link, s.Links, "link"),
-		"via":       linkName(&seat.Via, s.Shared, "shared link"),
-		"behaviour": oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam, Liar),
+		"count":      integer(&count, 1, maxPeople),
+		"link":       linkName(&seat.Link, s.Links, "link"),
+		"via":        linkName(&seat.Via, s.Shared, "shared link"),
+		"behaviour":  oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam, Liar),
+		"camera":     boolean(&camera),
+		"microphone": boolean(&microphone),
 	})
+	seat.CameraOff, seat.MicrophoneOff = !camera, !microphone
 	return slices.Repeat([]Seat{seat}, count)
 }
 

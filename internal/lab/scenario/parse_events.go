@@ -15,7 +15,7 @@ const (
 
 var kinds = []Kind{
 	Outage, SetLink, CrossTraffic, CompetingFlow,
-	Rebind, SetBudget, RemoveMember, SecondConnection,
+	Rebind, SetBudget, RemoveMember, SecondConnection, MuteStudents,
 	Kill, Pause, CutOff, Starve, Drain,
 }
 
@@ -66,6 +66,9 @@ func (s *Scenario) eventFields(e *Event) (known fields, required []string) {
 	case Rebind, RemoveMember, SecondConnection:
 		e.Share = 1
 		return fields{"share": number(&e.Share, 1e-6, 1)}, nil
+	case MuteStudents:
+		e.Share = 1
+		return fields{"share": number(&e.Share, 1e-6, 1), "for": lasts}, nil
 	case SetBudget:
 		return fields{"to": e.Budget.read, "over": duration(&e.Over, 0)}, []string{"to"}
 	case Kill:

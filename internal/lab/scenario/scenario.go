@@ -43,6 +43,8 @@ type Seat struct {
 	Link      string
 	Via       string // a shared link, or empty
 	Behaviour Behaviour
+	// What the person joins with turned off.
+	CameraOff, MicrophoneOff bool
 }
 
 // Behaviour is how a subscriber asks for repair.
@@ -88,10 +90,19 @@ const (
 )
 
 // WireBps is one publisher's nominal rate on a link, every header included.
-func (m Media) WireBps() float64 {
-	frameBytes := float64(m.VideoBps) / 8 / float64(m.FPS)
-	packets := float64(m.FPS)*math.Ceil(frameBytes/(MaxPacket-rtpHeader)) + float64(m.AudioPackets)
-	return float64(m.VideoBps+m.AudioBps) + packets*packetOverhead*8
+func (m Media) WireBps() float64 { return m.wireBpsOf(Seat{}) }
+
+// wireBpsOf leaves out what a person joins with turned off.
+func (m Media) wireBpsOf(seat Seat) (bps float64) {
+	if !seat.CameraOff {
+		frameBytes := float64(m.VideoBps) / 8 / float64(m.FPS)
+		packets := float64(m.FPS) * math.Ceil(frameBytes/(MaxPacket-rtpHeader))
+		bps += float64(m.VideoBps) + packets*packetOverhead*8
+	}
+	if !seat.MicrophoneOff {
+		bps += float64(m.AudioBps + m.AudioPackets*packetOverhead*8)
+	}
+	return bps
 }
 
 // BudgetChange has the keys of a budget that a file names. The others are nil.
@@ -123,7 +134,11 @@ type Link struct {
 	Down, Up             Rate
 	Queue                time.Duration
 	LossyPublish         bool
+	Stall                Stall
 }
+
+// Stall is a link's habit of holding every packet For a time, once in Every. The zero Stall never does.
+type Stall struct{ Every, For time.Duration }
 
 // Rate is a number of bits a second, or a multiple of some media. The zero Rate is unlimited.
 type Rate struct{ Bps, Multiple float64 }

@@ -113,13 +113,28 @@ func TestLessonsSpreadJoinsAndSharesFollowTheSeed(t *testing.T) {
 	equal(t, "join", lesson.JoinAt, 3*time.Second)
 	equal(t, "tutor", lesson.People[0].Tutor, true)
 	wire := DefaultMedia.WireBps()
-	equal(t, "student", lesson.People[2], Person{Seat: Seat{"home", "campus", Greedy}, Index: 17, SubscribedBps: 2 * wire, PublishedBps: wire})
+	equal(t, "student", lesson.People[2], Person{Seat: Seat{Link: "home", Via: "campus", Behaviour: Greedy}, Index: 17, Nominal: Nominal{2 * wire, wire, wire}})
 
 	chosen := s.Chosen(s.Events[3])
 	equal(t, "number chosen", len(chosen), 3)
 	equal(t, "chosen again", s.Chosen(s.Events[3]), chosen)
 	if s.Seed++; slices.Equal(s.Chosen(s.Events[3]), chosen) {
 		t.Error("another seed chose the same people")
+	}
+}
+
+func TestMultiplesCountWhatIsOnAndAMuteSparesTutors(t *testing.T) {
+	s := parse(t, `
+duration: 1s
+rooms: [{name: class, count: 4, people: [{}, {camera: false}, {count: 3, camera: false, microphone: false}]}]
+events: [{at: 0s, mute: class}]
+`)
+	people, one := s.Lessons()[0].People, DefaultMedia.WireBps()
+	equal(t, "the tutor's link", []float64{people[0].Nominal.Down(), people[0].Nominal.Up()}, []float64{one, one})
+	equal(t, "a listener's link", []float64{people[4].Nominal.Down(), people[4].Nominal.Up()}, []float64{one + 91_200, one})
+	chosen := s.Chosen(s.Events[0])
+	if len(chosen) != 16 || slices.ContainsFunc(chosen, func(index int) bool { return index%5 == 0 }) {
+		t.Errorf("the mute hits %v", chosen)
 	}
 }
 
@@ -161,6 +176,8 @@ func TestErrorsNameTheLineAndTheKey(t *testing.T) {
 		{"  video", "\tvideo", "line 7: the line is indented with a tab"},
 		{"65000", "65536", "line 8: media.first_seq:"},
 		{"loss: 0.08", "loss: 8", "line 10: links.home.loss: want a number from 0 to 1"},
+		{"loss: 0.08", "stall: {every: 1s, for: 1s}", "line 10: links.home.stall: a stall must be shorter"},
+		{"loss: 0.08", "stall: {every: 1s}", "line 10: links.home.stall.for: this key is required"},
 		{"*home", "*house", `line 11: links.far.<<: no anchor is named "house"`},
 		{"far: {<<: *home", "far: &far {<<: *far", `line 11: links.far.<<: no anchor is named "far"`},
 		{"campus: {down", "campus: {loss: 0, down", "line 14: shared.campus.loss: unknown key"},

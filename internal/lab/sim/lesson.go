@@ -135,6 +135,8 @@ func (l *lesson) apply(e scenario.Event) {
 		switch e.Kind {
 		case scenario.Rebind:
 			p.port++
+		case scenario.MuteStudents:
+			p.standin.Mute(l.now, e.For)
 		case scenario.RemoveMember:
 			p.leave()
 		default:

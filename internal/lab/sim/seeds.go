@@ -57,7 +57,7 @@ func RunSeeds(s *scenario.Scenario, count int, options Options) (*Pool, error) {
 	}
 	pool.score.Fill(pool.Report)
 	pool.average()
-	pool.judge(s.Expect)
+	pool.judge(s)
 	for _, seed := range pool.Seeds {
 		if pool.Report.Verdict == report.Pass {
 			pool.Report.Verdict = seed.Verdict

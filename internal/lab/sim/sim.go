@@ -9,6 +9,7 @@ package sim
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,19 +156,20 @@ func (r *run) result(plans []scenario.Lesson) *Result {
 	for i, plan := range plans {
 		result.score.Merge(r.scores[i])
 		result.count(plan.Rooms.Name, &r.counters[i])
-		result.Report.Relay.VideoStreams += len(plan.People) * (len(plan.People) - 1)
+		result.Report.Relay.VideoStreams += plan.VideoStreams()
 	}
 	result.score.Fill(result.Report)
 	result.score.FillLinks(result.Report, r.network, r.measured.From)
-	result.judge(r.Expect)
+	result.judge(r.Scenario)
 	return result
 }
 
 // judge leaves out the bounds on what only real processes have, and says so.
-func (r *Result) judge(expectations []report.Expectation) {
+func (r *Result) judge(s *scenario.Scenario) {
+	cast.MarkUnplayed(r.Report, s)
 	var judged []report.Expectation
-	for _, e := range expectations {
-		cost := e.Scope == report.ScopeRelay && (e.Field == "cores" || e.Field == "streams_per_core" || e.Field == "rss_mb" || e.Field == "imbalance")
+	for _, e := range s.Expect {
+		cost := e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "streams_per_core", "rss_mb", "imbalance", "change_p99_ms"}, e.Field)
 		if cost || e.Scope == report.ScopeHarness {
 			r.Report.Notes = append(r.Report.Notes, fmt.Sprintf("%s.%s is not judged: only bench measures it.", e.Scope, e.Field))
 		} else {

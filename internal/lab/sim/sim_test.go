@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -211,5 +212,69 @@ func BenchmarkScenario(b *testing.B) {
 				run(b, s, sim.Options{})
 			}
 		})
+	}
+}
+
+func TestWhatIsOffSendsNothingAndCountsInNoFigure(t *testing.T) {
+	var fromOff, duringMute, afterMute atomic.Int32
+	r := run(t, parse(t, `
+duration: 10s
+rooms:
+  - {name: off, people: [{link: clean}, {count: 2, camera: false, microphone: false}]}
+  - {name: muting, people: [{count: 3, link: clean}]}
+events: [{at: 2s, mute: muting, for: 4s}]
+expect:
+  total.late_frames: {max: 0}
+  total.late_audio: {max: 0}
+  total.frozen: {max: 0}
+  total.video_kbps: {min: 1450}
+  total.join_p99_ms: {max: 500}
+  relay.video_streams: {min: 8, max: 8}
+`), sim.Options{Tap: func(p sim.Packet) bool {
+		const lastOff, lastTutor = 2, 3
+		switch {
+		case !p.Up || p.RTCP || p.Person == 0 || p.Person == lastTutor:
+		case p.Person <= lastOff:
+			fromOff.Add(1)
+		case p.At > 6*time.Second:
+			afterMute.Add(1)
+		case p.At > 2100*time.Millisecond:
+			duringMute.Add(1)
+		}
+		return true
+	}})
+	mustPass(t, r.Report)
+	if fromOff.Load() != 0 || duringMute.Load() != 0 || afterMute.Load() < 1000 {
+		t.Errorf("%d packets from those who are off, %d in the mute, %d after it", fromOff.Load(), duringMute.Load(), afterMute.Load())
+	}
+}
+
+func TestCameraThatStaysDarkAfterAMuteIsLateAndFrozen(t *testing.T) {
+	total := run(t, parse(t, `
+duration: 10s
+rooms: [{name: pair, people: [{camera: false}, {link: clean}]}]
+events: [{at: 2s, mute: pair, for: 6s}]
+`), sim.Options{Tap: func(p sim.Packet) bool { return p.At < 3*time.Second }}).Report.Total
+	if math.Abs(total.LateFrames-0.5) > 0.02 || math.Abs(total.Frozen-0.5) > 0.02 {
+		t.Errorf("%+v", total)
+	}
+}
+
+func TestBoundOnAFigureWithNothingToCountIsMissed(t *testing.T) {
+	s := parse(t, `
+duration: 1s
+shared: {campus: {down: 2x}}
+rooms: [{name: dark, people: [{count: 2, via: campus, camera: false, microphone: false}]}]
+expect: {campus.recovery_ms: {max: 1000}}
+`)
+	for _, field := range report.Fields(report.Calls{}) {
+		if !strings.HasSuffix(field, "_joins") { // Counts of people have everyone to count.
+			s.Expect = append(s.Expect, report.Expectation{Scope: report.ScopeTotal, Field: field, Max: new(1e9)})
+		}
+	}
+	for _, outcome := range run(t, s, sim.Options{}).Report.Expectations {
+		if outcome.Met || !outcome.Uncounted {
+			t.Errorf("%+v", outcome)
+		}
 	}
 }

@@ -58,8 +58,9 @@ func RateFloor(people []*Person, since time.Duration) float64 {
 func (p *Person) nominalBytes(in Span) (bytes float64) {
 	for _, v := range p.views {
 		if v != nil {
-			media := v.publisher.camera.media
-			bytes += float64(media.VideoBps+media.AudioBps) / 8 * v.together().overlap(in).Seconds()
+			from, span := v.publisher, v.together().within(in)
+			bytes += float64(from.camera.media.VideoBps) / 8 * from.camera.off.on(span).Seconds()
+			bytes += float64(from.camera.media.AudioBps) / 8 * from.microphone.off.on(span).Seconds()
 		}
 	}
 	return bytes

@@ -75,7 +75,7 @@ func (p *Person) RequestKeyframe(now time.Duration) {
 	if c := &p.camera; now >= c.deafUntil {
 		c.keyframeWanted, c.deafUntil = true, now+keyframeGap
 	}
-	if p.room.measured.contains(now) {
+	if p.room.measured.contains(now) && !p.camera.off.contains(now) {
 		p.room.tally.KeyframeRequests++
 	}
 }

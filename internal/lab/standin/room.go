@@ -28,6 +28,9 @@ type Span struct{ From, To time.Duration }
 
 func (s Span) contains(t time.Duration) bool { return s.From <= t && t < s.To }
 
+// within is the part of s that lies in o. It ends before it begins if there is none.
+func (s Span) within(o Span) Span { return Span{max(s.From, o.From), min(s.To, o.To)} }
+
 func (s Span) overlap(o Span) time.Duration { return max(0, min(s.To, o.To)-max(s.From, o.From)) }
 
 // Room is the people of one lesson and their score.
@@ -48,6 +51,8 @@ type Config struct {
 	Media Media
 	Tutor bool
 	Seed  uint64
+	// What is off for the whole lesson.
+	CameraOff, MicrophoneOff bool
 	// RecordDelivery keeps what RateFloor needs, which grows with the run.
 	RecordDelivery bool
 }
@@ -60,6 +65,12 @@ func (r *Room) Add(config Config) *Person {
 	}
 	p.camera.init(config.Media)
 	p.microphone.init(config.Media)
+	if config.CameraOff {
+		p.camera.off.add(Span{0, Never})
+	}
+	if config.MicrophoneOff {
+		p.microphone.off.add(Span{0, Never})
+	}
 	for _, other := range r.people {
 		other.views = append(other.views, newView(other, p))
 		p.views = append(p.views, newView(p, other))

@@ -79,6 +79,7 @@ type camera struct {
 
 	keyframeWanted bool
 	deafUntil      time.Duration
+	off            offTimes
 
 	log     frameLog
 	payload [maxPayload]byte
@@ -124,6 +125,9 @@ func (p *Person) sendFrame(now time.Duration) {
 	c := &p.camera
 	timestamp := wire.Ticks(c.due, wire.VideoClock)
 	c.due += c.interval
+	if c.off.contains(now) {
+		return
+	}
 	key := c.keyframeWanted
 	c.keyframeWanted = false
 	if key && p.room.measured.contains(now) {
@@ -148,6 +152,7 @@ type microphone struct {
 	interval, due time.Duration
 	log           frameLog
 	payload       []byte
+	off           offTimes
 }
 
 func (m *microphone) init(media Media) {
@@ -162,6 +167,9 @@ func (p *Person) sendAudio(now time.Duration) {
 	m := &p.microphone
 	timestamp := wire.Ticks(m.due, wire.AudioClock)
 	m.due += m.interval
+	if m.off.contains(now) {
+		return
+	}
 	number := m.log.add(sentFrame{at: now})
 	if p.sink == nil {
 		return

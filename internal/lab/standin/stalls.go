@@ -19,6 +19,7 @@ const (
 // playback records the gaps in a stream's picture or sound.
 type playback struct {
 	freeze      time.Duration // a longer gap is a stall
+	off         *offTimes     // of its source
 	first, last time.Duration
 	path        path
 	pathSince   time.Duration
@@ -44,12 +45,29 @@ func (p *playback) play(at time.Duration, by path) {
 	p.last, p.path = max(p.last, at), by
 }
 
-// stallsUntil includes a stall that was still going on at the end.
-func (p *playback) stallsUntil(end time.Duration) []stall {
-	if p.first == 0 || end-p.last <= p.freeze {
-		return p.stalls
+// stallsUntil includes a stall that was still going on at the end, and leaves out
+// the times when there was nothing to play.
+func (p *playback) stallsUntil(end time.Duration) (stalls []stall) {
+	gaps := p.stalls
+	if p.first != 0 {
+		gaps = append(slices.Clip(gaps), stall{Span{p.last, Never}, end-p.last > ordinaryStall, p.pathSince})
 	}
-	return append(slices.Clip(p.stalls), stall{Span{p.last, Never}, end-p.last > ordinaryStall, p.pathSince})
+	keep := func(s stall) {
+		if s.To != Never && s.To-s.From > p.freeze || s.To == Never && end-s.From > p.freeze {
+			stalls = append(stalls, s)
+		}
+	}
+	for _, gap := range gaps {
+		for _, off := range *p.off {
+			if off.overlap(gap.Span) > 0 {
+				keep(stall{Span{gap.From, off.From}, gap.moved, gap.pathSince})
+				// A move while the source was off interrupted nothing.
+				gap.From, gap.moved = off.To, false
+			}
+		}
+		keep(gap)
+	}
+	return stalls
 }
 
 // Fault notes the start of a fault of the relay that carries this person's room.

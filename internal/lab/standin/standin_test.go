@@ -266,6 +266,17 @@ func TestMoveThatComesLongAfterAFaultIsChargedToIt(t *testing.T) {
 	}
 }
 
+func TestMuteIsChargedToNoFaultAndHidesNone(t *testing.T) {
+	l := newLesson()
+	l.script[3*time.Second] = func(now time.Duration) { l.tutor.Mute(now, 6*time.Second) }
+	l.move(4*time.Second, 5*time.Second)
+	l.move(15*time.Second, 19*time.Second)
+	l.play()
+	if resumes := l.student.Resumes(); len(resumes) != 1 || resumes[0].Fault != 15*time.Second || resumes[0].Took < 4*time.Second {
+		t.Errorf("%+v", resumes)
+	}
+}
+
 func TestFairnessIsJainsIndex(t *testing.T) {
 	some, none := standin.Counts{VideoBytes: 1000, Watched: time.Second}, standin.Counts{Watched: time.Second}
 	tally := standin.Tally{Viewers: []standin.Counts{some, some, some, none}}

@@ -19,6 +19,7 @@ type Tally struct {
 	Joins, Resumes []time.Duration
 	FailedJoins    int
 	RefusedJoins   int
+	Faults         int // of a person's relay, whether or not they stalled anything
 }
 
 // Counts is what one person saw of all the others' video.
@@ -112,6 +113,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.Resumes = append(t.Resumes, o.Resumes...)
 	t.FailedJoins += o.FailedJoins
 	t.RefusedJoins += o.RefusedJoins
+	t.Faults += o.Faults
 }
 
 // All sums what the viewers saw.
@@ -161,7 +163,8 @@ func (t *Tally) addPerson(p *Person) {
 	} else if took, ok := p.joinTime(); ok {
 		t.Joins = append(t.Joins, took)
 	}
-	t.Published += p.present.overlap(p.room.measured)
+	t.Published += p.camera.off.on(p.present.within(p.room.measured))
+	t.Faults += len(p.faults)
 	for _, r := range p.Resumes() {
 		t.Resumes = append(t.Resumes, r.Took)
 	}
@@ -172,7 +175,7 @@ func (t *Tally) addPerson(p *Person) {
 func (p *Person) joinTime() (took time.Duration, ok bool) {
 	waited := Span{Never, p.present.To}
 	for _, v := range p.views {
-		if v == nil || v.publisher.connections == 0 {
+		if v == nil || v.publisher.connections == 0 || v.publisher.camera.off.contains(v.together().From) {
 			continue
 		}
 		if together := v.together(); together.From < together.To {

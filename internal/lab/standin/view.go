@@ -51,7 +51,9 @@ func newView(viewer, publisher *Person) *view {
 		frames:     make([]receivedFrame, len(publisher.camera.log.ring)),
 		audio:      make([]time.Duration, len(publisher.microphone.log.ring)),
 		chainReady: Never, countFrom: Never, firstAudioFrame: Never,
-		picture: playback{freeze: freeze}, screen: playback{freeze: freeze}, sound: playback{freeze: tightDeadline},
+		picture: playback{freeze: freeze, off: &publisher.camera.off},
+		screen:  playback{freeze: freeze, off: &publisher.camera.off},
+		sound:   playback{freeze: tightDeadline, off: &publisher.microphone.off},
 	}
 }
 
@@ -202,13 +204,13 @@ func (v *view) count(sent *sentFrame) {
 // frozen is the share of the counted time that passed in freezes, in nanoseconds.
 func (v *view) frozen(p *playback) Share {
 	counted := v.counted(v.countFrom)
-	all := int64(counted.overlap(counted))
+	all := int64(p.off.on(counted))
 	if p.first == 0 {
 		return Share{all, all}
 	}
 	var frozen time.Duration
 	if p.first > v.together().From+joinGrace {
-		frozen = counted.overlap(Span{0, p.first})
+		frozen = p.off.on(counted.within(Span{0, p.first}))
 	}
 	for _, s := range p.stallsUntil(v.together().To) {
 		frozen += counted.overlap(s.Span)
