@@ -103,13 +103,16 @@ func (sub *subscription) demand() rate {
 	return s.demand()
 }
 
+// wantsLink reports whether the stream is a video that takes a share of its viewers' links.
+func (s *stream) wantsLink() bool { return s.video && s.sending && !s.withheld }
+
 func (sub *subscription) fromTutor() bool { return sub.stream.up.peer.config.Tutor }
 
 // pauseOne pauses the video of the student who came last, or else a tutor's.
 func (d *downlink) pauseOne(now time.Duration) bool {
 	var least *subscription
 	for _, sub := range d.subscriptions {
-		if sub.stream.video && sub.paused == 0 && (least == nil || !sub.fromTutor() || least.fromTutor()) {
+		if sub.stream.wantsLink() && sub.paused == 0 && (least == nil || !sub.fromTutor() || least.fromTutor()) {
 			least = sub
 		}
 	}
@@ -158,14 +161,16 @@ func (d *downlink) shareOut(usable rate) (short bool) {
 	for _, sub := range d.subscriptions {
 		if !sub.stream.video {
 			usable -= sub.stream.demand()
-		} else if !sub.stream.withheld {
+		} else if sub.stream.wantsLink() {
 			weights += weight(sub)
 		}
 	}
 	for _, sub := range d.subscriptions {
-		if sub.stream.video && !sub.stream.withheld {
+		if sub.stream.wantsLink() {
 			sub.share = usable * shareMargin * weight(sub) / weights
 			short = short || sub.share < usualVideo*resumeMargin
+		} else { // It starts at what it would get.
+			sub.share = usable * shareMargin * weight(sub) / (weights + weight(sub))
 		}
 	}
 	for _, sub := range d.subscriptions {

@@ -133,9 +133,8 @@ func TestWrapOfTheSubscribersClockShowsNoQueueAndHidesNone(t *testing.T) {
 
 func TestFirstPacketHasRolloverCountZeroThoughItsStartWasPutOffAcrossTheWrap(t *testing.T) {
 	p := newPair(t, DefaultBudget)
-	for _, seq := range []uint16{30000, 60000, 65400} {
-		p.seq = seq
-		p.publish(false)
+	for p.seq != 65401 {
+		p.play(TickInterval)
 	}
 	out := &firstIndex{}
 	joiner := p.room.Join(p.now, PeerConfig{Output: out})

@@ -50,6 +50,7 @@ type Core struct {
 	random       *rand.Rand
 	pages        pagePool
 	overflowedAt time.Duration
+	dayLead      time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
 	header   []byte
@@ -76,6 +77,12 @@ func NewCore(seed uint64) *Core {
 // Overflowed says that packets which had reached the kernel by the given time
 // were dropped unseen. Their age has begun, though only a later packet shows them missing.
 func (c *Core) Overflowed(until time.Duration) { c.overflowedAt = max(c.overflowedAt, until) }
+
+// SetTimeOfDay gives the time of day at now. Relays whose viewers share a link act
+// together by it, so it should be right to a tenth of a second. No promise depends on it.
+func (c *Core) SetTimeOfDay(now time.Duration, day time.Time) {
+	c.dayLead = time.Duration(day.UnixNano()) - now
+}
 
 // HistoryBytes is the memory that holds the rooms' recent packets.
 func (c *Core) HistoryBytes() int { return c.pages.inUse * pageSize }

@@ -24,6 +24,7 @@ const (
 	DroppedUnknownStream
 	DroppedDuplicate
 	DroppedStale     // older than anything that its stream remembers
+	DroppedJump      // further ahead than loss explains
 	DroppedOverRate  // above a publisher's bitrate or feedback limit
 	DroppedFeedback  // about numbers that were never sent
 	DroppedQueued    // waited too long for a subscriber's link
@@ -60,6 +61,7 @@ var counterNames = [NumCounters]string{
 	DroppedUnknownStream:    "dropped_unknown_stream",
 	DroppedDuplicate:        "dropped_duplicate",
 	DroppedStale:            "dropped_stale",
+	DroppedJump:             "dropped_jump",
 	DroppedOverRate:         "dropped_over_rate",
 	DroppedFeedback:         "dropped_feedback",
 	DroppedQueued:           "dropped_queued",

@@ -14,8 +14,8 @@ const (
 )
 
 // dip is for a call that begins behind a full queue, and so takes the queue for
-// its link's own delay. Scattered loss is the only sign. All of a relay's young
-// connections that see it slow down in the same instant, which drains the queue and shows it.
+// its link's own delay. Scattered loss is the only sign. All young connections that
+// see it, on any relay, slow down at the same time of day, which drains the queue and shows it.
 type dip struct {
 	startedAt time.Duration
 	period    time.Duration
@@ -24,12 +24,12 @@ type dip struct {
 }
 
 // observe follows a report. scattered says that loss has lately been so.
-func (d *dip) observe(now time.Duration, scattered bool) {
+func (d *dip) observe(now, timeOfDay time.Duration, scattered bool) {
 	if d.startedAt == 0 {
 		d.startedAt = now
 	}
 	d.due = (d.due || scattered) && now-d.startedAt < youngFor
-	if period := now / dipPeriod; period != d.period {
+	if period := timeOfDay / dipPeriod; period != d.period {
 		if d.due {
 			d.until = now + dipLength
 		}

@@ -156,6 +156,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 func (d *downlink) afterReport(now time.Duration) {
 	wasCongested := d.estimator.congested
 	d.estimator.wanting, d.estimator.backlogged = d.allocator.short, d.backlog > shortAfter
+	d.estimator.dip.observe(now, now+d.core.dayLead, d.estimator.drops.scattered())
 	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.peakDemand)
 	if d.estimator.congested && !wasCongested {
 		d.core.count(Congestions)

@@ -81,7 +81,6 @@ func (e *estimator) update(now, rtt time.Duration, tested bool, demand rate) {
 	e.updatedAt = now
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate)
 	e.estimate = max(e.estimate, e.rival.floor)
-	e.dip.observe(now, e.drops.scattered())
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)

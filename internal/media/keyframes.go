@@ -19,6 +19,10 @@ const (
 	// On a lossy link a request is repeated, about one burst of loss apart. The
 	// publisher takes requests within keyframeGap as one.
 	requestEchoGap = 40 * ms
+
+	// A video that sends nothing is a camera that is off, or a still picture that a request
+	// would bring. The wait between requests doubles up to longestIdleGap, and they use up no limit.
+	longestIdleGap = 5 * time.Second
 )
 
 // requestEchoes is how often a request is repeated on a link with this loss.
@@ -34,6 +38,7 @@ type keyframeLimiter struct {
 	nextAt    time.Duration
 	askedAt   time.Duration
 	echoes    int
+	idleGap   time.Duration // added to the wait, since the video has sent nothing
 	allowance allowance
 
 	newcomerWants bool
@@ -53,6 +58,11 @@ func (k *keyframeLimiter) arrived(now time.Duration) {
 	k.nextAt = max(k.askedAt+keyframeGap, now+keyframeGap/2)
 }
 
+// wake takes a video's first packet after a silence.
+func (k *keyframeLimiter) wake(now time.Duration) {
+	k.idleGap, k.nextAt = 0, min(k.nextAt, max(now, k.askedAt+keyframeGap+requestEchoGap))
+}
+
 func (k *keyframeLimiter) dueAt() time.Duration {
 	if !k.wanted {
 		return never
@@ -61,12 +71,16 @@ func (k *keyframeLimiter) dueAt() time.Duration {
 }
 
 // due reports whether to send a request now.
-func (k *keyframeLimiter) due(now time.Duration, echoes int, core *Core) bool {
+func (k *keyframeLimiter) due(now time.Duration, echoes int, sending bool, core *Core) bool {
 	switch {
 	case now < k.dueAt():
 		return false
 	case k.echoes > 0:
 		k.echoes--
+	case !sending:
+		core.count(KeyframesRequested)
+		k.askedAt, k.echoes = now, echoes
+		k.idleGap = min(2*k.idleGap+requestEchoGap, longestIdleGap)
 	case k.allowance.take(now, 1, keyframesPerSecond, keyframeBurst-1),
 		k.newcomerWants && k.reserve.take(now, 1, newcomerPerSecond, newcomerKeyframes-1):
 		core.count(KeyframesRequested)
@@ -76,7 +90,7 @@ func (k *keyframeLimiter) due(now time.Duration, echoes int, core *Core) bool {
 		k.nextAt = now + requestEchoGap
 		return false
 	}
-	k.nextAt = k.askedAt + keyframeGap + requestEchoGap
+	k.nextAt = k.askedAt + keyframeGap + max(requestEchoGap, k.idleGap)
 	if k.echoes > 0 {
 		k.nextAt = now + requestEchoGap
 	}

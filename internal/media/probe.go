@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -58,8 +59,13 @@ func (d *downlink) startProbe(now time.Duration, wanted rate) {
 
 // checkFirstGuess probes once if the media has turned out far thinner than the
 // estimate assumed. Or the first burst of repairs would go at an untested rate.
+// Media that stops after longer has tested it, and those who saw it stop would all probe together.
 func (d *downlink) checkFirstGuess(now time.Duration) {
-	if e := &d.estimator; !d.prober.ran && e.limitedAt == 0 && d.ledger.reportedAt != 0 && e.estimate > 2*maxGain*d.demand {
+	e := &d.estimator
+	if d.prober.ran || e.limitedAt != 0 || d.ledger.reportedAt == 0 || e.estimate <= 2*maxGain*d.demand {
+		return
+	}
+	if slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.stream.young() }) {
 		d.startProbe(now, d.demand*maxGain)
 	}
 }

@@ -32,7 +32,7 @@ const (
 type steering struct {
 	estimate   rate
 	delay      delayMeter
-	lastSent   time.Duration
+	lead       time.Duration // roughly, of the publisher's clock
 	received   meter
 	lastQueue  time.Duration
 	lossySince time.Duration
@@ -41,8 +41,10 @@ type steering struct {
 func (s *steering) init() { s.estimate = maxPublishLimit }
 
 func (s *steering) onPacket(now time.Duration, absSendTime uint32, size int) {
-	s.lastSent = wire.ExtendAbsSendTime(s.lastSent, absSendTime)
-	s.delay.add(s.lastSent, now, size, true)
+	// The send time wraps every 64 s, so only the arrival can place it after a mute.
+	sent := wire.ExtendAbsSendTime(now+s.lead, absSendTime)
+	s.lead = sent - now
+	s.delay.add(sent, now, size, true)
 	s.received.add(size)
 }
 
@@ -50,17 +52,20 @@ func (s *steering) congested() bool { return s.lastQueue > 2*uplinkQueue }
 
 func (s *steering) update(now time.Duration, loss float64) {
 	s.received.roll()
+	queue := s.delay.queue
+	if s.received.rate == 0 { // What was last seen of a muted publisher's link no longer holds.
+		queue, loss = 0, 0
+	}
 	if loss < policedLoss {
 		s.lossySince = now
 	}
-	queue := s.delay.queue
 	delivered, measured := s.delay.busy.carries(s.received.rate)
 	switch {
 	case (min(queue, s.lastQueue) > uplinkQueue || queue > 2*uplinkQueue) && measured:
 		if queue > s.lastQueue-busyAbove { // A queue that drains needs no further cut.
 			s.estimate = min(s.estimate, delivered*uplinkBackoff)
 		}
-	case now-s.lossySince > policedFor && s.received.rate > 0:
+	case now-s.lossySince > policedFor:
 		s.estimate, s.lossySince = min(s.estimate, s.received.rate*uplinkBackoff), now
 	case queue < uplinkQueue/2:
 		s.estimate *= uplinkGrowth

@@ -21,6 +21,13 @@ const (
 	maxStaleRun = 100
 	// firstCycle keeps extended numbers positive when early packets are reordered.
 	firstCycle = 1 << 16
+	// A publisher may skip maxSkipped numbers, 45 s of the usual video, and earns
+	// skipsPerPacket back with each packet that it sends. That covers 75% loss. And
+	// the half cycle in which a receiver's SRTP must see a packet then holds 6,000.
+	maxSkipped     = 8000
+	skipsPerPacket = 3
+	// idleAfter is the silence that shows a stream to be turned off. A still screen sends a frame a second.
+	idleAfter = 1500 * ms
 )
 
 // stream is one published track. Its sequence numbers are extended to 64 bits.
@@ -31,6 +38,7 @@ type stream struct {
 	packets       window[packet]
 	subscriptions []*subscription
 	meter         meter
+	sending       bool // it has had a packet within idleAfter
 	withheld      bool // from everyone, by the room's VideoLimit
 
 	// The newest keyframe: its first packet, or zero if there was none, and its end and size so far.
@@ -43,6 +51,7 @@ type stream struct {
 	brokenAt   int64 // the newest video packet that will never come
 	run        openRun
 	staleRun   int
+	skipped    int64         // numbers, less those earned back
 	advancedAt time.Duration // arrival of the newest number
 
 	missing      int   // packets that are still being asked for
@@ -79,7 +88,13 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	}
 	seq := wire.Extend(s.packets.end-1, h.Seq)
 	switch {
+	case seq-s.packets.end > maxSkipped-s.skipped:
+		// Forwarding it could put its viewers' SRTP out of step, and cost them their connections.
+		core.count(DroppedJump)
+		s.up.peer.desync()
+		return
 	case seq >= s.packets.end:
+		s.skipped += seq - s.packets.end
 		s.advanceTo(now, seq, resent || seq < s.askedAhead) // some publishers repeat without RTX
 	case seq < s.packets.first:
 		core.count(DroppedStale)
@@ -96,13 +111,17 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	p := s.packets.at(seq)
 	if !keep {
 		core.count(DroppedOverRate)
+		s.skipped++ // Its viewers see a gap all the same.
 		s.abandon(now, seq)
 		return
 	}
 	p.state, p.size, p.headerSize = held, uint16(len(bytes)), uint16(h.HeaderSize)
 	p.position = s.up.peer.room.history.add(now, bytes)
+	if !s.sending {
+		s.wake(now)
+	}
 	s.meter.add(linkSize(len(bytes)))
-	s.staleRun = 0
+	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)
 	if seq == s.packets.end-1 {
 		s.run.add(seq, len(bytes), h.Marker)
 	}
@@ -119,6 +138,18 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	}
 	for _, sub := range s.subscriptions {
 		sub.down.dueAt = 0
+	}
+}
+
+// wake makes room for a stream that starts, or is turned on again.
+func (s *stream) wake(now time.Duration) {
+	s.sending, s.meter = true, meter{}
+	if s.video {
+		s.up.keyframes.wake(now)
+		s.up.dueAt = 0
+	}
+	for _, sub := range s.subscriptions {
+		sub.down.measureDemand(now)
 	}
 }
 
@@ -213,6 +244,7 @@ func (s *stream) bytes(p *packet) []byte {
 
 func (s *stream) upkeep(now time.Duration) {
 	s.meter.roll()
+	s.sending = s.sending && now-s.advancedAt < idleAfter
 	horizon := now - s.up.peer.room.budget.MaxAge - hindsight
 	for ; s.packets.first < s.packets.end; s.packets.first++ {
 		if p := s.packets.at(s.packets.first); p.born >= horizon || p.state == missing {
@@ -234,6 +266,8 @@ const (
 // demand is the rate that forwarding the stream takes.
 func (s *stream) demand() rate {
 	switch {
+	case !s.sending:
+		return 0
 	case s.meter.rolled >= meterSpans/2:
 		return s.meter.rate
 	case s.video:
@@ -241,6 +275,9 @@ func (s *stream) demand() rate {
 	}
 	return usualAudio
 }
+
+// young reports whether the stream began to send in the last three seconds.
+func (s *stream) young() bool { return s.sending && s.meter.rolled < 3*meterSpans }
 
 func (s *stream) inKeyframe(seq int64) bool { return seq >= s.keyframe && seq < s.keyframeEnd }
 

@@ -40,7 +40,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		u.core.Counters[UplinkNACKed] += uint64(len(seqs))
 		packet = wire.AppendNACK(packet, wire.RelaySSRC, u.video.ssrc, seqs)
 	}
-	if u.keyframes.due(now, requestEchoes(u.peer.down.loss.expected()), u.core) {
+	if u.video != nil && u.keyframes.due(now, requestEchoes(u.peer.down.loss.expected()), u.video.sending, u.core) {
 		packet = wire.AppendPLI(packet, wire.RelaySSRC, u.video.ssrc)
 	}
 	u.dueAt = min(u.dueAt, u.keyframes.dueAt())

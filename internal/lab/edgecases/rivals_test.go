@@ -1,11 +1,17 @@
 package edgecases
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+	"github.com/brightbay/brightrelay/internal/media"
+)
 
 // Those who joined first see a queue that outlasts their backing off. If they take it
 // for a download's, they keep it full, and half of all frames are late for good.
 func TestCrowdOnATightLinkDoesNotTakeItselfForADownload(t *testing.T) {
-	play(t, `
+	const file = `
 duration: 10s
 warmup: 12s
 media: {adapts: true}
@@ -14,7 +20,13 @@ rooms: [{name: behind, count: 40, join_over: 3s, people: [{count: 2, link: wifi2
 expect:
   behind.late_frames: {max: 0.02}
   behind.fairness: {min: 0.85}
-`, nil)
+`
+	play(t, file, nil)
+
+	apart := simulate(t, file, sim.Options{OnCore: func(c *media.Core) { c.SetTimeOfDay(0, time.Unix(0, 0)) }})
+	if late := apart.Report.Total.LateFrames; late < 0.2 {
+		t.Errorf("only %v are late on relays that do not share the time of day", late)
+	}
 }
 
 func TestVideoGoesOnBesideADownloadWhoseQueueSeemsToClear(t *testing.T) {

@@ -65,13 +65,13 @@ func newConnection(p *person) *connection {
 	c.endpoint = endpoint.New(config)
 	p.member.Tracks(c.tracks.Audio, c.tracks.Video, c.tracks.VideoRTX)
 
-	c.peer = l.room.Join(l.now, media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks, Output: c})
+	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks, Output: c})
 	return c
 }
 
 func (c *connection) subscribe(from *connection) {
 	c.endpoint.Subscribe(from.tracks, c.person.standin.Receive)
-	c.peer.Subscribe(c.person.lesson.now, from.peer)
+	c.peer.Subscribe(c.person.lesson.relayNow(), from.peer)
 }
 
 func (c clientOutput) SendRTP(packet []byte, index uint64) {
@@ -104,12 +104,12 @@ func (c *connection) relayReceives(arrival time.Duration, d datagram) {
 		return
 	}
 	if d.rtcp {
-		c.peer.ReceiveRTCP(arrival, d.data)
+		c.peer.ReceiveRTCP(arrival+p.lesson.lead, d.data)
 		return
 	}
 	p.member.Arrived(arrival, d.data)
 	if c.atRelay.decrypts(d) {
-		c.peer.ReceiveRTP(arrival, d.data)
+		c.peer.ReceiveRTP(arrival+p.lesson.lead, d.data)
 	} else {
 		p.lesson.counts[undecryptable]++
 	}
@@ -117,7 +117,7 @@ func (c *connection) relayReceives(arrival time.Duration, d datagram) {
 
 func (c *connection) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
 	p, l := c.person, c.person.lesson
-	if expires != 0 && l.now > expires-udp.ExpiryMargin {
+	if expires != 0 && l.relayNow() > expires-udp.ExpiryMargin {
 		l.counts[expiredAtSocket]++
 		return
 	}

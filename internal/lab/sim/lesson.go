@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type lesson struct {
 
 	phase       time.Duration // of its ticks
 	now         time.Duration // of the relay
+	lead        time.Duration // of its relay's own clock, which the core goes by
 	open        standin.Span
 	events      []scenario.Event // still to come
 	connections uint32
@@ -52,6 +54,7 @@ func newLesson(r *run, plan scenario.Lesson) *lesson {
 		l.open.To = l.open.From + plan.Rooms.Stay
 	}
 	l.core = media.NewCore(l.Seed())
+	l.setClocks()
 	if r.options.OnCore != nil {
 		r.options.OnCore(l.core)
 	}
@@ -78,6 +81,21 @@ func newLesson(r *run, plan scenario.Lesson) *lesson {
 	return l
 }
 
+// setClocks puts the lesson on a relay that started at a time of its own, and
+// knows the time of day only as well as NTP does over the internet.
+func (l *lesson) setClocks() {
+	const (
+		clockStreams  = 1 << 49 // apart from those of the links and the lessons
+		longestUptime = 30 * 24 * time.Hour
+		ntpSpread     = 50 * time.Millisecond
+	)
+	random := rand.New(rand.NewPCG(l.run.Seed, clockStreams+uint64(l.Index)))
+	l.lead = time.Duration(random.Int64N(int64(longestUptime)))
+	l.core.SetTimeOfDay(l.lead, time.Unix(0, random.Int64N(int64(ntpSpread))))
+}
+
+func (l *lesson) relayNow() time.Duration { return l.now + l.lead }
+
 // step plays up to and including the relay's tick in the interval that begins at start.
 func (l *lesson) step(start time.Duration) {
 	l.now = start + l.phase
@@ -96,7 +114,7 @@ func (l *lesson) step(start time.Duration) {
 		p.signal()
 	}
 	l.measure(l.now >= l.run.measured.From && l.now < l.run.measured.To)
-	l.room.Tick(l.now)
+	l.room.Tick(l.relayNow())
 	if l.run.timeline != nil && l.now >= l.sampleDue {
 		l.sample()
 	}

@@ -167,7 +167,7 @@ func (p *person) sendDown(d datagram) {
 func (p *person) tapLoses(now time.Duration, up bool, d datagram) bool {
 	r := p.lesson.run
 	if r.options.Tap == nil || r.options.Tap(Packet{
-		At: now - r.measured.From, Now: now, Person: p.Index, Up: up, RTCP: d.rtcp, Data: d.data, Peer: d.connection.peer,
+		At: now - r.measured.From, Now: now + p.lesson.lead, Person: p.Index, Up: up, RTCP: d.rtcp, Data: d.data, Peer: d.connection.peer,
 	}) {
 		return false
 	}
