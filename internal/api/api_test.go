@@ -219,15 +219,6 @@ func TestTheClientKeepsABadIDFromNamingAnotherPath(t *testing.T) {
 	must(t, errOf(r.Room(t.Context(), "a.1")))
 }
 
-func TestAFullClusterRefusesOnlyNewRooms(t *testing.T) {
-	r := newRig(t)
-	r.lesson("a")
-	r.cluster.full.Store(true)
-	r.lesson("a")
-	wantCode(t, "a new room", errOf(r.PutRoom(t.Context(), "b", RoomChange{})), CodeClusterFull)
-	wantCode(t, "the refused room", errOf(r.Room(t.Context(), "b")), CodeNotFound)
-}
-
 func TestPagesListEachRoomOnce(t *testing.T) {
 	r := newRig(t)
 	var want, got []string

@@ -8,13 +8,6 @@ import (
 
 // Cluster is what the API needs from the relays.
 type Cluster interface {
-	// Reserve chooses relays for a new room, whose members are set, or returns
-	// ErrClusterFull. It is called again if the write has to be retried.
-	Reserve(r *room.Room) error
-	// AwaitSpace makes a write that chooses relays, and repeats it if there may be space soon.
-	AwaitSpace(ctx context.Context, write func() (room.Room, error)) (room.Room, error)
-	// Placement names the relays that a room has, or has reserved.
-	Placement(r room.Room) (owner, standby string)
 	// AwaitApplied returns nil once every relay that may carry the room's media
 	// has applied r.Revision or a later one. Any error is answered as "pending".
 	AwaitApplied(ctx context.Context, r room.Room) error

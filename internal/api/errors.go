@@ -21,7 +21,6 @@ const (
 	CodeRelayAlive   Code = "relay_alive"
 	CodeTooLarge     Code = "too_large"
 	CodeInternal     Code = "internal"
-	CodeClusterFull  Code = "cluster_full"
 	CodeBusy         Code = "busy"
 	CodeUnavailable  Code = "unavailable" // the change may or may not be stored
 	CodePending      Code = "pending"     // the change is stored, but a relay has yet to apply it
@@ -37,7 +36,6 @@ var statusOf = map[Code]int{
 	CodeRelayAlive:   http.StatusConflict,
 	CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	CodeInternal:     http.StatusInternalServerError,
-	CodeClusterFull:  http.StatusServiceUnavailable,
 	CodeBusy:         http.StatusTooManyRequests,
 	CodeUnavailable:  http.StatusServiceUnavailable,
 	CodePending:      http.StatusServiceUnavailable,
@@ -59,9 +57,8 @@ func (e *Error) Error() string {
 
 // Errors for a Cluster to return.
 var (
-	ErrClusterFull = &Error{Code: CodeClusterFull, Message: "no relay has capacity for this room"}
-	ErrNoRelay     = &Error{Code: CodeNotFound, Message: "no such relay"}
-	ErrRelayAlive  = &Error{Code: CodeRelayAlive, Message: "the relay is running; stop it first"}
+	ErrNoRelay    = &Error{Code: CodeNotFound, Message: "no such relay"}
+	ErrRelayAlive = &Error{Code: CodeRelayAlive, Message: "the relay is running; stop it first"}
 )
 
 var errPending = &Error{

@@ -334,6 +334,6 @@ components:
         code:
           type: string
           enum: [invalid, unauthorized, not_found, method_not_allowed, room_full, relay_alive, too_large,
-            internal, cluster_full, busy, unavailable, pending]
+            internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}

@@ -62,10 +62,9 @@ func (s *server) roomOf(record room.Room) Room {
 	for i, m := range record.Members {
 		members[i] = Member{ID: m.ID, Name: m.Name, Role: m.Role}
 	}
-	owner, standby := s.Cluster.Placement(record)
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
-		Owner: owner, Standby: standby, Epoch: record.Epoch,
+		Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
 	}
 }
 

@@ -24,16 +24,8 @@ import (
 
 // fakeCluster has one relay, n0.
 type fakeCluster struct {
-	full, stuck, draining atomic.Bool
-	applied               atomic.Int64
-}
-
-func (c *fakeCluster) Reserve(r *room.Room) error {
-	if c.full.Load() {
-		return ErrClusterFull
-	}
-	r.Owner = "n0"
-	return nil
+	stuck, draining atomic.Bool
+	applied         atomic.Int64
 }
 
 func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
@@ -42,12 +34,6 @@ func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 	}
 	c.applied.Store(max(c.applied.Load(), r.Revision))
 	return nil
-}
-
-func (c *fakeCluster) Placement(r room.Room) (owner, standby string) { return r.Owner, r.Standby }
-
-func (c *fakeCluster) AwaitSpace(_ context.Context, write func() (room.Room, error)) (room.Room, error) {
-	return write()
 }
 
 func (c *fakeCluster) JoinURLs(room.Room) []string { return []string{"https://n0.example"} }

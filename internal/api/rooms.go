@@ -72,14 +72,9 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 			return err
 		}
 		s.touch(record)
-		if isNew {
-			return s.Cluster.Reserve(record)
-		}
 		return nil
 	}
-	record, err := s.Cluster.AwaitSpace(r.Context(), func() (room.Room, error) {
-		return s.Store.Upsert(r.Context(), r.PathValue("room"), put)
-	})
+	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), put)
 	if err != nil {
 		return nil, err
 	}

@@ -5,19 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/signal"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-const (
-	// judgeWithin is enough for a verdict on a relay that was not being watched.
-	judgeWithin = 2 * deadAfter
-)
+// judgeWithin is enough for a verdict on a relay that was not being watched.
+const judgeWithin = 2 * detect.DeadAfter
 
 var errStarting = fmt.Errorf("this relay has not joined the cluster yet: %w", store.ErrUnavailable)
 
@@ -38,13 +39,13 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string)
 		return r, protocol.Route{}, j.refusal
 	case errors.Is(err, store.ErrNotFound):
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
-	case errors.Is(err, api.ErrClusterFull):
+	case errors.Is(err, plan.ErrFull):
+		c.count("refused_full", 1)
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeFull, err.Error())
 	case err != nil:
 		return r, protocol.Route{}, err
 	}
-	c.apply(r)
-	route := c.route(r)
+	r, route := c.apply(plan.RecordOf(r))
 	if route.Owner.ID == "" {
 		return r, route, errors.New("the room's owner is not known here yet")
 	}
@@ -52,8 +53,9 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string)
 }
 
 // join makes sure that a room has an owner, and stores the members' clients if that is this relay.
-// Orphan, unless empty, is the room as it was when both of its relays were found dead.
+// Orphan, unless empty, is the room as it was when all of its relays were found dead.
 func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (room.Room, error) {
+	patient := true
 	admit := func(r *room.Room) error {
 		var clients []string
 		for _, j := range party {
@@ -64,68 +66,38 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 		if len(clients) == 0 {
 			return party[0].refusal
 		}
-		c.claimReservation(r)
-		isOrphan := r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && r.Standby == orphan.Standby
-		var declined string
-		if r.Owner == c.name && len(r.Clients) == 0 && !c.canStart(*r) {
-			declined = c.name
+		if r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && slices.Equal(r.Standbys(), orphan.Standbys()) {
+			r.Release()
 		}
-		if isOrphan || declined != "" {
-			r.MoveTo("")
-		}
-		if r.Owner == "" {
-			r.Used = c.config.Clock.Now().UTC()
-			if err := c.place(r, declined); err != nil && !c.shelter(r) {
-				return err
-			}
-		}
-		if r.Owner == c.name {
-			// Used makes this a write even for a client that is listed. That voids
-			// any write in flight that would take the client off the list.
-			r.Used = c.config.Clock.Now().UTC()
-			for _, client := range clients {
-				if !slices.Contains(r.Clients, client) {
-					r.Clients = append(r.Clients, client)
-				}
-			}
-		}
-		return nil
+		return ask(c, func(p *plan.Planner, now time.Duration) error {
+			p.Overlay(r)
+			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
+		})
 	}
-	return c.AwaitSpace(ctx, func() (room.Room, error) { return c.config.Store.Update(ctx, party[0].claims.Room, admit) })
-}
-
-// canStart is the owner's last word on capacity. A room may have grown since it
-// was placed, and several nodes may have placed rooms here at once.
-func (c *Cluster) canStart(r room.Room) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.draining() && (interrupted(r) || c.rooms.running+cost(r) <= c.limit)
-}
-
-// shelter takes a room for which no relay has space, if its lesson is under way.
-// That is what the slack is for.
-func (c *Cluster) shelter(r *room.Room) bool {
-	if !interrupted(*r) || !c.canStart(*r) {
-		return false
+	r, err := c.config.Store.Update(ctx, party[0].claims.Room, admit)
+	// The wait is outside the write, where it holds up no other room's.
+	if errors.Is(err, plan.ErrSpaceSoon) && wait.Sleep(ctx, plan.ReportLag) {
+		patient = false
+		return c.config.Store.Update(ctx, party[0].claims.Room, admit)
 	}
-	r.Owner = c.name
-	return true
+	return r, err
 }
 
-// orphaned reports whether a room's owner and standby are both dead.
 func (c *Cluster) orphaned(ctx context.Context, r room.Room) (isOrphan bool) {
-	if r.Owner == c.name || r.Standby == c.name {
+	if r.Serves(c.name) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeWithin)
 	defer cancel()
-	until(ctx, func() bool {
-		c.probe(r.Owner, r.Standby)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		owner, standby := c.detector.verdict(c.now(), r.Owner), c.detector.verdict(c.now(), r.Standby)
-		isOrphan = owner == dead && (standby == dead || r.Standby == "")
-		return isOrphan || owner == alive || standby == alive
+	until(ctx, func() (known bool) {
+		c.probe(append(r.Standbys(), r.Owner)...)
+		c.with(func(p *plan.Planner, now time.Duration) { isOrphan, known = p.Orphaned(now, r) })
+		return known
 	})
 	return isOrphan
+}
+
+// JoinURLs implements api.Cluster.
+func (c *Cluster) JoinURLs(r room.Room) []string {
+	return ask(c, func(p *plan.Planner, now time.Duration) []string { return p.JoinURLs(now, r) })
 }

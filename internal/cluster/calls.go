@@ -9,95 +9,91 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
-// call is the body of a request to another node.
-type call struct {
-	// To guards against an address that has changed hands.
+// A call is a JSON request to another node, under one of these paths.
+const (
+	tellPath     = "/peer/v1/call"
+	mirrorPath   = "/peer/v1/mirror"
+	remirrorPath = "/peer/v1/remirror"
+	secondPath   = "/peer/v1/second"
+)
+
+// addressee is in every request. It guards against an address that has changed hands.
+type addressee struct {
 	To string `json:"to"`
-	// Room, if set, is applied before the reply, which has its statistics if Stats is set.
-	Room     *room.Room `json:"room,omitempty"`
-	Revision int64      `json:"revision,omitempty"`
-	Stats    bool       `json:"stats,omitempty"`
-	// Silent is the caller's word on rooms that the callee stands by for.
-	signal.Silent
 }
 
-const callPath = "/peer/v1/call"
+func (a addressee) relay() string { return a.To }
+
+type request interface{ relay() string }
 
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: keys.ClientTLS(), ForceAttemptHTTP2: true,
 		TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
 		// After a cut, a new connection is quicker than TCP's backed-off retransmissions.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: time.Second},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
+		// A crowd's first calls to a peer share one connection, and do not make one each.
+		MaxConnsPerHost: 2,
 	}}
 }
 
 func (c *Cluster) serveCalls(ctx context.Context) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+callPath, func(w http.ResponseWriter, r *http.Request) {
-		var request call
-		if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-		} else if request.To != c.name {
-			http.Error(w, "this is another relay", http.StatusMisdirectedRequest)
-		} else {
-			_ = json.NewEncoder(w).Encode(c.answer(request))
-		}
-	})
+	handle(c, mux, tellPath, c.onTell)
+	handle(c, mux, mirrorPath, c.onMirror)
+	handle(c, mux, remirrorPath, c.onRemirror)
+	handle(c, mux, secondPath, c.onSecond)
 	server := &http.Server{
 		Handler: mux, TLSConfig: c.config.Keys.ServerTLS(), ReadHeaderTimeout: 5 * time.Second,
+		// Each of a relay's rooms may have a call under way at once.
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 10_000},
 		ErrorLog: slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	_ = server.ServeTLS(c.config.Calls, "", "")
 }
 
-func (c *Cluster) answer(request call) []api.PersonStats {
-	c.config.Hub.TellSilent(request.Silent)
-	if request.Room == nil {
-		return nil
-	}
-	r := *request.Room
-	r.Revision = request.Revision
-	c.apply(r)
-	if !request.Stats {
-		return nil
-	}
-	return c.config.Hub.Stats(request.Room.ID)
+func handle[Request request, Reply any](c *Cluster, mux *http.ServeMux, path string, answer func(Request) (Reply, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var asked Request
+		if err := json.NewDecoder(r.Body).Decode(&asked); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		} else if asked.relay() != c.name {
+			http.Error(w, "this is another relay", http.StatusMisdirectedRequest)
+		} else if reply, err := answer(asked); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		} else {
+			_ = json.NewEncoder(w).Encode(reply)
+		}
+	})
 }
 
-func (c *Cluster) call(ctx context.Context, request call) (people []api.PersonStats, err error) {
-	if request.To == c.name {
-		return c.answer(request), nil
+func call[Reply any](ctx context.Context, c *Cluster, path string, asked request) (reply Reply, err error) {
+	relay := ask(c, func(p *plan.Planner, _ time.Duration) store.Relay { r, _ := p.Relay(asked.relay()); return r })
+	if relay.Name == "" {
+		return reply, fmt.Errorf("relay %s is not registered", asked.relay())
 	}
-	c.mu.Lock()
-	relay, known := c.ring.relay(request.To)
-	c.mu.Unlock()
-	if !known {
-		return nil, fmt.Errorf("relay %s is not registered", request.To)
-	}
-	body, err := json.Marshal(request)
+	body, err := json.Marshal(asked)
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+relay.PeerAddr+callPath, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+relay.PeerAddr+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	response, err := c.peerHTTP.Do(post)
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("relay %s answered %s", request.To, response.Status)
+		return reply, fmt.Errorf("relay %s answered %s", relay.Name, response.Status)
 	}
-	err = json.NewDecoder(response.Body).Decode(&people)
-	return people, err
+	err = json.NewDecoder(response.Body).Decode(&reply)
+	return reply, err
 }

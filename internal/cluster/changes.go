@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -17,46 +17,82 @@ import (
 // checkAgainAfter is how often a pending change looks for a takeover, and calls a relay again.
 const checkAgainAfter = 100 * time.Millisecond
 
-// AwaitApplied implements api.Cluster. It waits until every relay that may carry
-// the room has applied the record, or has dropped out of the record.
+var errWithheld = errors.New("another relay has taken this room, and the store does not show it yet")
+
+// tell is a request that hands a relay a room's record, or an owner's word on its rooms.
+type tell struct {
+	addressee
+	// Room, if set, is in force before the reply, which has its statistics if Stats is set.
+	Room     *room.Room `json:"room,omitempty"`
+	Revision int64      `json:"revision,omitempty"`
+	Stats    bool       `json:"stats,omitempty"`
+	// Unheard is the caller's signal.Hub.Unheard, for rooms that the callee stands by for.
+	Unheard map[string][]string `json:"unheard,omitempty"`
+}
+
+func (c *Cluster) tell(ctx context.Context, t tell) ([]api.PersonStats, error) {
+	if t.To == c.name {
+		return c.onTell(t)
+	}
+	return call[[]api.PersonStats](ctx, c, tellPath, t)
+}
+
+func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
+	if c.config.Hub.TellUnheard(t.Unheard); t.Room == nil {
+		return nil, nil
+	}
+	c.apply(plan.Record{Stored: *t.Room, Revision: t.Revision})
+	switch {
+	case t.Stats:
+		return c.config.Hub.Stats(t.Room.ID), nil
+	case ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Withholds(t.Room.ID) }):
+		return nil, errWithheld
+	}
+	return nil, nil
+}
+
+// AwaitApplied implements api.Cluster. It waits until no relay can serve the room by an older record.
 func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
-	c.announceReservation(r)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	waiting := carriers(r, r.Epoch)
-	confirmed := make(chan string, len(waiting))
-	for _, relay := range waiting {
-		go func() {
-			if c.hasApplied(ctx, relay, r) || c.handOver(ctx, relay, r) {
-				confirmed <- relay
+	confirmations, confirmed := make(chan string), map[string]bool{} // false for one that has been asked
+	for latest := r; ; {
+		waiting := plan.Unconfirmed(latest, func(relay string) bool { return confirmed[relay] })
+		if len(waiting) == 0 {
+			return nil
+		}
+		for _, relay := range waiting {
+			if _, asked := confirmed[relay]; !asked {
+				confirmed[relay] = false
+				go c.awaitConfirmation(ctx, relay, latest, confirmations)
 			}
-		}()
-	}
-	for len(waiting) > 0 {
+		}
 		select {
-		case relay := <-confirmed:
-			waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == relay })
+		case relay := <-confirmations:
+			confirmed[relay] = true
 		case <-time.After(checkAgainAfter):
-			if latest, err := c.config.Store.Get(ctx, r.ID); err == nil || errors.Is(err, store.ErrNotFound) {
-				still := carriers(latest, r.Epoch)
-				waiting = slices.DeleteFunc(waiting, func(name string) bool { return !slices.Contains(still, name) })
+			if stored, err := c.config.Store.Get(ctx, r.ID); err == nil || errors.Is(err, store.ErrNotFound) {
+				latest = stored
 			}
 		case <-ctx.Done():
 			c.count("changes_pending", 1)
 			return fmt.Errorf("waiting for relay %s", strings.Join(waiting, " and "))
 		}
 	}
-	return nil
 }
 
-// handOver sends a relay the record until it has applied it, or ctx ends.
-func (c *Cluster) handOver(ctx context.Context, relay string, r room.Room) bool {
-	for ok := true; ok; ok = wait.Sleep(ctx, checkAgainAfter) {
-		if _, err := c.call(ctx, call{To: relay, Room: &r, Revision: r.Revision}); err == nil {
-			return true
+// awaitConfirmation asks a relay, and then sends it the record, until it confirms or ctx ends.
+func (c *Cluster) awaitConfirmation(ctx context.Context, relay string, r room.Room, confirmations chan<- string) {
+	for applied := c.hasApplied(ctx, relay, r); !applied; {
+		_, err := c.tell(ctx, tell{addressee: addressee{relay}, Room: &r, Revision: r.Revision})
+		if applied = err == nil; !applied && !wait.Sleep(ctx, checkAgainAfter) {
+			return
 		}
 	}
-	return false
+	select {
+	case confirmations <- relay:
+	case <-ctx.Done():
+	}
 }
 
 // Stats implements api.Cluster.
@@ -64,7 +100,7 @@ func (c *Cluster) Stats(ctx context.Context, r room.Room) ([]api.PersonStats, er
 	if r.Owner == "" {
 		return nil, nil
 	}
-	people, err := c.call(ctx, call{To: r.Owner, Room: &r, Revision: r.Revision, Stats: true})
+	people, err := c.tell(ctx, tell{addressee: addressee{r.Owner}, Room: &r, Revision: r.Revision, Stats: true})
 	if err != nil {
 		return nil, &api.Error{Code: api.CodeUnavailable, Message: "the room's relay, " + r.Owner + ", does not answer"}
 	}

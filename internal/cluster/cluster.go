@@ -1,9 +1,8 @@
-// Package cluster decides which relay carries each room, and at which epoch. There
-// is no master: each node pings a bounded set of peers, and acts on the rooms
-// that name it by compare-and-swap in the store.
+// Package cluster gives each room its relays. There is no master: each node pings a bounded set
+// of peers, and acts on the rooms that name it by compare-and-swap in the store.
 //
-// The rules are pure (detector.go, ring.go, placer.go, rules.go, starvation.go). The other
-// files connect them to the store, the peers and the signalling hub.
+// The decisions are pure, in packages detect and plan. This one connects them to the store,
+// the peers and the signalling hub.
 package cluster
 
 import (
@@ -16,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -33,7 +34,7 @@ type Config struct {
 	Self   store.Relay
 	Store  *store.Store
 	Hub    *signal.Hub
-	Shards func() []shard.Status
+	Engine *shard.Engine
 	Keys   *pki.Keys
 	Clock  *wallclock.Clock
 	// StoreMembers is how many nodes embed the store. They count before they have registered.
@@ -54,6 +55,7 @@ type Cluster struct {
 	sealer   sealer
 	peerHTTP *http.Client
 	parties  parties
+	applying roomLocks
 	// questions maps each open question to the channel for its answer.
 	questions sync.Map
 	// joined is closed once the node is registered and knows its rooms.
@@ -62,53 +64,32 @@ type Cluster struct {
 	takeoverDue   chan struct{}
 	wakeTakeovers func()
 
-	// mu is taken under a lesson's lock, so the hub is never called with it held.
-	mu           sync.Mutex
-	detector     *detector
-	ring         *ring
-	addrs        map[string]netip.AddrPort
-	sampled      int // the place on the ring that was last pinged for its load
-	placer       *placer
-	rooms        *holdings
-	reservations reservations
-	complaints   map[string]bool // rooms
-	// unreached holds when a complaint last showed that no client reaches a peer.
-	unreached map[string]time.Duration
-	// When this relay last had time to spare, and was told that no client reaches it.
-	lastSpare, lastUnreached time.Duration
-	starvation               starvation
-	deaf                     bool
-	// standbys are the peers that could stand by for this relay, unchanged since standbysSince.
-	standbys      []string
-	standbysSince time.Duration
-	stopping      bool
-	storeSeen     time.Duration
-	limit         int
-	counters      map[string]uint64
+	// mu is taken under a lesson's lock, so no lesson is entered with it held.
+	mu       sync.Mutex
+	planner  *plan.Planner
+	addrs    map[string]netip.AddrPort
+	counters map[string]uint64
 }
 
 // New returns a Cluster that does nothing until Run.
 func New(config Config) *Cluster {
-	config.Self.Started = time.Now().UTC()
+	config.Self.Started, config.Self.TwoStandbys = time.Now().UTC(), true
 	c := &Cluster{
 		config: config, name: config.Self.Name, origin: time.Now().Add(-time.Hour),
 		sealer:   sealer{config.Keys.Secret("heartbeats")},
 		peerHTTP: newPeerClient(config.Keys),
 		parties:  parties{last: map[string]*party{}},
 		joined:   make(chan struct{}), takeoverDue: make(chan struct{}, 1),
-		ring: newRing(nil), addrs: map[string]netip.AddrPort{}, placer: newPlacer(), rooms: newHoldings(config.Self.Name),
-		complaints: map[string]bool{}, unreached: map[string]time.Duration{},
-		limit: config.Self.Capacity, counters: map[string]uint64{},
+		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{},
 	}
-	c.wakeTakeovers = mailbox.Ring(c.takeoverDue)
-	c.detector, c.storeSeen = newDetector(c.now()), c.now()
+	c.wakeTakeovers, c.planner = mailbox.Ring(c.takeoverDue), plan.New(c.now(), config.Self)
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	for _, why := range []cause{ownerDead, ownerStarved, ownerStoreless, ownerDeaf, ownerDraining, complaint} {
-		c.counters["takeovers_"+string(why)] = 0
+	for _, why := range plan.Causes {
+		c.counters[takeoverCounter(why)] = 0
 	}
 	for _, name := range []string{
-		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "complaints_ignored",
-		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved",
+		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "complaints_ignored", "claims_unseconded",
+		"rooms_abandoned", "heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved",
 	} {
 		c.counters[name] = 0
 	}
@@ -127,8 +108,8 @@ func (c *Cluster) Run(parent context.Context) error {
 	tasks.Go(func() { c.followRegistry(ctx, sync.OnceFunc(func() { close(registryKnown) }), fail) })
 	if received(ctx, registryKnown) {
 		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
-		tasks.Go(func() { every(ctx, pingEvery, c.sendPings) })
-		tasks.Go(func() { every(ctx, pingEvery, c.probeStore) })
+		tasks.Go(func() { every(ctx, detect.TickEvery, c.tick) })
+		tasks.Go(func() { every(ctx, detect.PingEvery, c.probeStore) })
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 	}
 	if received(ctx, roomsKnown) && c.settleClock(ctx) {
@@ -136,9 +117,10 @@ func (c *Cluster) Run(parent context.Context) error {
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
-		tasks.Go(func() { every(ctx, signal.SilentEvery, c.reportSilent) })
+		tasks.Go(func() { every(ctx, signal.UnheardEvery, c.reportUnheard) })
 		tasks.Go(func() { every(ctx, warnEvery, c.warnIfIsolated) })
-		tasks.Go(func() { every(ctx, upkeepEvery, c.upkeep) })
+		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.upkeep) })
+		tasks.Go(func() { c.logTakeovers(ctx) })
 		tasks.Go(func() { c.expireRooms(ctx) })
 	}
 	tasks.Wait()
@@ -160,6 +142,19 @@ func (c *Cluster) count(name string, n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.counters[name] += uint64(n)
+}
+
+// with runs do with the planner to itself.
+func (c *Cluster) with(do func(p *plan.Planner, now time.Duration)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do(c.planner, c.now())
+}
+
+// ask is with for a question.
+func ask[T any](c *Cluster, question func(p *plan.Planner, now time.Duration) T) (answer T) {
+	c.with(func(p *plan.Planner, now time.Duration) { answer = question(p, now) })
+	return answer
 }
 
 func (c *Cluster) now() time.Duration { return time.Since(c.origin) }

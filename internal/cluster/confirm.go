@@ -55,7 +55,7 @@ func (c *Cluster) hasApplied(ctx context.Context, relay string, r room.Room) boo
 // onAsk says nothing until the answer is yes.
 func (c *Cluster) onAsk(h heartbeat, from netip.AddrPort) {
 	c.mu.Lock()
-	applied := c.rooms.held[h.Ask.Room].Revision >= h.Ask.Revision
+	applied := c.planner.Confirms(h.Ask.Room, h.Ask.Revision)
 	c.mu.Unlock()
 	if applied {
 		c.send(heartbeat{To: h.From, Run: h.Run, Applied: h.Ask}, from)

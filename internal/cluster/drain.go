@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -23,33 +25,20 @@ func (c *Cluster) Drain(ctx context.Context, relay string, drain bool) error {
 	return err
 }
 
-// draining needs mu held.
-func (c *Cluster) draining() bool {
-	self, _ := c.ring.relay(c.name)
-	return c.stopping || self.Draining
-}
-
 // Leave drains this relay, and returns once no room names it, no other relay is
 // left to take them, or ctx ends. Without the store, it waits only for its sessions.
 func (c *Cluster) Leave(ctx context.Context) {
-	c.mu.Lock()
-	c.stopping = true
-	c.mu.Unlock()
+	c.with(func(p *plan.Planner, _ time.Duration) { p.Stop() })
 	lastHope := c.now()
 	until(ctx, func() bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
 		sessions, _ := c.config.Hub.Sessions()
-		hopeful := false
-		for name := range c.detector.peers {
-			r, isAlive := c.detector.reportOf(c.now(), name)
-			hopeful = hopeful || isAlive && !r.Draining
-		}
-		if hopeful {
-			lastHope = c.now()
-			return sessions == 0 && (len(c.rooms.held) == 0 || c.now()-c.storeSeen > time.Second)
-		}
-		return sessions == 0 || c.now()-lastHope > deadAfter
+		return ask(c, func(p *plan.Planner, now time.Duration) bool {
+			if !p.HasHeir(now) {
+				return sessions == 0 || now-lastHope > detect.DeadAfter
+			}
+			lastHope = now
+			return sessions == 0 && (p.Storeless(now) > time.Second || len(p.Rooms(func(*room.Room) bool { return true })) == 0)
+		})
 	})
 }
 
@@ -76,16 +65,16 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	for _, r := range rooms {
 		ids = append(ids, r.ID)
 	}
-	written := c.write(ctx, ids, func(r *room.Room) {
-		if r.Owner == relay {
-			r.MoveTo(r.Standby)
+	failed := c.write(ctx, ids, func(r *room.Room) {
+		if r.Owner == relay && r.Standby != "" {
+			r.Promote(r.Standby, r.Epoch+1)
+		} else if r.Owner == relay {
+			r.Release()
 		}
-		if r.Standby == relay {
-			r.Standby = ""
-		}
-		dropFormer(r, relay, math.MaxUint64)
+		r.SetStandbys(slices.DeleteFunc(r.Standbys(), func(name string) bool { return name == relay }))
+		plan.DropFormer(r, relay, math.MaxUint64)
 	})
-	if len(written) < len(ids) {
+	if failed > 0 {
 		return store.ErrUnavailable
 	}
 	return c.config.Store.DeleteRelay(ctx, relay)

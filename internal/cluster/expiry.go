@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
@@ -18,7 +19,7 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
 	inParallel(ids, func(id string) {
-		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return expired(r, c.config.Clock.Now(), c.config.RoomExpiry) })
+		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return plan.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry) })
 		if err != nil {
 			c.count("writes_failed", 1)
 		}
@@ -37,7 +38,7 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
 			var ids []string
 			for _, r := range page.Rooms {
-				if after = r.ID; expired(r, c.config.Clock.Now(), c.config.RoomExpiry) {
+				if after = r.ID; plan.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry) {
 					ids = append(ids, r.ID)
 				}
 			}
@@ -54,14 +55,14 @@ func (c *Cluster) sureOfTime() bool {
 	_, agreeing := c.config.Clock.Vote()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return agreeing >= min(2, len(c.ring.relays))
+	return agreeing >= min(2, len(c.planner.Relays()))
 }
 
 // sweeps reports whether this is the first relay on the ring that answers.
 // Two nodes that both think so only repeat each other's work.
 func (c *Cluster) sweeps(ctx context.Context) bool {
 	c.mu.Lock()
-	relays := c.ring.relays
+	relays := c.planner.Relays()
 	c.mu.Unlock()
 	for _, relay := range relays {
 		if relay.Name == c.name {

@@ -4,109 +4,65 @@ import (
 	"context"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/signal"
 )
 
 const (
-	// A relay whose shards have been this busy for this long takes no new rooms,
-	// whatever its capacity says: the machine is slower than its operator thought.
-	busyShare = 0.85
-	busyFor   = 3 * time.Second
-
+	probeStoreEvery = 400 * time.Millisecond
+	// promptStore is far above a healthy read, and below an election.
+	promptStore = 400 * time.Millisecond
 	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
 	isolatedAfter = 2 * probeStoreEvery
-	warnEvery     = protocol.RedialAfter
+	warnEvery     = 500 * time.Millisecond
+	// reportWithin drops a report of lost touch that is too old to be compared with the standby's probes.
+	reportWithin = 3 * signal.UnheardEvery
 )
 
-// health sums up a relay's shards.
-type health struct {
-	stall         time.Duration
-	starved, busy bool
-	streams       int
-}
-
-func healthOf(shards []shard.Status) (h health) {
-	var busy float64
-	for _, s := range shards {
-		h.stall, h.starved = max(h.stall, s.Overdue), h.starved || s.Behind >= starvedAt
-		h.streams += s.Streams
-		busy += s.Busy
+func (c *Cluster) health() plan.Health {
+	load := c.config.Engine.Load()
+	h := plan.Health{Overloaded: load.Overloaded, Capacity: load.Capacity, Cores: load.Cores}
+	for _, s := range c.config.Engine.Status() {
+		h.Stall, h.Streams, h.Busy = max(h.Stall, s.Overdue), h.Streams+s.Streams, append(h.Busy, s.Busy)
 	}
-	h.busy = busy > busyShare*float64(len(shards))
+	_, h.People = c.config.Hub.Sessions()
 	return h
 }
 
-// checkShards notes when this relay was last starved, and last had time to spare. It needs mu held.
-func (c *Cluster) checkShards() health {
-	h := healthOf(c.config.Shards())
-	if h.starved {
-		c.starvation.note(c.now())
-	}
-	if !h.busy {
-		c.lastSpare = c.now()
-	}
-	return h
-}
-
-// report describes this node. It needs mu held.
-func (c *Cluster) report() report {
-	h := c.checkShards()
-	r := report{
-		Stall: h.stall, Starved: c.starvation.ongoing(c.now()), Storeless: c.now() - c.storeSeen,
-		Draining: c.draining(), Deaf: c.deaf, Shunned: c.shunned(c.name),
-		Reserved: c.rooms.reserved + c.reservations.streams, Limit: c.limit,
-		Rooms: c.rooms.owned + c.reservations.rooms, StandbyRooms: c.rooms.standbys, Streams: h.streams,
-	}
-	if c.now()-c.lastSpare > busyFor {
-		r.Limit = min(r.Limit, r.Reserved)
-	}
-	_, r.People = c.config.Hub.Sessions()
-	return r
+// probeStore notes when a quorum of the store last answered.
+func (c *Cluster) probeStore(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	began := c.now()
+	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-detect.PingEvery/2)
+	c.with(func(p *plan.Planner, now time.Duration) {
+		if err != nil {
+			p.StoreProbed(0, false)
+		} else {
+			p.StoreProbed(now-ago, now-began < promptStore)
+		}
+	})
 }
 
 // warnIfIsolated tells clients that their room may have moved without this relay
-// knowing. One that has no standby session would never hear of it otherwise.
+// knowing. One that has no standby connection would never hear of it otherwise.
 func (c *Cluster) warnIfIsolated(context.Context) {
-	c.mu.Lock()
-	isolated := c.now()-c.storeSeen > isolatedAfter
-	c.mu.Unlock()
-	if isolated {
+	if ask(c, (*plan.Planner).Storeless) > isolatedAfter {
 		c.config.Hub.TellIsolated()
 	}
 }
 
-// reportSilent tells standbys which clients this relay does not hear. It cannot
-// tell the clients itself: where their packets are lost, so are TCP's acknowledgements.
-func (c *Cluster) reportSilent(ctx context.Context) {
-	silent := c.config.Hub.Silent()
-	_, people := c.config.Hub.Sessions()
-	byStandby := map[string]signal.Silent{}
-	shareOf := func(id string) signal.Silent {
-		standby := c.rooms.held[id].Standby
-		if _, ok := byStandby[standby]; !ok {
-			byStandby[standby] = signal.NewSilent()
+// reportUnheard tells the standbys with which clients this relay has lost touch.
+func (c *Cluster) reportUnheard(ctx context.Context) {
+	unheard := c.config.Hub.Unheard()
+	c.with(func(p *plan.Planner, now time.Duration) {
+		for standby, share := range p.Unheard(now, unheard) {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, reportWithin)
+				defer cancel()
+				_, _ = c.tell(ctx, tell{addressee: addressee{standby}, Unheard: share}) // the next round repeats it
+			}()
 		}
-		return byStandby[standby]
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.deaf = deaf(silent.Unheard, people)
-	for id, members := range silent.Unheard {
-		shareOf(id).Unheard[id] = members
-	}
-	for id, members := range silent.Strayed {
-		shareOf(id).Strayed[id] = members
-	}
-	for standby, share := range byStandby {
-		if c.detector.verdict(c.now(), standby) != alive {
-			continue
-		}
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, deadAfter)
-			defer cancel()
-			_, _ = c.call(ctx, call{To: standby, Silent: share}) // the next round repeats it
-		}()
-	}
+	})
 }

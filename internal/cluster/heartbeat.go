@@ -8,40 +8,34 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 )
 
 const (
 	heartbeatVersion = 1
 	// stalePong bounds how long a delayed or replayed pong counts as life.
 	stalePong = time.Second
-	// samplesPerTick peers beyond the neighbours are pinged, in turn, for their
-	// load. So a node that gets all the API calls still fills the whole cluster.
-	samplesPerTick = 2
-
-	probeStoreEvery = 400 * time.Millisecond
-	// promptStore is far above a healthy read, and below an election.
-	promptStore = 400 * time.Millisecond
 )
 
 // heartbeat is a ping, or with a Clock or a Report a pong. A pong repeats its ping's Run
 // and Sent, which proves it fresh without any shared clock.
 type heartbeat struct {
-	Version   int           `json:"v"`
-	From      string        `json:"from"`
-	To        string        `json:"to"`
-	Run       int64         `json:"run"`
-	Sent      time.Duration `json:"sent"`
-	About     []string      `json:"about,omitempty"`
-	Unreached bool          `json:"unreached,omitempty"` // "your clients cannot reach you"
-	Report    *report       `json:"report,omitempty"`
-	Clock     time.Time     `json:"clock,omitzero"` // in a pong
-	Testimony testimony     `json:"testimony,omitzero"`
-	// Any of these makes it neither a ping nor a pong.
-	Reservation *reservation `json:"reservation,omitempty"`
-	Ask         *version     `json:"ask,omitempty"`
-	Applied     *version     `json:"applied,omitempty"`
+	Version   int              `json:"v"`
+	From      string           `json:"from"`
+	To        string           `json:"to"`
+	Run       int64            `json:"run"`
+	Sent      time.Duration    `json:"sent"`
+	About     []string         `json:"about,omitempty"`
+	Unreached bool             `json:"unreached,omitempty"` // "your clients cannot reach you"
+	Report    *detect.Report   `json:"report,omitempty"`
+	Clock     time.Time        `json:"clock,omitzero"` // in a pong
+	Testimony detect.Testimony `json:"testimony,omitzero"`
+	// Either of these makes it neither a ping nor a pong.
+	Ask     *version `json:"ask,omitempty"`
+	Applied *version `json:"applied,omitempty"`
 }
 
 // sealer authenticates heartbeats with the cluster's secret.
@@ -73,54 +67,34 @@ func (c *Cluster) send(h heartbeat, to netip.AddrPort) {
 	}
 }
 
-func (c *Cluster) ping(names, about []string) {
-	for _, name := range names {
+func (c *Cluster) ping(pings []plan.Ping) {
+	for _, ping := range pings {
 		c.mu.Lock()
-		addr, known := c.addrs[name]
-		ping := heartbeat{To: name, Run: c.origin.UnixNano(), Sent: c.now(), Unreached: c.now()-c.unreached[name] < unreachedFor}
-		if c.detector.isWitness(c.now(), name) {
-			ping.About = about
-		}
+		addr, known := c.addrs[ping.To]
 		c.mu.Unlock()
 		if known {
-			c.send(ping, addr)
+			c.send(heartbeat{To: ping.To, Run: c.origin.UnixNano(), Sent: c.now(), About: ping.About, Unreached: ping.Unreached}, addr)
 		}
 	}
 }
 
-func (c *Cluster) sendPings(context.Context) {
-	c.mu.Lock()
-	now := c.now()
-	neighbours := c.ring.neighboursOf(c.name)
-	for _, name := range slices.Concat(neighbours.otherZone, neighbours.sameZone) {
-		c.detector.enlist(now, name)
-	}
-	for name := range c.rooms.partners {
-		c.detector.judge(now, name)
-		c.detector.enlist(now, name)
-	}
-	for range min(samplesPerTick, len(c.ring.relays)) {
-		c.sampled++
-		if name := c.ring.relays[(c.ring.index[c.name]+c.sampled)%len(c.ring.relays)].Name; name != c.name {
-			c.detector.watch(now, name)
-		}
-	}
-	names, about := c.detector.tick(now, c.checkShards().stall)
-	c.limit = admissionLimit(c.config.Self.Capacity, len(c.ring.standbys(c.name, c.accepts)))
-	c.mu.Unlock()
-
-	c.ping(names, about)
+func (c *Cluster) tick(context.Context) {
+	health := c.health()
+	c.ping(ask(c, func(p *plan.Planner, now time.Duration) []plan.Ping { return p.Tick(now, health) }))
 	c.wakeTakeovers()
 }
 
-// probe makes sure that the peers are being pinged, starting now.
+// probe makes sure that the peers are being judged, starting now.
 func (c *Cluster) probe(names ...string) {
-	c.mu.Lock()
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return name == "" || name == c.name || !c.detector.judge(c.now(), name)
+	var pings []plan.Ping
+	c.with(func(p *plan.Planner, now time.Duration) {
+		for _, name := range names {
+			if name != "" && name != c.name && p.Peers.Judge(now, name) {
+				pings = append(pings, plan.Ping{Ping: detect.Ping{To: name}})
+			}
+		}
 	})
-	c.mu.Unlock()
-	c.ping(names, nil)
+	c.ping(pings)
 }
 
 func (c *Cluster) receiveHeartbeats(ctx context.Context) {
@@ -134,8 +108,6 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 		switch h, ok := c.sealer.open(packet[:max(n, 0)]); {
 		case !ok || h.To != c.name:
 			c.count("heartbeats_rejected", 1)
-		case h.Reservation != nil:
-			c.keepReservation(*h.Reservation)
 		case h.Ask != nil:
 			c.onAsk(h, from)
 		case h.Applied != nil:
@@ -145,18 +117,19 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 		case !c.hasJoined():
 			// Without a report, this node stays as good as dead. But nodes that start together need each other's clocks.
 			c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
-		default:
-			c.mu.Lock()
-			if h.Unreached {
-				c.lastUnreached = c.now()
-			}
-			about := slices.DeleteFunc(h.About, func(name string) bool { return name == c.name })
-			pong := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: new(c.report()), Testimony: c.detector.testify(c.now(), about)}
-			c.mu.Unlock()
-			pong.Clock = c.config.Clock.System()
-			c.send(pong, from)
+		case h.Sent != 0:
+			c.onPing(h, from)
 		}
 	}
+}
+
+func (c *Cluster) onPing(h heartbeat, from netip.AddrPort) {
+	pong, stall := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: &detect.Report{}}, c.config.Engine.Overdue()
+	c.with(func(p *plan.Planner, now time.Duration) {
+		*pong.Report, pong.Testimony = p.Answer(now, stall, plan.Ping{Ping: detect.Ping{About: h.About}, Unreached: h.Unreached})
+	})
+	pong.Clock = c.config.Clock.System()
+	c.send(pong, from)
 }
 
 func (c *Cluster) onPong(h heartbeat) {
@@ -173,24 +146,8 @@ func (c *Cluster) onPong(h heartbeat) {
 	if h.Report == nil {
 		return
 	}
-	c.detector.pong(now, h.From, *h.Report, h.Testimony)
+	c.planner.Peers.Pong(now, h.From, *h.Report, h.Testimony)
 	if len(h.Testimony.Silent) > 0 {
 		c.wakeTakeovers()
 	}
-}
-
-// probeStore notes when a quorum of the store last answered.
-func (c *Cluster) probeStore(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	began := c.now()
-	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-pingEvery/2)
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.now()
-	if err == nil {
-		c.storeSeen = max(c.storeSeen, now-ago)
-	}
-	c.detector.storeProbed(c.storeSeen, err == nil && now-began < promptStore)
 }

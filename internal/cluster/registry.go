@@ -2,13 +2,17 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -20,6 +24,35 @@ const (
 	registerAgainAfter = 50 * time.Millisecond
 )
 
+var errSharedURL = errors.New("clients could not tell the two apart, so give each node a URL that leads to it alone")
+
+// enter registers a starting node, unless another has its URL, as when a proxy hides both.
+func (c *Cluster) enter(ctx context.Context) error {
+	if err := c.checkURL(ctx); err != nil {
+		return err
+	}
+	if err := c.register(ctx); err != nil {
+		return err
+	}
+	// Of nodes that start together, each may have come before the others' entries.
+	err := c.checkURL(ctx)
+	if errors.Is(err, errSharedURL) {
+		_ = c.config.Store.DeleteRelay(ctx, c.name) // or else the entry is there to forget
+	}
+	return err
+}
+
+func (c *Cluster) checkURL(ctx context.Context) error {
+	entries, err := c.config.Store.Relays(ctx)
+	for _, other := range entries {
+		if other.Name != c.name && strings.EqualFold(other.URL, c.config.Self.URL) {
+			return fmt.Errorf("--url: relay %[1]s has %[2]s too: %[3]w. If %[1]s is gone for good, run: brightrelay relays forget %[1]s",
+				other.Name, other.URL, errSharedURL)
+		}
+	}
+	return err
+}
+
 func (c *Cluster) register(ctx context.Context) error {
 	_, err := c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
 		*entry = c.config.Self
@@ -30,7 +63,11 @@ func (c *Cluster) register(ctx context.Context) error {
 
 // followRegistry registers this node, and then keeps the ring up to date.
 func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func(error)) {
-	for c.register(ctx) != nil {
+	for err := c.enter(ctx); err != nil; err = c.enter(ctx) {
+		if errors.Is(err, errSharedURL) {
+			fail(err)
+			return
+		}
 		if !wait.Sleep(ctx, registerAgainAfter) {
 			return
 		}
@@ -50,30 +87,31 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 			fail(fmt.Errorf("--name: another process has registered as %s, at %s", c.name, self.PeerAddr))
 			return
 		}
-		c.setRing(newRing(slices.Collect(maps.Values(entries))), batch.Put)
+		c.setRelays(entries, batch.Put)
 		c.config.Clock.Retain(func(name string) bool { _, ok := entries[name]; return ok })
 		go c.resolve(ctx, batch.Put)
 		caughtUp()
 	})
 }
 
-// setRing installs a ring, and routes again the rooms that name a changed relay.
-func (c *Cluster) setRing(ring *ring, changed []store.Relay) {
-	isChanged := map[string]bool{}
-	for _, entry := range changed {
-		isChanged[entry.Name] = entry.Name != c.name
-	}
-	var rerouted []room.Room
-	c.mu.Lock()
-	c.ring = ring
-	maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := ring.relay(name); return !ok })
-	for _, r := range c.rooms.held {
-		if isChanged[r.Owner] || isChanged[r.Standby] {
-			rerouted = append(rerouted, r.Room)
+// setRelays installs the registry, and routes again the rooms that name a changed relay.
+// That one may have restarted, and lost its standby sessions.
+func (c *Cluster) setRelays(entries map[string]store.Relay, changed []store.Relay) {
+	var rerouted []plan.Record
+	c.with(func(p *plan.Planner, _ time.Duration) {
+		p.SetRelays(slices.Collect(maps.Values(entries)))
+		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok })
+		for _, id := range p.Rooms(func(r *room.Room) bool {
+			return slices.ContainsFunc(changed, func(entry store.Relay) bool { return entry.Name != c.name && r.Serves(entry.Name) })
+		}) {
+			record, _ := p.Record(id)
+			rerouted = append(rerouted, record)
 		}
-	}
-	c.mu.Unlock()
-	inParallel(rerouted, c.apply)
+	})
+	inParallel(rerouted, func(record plan.Record) {
+		c.apply(record)
+		c.config.Hub.Remirror(record.Stored.ID)
+	})
 }
 
 // resolve looks up where relays take heartbeats. An address that fails keeps its last answer.
@@ -89,7 +127,7 @@ func (c *Cluster) resolve(ctx context.Context, relays []store.Relay) {
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if current, _ := c.ring.relay(relay.Name); current.PeerAddr == relay.PeerAddr {
+		if current, _ := c.planner.Relay(relay.Name); current.PeerAddr == relay.PeerAddr {
 			c.addrs[relay.Name] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
 		}
 	})
@@ -100,13 +138,12 @@ func (c *Cluster) resolve(ctx context.Context, relays []store.Relay) {
 func (c *Cluster) checkRegistry(ctx context.Context) {
 	var silent []store.Relay
 	c.mu.Lock()
-	_, registered := c.ring.relay(c.name)
-	for name := range c.detector.peers {
-		if relay, ok := c.ring.relay(name); ok && c.detector.silence(c.now(), name) > doubtAfter {
+	_, registered := c.planner.Relay(c.name)
+	for _, name := range c.planner.Peers.Watched() {
+		if relay, ok := c.planner.Relay(name); ok && c.planner.Peers.Silence(c.now(), name) > detect.DoubtAfter {
 			silent = append(silent, relay)
 		}
 	}
-	c.rooms.forgetGone(c.now())
 	c.mu.Unlock()
 	c.resolve(ctx, silent)
 	if !registered && c.register(ctx) == nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -17,7 +18,7 @@ func (c *Cluster) Ready(ctx context.Context) error {
 		return cmp.Or(c.config.Store.Ready(ctx), errStarting)
 	}
 	c.mu.Lock()
-	draining := c.draining()
+	draining := c.planner.Draining()
 	c.mu.Unlock()
 	if draining {
 		return errors.New("this relay is draining")
@@ -29,12 +30,12 @@ func (c *Cluster) Ready(ctx context.Context) error {
 func (c *Cluster) Load() api.Relay {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return describe(c.config.Self, c.report(), true)
+	return describe(c.config.Self, c.planner.Report(c.now()), true)
 }
 
-func describe(entry store.Relay, r report, isAlive bool) api.Relay {
+func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
 	return api.Relay{
-		Name: entry.Name, Zone: entry.Zone, URL: entry.URL, Capacity: entry.Capacity,
+		Name: entry.Name, Zone: entry.Zone, URL: entry.URL, Capacity: cmp.Or(r.Capacity, entry.Capacity),
 		Alive: isAlive, Draining: entry.Draining || r.Draining,
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
 		Reserved: r.Reserved, Limit: r.Limit,
@@ -47,7 +48,7 @@ func (c *Cluster) Relays(ctx context.Context) ([]api.Relay, error) {
 		return nil, errStarting
 	}
 	c.mu.Lock()
-	entries := c.ring.relays
+	entries := c.planner.Relays()
 	c.mu.Unlock()
 	var names []string
 	for _, entry := range entries {
@@ -64,10 +65,10 @@ func (c *Cluster) Relays(ctx context.Context) ([]api.Relay, error) {
 }
 
 // reports asks relays for their load, and returns the answers of those that are alive.
-func (c *Cluster) reports(ctx context.Context, names ...string) map[string]report {
+func (c *Cluster) reports(ctx context.Context, names ...string) map[string]detect.Report {
 	ctx, cancel := context.WithTimeout(ctx, judgeWithin)
 	defer cancel()
-	reports := map[string]report{}
+	reports := map[string]detect.Report{}
 	until(ctx, func() bool {
 		c.probe(names...)
 		c.mu.Lock()
@@ -75,10 +76,10 @@ func (c *Cluster) reports(ctx context.Context, names ...string) map[string]repor
 		done := true
 		for _, name := range names {
 			if name == c.name {
-				reports[name] = c.report()
-			} else if r, isAlive := c.detector.reportOf(c.now(), name); isAlive {
+				reports[name] = c.planner.Report(c.now())
+			} else if r, isAlive := c.planner.Peers.ReportOf(c.now(), name); isAlive {
 				reports[name] = r
-			} else if c.detector.silence(c.now(), name) < deadAfter {
+			} else if c.planner.Peers.Silence(c.now(), name) < detect.DeadAfter {
 				done = false
 			}
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 const (
@@ -22,9 +25,9 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 	lastStoreless, warnAt := began, began+yieldWithin
 	settled := until(ctx, func() bool {
 		c.mu.Lock()
-		now, nodes, storeSeen := c.now(), max(len(c.ring.relays), c.config.StoreMembers), c.storeSeen
+		now, nodes, storeless := c.now(), max(len(c.planner.Relays()), c.config.StoreMembers), c.planner.Storeless(c.now())
 		c.mu.Unlock()
-		if now-storeSeen > yieldWithin {
+		if storeless > yieldWithin {
 			lastStoreless = now
 		}
 		if now > warnAt {
@@ -36,7 +39,7 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 		case nodes <= 1 || clock.Corroborated():
 			return true
 		case nodes == 2: // neither can outvote the other
-			return !clock.Alone() || now-began > deadAfter
+			return !clock.Alone() || now-began > detect.DeadAfter
 		default: // a store of several members answers only while a peer runs
 			return c.config.StoreMembers <= 1 && clock.Alone() && now-lastStoreless > lastNodeAfter
 		}
@@ -61,12 +64,11 @@ func (c *Cluster) yieldLessons(ctx context.Context) {
 
 // lessonStandbys lists the standbys of this relay's rooms that have people in them.
 func (c *Cluster) lessonStandbys() (names []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, r := range c.rooms.held {
+	c.heldRooms(func(r *room.Room) bool {
 		if r.Owner == c.name && len(r.Clients) > 0 && r.Standby != "" && !slices.Contains(names, r.Standby) {
 			names = append(names, r.Standby)
 		}
-	}
+		return false
+	})
 	return names
 }

@@ -2,9 +2,13 @@ package cluster
 
 import (
 	"context"
+	"sync"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -13,84 +17,110 @@ import (
 // applyAtOnce rooms are applied together, since each may wait for its shard's next turn.
 const applyAtOnce = 128
 
+// roomLocks keep a room's records from overtaking each other on the way to the hub.
+// There are enough that rooms which are applied together seldom share one.
+type roomLocks [32 * applyAtOnce]sync.Mutex
+
+func (l *roomLocks) lock(id string) (unlock func()) {
+	mu := &l[xxhash.Sum64String(id)%uint64(len(l))]
+	mu.Lock()
+	return mu.Unlock
+}
+
 // followRooms applies every change to the rooms that name this relay.
 func (c *Cluster) followRooms(ctx context.Context, caughtUp func()) {
 	c.config.Store.WatchAssigned(ctx, c.name, func(batch store.Batch[room.Room]) {
 		gone := batch.Gone
 		if batch.Reset {
-			gone = c.heldBeyond(batch.Put)
+			given := map[string]bool{}
+			for _, r := range batch.Put {
+				given[r.ID] = true
+			}
+			gone = c.heldRooms(func(r *room.Room) bool { return !given[r.ID] })
 		}
-		inParallel(batch.Put, c.apply)
+		inParallel(batch.Put, c.applyStored)
 		inParallel(gone, func(id string) {
+			defer c.applying.lock(id)()
 			c.config.Hub.Drop(id, batch.Revision)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.rooms.remove(c.now(), id, batch.Revision)
+			c.with(func(p *plan.Planner, now time.Duration) { p.Remove(now, id, batch.Revision) })
 		})
 		caughtUp()
 	})
 }
 
-// heldBeyond lists the rooms that this relay holds, other than the given ones.
-func (c *Cluster) heldBeyond(records []room.Room) (ids []string) {
-	given := map[string]bool{}
-	for _, r := range records {
-		given[r.ID] = true
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for id := range c.rooms.held {
-		if !given[id] {
-			ids = append(ids, id)
+func (c *Cluster) heldRooms(test func(*room.Room) bool) []string {
+	return ask(c, func(p *plan.Planner, _ time.Duration) []string { return p.Rooms(test) })
+}
+
+func (c *Cluster) applyStored(r room.Room) { c.apply(plan.RecordOf(r)) }
+
+// apply makes this relay follow a record, and returns the room as it is now served.
+func (c *Cluster) apply(record plan.Record) (room.Room, protocol.Route) {
+	defer c.applying.lock(record.Stored.ID)()
+	return c.applyLocked(record)
+}
+
+// applyLocked tells the planner last, so whatever that holds is in force.
+func (c *Cluster) applyLocked(record plan.Record) (r room.Room, route protocol.Route) {
+	c.with(func(p *plan.Planner, _ time.Duration) {
+		record = p.Merge(record)
+		r = record.Room()
+		route = routeOf(p, r)
+	})
+	c.config.Hub.Apply(r, route)
+	c.with(func(p *plan.Planner, now time.Duration) {
+		if why := p.Put(now, record); why != "" {
+			c.counters[takeoverCounter(why)]++
 		}
-	}
-	return ids
+	})
+	return r, route
 }
 
-// apply makes this relay follow a record. The holdings learn of it last, so
-// whatever they hold is in force.
-func (c *Cluster) apply(r room.Room) {
-	c.config.Hub.Apply(r, c.route(r))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.rooms.put(c.now(), r)
-	if r.Revision > c.reservations.byRoom[r.ID].Revision && r.Reserved.Owner != c.name {
-		c.reservations.drop(r.ID)
-	}
-	if r.Owner == c.name {
-		c.placer.reported(r.ID)
-	}
-}
-
-// write changes rooms, applies what the store then holds, and returns the rooms that it read or wrote.
-func (c *Cluster) write(ctx context.Context, ids []string, change func(*room.Room)) (records []room.Room) {
+// write changes rooms, applies what the store then holds, and returns how many failed.
+// Each room also gets the claims that this relay knows of.
+func (c *Cluster) write(ctx context.Context, ids []string, change func(*room.Room)) (failed int) {
 	if len(ids) == 0 {
-		return nil
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
-	for _, result := range c.config.Store.UpdateMany(ctx, ids, func(r *room.Room) error { change(r); return nil }) {
+	var records []room.Room
+	for _, result := range c.config.Store.UpdateMany(ctx, ids, func(r *room.Room) error {
+		c.with(func(p *plan.Planner, _ time.Duration) { p.Overlay(r) })
+		change(r)
+		return nil
+	}) {
 		if result.Err == nil {
 			records = append(records, result.Room)
 		}
 	}
 	c.count("writes_failed", len(ids)-len(records))
-	inParallel(records, c.apply)
-	return records
+	inParallel(records, c.applyStored)
+	return len(ids) - len(records)
 }
 
-// route tells clients where a room is. Its Owner is empty if that relay is not known here yet.
-func (c *Cluster) route(r room.Room) protocol.Route {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	owner, _ := c.ring.relay(r.Owner)
+// routeOf tells clients where a room is. Its Owner is empty if that relay is not known here yet.
+func routeOf(p *plan.Planner, r room.Room) protocol.Route {
+	owner, _ := p.Relay(r.Owner)
 	route := protocol.Route{Epoch: r.Epoch, Revision: r.Revision, Owner: protocol.Relay{ID: owner.Name, URL: owner.URL}}
-	if standby, ok := c.ring.relay(r.Standby); ok {
-		route.Standby = &protocol.Relay{ID: standby.Name, URL: standby.URL}
-	} else if r.Standby != "" {
-		route.Revision-- // so that the whole route replaces it, once the registry has caught up
+	for _, name := range r.Standbys() {
+		standby, known := p.Relay(name)
+		if !known {
+			route.Revision-- // so that the whole route replaces it, once the registry has caught up
+			break
+		}
+		route.Standbys = append(route.Standbys, protocol.Relay{ID: standby.Name, URL: standby.URL})
+		route.Standby = new(route.Standbys[0])
 	}
 	return route
+}
+
+func (c *Cluster) presenceOf(ids []string) map[string]room.Presence {
+	presence := make(map[string]room.Presence, len(ids))
+	for _, id := range ids {
+		presence[id] = c.config.Hub.Presence(id)
+	}
+	return presence
 }
 
 func inParallel[T any](items []T, do func(T)) {

@@ -2,230 +2,129 @@ package cluster
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
 const (
-	// drainPerRound spreads a drain's keyframes over time. A round is at least
-	// each ping, so a standby takes 500 rooms a second.
-	drainPerRound = 50
-	// drainWaitsFor is how long a drain waits for a room's clients to connect to
-	// the standby. Those that have not by then reconnect cold.
-	drainWaitsFor = 3 * time.Second
-	// unreachedFor is how long one room's complaint counts for all rooms of a deaf
-	// owner. So no room depends on its own members' TCP getting through in time.
-	unreachedFor = time.Second
+	// claimsPerCall lets the first rooms resume while the last are being seconded.
+	claimsPerCall = 32
+	// secondWithin is how long the store waits for a seconder that has only just fallen silent.
+	secondWithin = detect.DeadAfter
 )
 
-// cause is why a standby takes a room. It names a counter.
-type cause string
-
-const (
-	ownerDead      cause = "dead"
-	ownerStarved   cause = "starved"
-	ownerStoreless cause = "storeless"
-	ownerDeaf      cause = "deaf"
-	ownerDraining  cause = "drain"
-	complaint      cause = "complaint"
-)
-
-// gradual reports whether the owner still forwards, so that its rooms are drained:
-// a few at a time, each once its clients are ready, and never past this relay's capacity.
-func (why cause) gradual() bool { return why == ownerDraining || why == ownerStarved }
-
-// enoughReady reports whether a gradual takeover need wait for no more of a room's clients.
-// A starved owner's pictures are frozen, so two who could see each other wait for no third.
-func (why cause) enoughReady(clients, ready []string) bool {
-	count := 0
-	for _, client := range clients {
-		if slices.Contains(ready, client) {
-			count++
-		}
-	}
-	return count == len(clients) || why == ownerStarved && count >= 2
+type secondRequest struct {
+	addressee
+	Records []plan.Record `json:"records"`
 }
 
-// standsAs reports whether a takeover begun for this cause may go on, given the owner's
-// present failure. A starved owner seems dead and alive by turns.
-func (why cause) standsAs(present cause) bool {
-	return present == why || present == ownerDead || why == ownerDead && present == ownerStarved
-}
+func takeoverCounter(why plan.Cause) string { return "takeovers_" + string(why) }
 
 // Complained implements signal.Directory.
 func (c *Cluster) Complained(roomID string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.complaints[roomID] {
-		c.complaints[roomID] = true
-		c.wakeTakeovers()
-	}
+	c.with(func(p *plan.Planner, now time.Duration) { p.Complained(now, roomID) })
 }
 
-// runTakeovers takes, one batch at a time, the rooms whose owners have failed them.
+// runTakeovers takes the rooms that the planner chooses. It never waits for the store.
 func (c *Cluster) runTakeovers(ctx context.Context) {
-	drainSeen := map[string]time.Duration{} // when each room was first found waiting to be drained
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	writing := map[string]plan.Takeover{} // by room; guarded by mu
 	for received(ctx, c.takeoverDue) {
-		causes := c.roomsToTake(drainSeen)
-		var ids []string
-		for id := range causes {
-			ids = append(ids, id)
+		troubled := ask(c, func(p *plan.Planner, now time.Duration) map[string]plan.Cause {
+			return p.Troubled(now, len(writing) > 0)
+		})
+		if len(troubled) == 0 {
+			continue
 		}
-		epochs := map[string]uint64{}
-		records := c.write(ctx, ids, func(r *room.Room) {
-			delete(epochs, r.ID)
-			if c.take(r, causes[r.ID]) {
-				epochs[r.ID] = r.Epoch
+		presence := c.presenceOf(slices.Collect(maps.Keys(troubled)))
+		takeovers := ask(c, func(p *plan.Planner, now time.Duration) []plan.Takeover {
+			list, ignored := p.Decide(now, c.config.Clock.Now(), troubled, presence)
+			c.counters["complaints_ignored"] += uint64(ignored)
+			return list
+		})
+		c.claim(ctx, takeovers)
+
+		var ids []string
+		c.mu.Lock()
+		for _, t := range takeovers {
+			id := t.Record.Stored.ID
+			if _, underWay := writing[id]; !underWay {
+				writing[id], ids = t, append(ids, id)
+			}
+		}
+		c.mu.Unlock()
+		writes.Go(func() {
+			c.write(ctx, ids, func(r *room.Room) {
+				c.with(func(p *plan.Planner, now time.Duration) { p.Take(now, r, writing[r.ID]) })
+			})
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			for _, id := range ids {
+				delete(writing, id)
 			}
 		})
-		taken, relieved := map[cause]int{}, false
-		for _, r := range records {
-			if r.Owner == c.name && r.Epoch == epochs[r.ID] {
-				taken[causes[r.ID]]++
-				relieved = relieved || causes[r.ID] == ownerStarved && len(r.Clients) > 1 // fewer are no load
+	}
+}
+
+// claim starts to serve each room whose seconder agrees.
+func (c *Cluster) claim(ctx context.Context, takeovers []plan.Takeover) {
+	bySeconder := map[string][]plan.Record{}
+	for _, t := range takeovers {
+		if t.Seconder != "" {
+			bySeconder[t.Seconder] = append(bySeconder[t.Seconder], t.Record)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, secondWithin)
+	defer cancel()
+	var calls sync.WaitGroup
+	for seconder, records := range bySeconder {
+		for records := range slices.Chunk(records, claimsPerCall) {
+			calls.Go(func() {
+				seconded, _ := call[[]string](ctx, c, secondPath, secondRequest{addressee{seconder}, records})
+				c.count("claims_unseconded", len(records)-len(seconded))
+				inParallel(records, func(record plan.Record) {
+					if slices.Contains(seconded, record.Stored.ID) {
+						c.apply(record)
+					}
+				})
+			})
+		}
+	}
+	calls.Wait()
+}
+
+// onSecond returns the rooms whose claims this relay has accepted.
+func (c *Cluster) onSecond(asked secondRequest) (seconded []string, err error) {
+	if !c.hasJoined() {
+		return nil, errStarting
+	}
+	inParallel(asked.Records, func(record plan.Record) {
+		defer c.applying.lock(record.Stored.ID)()
+		if ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Seconds(record) }) {
+			c.applyLocked(record)
+			c.with(func(*plan.Planner, time.Duration) { seconded = append(seconded, record.Stored.ID) })
+		}
+	})
+	return seconded, nil
+}
+
+// logTakeovers writes a line for each batch, and not for each room.
+func (c *Cluster) logTakeovers(ctx context.Context) {
+	logged := map[string]uint64{}
+	every(ctx, plan.UpkeepEvery, func(context.Context) {
+		counters := c.Counters()
+		for _, why := range plan.Causes {
+			if name := takeoverCounter(why); counters[name] > logged[name] {
+				c.config.Log.Info("took over rooms", "rooms", counters[name]-logged[name], "cause", why)
 			}
 		}
-		if relieved {
-			c.mu.Lock()
-			c.starvation.relieved = c.now()
-			c.mu.Unlock()
-		}
-		for why, rooms := range taken {
-			c.count("takeovers_"+string(why), rooms)
-			c.config.Log.Info("took over rooms", "rooms", rooms, "cause", why)
-		}
-	}
-}
-
-// roomsToTake looks through the rooms that this relay stands by for.
-func (c *Cluster) roomsToTake(drainSeen map[string]time.Duration) map[string]cause {
-	failing, complaints := c.troubledRooms()
-	causes := map[string]cause{}
-	drained := 0
-	for _, r := range failing {
-		switch {
-		case !r.cause.gradual():
-			causes[r.ID] = r.cause
-		case drained < drainPerRound && c.readyToDrain(r, drainSeen):
-			causes[r.ID] = r.cause
-			drained++
-		}
-	}
-	if len(failing) == 0 {
-		clear(drainSeen)
-	}
-	for _, r := range complaints {
-		if causes[r.ID] != "" {
-			continue
-		}
-		if heed(new(r.Clone()), c.config.Hub.Presence(r.ID).Complaining, c.config.Clock.Now()) {
-			causes[r.ID] = complaint
-		} else {
-			c.count("complaints_ignored", 1)
-		}
-	}
-	return causes
-}
-
-type failingRoom struct {
-	room.Room
-	cause cause
-}
-
-// troubledRooms returns the rooms whose owner is failing, and those with a new complaint.
-func (c *Cluster) troubledRooms() (failing []failingRoom, complaints []room.Room) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for id := range c.complaints {
-		if r := c.rooms.held[id]; r.Standby == c.name {
-			complaints = append(complaints, r.Room)
-		}
-	}
-	clear(c.complaints)
-
-	causes := map[string]cause{}
-	for partner := range c.rooms.partners {
-		if why := c.failure(partner); why != "" {
-			causes[partner] = why
-		}
-	}
-	if len(causes) == 0 {
-		return nil, complaints
-	}
-	space := c.config.Self.Capacity - c.rooms.running
-	for _, r := range c.rooms.held {
-		why := causes[r.Owner]
-		if r.Standby != c.name || why == "" {
-			continue
-		}
-		if why.gradual() && len(r.Clients) > 0 {
-			if cost(r.Room) > space {
-				continue
-			}
-			space -= cost(r.Room)
-		}
-		failing = append(failing, failingRoom{r.Room, why})
-	}
-	return failing, complaints
-}
-
-// failure says why a peer should lose its rooms to this relay, if it should. It needs mu held.
-func (c *Cluster) failure(owner string) cause {
-	now := c.now()
-	r, isAlive := c.detector.reportOf(now, owner)
-	switch {
-	case c.detector.verdict(now, owner) == dead:
-		return ownerDead
-	case !isAlive || c.draining():
-		return ""
-	case r.Starved && c.starvation.mayRelieve(now) && !c.checkShards().busy:
-		return ownerStarved
-	case r.Deaf && now-c.unreached[owner] < unreachedFor:
-		return ownerDeaf
-	case r.Draining:
-		return ownerDraining
-	case min(r.Storeless, c.detector.storeSteadyFor()) > storelessAfter:
-		return ownerStoreless
-	}
-	return ""
-}
-
-func (c *Cluster) readyToDrain(r failingRoom, drainSeen map[string]time.Duration) bool {
-	if _, seen := drainSeen[r.ID]; !seen {
-		drainSeen[r.ID] = c.now()
-	}
-	return r.cause.enoughReady(r.Clients, c.config.Hub.Presence(r.ID).Ready) || c.now()-drainSeen[r.ID] > drainWaitsFor
-}
-
-// take makes this relay a room's owner, if the cause still holds. It is checked
-// again here because the store may have kept the write waiting through a whole cut.
-func (c *Cluster) take(r *room.Room, why cause) bool {
-	if r.Standby != c.name {
-		return false
-	}
-	c.mu.Lock()
-	holds := why == complaint || why.standsAs(c.failure(r.Owner))
-	c.mu.Unlock()
-	presence := c.config.Hub.Presence(r.ID)
-	if !holds || why == complaint && (presence.Epoch != r.Epoch || !heed(r, presence.Complaining, c.config.Clock.Now())) {
-		return false
-	}
-	if why == complaint {
-		c.blame(r.Owner)
-	}
-	r.MoveTo(c.name)
-	r.Clients = presence.Clients
-	return true
-}
-
-// blame takes a complaint as proof against the whole relay, if that hears no client either.
-func (c *Cluster) blame(owner string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if r, isAlive := c.detector.reportOf(c.now(), owner); isAlive && (r.Deaf || r.People == 0) {
-		c.unreached[owner] = c.now()
-		c.wakeTakeovers()
-	}
+		logged = counters
+	})
 }

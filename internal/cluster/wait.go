@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -28,7 +29,7 @@ func every(ctx context.Context, interval time.Duration, do func(context.Context)
 
 // until polls, at first as fast as a peer can answer, and reports whether done came true.
 func until(ctx context.Context, done func() bool) bool {
-	for pause := time.Millisecond; !done(); pause = min(2*pause, pingEvery/4) {
+	for pause := time.Millisecond; !done(); pause = min(2*pause, detect.TickEvery) {
 		if !wait.Sleep(ctx, pause) {
 			return false
 		}

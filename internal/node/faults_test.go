@@ -42,9 +42,7 @@ func startLesson(t *testing.T, drained bool) *lesson {
 		}
 	}
 	tokens := makeRoom(t, first, "maths", "ann", "bob")
-	r := awaitRoom(t, first, "maths", "place the room", func(r api.Room) bool {
-		return r.Standby != "" && (!drained || min(c.Named(r.Owner).Index, c.Named(r.Standby).Index) >= 3)
-	})
+	r := placeRoom(t, first, "maths", tokens["ann"])
 	l := &lesson{
 		t: t, cluster: c, owner: c.Named(r.Owner), standby: c.Named(r.Standby), epoch: r.Epoch,
 		joins: map[string]protocol.Join{}, atOwner: map[string]*socket{}, atStandby: map[string]*socket{},
@@ -121,11 +119,11 @@ func TestARemovalIsAcknowledgedOnceThePausedRelayHasAppliedIt(t *testing.T) {
 	// It has claimed nothing back, and takes new rooms.
 	awaitRoom(t, l.owner.API(), "maths", "keep the room", func(r api.Room) bool { return r.Owner == l.standby.Name })
 	rooms := 0
-	eventually(t, "take a new room", func(ctx context.Context) error {
+	eventually(t, "take a new room", func(context.Context) error {
 		rooms++
-		r, err := l.other.API().PutRoom(ctx, fmt.Sprint("new-", rooms), api.RoomChange{})
-		if r.Owner != l.owner.Name {
-			return errors.Join(err, errors.New("it went to "+r.Owner))
+		id := fmt.Sprint("new-", rooms)
+		if r := placeRoom(t, l.owner.API(), id, makeRoom(t, l.other.API(), id, "cat")["cat"]); r.Owner != l.owner.Name {
+			return errors.New("it went to " + r.Owner)
 		}
 		return nil
 	})
@@ -231,22 +229,23 @@ func TestARelayThatNoClientReachedIsNotGivenTheNextRooms(t *testing.T) {
 	c := harnesstest.Start(t, 3, "--shards", "1")
 	first := c.Nodes[0].API()
 	join := joinAs(makeRoom(t, first, "maths", "ann")["ann"])
-	r := awaitRoom(t, first, "maths", "place the room", func(r api.Room) bool { return r.Standby != "" })
+	r := placeRoom(t, first, "maths", join.Token)
 	s := enter(t, c.Named(r.Standby).URL, join)
 	awaitRoom(t, first, "maths", "move", func(moved api.Room) bool {
 		s.send(protocol.Message{Type: protocol.TypeComplain, Epoch: r.Epoch})
 		return moved.Owner != r.Owner
 	})
-	// It is the emptiest relay, so it would get one of any five.
+	// It is the emptiest relay, and the one that these clients reach.
 	rooms, elsewhere := 0, 0
-	eventually(t, "pass it over", func(ctx context.Context) error {
+	eventually(t, "pass it over", func(context.Context) error {
 		rooms++
-		next, err := first.PutRoom(ctx, fmt.Sprint("next-", rooms), api.RoomChange{})
-		if elsewhere++; err != nil || next.Owner == r.Owner || next.Standby == r.Owner {
+		id := fmt.Sprint("next-", rooms)
+		next := placeRoom(t, c.Named(r.Owner).API(), id, makeRoom(t, first, id, "cat")["cat"])
+		if elsewhere++; next.Owner == r.Owner || next.Standby == r.Owner {
 			elsewhere = 0
 		}
 		if elsewhere < 5 {
-			return errors.Join(err, errors.New("it still gets rooms"))
+			return errors.New("it still gets rooms")
 		}
 		return nil
 	})

@@ -34,7 +34,7 @@ const (
 func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
-	mux.Handle("GET "+protocol.Path, n.hub.Handler(n.cluster))
+	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,

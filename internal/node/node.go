@@ -60,7 +60,7 @@ func run(ctx context.Context, settings Settings, systemClock func() time.Time) e
 	if err := n.start(); err != nil {
 		return err
 	}
-	n.log.Info("started", "url", n.URL, "media", n.engine.Addrs(), "capacity", n.Capacity)
+	n.log.Info("started", "url", n.URL, "media", n.engine.Addrs())
 
 	select {
 	case err := <-n.failed:
@@ -155,9 +155,10 @@ func (n *node) startCluster(sockets *sockets) {
 			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
 			PeerAddr: n.advertised(n.PeerAdvertise, sockets.calls),
 		},
-		Store: n.store, Hub: n.hub, Shards: n.engine.Status, Keys: n.keys, Clock: n.clock, StoreMembers: len(n.members),
+		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: len(n.members),
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
 	})
+	n.hub.Directory = n.cluster
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {

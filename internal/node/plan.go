@@ -51,7 +51,7 @@ func (p *plan) checkValues() error {
 	}
 	const maxShards = 1024
 	switch {
-	case p.Capacity < 2:
+	case p.Capacity < 0 || p.Capacity == 1:
 		return wrong("capacity", "must be at least 2, the streams of one pair")
 	case p.Shards < 0 || p.Shards > maxShards:
 		return wrong("shards", "must be from 1 to %d", maxShards)

@@ -156,6 +156,21 @@ func makeRoom(t *testing.T, client *api.Client, id string, members ...string) ma
 	return tokens
 }
 
+// placeRoom has a member dial until the room has a standby, and leaves nobody in it.
+func placeRoom(t *testing.T, client *api.Client, id, token string) (r api.Room) {
+	t.Helper()
+	eventually(t, "place the room", func(ctx context.Context) (err error) {
+		s := dial(t, client.URL, joinAs(token))
+		s.next(protocol.TypeRoute)
+		_ = s.conn.CloseNow()
+		if r, err = client.Room(ctx, id); err == nil && r.Standby == "" {
+			err = fmt.Errorf("the room is %+v", r)
+		}
+		return err
+	})
+	return r
+}
+
 // awaitRoom returns a room once it passes the test.
 func awaitRoom(t *testing.T, client *api.Client, id, what string, test func(api.Room) bool) (r api.Room) {
 	t.Helper()

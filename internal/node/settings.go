@@ -33,7 +33,7 @@ type Settings struct {
 
 	PeerListen     string        `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`
 	PeerAdvertise  string        `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or the host of --url with its port."`
-	Capacity       int           `env:"CAPACITY" group:"Cluster" default:"4500" help:"Outgoing video streams that this relay can carry, a dead neighbour's share included."`
+	Capacity       int           `env:"CAPACITY" group:"Cluster" help:"The most outgoing video streams, a dead neighbour's share included. Default: what the relay finds that it can carry."`
 	MaxConnections int           `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
 	DrainTimeout   time.Duration `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move."`
 	RoomExpiry     time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`

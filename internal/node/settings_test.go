@@ -91,7 +91,7 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		{"---", []string{"--config", fileWith(t, "zone: a\n---\ncapacity: 5")}},
 		{"--plain-http", []string{"--listen", ":0"}},
 		{"--tls-cert", []string{"--url", "https://127.0.0.1:1", "--tls-cert", "missing.crt", "--tls-key", "missing.key"}},
-		{"--capacity", []string{"--capacity", "0"}},
+		{"--capacity", []string{"--capacity", "1"}},
 		{"--media-advertise", []string{"--media-advertise", "0.0.0.0"}},
 		{"--media-listen", []string{"--media-listen", "eth0"}},
 		{"--peer-advertise", []string{"--peer-advertise", ":7441"}},

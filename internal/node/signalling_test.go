@@ -135,25 +135,57 @@ func TestConnectionsPastTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 	})
 }
 
-func TestAFullClusterRefusesNewRoomsUntilARelayIsAdded(t *testing.T) {
+func TestAFullClusterRefusesWholeLessonsUntilARelayIsAdded(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	n := s.start("first", "--capacity", "4")
-	running := enter(t, n.url, joinAs(makeRoom(t, n.api, "running", "ann", "bob")["ann"]))
-	makeRoom(t, n.api, "grows", "cat")
-	if _, err := n.api.PutRoom(t.Context(), "extra", api.RoomChange{}); api.CodeOf(err) != api.CodeClusterFull {
-		t.Errorf("a third room: %v", err)
-	}
-	grown := joinAs(makeRoom(t, n.api, "grows", "cat", "dan", "eve")["cat"])
-	dial(t, n.url, grown).expectEnd(protocol.CodeFull)
+	running := makeRoom(t, n.api, "running", "ann", "bob")
+	ann := enter(t, n.url, joinAs(running["ann"]))
+	class := makeRoom(t, n.api, "class", "cat", "dan", "eve")
+	dial(t, n.url, joinAs(class["cat"])).expectEnd(protocol.CodeFull)
+	enter(t, n.url, joinAs(running["bob"]))
 
 	added := s.start("added", "--capacity", "100")
-	makeRoom(t, n.api, "extra")
-	if route := dial(t, n.url, grown).expect(protocol.TypeRoute).Route; route.Owner.URL != added.url {
-		t.Errorf("the grown room went to %+v", route.Owner)
-	}
-	running.expectAlive()
 	awaitRoom(t, n.api, "running", "get a standby", func(r api.Room) bool { return r.Standby == "added" })
+	dial(t, n.url, joinAs(class["dan"])).expectEnd(protocol.CodeFull) // he would be alone
+	later := joinAs(makeRoom(t, n.api, "later", "cat", "dan", "eve")["cat"])
+	if route := dial(t, n.url, later).expect(protocol.TypeRoute).Route; route.Owner.URL != added.url {
+		t.Errorf("a later class went to %+v", route.Owner)
+	}
+	ann.expectAlive()
+}
+
+func TestARevokedTokenThatIsRedialledDoesNotKeepTheValidOneOut(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	revoked := makeRoom(t, n.api, "maths", "ann")["ann"]
+	makeRoom(t, n.api, "maths", "bob")
+	valid := makeRoom(t, n.api, "maths", "ann")["ann"]
+	eventually(t, "reach the limit", func(context.Context) error {
+		if refusal := dial(t, n.url, joinAs(revoked)).next(protocol.TypeError).Error; refusal.Code != protocol.CodeUnavailable {
+			return refusal
+		}
+		return nil
+	})
+	dial(t, n.url, joinAs(valid)).expect(protocol.TypeWelcome)
+}
+
+func TestANodeWithAnothersURLIsRefusedWithTheCure(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first := s.start("first")
+	second := s.launch("second", "--url", first.url, "--listen", freeAddress(t))
+	select {
+	case <-second.done:
+		if second.err == nil || !strings.Contains(second.err.Error(), "give each node a URL") {
+			t.Errorf("it ended with %v", second.err)
+		}
+	case <-time.After(patience):
+		t.Error("it runs")
+	}
+	if relays := must(first.api.Relays(t.Context())); len(relays) != 1 {
+		t.Errorf("it stays registered: %+v", relays)
+	}
 }
 
 func TestAnUnusedRoomExpiresAndALessonDoesNot(t *testing.T) {

@@ -17,7 +17,7 @@ func (r *Room) Reopen(now time.Time) {
 		fresh.Created = fresh.Created.Add(time.Millisecond)
 	}
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
-	r.Booked, r.Reserved = time.Time{}, Reservation{}
+	r.Booked = time.Time{}
 }
 
 // Restore fills a new or closed room from a backup, and leaves it on no relay. Those
@@ -27,7 +27,7 @@ func (r *Room) Reopen(now time.Time) {
 // member may have been removed. And the epoch becomes the time in milliseconds,
 // which outruns every move since, and every earlier restore of any backup.
 func (r *Room) Restore(saved Room, now time.Time) {
-	r.MoveTo("")
+	r.Release()
 	r.Reopen(saved.Created)
 	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
 	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, uint64(now.UnixMilli()))

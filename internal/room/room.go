@@ -46,13 +46,9 @@ type Former struct {
 	Relay   string   `json:"relay"`
 	Epoch   uint64   `json:"epoch"` // that it served
 	Clients []string `json:"clients"`
-}
-
-// Reservation names the relays that a new room is to get, if someone joins it soon.
-// It lapses without a write, and those relays do not hold the room.
-type Reservation struct {
-	Owner   string `json:"owner"`
-	Standby string `json:"standby,omitempty"`
+	// Deserted says that the relay knows that it has lost one of its clients. If it
+	// is cut off, it then soon stops carrying the room, and need not be waited for.
+	Deserted bool `json:"deserted,omitempty"`
 }
 
 // Room is the stored record.
@@ -62,11 +58,10 @@ type Room struct {
 	Members []Member     `json:"members,omitempty"`
 	Budget  media.Budget `json:"-"`
 
-	// Owner carries the media, and Standby takes over from it. Either may be empty.
-	Owner   string `json:"owner,omitempty"`
-	Standby string `json:"standby,omitempty"`
-	// Reserved is set only while there is no Owner.
-	Reserved Reservation `json:"reserved,omitzero"`
+	// Owner carries the media. Standby takes over from it, and then SecondStandby. Any may be empty.
+	Owner         string `json:"owner,omitempty"`
+	Standby       string `json:"standby,omitempty"`
+	SecondStandby string `json:"second_standby,omitempty"`
 	// Former lists earlier owners that may still carry media. They go on
 	// receiving the record until they are taken off this list.
 	Former []Former `json:"former,omitempty"`
@@ -106,7 +101,7 @@ func (r Room) Clone() Room {
 	return r
 }
 
-// Relays lists, once each, the owner, the standby and the former owners.
+// Relays lists, once each, the owner, the standbys and the former owners.
 func (r Room) Relays() []string {
 	var names []string
 	add := func(name string) {
@@ -116,20 +111,11 @@ func (r Room) Relays() []string {
 	}
 	add(r.Owner)
 	add(r.Standby)
+	add(r.SecondStandby)
 	for _, former := range r.Former {
 		add(former.Relay)
 	}
 	return names
-}
-
-// MoveTo starts a new epoch under the given owner, which may be empty. The old
-// owner becomes a former one if it may have clients.
-func (r *Room) MoveTo(owner string) {
-	if len(r.Clients) > 0 {
-		r.Former = append(r.Former, Former{Relay: r.Owner, Epoch: r.Epoch, Clients: r.Clients})
-	}
-	r.Owner, r.Standby, r.Clients = owner, "", nil
-	r.Epoch++
 }
 
 // ClientKey names one client of a member in Clients.

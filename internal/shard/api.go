@@ -40,6 +40,8 @@ type SessionConfig struct {
 	Tutor bool
 	// Presets asks for offers that also name the members who do not publish here yet.
 	Presets bool
+	// Mirrored says that the owner negotiates for it while the room is on standby.
+	Mirrored bool
 	// OnEvent is called in order, off the packet path, on a goroutine that the
 	// shard's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)

@@ -21,20 +21,17 @@ type negotiation struct {
 	source  source            // how others' offers name them; zero if it publishes nothing
 }
 
-// OfferDue reports whether the last offer is answered, and one with these members would differ.
+// OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (s *Session) OfferDue(members []string) bool {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
-	if s.waiting {
-		return false
-	}
 	sources := s.sources(members)
 	isNew := func(next source) bool { return !slices.Contains(s.slots, next) }
 	isGone := func(last source) bool { return last != source{} && !slices.Contains(sources, last) }
-	return s.version == 0 || slices.ContainsFunc(sources, isNew) || slices.ContainsFunc(s.slots, isGone)
+	return s.version == 0 || s.waiting || slices.ContainsFunc(sources, isNew) || slices.ContainsFunc(s.slots, isGone)
 }
 
-// Offer makes the next offer, with the tracks of the other members. Wait for the answer before the next.
+// Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
 func (s *Session) Offer(members []string) Offer {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
@@ -44,7 +41,12 @@ func (s *Session) Offer(members []string) Offer {
 	s.waiting = true
 	// An unused preset may come back before the answer, when the client no longer expects it.
 	named := s.offeredSSRCs(nil)
+	// A standby cannot wait for an answer that comes by way of the owner, which may die first.
+	assumed := s.room.standby && s.config.Mirrored
 	s.shard.commands.Post(func() {
+		if assumed {
+			s.wanted = named
+		}
 		s.wanted = slices.DeleteFunc(s.wanted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
 	})
 

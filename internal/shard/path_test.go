@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"net"
 	"testing"
@@ -134,7 +135,7 @@ func TestMediaFollowsANewAddressButNotARecording(t *testing.T) {
 	}
 }
 
-func TestOnlyANewAuthenticPacketFromElsewhereShowsThatAClientHasStrayed(t *testing.T) {
+func TestANewAddressIsProbedForAnAuthenticPacketAndUsedOnceItReplies(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))
 	recording := bytes.Clone(b.audio(speech))
@@ -149,16 +150,46 @@ func TestOnlyANewAuthenticPacketFromElsewhereShowsThatAClientHasStrayed(t *testi
 		b.send(append(b.audio(speech), 0))
 		return r.counted(DroppedUnknownSender) > 10
 	})
-	if b.session.Strayed() {
-		t.Error("a recording or a forgery counted")
+	if b.poll(); len(b.probeReplies) > 0 {
+		t.Error("a recording or a forgery was probed")
 	}
-	r.until("word of the new address", func() bool {
+	r.until("a probe", func() bool {
 		b.speak()
-		return b.session.Strayed()
+		b.poll()
+		return len(b.probeReplies) > 0
 	})
-	b.send(b.check())
+	if got := r.counted(AddressChanges); got != 0 {
+		t.Error("the path moved without consent")
+	}
+	b.send(b.probeReplies[0])
 	r.hears(a, b)
-	r.until("the end of it", func() bool { return !b.session.Strayed() })
+	r.hears(b, a)
+}
+
+func TestOnlyAFreshSignedReplyCountsAsContact(t *testing.T) {
+	r := newRig(t, 1)
+	_, b := r.pair(r.room(false))
+	r.until("a probe", func() bool {
+		b.session.Probe()
+		b.poll()
+		return len(b.probeReplies) > 0
+	})
+	replies := func() uint64 { contact, _ := b.session.Contact(); return contact.Replies }
+	id, _ := transport.ReplyID(b.probeReplies[0])
+	stranger, old := transport.NewCredentials(), id
+	binary.BigEndian.PutUint32(old[len(probeKey{}):], uint32((udp.Now() - 2*replyWithin).Milliseconds()))
+	b.send(transport.AnswerProbe(transport.NewProbe(b.session.ice, stranger, id), stranger))
+	b.send(transport.AnswerProbe(transport.NewProbe(b.session.ice, b.answer.ICE, old), b.answer.ICE))
+	r.until("both to be dropped", func() bool { return r.counted(DroppedUnauthenticated) == 2 })
+	if replies() != 0 {
+		t.Error("a forged or an old reply counted")
+	}
+	r.until("a reply", func() bool {
+		b.session.Probe()
+		b.poll()
+		b.send(b.probeReplies[len(b.probeReplies)-1])
+		return replies() > 0
+	})
 }
 
 func TestPacketsThatWaitedThroughAPauseAreDropped(t *testing.T) {

@@ -63,7 +63,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		switch {
 		case session == nil:
 			s.count(DroppedUnknownSender)
-			s.noteStray(p, kind)
+			s.followStray(p, kind)
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
 		default:
@@ -75,7 +75,9 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 func (s *shard) handleCheck(p *udp.Packet) {
 	ufrag, ok := s.responder.Parse(p.Data)
 	if !ok {
-		if !transport.IsKeepalive(p.Data) {
+		if id, isReply := transport.ReplyID(p.Data); isReply {
+			s.handleReply(p, id)
+		} else if !transport.IsKeepalive(p.Data) {
 			s.count(DroppedMalformed)
 		}
 		return
@@ -96,18 +98,24 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		return
 	case transport.Accepted, transport.Nominated:
 	}
-	nominated := verdict == transport.Nominated
+	if s.prove(session, p, verdict == transport.Nominated) {
+		s.send(reply, p.Local, p.From, 0)
+		session.connect()
+	}
+}
+
+// prove takes a signed STUN message as the client's consent to its address.
+func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
 	if !s.claim(p.From, session, p.Arrival) {
 		s.count(DroppedAddressInUse)
-		return
+		return false
 	}
 	delete(s.byAddr, session.path.Checked(p.Arrival, p.From, nominated))
 	if p.From == session.path.Current() && (nominated || !session.local.IsValid()) {
 		session.local = p.Local
 	}
 	session.noteHeard()
-	s.send(reply, p.Local, p.From, 0)
-	session.connect()
+	return true
 }
 
 // claim gives an address to a session, unless another is still using it.
@@ -159,6 +167,9 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 		s.peer.ReceiveRTP(p.Arrival, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
+		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {
+			s.fedBack.Store(at)
+		}
 	}
 }
 

@@ -106,6 +106,7 @@ type client struct {
 	audioIndex    uint64
 	audioReceived int
 	replies       int
+	probeReplies  [][]byte // for the test to send
 	onRTP         func(wire.RTP, []byte)
 	header, plain [udp.MaxDatagram]byte
 }
@@ -208,7 +209,11 @@ func (c *client) poll() {
 	for _, p := range c.conn.Receive(c.rig.inbox) {
 		switch transport.Classify(p.Data) {
 		case transport.STUN:
-			c.replies++
+			if reply := transport.AnswerProbe(p.Data, c.answer.ICE); reply != nil {
+				c.probeReplies = append(c.probeReplies, reply)
+			} else {
+				c.replies++
+			}
 		case transport.DTLS:
 			c.handshake.Receive(p.Data)
 		case transport.RTP:

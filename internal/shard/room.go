@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/rand"
 	"slices"
 	"sync"
 
@@ -115,6 +116,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now()}
+	_, _ = rand.Read(s.probeKey[:]) // it never fails
 	// Nothing can reach the session before its offer, so this need not wait.
 	if r.closed || !r.shard.commands.Post(s.open) {
 		return nil, ErrClosed

@@ -28,20 +28,23 @@ type Session struct {
 	path     transport.Path
 	local    netip.Addr // the relay's end of the path; see udp.Packet
 
-	handshake *transport.Handshake
-	phase     phase
-	answered  bool // answer and tracks no longer change
-	keys      transport.Keys
-	wanted    []uint32 // the SSRCs of the last offer that its answer accepted
+	handshake   *transport.Handshake
+	phase       phase
+	answered    bool // answer and tracks no longer change
+	keys        transport.Keys
+	strayProbed time.Duration
+	wanted      []uint32 // the SSRCs of the last offer that its answer accepted
 
-	heard, strayed atomic.Int64 // times
-	ended          atomic.Bool
-	carried        atomic.Bool // it has had a peer
+	heard, fedBack, replied atomic.Int64  // times
+	replies                 atomic.Uint64 // to probes
+	ended                   atomic.Bool
+	carried                 atomic.Bool // it has had a peer
 
-	room   *Room
-	config SessionConfig
-	ice    transport.Credentials
-	opened time.Duration
+	room     *Room
+	config   SessionConfig
+	ice      transport.Credentials
+	probeKey probeKey
+	opened   time.Duration
 	negotiation
 }
 
@@ -53,6 +56,9 @@ const (
 	connected
 	closed
 )
+
+// ID is the SessionConfig's.
+func (s *Session) ID() string { return s.config.ID }
 
 // Stats returns the peer's state, or false if it carries no media.
 func (s *Session) Stats() (stats media.PeerStats, ok bool) {
@@ -96,7 +102,7 @@ func (s *Session) Close() {
 // The methods below run on the shard's thread.
 
 func (s *Session) open() {
-	s.shard.byUfrag[s.ice.Ufrag] = s
+	s.shard.byUfrag[s.ice.Ufrag], s.shard.byProbe[s.probeKey] = s, s
 	s.room.open = append(s.room.open, s)
 	s.shard.shared.sessions.Add(1)
 }
@@ -114,6 +120,7 @@ func (s *Session) join() {
 		return
 	}
 	s.carried.Store(true)
+	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks, OfferedRTX: s.source.Tracks.VideoRTX,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
@@ -184,6 +191,7 @@ func (s *Session) close() {
 		delete(s.shard.byAddr, addr)
 	}
 	delete(s.shard.byUfrag, s.ice.Ufrag)
+	delete(s.shard.byProbe, s.probeKey)
 	s.room.open = remove(s.room.open, s)
 	s.shard.shared.sessions.Add(-1)
 	s.peer, s.sender, s.receiver, s.wanted = nil, nil, nil, nil

@@ -39,6 +39,7 @@ type shard struct {
 	core      *media.Core
 	active    []*Room
 	byUfrag   map[string]*Session
+	byProbe   map[probeKey]*Session
 	byAddr    map[netip.AddrPort]*Session
 	bySSRC    map[uint32]*Session // of sessions with media; rooms may clash, and the later wins
 	responder transport.Responder
@@ -76,6 +77,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		outbox:    udp.NewOutbox(),
 		core:      media.NewCore(rand.Uint64()),
 		byUfrag:   map[string]*Session{},
+		byProbe:   map[probeKey]*Session{},
 		byAddr:    map[netip.AddrPort]*Session{},
 		bySSRC:    map[uint32]*Session{},
 		lastSweep: udp.Now(),

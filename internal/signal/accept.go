@@ -16,80 +16,79 @@ import (
 // admitWithin spans an election in the store.
 const admitWithin = 2500 * time.Millisecond
 
-// Directory knows where rooms are.
-type Directory interface {
-	// Admit returns the room as the store has it now, after passing it to
-	// Hub.Apply. If this relay is the owner, the client is stored in it.
-	// A *protocol.Error goes to the client as it is.
-	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
-	// Complained says that a room's Presence has a complaint.
-	Complained(roomID string)
-}
-
-// Handler returns the handler for protocol.Path.
-func (h *Hub) Handler(directory Directory) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Any page may connect: the token is the authority, and no cookie is read.
-		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
-			Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true, CompressionMode: protocol.Compression,
-		})
-		if err != nil {
-			h.count("bad_handshakes")
-			return
-		}
-		conn.SetReadLimit(protocol.MaxMessageBytes)
-		join, refusal := protocol.ParseJoin(r)
-		if h.connections.Add(1) > int64(h.config.MaxConnections) {
-			refusal = protocol.NewError(protocol.CodeUnavailable, "this relay has too many connections")
-		}
-		s := newSession(conn, directory, join)
-		if refusal == nil {
-			refusal = h.admit(s, join.Token)
-		}
-		if refusal != nil {
-			h.count("refused_" + string(refusal.Code))
-			s.hangUp(refusal, 0)
-		}
-		// Returning frees the request, its buffers and the stack that admission grew.
-		go func() {
-			defer h.connections.Add(-1)
-			s.serve(refusal == nil)
-		}()
+// ServeHTTP serves protocol.Path.
+func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Any page may connect: the token is the authority, and no cookie is read.
+	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
+		Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true, CompressionMode: protocol.Compression,
 	})
+	if err != nil {
+		h.count("bad_handshakes")
+		return
+	}
+	conn.SetReadLimit(protocol.MaxMessageBytes)
+	join, refusal := protocol.ParseJoin(r)
+	if h.connections.Add(1) > int64(h.config.MaxConnections) {
+		refusal = protocol.NewError(protocol.CodeUnavailable, "this relay has too many connections")
+	}
+	k := &socket{conn: conn, out: protocol.NewOutbox(conn, maxUnsent), join: join}
+	var s *session
+	if refusal == nil {
+		s, refusal = h.admit(k)
+	}
+	if refusal != nil {
+		s = nil
+		h.count("refused_" + string(refusal.Code))
+		k.hangUp(refusal, 0)
+	}
+	// Returning frees the request, its buffers and the stack that admission grew.
+	go func() {
+		defer h.connections.Add(-1)
+		k.serve(s)
+	}()
 }
 
-// admit starts the session, or says why not.
-func (h *Hub) admit(s *session, signed string) (refusal *protocol.Error) {
+// admit attaches a socket to the session that it names, or else to a new one, or says why not.
+func (h *Hub) admit(k *socket) (s *session, refusal *protocol.Error) {
 	// A token's expiry is final, so it must not be judged by a clock that the peers may yet outvote.
 	if !h.config.Clock.Settled() {
-		return protocol.NewError(protocol.CodeUnavailable, "this relay has not joined the cluster yet")
+		return nil, protocol.NewError(protocol.CodeUnavailable, "this relay has not joined the cluster yet")
 	}
-	claims, err := h.config.Tokens.Verify(signed, h.config.Clock.Now())
+	claims, err := h.config.Tokens.Verify(k.join.Token, h.config.Clock.Now())
 	if err != nil {
-		return protocol.NewError(protocol.CodeBadToken, err.Error())
+		return nil, protocol.NewError(protocol.CodeBadToken, err.Error())
 	}
-	endTurn, ok := h.turns.take()
-	if !ok {
-		return protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting")
+	h.with(claims.Room, func(l *lesson) { s, refusal = l.reattach(k, claims) })
+	if s != nil || refusal != nil {
+		return s, refusal
 	}
-	s.endTurn = endTurn
-	defer func() {
-		if refusal != nil {
-			endTurn()
-		}
-	}()
-	s.claims, s.client = claims, room.ClientKey(claims.Member, s.client)
+	s = newSession(claims, room.ClientKey(claims.Member, k.join.Client), k.join.Age)
+	s.mirrored, s.presets = k.join.Standbys, k.join.Presets
+	var ok bool
+	if s.endTurn, ok = h.turns.take(); !ok {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting")
+	}
+	if refusal = h.join(s, k); refusal != nil {
+		s.endTurn()
+	}
+	return s, refusal
+}
 
+// join starts a new session, if the store says that its room is here.
+func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	// The lesson exists before the store is read, so no later record can miss it.
-	l := h.open(claims.Room)
-	refusal = l.expect(s)
+	l := h.open(s.claims.Room)
+	refusal := l.limitJoins(s.claims)
+	if refusal == nil {
+		l.expected[s] = struct{}{}
+	}
 	l.mu.Unlock()
 	if refusal != nil {
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), admitWithin)
 	defer cancel()
-	record, route, err := s.directory.Admit(ctx, claims, s.client)
+	record, route, err := h.Directory.Admit(ctx, s.claims, s.client)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -100,13 +99,49 @@ func (h *Hub) admit(s *session, signed string) (refusal *protocol.Error) {
 	if err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
-	if !h.serves(record) {
-		s.out.Send(protocol.Message{Type: protocol.TypeRoute, Route: &route})
+	if k.join.Unreached == record.Owner {
+		l.complain(s.claims.Member, record.Epoch)
+	}
+	if !h.admits(record, s) {
+		k.out.Send(protocol.Message{Type: protocol.TypeRoute, Route: &route})
 		return errElsewhere
 	}
-	return l.attach(s)
+	if !h.admits(l.record, s) || l.owned() && !l.lists(s) {
+		return errMoving // the record has changed since it was read
+	}
+	if refusal := l.evictFor(s, k.join.Age); refusal != nil {
+		return refusal
+	}
+	return l.start(s, k)
 }
 
-func (h *Hub) serves(record room.Room) bool {
-	return record.Owner == h.config.Relay || record.Standby == h.config.Relay
+// admits reports whether a client may open a session here by itself.
+func (h *Hub) admits(record room.Room, s *session) bool {
+	return record.Owner == h.config.Relay || record.Standby == h.config.Relay && !s.mirrored
+}
+
+// reattach gives a socket to the session that it names, if that is here. It needs no
+// word from the store, since the session has been following the room's record.
+func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.Error) {
+	s := l.sessionOf(claims.Member)
+	if s == nil || !s.mirrored || s.id != k.join.Connection || s.claims.Incarnation != claims.Incarnation {
+		return nil, nil
+	}
+	if refusal := l.limitJoins(claims); refusal != nil {
+		return nil, refusal
+	}
+	if s.socket != nil && k.join.Age < s.socket.join.Age {
+		k.hangUp(nil, 0) // it was overtaken, and an error would end the connection
+		return s, nil
+	}
+	s.claims = claims
+	l.attach(s, k)
+	s.send(l.rosterMessage())
+	for _, member := range s.paused {
+		s.send(protocol.Message{Type: protocol.TypePaused, Member: member})
+	}
+	if l.owned() {
+		l.sendOffers()
+	}
+	return s, nil
 }

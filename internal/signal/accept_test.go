@@ -10,7 +10,7 @@ import (
 
 func TestNoTokenIsJudgedBeforeThePeersHaveVotedOnTheTime(t *testing.T) {
 	h := &Hub{config: Config{Clock: wallclock.New(time.Now)}}
-	if refusal := h.admit(&session{}, "any token"); refusal == nil || refusal.Code != protocol.CodeUnavailable {
+	if _, refusal := h.admit(&socket{}); refusal == nil || refusal.Code != protocol.CodeUnavailable {
 		t.Errorf("refused with %v, which a client does not try again", refusal)
 	}
 }

@@ -8,122 +8,97 @@ import (
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
+// An owner that loses touch with a client cannot tell its own fault from the client's outage.
+// So it tells the standby, and both probe the client in step, over UDP. An outage silences
+// both. If only the standby gets replies, that is a complaint against the owner.
 const (
-	// SilentEvery is how often Silent must be called, and its result passed on.
-	SilentEvery = 100 * time.Millisecond
+	// UnheardEvery is how often Unheard must be called, and its result passed on.
+	UnheardEvery = 40 * time.Millisecond
+	// probeAfter is longer than a browser's usual gap between reports. One that gets no media sends none.
+	probeAfter = 120 * time.Millisecond
 	// unheardAfter is longer than a burst of loss.
-	unheardAfter = 400 * time.Millisecond
-	// streamingStreak tells a client that sends media from one that sends only checks.
-	streamingStreak = 5
-	// unheardLasts spans one late report. It is well below protocol.ComplainAfter,
-	// so a client whose own outage has ended is told in time.
-	unheardLasts = 250 * time.Millisecond
-	// strayedLasts covers the time that media takes to come back.
-	strayedLasts = time.Second
+	unheardAfter = 250 * time.Millisecond
+	// provingReplies to the standby alone make a complaint. At 15% loss each way, chance
+	// loses the owner as many in a row, and those before them, about once in a million times.
+	provingReplies = 7
+	// doubtLasts spans two late reports. An owner that hears a client again is quiet for longer.
+	doubtLasts = 4 * UnheardEvery
+	// DesertedWithin of an owner's last report of lost touch, a takeover finds the room deserted.
+	DesertedWithin = time.Second
 )
 
-// Silent lists, by room, the members whose packets do not reach a relay by their path.
-type Silent struct {
-	// Unheard were sending media, and have fallen silent without muting.
-	Unheard map[string][]string `json:"unheard,omitempty"`
-	// Strayed are heard from an address that they have yet to prove. The fault is their own.
-	Strayed map[string][]string `json:"strayed,omitempty"`
+// doubt is a standby's view of one spell in which the owner does not hear a client.
+type doubt struct {
+	reportedAt    time.Time
+	repliesBefore uint64
 }
 
-// Silent looks through the members whose media this relay carries. Only one goroutine may call it.
-func (h *Hub) Silent() Silent {
-	silent := NewSilent()
+// proves takes the owner's report, given the client's replies so far.
+func (d *doubt) proves(now time.Time, replies uint64) bool {
+	if now.Sub(d.reportedAt) > doubtLasts {
+		d.repliesBefore = replies
+	}
+	d.reportedAt = now
+	return replies-d.repliesBefore >= provingReplies
+}
+
+type complaint struct {
+	epoch uint64
+	at    time.Time
+}
+
+// Unheard probes the quiet clients whose media this relay carries, and lists by room the
+// members with whom it has lost touch. Only one goroutine may call it.
+func (h *Hub) Unheard() map[string][]string {
+	unheard, now := map[string][]string{}, time.Now()
 	for _, s := range h.activeSessions() {
-		switch silence := s.media.Silence(); {
-		case silence < SilentEvery:
-			s.streak++
-		case s.media.Strayed():
-			s.lesson.mu.Lock()
-			silent.Strayed[s.lesson.id] = append(silent.Strayed[s.lesson.id], s.claims.Member)
-			s.lesson.mu.Unlock()
-		case s.streak < streamingStreak:
-			s.streak = 0
-		case silence >= unheardAfter:
-			s.lesson.mu.Lock()
-			if s.shouldStream() {
-				silent.Unheard[s.lesson.id] = append(silent.Unheard[s.lesson.id], s.claims.Member)
-			} else {
-				s.streak = 0
-			}
-			s.lesson.mu.Unlock()
+		contact, connected := s.media.Contact()
+		if !connected || contact.SinceFeedback < probeAfter {
+			continue
+		}
+		if contact.SinceAny >= probeAfter || now.Sub(s.probedAt) >= probeAfter-UnheardEvery/2 {
+			s.probedAt = now
+			s.media.Probe()
+		}
+		if contact.SinceAny >= unheardAfter {
+			unheard[s.lesson.id] = append(unheard[s.lesson.id], s.media.ID())
 		}
 	}
-	return silent
+	return unheard
 }
 
-// NewSilent returns empty lists.
-func NewSilent() Silent {
-	return Silent{Unheard: map[string][]string{}, Strayed: map[string][]string{}}
-}
-
-// shouldStream is false for one who is muted, or shows only a screen, which may be still.
-func (s *session) shouldStream() bool {
-	tracks := s.media.Tracks()
-	return tracks.Audio != 0 && !s.state.AudioMuted || tracks.Video != 0 && !s.state.VideoMuted && !s.state.Screen
-}
-
-// TellSilent takes an owner's word on members who have a standby session here.
-func (h *Hub) TellSilent(silent Silent) {
-	h.eachStandbyOf(silent.Unheard, (*session).tellUnheard)
-	h.eachStandbyOf(silent.Strayed, func(s *session) { s.strayedAt = time.Now() })
-}
-
-func (h *Hub) eachStandbyOf(members map[string][]string, do func(*session)) {
-	for id, members := range members {
+// TellUnheard takes an owner's result of Unheard, for rooms that this relay stands by for.
+func (h *Hub) TellUnheard(unheard map[string][]string) {
+	for id, members := range unheard {
 		h.with(id, func(l *lesson) {
+			l.unheardAt = time.Now()
 			for _, s := range l.sessions {
-				if !s.active && slices.Contains(members, s.claims.Member) {
-					do(s)
+				if s.active || !slices.Contains(members, s.claims.Member) {
+					continue
+				}
+				s.media.Probe()
+				if contact, _ := s.media.Contact(); s.doubt.proves(l.unheardAt, contact.Replies) {
+					l.complain(s.claims.Member, l.record.Epoch)
 				}
 			}
 		})
 	}
 }
 
-func (s *session) tellUnheard() {
-	if s.unheardAt.IsZero() {
-		s.out.Send(protocol.Message{Type: protocol.TypeUnheard})
-	}
-	said := time.Now()
-	s.unheardAt = said
-	s.lesson.after(unheardLasts, func() {
-		if s.unheardAt.Equal(said) {
-			s.unheardAt = time.Time{}
-			s.out.Send(protocol.Message{Type: protocol.TypeHeard})
-		}
-	})
-}
-
-func (s *session) strayed() bool { return time.Since(s.strayedAt) < strayedLasts }
-
-func (s *session) pinged(id uint64) {
-	if s.strayed() {
-		s.strayedPing = max(s.strayedPing, id)
-	}
-}
-
-// complain takes a member's word against the owner of an epoch, unless the owner has explained
-// their silence. TCP can hold a complaint up for seconds, so it is dated by the last pong before it.
-func (s *session) complain(epoch, pong uint64) {
-	switch l := s.lesson; {
-	case s.active || epoch != l.record.Epoch:
-	case s.strayed() || pong != 0 && pong <= s.strayedPing:
-		l.hub.count("complaints_of_strays")
-	default:
-		s.complainedOf, s.complainedAt = epoch, time.Now()
-		s.directory.Complained(l.id)
+// complain notes that a member reaches this standby, and not the owner of an epoch.
+func (l *lesson) complain(member string, epoch uint64) {
+	if l.record.Standby == l.hub.config.Relay && epoch == l.record.Epoch {
+		l.complaints[member] = complaint{epoch, time.Now()}
+		l.hub.Directory.Complained(l.id)
 	}
 }
 
 // TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
 func (h *Hub) TellIsolated() {
 	for _, s := range h.activeSessions() {
-		s.out.Send(protocol.Message{Type: protocol.TypeIsolated})
+		s.lesson.mu.Lock()
+		s.send(protocol.Message{Type: protocol.TypeIsolated})
+		s.lesson.mu.Unlock()
 	}
 }
 

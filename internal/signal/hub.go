@@ -4,8 +4,10 @@
 package signal
 
 import (
+	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,13 +34,33 @@ type Config struct {
 	Log            *slog.Logger
 }
 
+// Directory is what a Hub needs of the cluster.
+type Directory interface {
+	// Admit returns the room as the store has it now, after passing it to
+	// Hub.Apply. If this relay is the owner, the client is stored in it.
+	// A *protocol.Error goes to the client as it is.
+	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
+	// Complained says that a room's Presence has a complaint.
+	Complained(roomID string)
+	// Mirror passes a Mirror to a standby's Hub.Host.
+	Mirror(ctx context.Context, standby string, m Mirror) (Hosted, error)
+	// AskOwner has the room's owner call Hub.Remirror. It does not wait.
+	AskOwner(roomID string)
+}
+
 // Hub holds this relay's lessons. It is safe for concurrent use.
 type Hub struct {
+	// Directory must be set before any other use.
+	Directory Directory
+
 	config Config
 	turns  turns
 
 	connections atomic.Int64 // open WebSockets
 	sessions    atomic.Int64
+	mirrors     atomic.Uint64 // sent so far
+	closed      atomic.Bool
+	run         uint64 // tells this process from earlier ones
 
 	// mu is never held while a lesson's lock is taken.
 	mu       sync.Mutex
@@ -50,12 +72,12 @@ type Hub struct {
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	counters := map[string]uint64{"sessions_opened": 0, "bad_handshakes": 0, "complaints_of_strays": 0}
+	counters := map[string]uint64{"sessions_opened": 0, "bad_handshakes": 0, "mirrors_failed": 0, "guests_failed": 0}
 	for _, code := range protocol.Codes {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
 	return &Hub{
-		config: config, turns: make(turns, turnsPerCore*shard.Cores()),
+		config: config, run: rand.Uint64(), turns: make(turns, turnsPerCore*shard.Cores()),
 		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
 	}
 }
@@ -72,7 +94,7 @@ func (h *Hub) Drop(roomID string, revision int64) {
 }
 
 // Presence returns who is, or was, connected to a room on this relay.
-func (h *Hub) Presence(roomID string) (p Presence) {
+func (h *Hub) Presence(roomID string) (p room.Presence) {
 	h.with(roomID, func(l *lesson) { p = l.presence() })
 	return p
 }
@@ -91,13 +113,19 @@ func (h *Hub) Counters() map[string]uint64 {
 	return maps.Clone(h.counters)
 }
 
-// Close ends every session. Clients then look for another relay.
+// End ends a room's sessions. Clients then look for another relay.
+func (h *Hub) End(roomID, why string) {
+	h.with(roomID, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, why)) })
+}
+
+// Close ends every session.
 func (h *Hub) Close() {
+	h.closed.Store(true) // the standbys must keep their sessions
 	h.mu.Lock()
 	ids := slices.Collect(maps.Keys(h.lessons))
 	h.mu.Unlock()
 	for _, id := range ids {
-		h.with(id, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
+		h.End(id, "the relay is stopping")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/token"
 )
 
 const (
@@ -40,12 +41,19 @@ type lesson struct {
 	record room.Room // the latest applied
 	route  protocol.Route
 	// media is open while there are sessions. It serves at most one epoch.
-	media         *shard.Room
-	sessions      []*session // at most one for each member
-	expected      map[*session]struct{}
-	joins         map[string]*rate.Limiter // by member
-	departures    map[string][]departure   // by client
-	histories     map[string]*history      // by member
+	media      *shard.Room
+	sessions   []*session // at most one for each member
+	expected   map[*session]struct{}
+	joins      map[string]*rate.Limiter // by member and incarnation
+	complaints map[string]complaint     // by member
+	departures map[string][]departure   // by client
+	histories  map[string]*history      // by member
+	mirroring  mirroring
+	hosting    hosting
+	// unheardAt is when the owner last said that it had lost touch with a member.
+	// deserted is the last epoch that ended just after that.
+	unheardAt     time.Time
+	deserted      uint64
 	rosterDue     bool
 	lastBusy      time.Time
 	lastKeepalive time.Time
@@ -57,6 +65,8 @@ func newLesson(hub *Hub, id string) *lesson {
 		hub: hub, id: id, lastBusy: time.Now(), lastKeepalive: time.Now(),
 		expected:   map[*session]struct{}{},
 		joins:      map[string]*rate.Limiter{},
+		complaints: map[string]complaint{},
+		mirroring:  mirroring{standbys: map[string]*mirrorState{}},
 		departures: map[string][]departure{},
 		histories:  map[string]*history{},
 	}
@@ -74,6 +84,8 @@ func (l *lesson) after(delay time.Duration, do func()) {
 }
 
 func (l *lesson) owned() bool { return l.record.Owner == l.hub.config.Relay }
+
+func (l *lesson) lists(s *session) bool { return slices.Contains(l.record.Clients, s.client) }
 
 func (l *lesson) apply(record room.Room, route protocol.Route) {
 	if record.Revision < l.record.Revision {
@@ -93,26 +105,27 @@ func (l *lesson) apply(record room.Room, route protocol.Route) {
 		l.broadcast(l.routeMessage())
 	}
 	switch {
-	case !l.hub.serves(record):
+	case !record.Serves(l.hub.config.Relay):
 		l.endAll(errElsewhere)
-	case wasOwned && record.Epoch != old.Epoch:
+	case wasOwned && (record.Epoch != old.Epoch || !l.owned()):
 		l.endAll(errMoving) // a session serves one epoch only
 	}
 	if l.media != nil && record.Budget != old.Budget {
 		l.media.SetBudget(record.Budget)
 	}
 	if l.owned() && !wasOwned {
-		l.takeOver()
+		l.takeOver(old.Epoch)
 	}
 	if !slices.Equal(record.Members, old.Members) {
 		l.sendRoster()
 		l.sendOffers()
+	} else if !sameRelays(route, oldRoute) {
+		l.mirrorAll()
 	}
 }
 
 func sameRelays(a, b protocol.Route) bool {
-	sameStandby := a.Standby == b.Standby || a.Standby != nil && b.Standby != nil && *a.Standby == *b.Standby
-	return a.Epoch == b.Epoch && a.Owner == b.Owner && sameStandby
+	return a.Epoch == b.Epoch && a.Owner == b.Owner && slices.Equal(a.Standbys, b.Standbys)
 }
 
 func (l *lesson) drop(revision int64) {
@@ -123,9 +136,12 @@ func (l *lesson) drop(revision int64) {
 }
 
 // takeOver turns the standby's sessions into the owner's.
-func (l *lesson) takeOver() {
+func (l *lesson) takeOver(from uint64) {
+	if time.Since(l.unheardAt) < DesertedWithin {
+		l.deserted = from
+	}
 	for _, s := range slices.Clone(l.sessions) {
-		if slices.Contains(l.record.Clients, s.client) {
+		if l.lists(s) {
 			l.countAsPerson(s)
 		} else {
 			l.end(s, errMoving)
@@ -145,7 +161,7 @@ func (l *lesson) repeatNotice(epoch uint64, began time.Time, waiting []*session)
 	l.after(pause, func() {
 		waiting = slices.DeleteFunc(waiting, func(s *session) bool { return s.ended || s.switched >= epoch })
 		for _, s := range waiting {
-			s.out.Send(l.routeMessage())
+			s.send(l.routeMessage())
 		}
 		if len(waiting) > 0 && time.Since(began) < noticeFor {
 			l.repeatNotice(epoch, began, waiting)
@@ -153,42 +169,52 @@ func (l *lesson) repeatNotice(epoch uint64, began time.Time, waiting []*session)
 	})
 }
 
-// expect notes a session whose admission has begun.
-func (l *lesson) expect(s *session) *protocol.Error {
+// limitJoins counts a join. A revoked token has a limit of its own, so it cannot keep out the valid one.
+func (l *lesson) limitJoins(claims token.Claims) *protocol.Error {
 	l.lastBusy = time.Now()
-	member := s.claims.Member
-	if l.joins[member] == nil {
-		l.joins[member] = rate.NewLimiter(joinsPerSecond, joinBurst)
+	key := claims.Member + "/" + claims.Incarnation
+	if l.joins[key] == nil {
+		l.joins[key] = rate.NewLimiter(joinsPerSecond, joinBurst)
 	}
-	if !l.joins[member].Allow() {
+	if !l.joins[key].Allow() {
 		return protocol.NewError(protocol.CodeUnavailable, "this member joins too often")
 	}
-	l.expected[s] = struct{}{}
 	return nil
 }
 
-// attach starts an admitted session. The record may have changed since it was read.
-func (l *lesson) attach(s *session) *protocol.Error {
-	if !l.hub.serves(l.record) || l.owned() && !slices.Contains(l.record.Clients, s.client) {
-		return errMoving
-	}
-	member, refusal := Membership(l.record, s.claims)
-	if refusal == nil {
-		refusal = l.evictFor(s)
-	}
-	if refusal != nil {
+// evictFor checks a new session's token, and ends the member's present session, unless that is
+// the newer one. Age is that of the client's stay when it dialled.
+func (l *lesson) evictFor(s *session, age time.Duration) *protocol.Error {
+	if _, refusal := Membership(l.record, s.claims); refusal != nil {
 		return refusal
 	}
-	config := l.hub.config
+	old := l.sessionOf(s.claims.Member)
+	switch {
+	case old == nil:
+	case old.client == s.client && old.socket != nil && age < old.socket.join.Age:
+		return protocol.NewError(protocol.CodeReconnect, "a later connection of this client got here first")
+	case old.client == s.client:
+		l.end(old, nil)
+	case s.began.Before(old.began):
+		return errReplaced
+	default:
+		l.end(old, errReplaced)
+	}
+	return nil
+}
+
+// start opens a session's media, and tells everyone. The socket may be nil.
+func (l *lesson) start(s *session, k *socket) *protocol.Error {
 	if l.media == nil {
-		l.media = config.Engine.OpenRoom(shard.RoomConfig{
+		l.media = l.hub.config.Engine.OpenRoom(shard.RoomConfig{
 			Budget: l.record.Budget, Members: len(l.record.Members), Standby: !l.owned(),
 		})
 	}
-	s.lesson = l
+	member, _ := l.record.Member(s.claims.Member)
+	s.lesson, s.negotiation = l, negotiation{answers: map[string]string{}, reopens: map[string]bool{}}
 	var err error
 	s.media, err = l.media.OpenSession(shard.SessionConfig{
-		ID: member.ID, Tutor: member.Role == room.Tutor, Presets: s.presets, OnEvent: s.onEvent,
+		ID: member.ID, Tutor: member.Role == room.Tutor, Presets: s.presets, Mirrored: s.mirrored, OnEvent: s.onEvent,
 	})
 	if err != nil {
 		l.closeMediaIfUnused()
@@ -200,34 +226,33 @@ func (l *lesson) attach(s *session) *protocol.Error {
 	if l.owned() {
 		l.countAsPerson(s)
 	}
-
-	welcome := protocol.Message{Type: protocol.TypeWelcome, Relay: config.Relay, Room: l.id, Member: member.ID}
-	if config.ICEServers != nil {
-		welcome.ICEServers = config.ICEServers(l.id + "/" + member.ID)
+	if k != nil {
+		l.attach(s, k)
 	}
-	s.out.Send(l.routeMessage())
-	s.out.Send(welcome)
 	l.sendRoster()
 	l.sendOffers()
-	l.renewToken(s)
 	return nil
 }
 
-// evictFor ends the member's present session, unless that is the newer one.
-func (l *lesson) evictFor(s *session) *protocol.Error {
-	old := l.sessionOf(s.claims.Member)
-	switch {
-	case old == nil:
-	case old.client == s.client && s.age < old.age:
-		return protocol.NewError(protocol.CodeReconnect, "a later connection of this client got here first")
-	case old.client == s.client:
-		l.end(old, nil)
-	case s.began.Before(old.began):
-		return errReplaced
-	default:
-		l.end(old, errReplaced)
+// attach makes a socket the session's only one. An offer on an earlier socket is made again.
+func (l *lesson) attach(s *session, k *socket) {
+	if s.socket != nil {
+		s.socket.hangUp(nil, 0)
 	}
-	return nil
+	s.socket, s.negotiation.waiting = k, false
+	s.send(l.routeMessage())
+	s.send(protocol.Message{
+		Type: protocol.TypeWelcome, Relay: l.hub.config.Relay, Room: l.id, Member: s.claims.Member,
+		Connection: s.id, ICEServers: l.iceServers(s),
+	})
+	l.renewToken(s)
+}
+
+func (l *lesson) iceServers(s *session) []protocol.ICEServer {
+	if l.hub.config.ICEServers == nil {
+		return nil
+	}
+	return l.hub.config.ICEServers(l.id + "/" + s.claims.Member)
 }
 
 func (l *lesson) sessionOf(member string) *session {
@@ -241,7 +266,7 @@ func (l *lesson) sessionOf(member string) *session {
 
 func (l *lesson) countAsPerson(s *session) {
 	s.active = true
-	s.sampledAt = time.Now()
+	s.sampledAt, s.socketless = time.Now(), time.Now()
 	l.hub.setActive(s, true)
 }
 
@@ -253,6 +278,12 @@ func (l *lesson) end(s *session, reason *protocol.Error) {
 	l.sessions = slices.DeleteFunc(l.sessions, func(other *session) bool { return other == s })
 	l.close(s, reason)
 	l.closeMediaIfUnused()
+	for _, other := range l.sessions {
+		other.unpause(s.claims.Member)
+	}
+	if s.mirrored && reason != nil {
+		l.askOwner()
+	}
 	l.sendRoster()
 	l.sendOffers()
 }
@@ -269,7 +300,9 @@ func (l *lesson) close(s *session, reason *protocol.Error) {
 	s.ended = true
 	s.endTurn()
 	s.media.Close()
-	s.hangUp(reason, lastWordsWithin)
+	if s.socket != nil {
+		s.socket.hangUp(reason, lastWordsWithin)
+	}
 	l.lastBusy = time.Now()
 	l.hub.sessions.Add(-1)
 	l.hub.setActive(s, false)
@@ -292,6 +325,6 @@ func (l *lesson) routeMessage() protocol.Message {
 
 func (l *lesson) broadcast(m protocol.Message) {
 	for _, s := range l.sessions {
-		s.out.Send(m)
+		s.send(m)
 	}
 }

@@ -14,22 +14,11 @@ const (
 	mediaLifetime = 3 * time.Second
 	// complaintLasts spans several repeats of a complaint.
 	complaintLasts = 500 * time.Millisecond
+	// readyFor spans two lost checks of an idle connection.
+	readyFor = 8 * time.Second
 	// everyEpoch is the epoch below which a client that said "leave" has left.
 	everyEpoch = math.MaxUint64
 )
-
-// Presence is what a relay knows of a room's clients.
-type Presence struct {
-	// Clients are connected or being admitted. They are sorted.
-	Clients []string
-	// Ready are those of them that have a media path.
-	Ready []string
-	// LeftBelow gives, for a client, the epoch below which no relay holds its media any more.
-	LeftBelow map[string]uint64
-	// Complaining lists the members who say now that the owner of Epoch has failed them.
-	Complaining []string
-	Epoch       uint64
-}
 
 // departure is a client's word that it publishes to no epoch below one.
 type departure struct {
@@ -37,19 +26,29 @@ type departure struct {
 	at    time.Time
 }
 
-func (l *lesson) presence() Presence {
-	p := Presence{Epoch: l.record.Epoch}
+func (l *lesson) presence() room.Presence {
+	p := room.Presence{Epoch: l.record.Epoch, Deserted: l.deserted}
 	for s := range l.expected {
 		p.Clients = append(p.Clients, s.client)
 	}
 	for _, s := range l.sessions {
 		p.Clients = append(p.Clients, s.client)
-		if s.connected {
+		if s.ready() {
 			p.Ready = append(p.Ready, s.client)
 		}
-		if s.complainedOf == l.record.Epoch && time.Since(s.complainedAt) < complaintLasts {
-			p.Complaining = append(p.Complaining, s.claims.Member)
+	}
+	for member, c := range l.complaints {
+		if c.epoch == l.record.Epoch && time.Since(c.at) < complaintLasts {
+			p.Complaining = append(p.Complaining, member)
 		}
+	}
+	for standby, state := range l.mirroring.standbys {
+		if !state.warm {
+			p.Cold = append(p.Cold, standby)
+		}
+	}
+	if l.media != nil {
+		p.Shard = l.media.Shard()
 	}
 	slices.Sort(p.Clients)
 	p.Clients = slices.Compact(p.Clients)
@@ -65,6 +64,8 @@ func (l *lesson) presence() Presence {
 	}
 	return p
 }
+
+func (s *session) ready() bool { return s.connected && s.media.Silence() < readyFor }
 
 func (l *lesson) departed(s *session, below uint64) {
 	if below <= s.switched {

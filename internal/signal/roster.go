@@ -23,14 +23,16 @@ func Membership(record room.Room, claims token.Claims) (room.Member, *protocol.E
 	return member, nil
 }
 
-func (l *lesson) sendRoster() {
+func (l *lesson) sendRoster() { l.broadcast(l.rosterMessage()) }
+
+func (l *lesson) rosterMessage() protocol.Message {
 	var people []protocol.Person
 	for _, member := range l.record.Members {
 		if s := l.sessionOf(member.ID); s != nil {
 			people = append(people, protocol.Person{Member: member.ID, Name: member.Name, Role: string(member.Role), State: s.state})
 		}
 	}
-	l.broadcast(protocol.Message{Type: protocol.TypeRoster, People: people})
+	return protocol.Message{Type: protocol.TypeRoster, People: people}
 }
 
 func (l *lesson) setState(s *session, state protocol.State) {
@@ -43,6 +45,7 @@ func (l *lesson) setState(s *session, state protocol.State) {
 		l.after(rosterEvery, func() {
 			l.rosterDue = false
 			l.sendRoster()
+			l.mirrorAll()
 		})
 	}
 }

@@ -60,7 +60,7 @@ func (l *lesson) sample(s *session) {
 		PausedStreams:    stats.PausedStreams,
 	})
 	s.sampled, s.sampledAt = stats, now
-	s.out.Send(protocol.Message{Type: protocol.TypeQuality, Quality: &protocol.Quality{
+	s.send(protocol.Message{Type: protocol.TypeQuality, Quality: &protocol.Quality{
 		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,

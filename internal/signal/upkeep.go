@@ -1,6 +1,8 @@
 package signal
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -11,6 +13,8 @@ const (
 	upkeepEvery = 2 * time.Second
 	// keepaliveEvery keeps proxies and NATs from dropping a standby's idle WebSocket.
 	keepaliveEvery = 24 * time.Second
+	// goneAfter ends a session that has had neither a socket nor a packet, as when a tab crashes.
+	goneAfter = 3 * time.Second
 	// keepEmptyFor outlasts a takeover, for which the clients' last words are needed.
 	keepEmptyFor = time.Minute
 
@@ -24,7 +28,11 @@ func (l *lesson) upkeep() {
 		l.hub.forget(l)
 		return
 	}
-	for _, s := range l.sessions {
+	for _, s := range slices.Clone(l.sessions) {
+		if s.active && s.socket == nil && min(time.Since(s.socketless), s.media.Silence()) > goneAfter {
+			l.end(s, nil)
+			continue
+		}
 		l.sample(s)
 		l.renewToken(s)
 	}
@@ -43,6 +51,7 @@ func (l *lesson) forgetRemovedMembers() {
 			delete(l.histories, member)
 		}
 	}
+	maps.DeleteFunc(l.complaints, func(_ string, c complaint) bool { return time.Since(c.at) > complaintLasts })
 	for member, joins := range l.joins {
 		if joins.Tokens() >= joinBurst {
 			delete(l.joins, member)
@@ -52,7 +61,7 @@ func (l *lesson) forgetRemovedMembers() {
 
 func (l *lesson) renewToken(s *session) {
 	clock := l.hub.config.Clock
-	if !s.active || s.claims.Expires.Sub(clock.Now()) > renewBefore {
+	if !s.active || s.socket == nil || s.claims.Expires.Sub(clock.Now()) > renewBefore {
 		return
 	}
 	s.claims.Expires = clock.Now().Add(renewFor)
@@ -61,5 +70,5 @@ func (l *lesson) renewToken(s *session) {
 		l.hub.config.Log.Error("cannot renew a token", "error", err)
 		return
 	}
-	s.out.Send(protocol.Message{Type: protocol.TypeToken, Token: signed})
+	s.send(protocol.Message{Type: protocol.TypeToken, Token: signed})
 }

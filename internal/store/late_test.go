@@ -39,13 +39,7 @@ func holdingFront(t *testing.T, c *storetest.Cluster) (s *store.Store, lands fun
 // noRelays is a cluster in which every change is in force at once.
 type noRelays struct{ api.Cluster }
 
-func (noRelays) Placement(room.Room) (owner, standby string)   { return "", "" }
-func (noRelays) Reserve(*room.Room) error                      { return nil }
 func (noRelays) AwaitApplied(context.Context, room.Room) error { return nil }
-
-func (noRelays) AwaitSpace(_ context.Context, write func() (room.Room, error)) (room.Room, error) {
-	return write()
-}
 
 // callAPI makes a call that is written as "METHOD path body", with ID for the room.
 func callAPI(s *store.Store, id, call string) int {

@@ -15,13 +15,15 @@ import (
 // Relay is a node's entry in the registry. Every node watches every entry, so
 // it must not be rewritten often.
 type Relay struct {
-	Name     string    `json:"name"`
-	Zone     string    `json:"zone,omitempty"`
-	URL      string    `json:"url"`       // where clients reach it
-	PeerAddr string    `json:"peer_addr"` // where other nodes reach it
-	Capacity int       `json:"capacity"`  // in outgoing video streams
-	Draining bool      `json:"draining,omitempty"`
-	Started  time.Time `json:"started"`
+	Name     string `json:"name"`
+	Zone     string `json:"zone,omitempty"`
+	URL      string `json:"url"`       // where clients reach it
+	PeerAddr string `json:"peer_addr"` // where other nodes reach it
+	Capacity int    `json:"capacity"`  // a bound on its outgoing video streams, or zero
+	Draining bool   `json:"draining,omitempty"`
+	// TwoStandbys says that the node keeps a room's second standby. Released nodes that do not may be running during an upgrade.
+	TwoStandbys bool      `json:"two_standbys,omitempty"`
+	Started     time.Time `json:"started"`
 }
 
 const relayVersion = 1

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -121,68 +120,30 @@ func BenchmarkJoins(b *testing.B) {
 	changes.print(b, "change a running lesson's budget")
 }
 
-func TestANewRoomIsCountedAndJoinedWhereItWasReserved(t *testing.T) {
+func TestATimetableUsesNoCapacity(t *testing.T) {
 	s, ctx := startShell(t, 3), t.Context()
-	var made []api.Room
-	for i := range 12 {
-		must(t, s.insist(ctx, func(ctx context.Context, _ *api.Client) error {
-			r, err := s.nodes[0].PutRoom(ctx, lessonID(i), api.RoomChange{Members: class(0)})
-			made = append(made[:i], r)
+	for i := range 300 {
+		must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error {
+			_, err := node.PutRoom(ctx, lessonID(i), api.RoomChange{Members: class(0)})
 			return err
 		}))
 	}
-	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error { return node.DeleteRoom(ctx, made[0].ID) }))
-	join := func(id string) (owner string) {
-		must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error {
-			token, err := node.Token(ctx, id, class(0)[0].ID, 0)
-			if err != nil {
-				return err
-			}
-			v := s.newVisit(token)
-			defer v.leave(ctx)
-			if err := v.enter(ctx, node.URL); err != nil {
-				return notYet("the join: %v", err)
-			}
-			owner = v.route.Owner.ID
-			return nil
-		}))
-		return owner
-	}
-	if reserved, owner := s.room(made[1].ID).Owner, join(made[1].ID); owner != reserved {
-		t.Errorf("reserved on %s, but joined on %s", reserved, owner)
-	}
+	token, err := s.nodes[0].Token(ctx, lessonID(7), class(0)[0].ID, 0)
+	must(t, err)
+	v := s.newVisit(token)
+	defer v.leave(ctx)
+	must(t, v.enter(ctx, token.URLs[0]))
 	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error {
 		relays, err := node.Relays(ctx)
-		total := 0
+		reserved, members := 0, len(class(0))
 		for _, relay := range relays {
-			total += relay.Rooms
+			reserved += relay.Reserved
 		}
-		if err == nil && total != len(made)-1 {
-			return notYet("the relays count %d rooms", total)
+		if err == nil && reserved != members*(members-1) {
+			return notYet("the relays keep %d streams", reserved)
 		}
 		return err
 	}))
-	lost := s.local.Named(made[2].Owner)
-	lost.Kill()
-	must(t, s.insist(ctx, func(context.Context, *api.Client) error {
-		if join(made[2].ID) == lost.Name {
-			return notYet("it is still on the dead relay")
-		}
-		return nil
-	}))
-	// A join can overtake the verdict on a dead relay, but a drain is known at once.
-	i := slices.IndexFunc(made[3:], func(r api.Room) bool { return r.Owner != lost.Name })
-	reserved := made[3+i]
-	must(t, s.insist(ctx, func(ctx context.Context, node *api.Client) error { return node.Drain(ctx, reserved.Owner, true) }))
-	must(t, s.insist(ctx, func(context.Context, *api.Client) error {
-		if s.room(reserved.ID).Owner != "" {
-			return notYet("it is still reserved")
-		}
-		return nil
-	}))
-	if owner, epoch := join(reserved.ID), s.room(reserved.ID).Epoch; owner == reserved.Owner || epoch <= reserved.Epoch {
-		t.Errorf("it was on %s in epoch %d, and is on %s in epoch %d", reserved.Owner, reserved.Epoch, owner, epoch)
-	}
 }
 
 // notYet is an error for which insist tries again.

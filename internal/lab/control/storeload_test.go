@@ -127,9 +127,7 @@ func (r *simulatedRelays) takeOver(ctx context.Context, dead int) error {
 		heir := (dead + 1 + i) % *relays
 		all.Go(func() {
 			failures[i] = firstError(r.stores[heir].UpdateMany(ctx, ids, func(record *room.Room) error {
-				clients := record.Clients
-				record.MoveTo(relayName(heir))
-				record.Clients = clients
+				record.Promote(relayName(heir), record.Epoch+1)
 				return nil
 			}))
 		})

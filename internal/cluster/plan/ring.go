@@ -1,4 +1,4 @@
-package cluster
+package plan
 
 import (
 	"cmp"
@@ -19,6 +19,8 @@ type ring struct {
 	relays     []store.Relay
 	index      map[string]int
 	neighbours map[string]neighbours // a cache
+	// maxStandbys is one while any node would drop a second from a record that it rewrites.
+	maxStandbys int
 }
 
 // neighbours are the relays that may stand by for one relay's rooms.
@@ -27,13 +29,17 @@ type neighbours struct {
 	sameZone  []string // for when none of the others is usable
 }
 
+func (n neighbours) all() []string { return slices.Concat(n.otherZone, n.sameZone) }
+
 func newRing(relays []store.Relay) *ring {
-	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}}
+	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}, maxStandbys: room.MaxStandbys}
 	r.relays = slices.SortedFunc(slices.Values(relays), func(a, b store.Relay) int {
 		return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
 	})
 	for i, relay := range r.relays {
-		r.index[relay.Name] = i
+		if r.index[relay.Name] = i; !relay.TwoStandbys {
+			r.maxStandbys = 1
+		}
 	}
 	return r
 }
@@ -65,43 +71,45 @@ func (r *ring) neighboursOf(name string) neighbours {
 	return n
 }
 
-// standbys returns the usable relays over which an owner's standbys are spread.
+// standbys returns the usable relays over which an owner's first standbys are spread.
 func (r *ring) standbys(owner string, usable func(string) bool) []string {
 	n := r.neighboursOf(owner)
 	for _, names := range [][]string{n.otherZone, n.sameZone} {
-		if names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !usable(name) }); len(names) > 0 {
+		if names = keep(names, usable); len(names) > 0 {
 			return names
 		}
 	}
 	return nil
 }
 
-// pickStandby spreads rooms evenly over the candidates, and needs no state for it.
-func pickStandby(roomID string, candidates []string) string {
-	if len(candidates) == 0 {
-		return ""
-	}
-	return candidates[xxhash.Sum64String(roomID)%uint64(len(candidates))]
-}
-
-// rebalance returns one room whose standby should change, if any should. The slack
-// covers a relay's death only while its rooms are spread evenly over the candidates.
-func rebalance(rooms []room.Room, candidates []string) (roomID, standby string) {
-	if len(candidates) == 0 {
-		return "", ""
-	}
-	load, total := map[string]int{}, 0
-	for _, r := range rooms {
-		load[r.Standby] += cost(r)
-		total += cost(r)
-	}
-	least := slices.MinFunc(candidates, func(a, b string) int { return cmp.Compare(load[a], load[b]) })
-	fair := total / len(candidates)
-	for _, r := range rooms {
-		crowded := load[r.Standby]-cost(r) > fair+fair/4
-		if crowded || !slices.Contains(candidates, r.Standby) {
-			return r.ID, least
+// sharers counts the relays that would share one's rooms. One that is down for now still counts,
+// since the slack is there to be used then.
+func (r *ring) sharers(owner string) int {
+	n := r.neighboursOf(owner)
+	for _, names := range [][]string{n.otherZone, n.sameZone} {
+		count := 0
+		for _, name := range names {
+			if !r.relays[r.index[name]].Draining {
+				count++
+			}
+		}
+		if count > 0 {
+			return count
 		}
 	}
-	return "", ""
+	return 0
+}
+
+// from returns every relay, starting at a place that depends on the room alone.
+func (r *ring) from(roomID string) []store.Relay {
+	if len(r.relays) == 0 {
+		return nil
+	}
+	start := xxhash.Sum64String("join "+roomID) % uint64(len(r.relays))
+	return slices.Concat(r.relays[start:], r.relays[:start])
+}
+
+// keep returns a copy with the names that pass a test.
+func keep(names []string, test func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !test(name) })
 }

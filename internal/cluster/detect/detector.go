@@ -1,0 +1,243 @@
+// Package detect is the failure detector: it decides which peers are dead, from pings and
+// from other peers' word. It has no clock or socket. Times are durations since any origin
+// more than a minute before the first of them.
+package detect
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// TickEvery is how often Tick must be called.
+	TickEvery = 25 * time.Millisecond
+	// PingEvery is halved while a peer is in doubt.
+	PingEvery = 100 * time.Millisecond
+	// DoubtAfter is one missed ping. Witnesses are asked from then on, so that
+	// their word is in by the time that it is needed.
+	DoubtAfter = PingEvery + TickEvery
+	// DeadAfter is four missed pings, by this node and by every witness.
+	DeadAfter = 300 * time.Millisecond
+	// aloneAfter is how long a node without witnesses must reach the store, and
+	// not the peer, before it believes that the fault is the peer's.
+	aloneAfter = time.Second
+	// stalledAfter is a gap in this node's own work that makes its view worthless.
+	stalledAfter = 200 * time.Millisecond
+	// watchFor is how long a peer is pinged after the last call to Watch.
+	watchFor = 500 * time.Millisecond
+	// maxAsked keeps a ping within one datagram.
+	maxAsked = 16
+)
+
+// Verdict is what a node believes about a peer.
+type Verdict int
+
+// A peer that only others hear is Undecided too.
+const (
+	Undecided Verdict = iota
+	Alive
+	Dead
+)
+
+// Testimony is a witness's word on the peers that it was asked about.
+type Testimony struct {
+	HeardAgo map[string]time.Duration `json:"heard_ago,omitempty"`
+	Silent   []string                 `json:"silent,omitempty"`
+}
+
+// Detector is one node's view of its peers.
+type Detector struct {
+	peers              map[string]*peer
+	lastTick, lastPing time.Duration
+	awakeSince         time.Duration
+	lastStall          time.Duration
+	// The store has answered promptly every time from storeSince to storeAt.
+	storeSince, storeAt time.Duration
+}
+
+type peer struct {
+	watchedSince, watchedUntil time.Duration
+	judgedUntil                time.Duration // witnesses are asked until then
+	witnessUntil               time.Duration // it is asked about others until then
+	// heard is when it was last known to forward, and steadySince starts the
+	// unbroken run that ends there.
+	heard, steadySince time.Duration
+	vouched            time.Duration // when a witness last heard it
+	confirmed          time.Duration // when a witness last found it silent
+	report             Report
+}
+
+// New returns a Detector that watches nobody.
+func New() *Detector { return &Detector{peers: map[string]*peer{}} }
+
+// Watch has a peer pinged for a while, and reports whether it was not before.
+func (d *Detector) Watch(now time.Duration, name string) (isNew bool) {
+	p, known := d.peers[name]
+	if !known {
+		p = &peer{watchedSince: now}
+		d.peers[name] = p
+	}
+	p.watchedUntil = now + watchFor
+	return !known
+}
+
+// Judge is Watch for a peer whose death this node would act on.
+func (d *Detector) Judge(now time.Duration, name string) (isNew bool) {
+	isNew = d.Watch(now, name)
+	d.peers[name].judgedUntil = now + watchFor
+	return isNew
+}
+
+// Enlist is Watch for a peer that is also asked about doubtful ones. A witness pings
+// those too, so if every peer were one, the whole cluster would soon ping a relay that is slow.
+func (d *Detector) Enlist(now time.Duration, name string) {
+	d.Watch(now, name)
+	d.peers[name].witnessUntil = now + watchFor
+}
+
+// Ping is one to send.
+type Ping struct {
+	To    string
+	About []string // the doubtful peers, if To is a witness
+}
+
+// Tick returns the pings that are due. Stall is that of this node's own shards.
+func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
+	if now-d.lastTick > stalledAfter || stall > stalledAfter {
+		if d.awakeSince = now; d.lastTick != 0 {
+			d.lastStall = now
+		}
+	}
+	d.lastTick = now
+	var about []string
+	interval := PingEvery
+	for name, p := range d.peers {
+		if now > p.watchedUntil {
+			delete(d.peers, name)
+		} else if silence := d.Silence(now, name); now <= p.judgedUntil && silence >= DoubtAfter {
+			if about = append(about, name); silence < aloneAfter {
+				interval = PingEvery / 2
+			}
+		}
+	}
+	if now-d.lastPing < interval-TickEvery/2 {
+		return nil
+	}
+	d.lastPing = now
+	slices.Sort(about)
+	for _, name := range d.Watched() {
+		ping := Ping{To: name}
+		if now <= d.peers[name].witnessUntil {
+			ping.About = about[:min(len(about), maxAsked)]
+		}
+		pings = append(pings, ping)
+	}
+	return pings
+}
+
+// Watched lists the peers that are being pinged, by name.
+func (d *Detector) Watched() []string { return slices.Sorted(maps.Keys(d.peers)) }
+
+// Testify answers a peer's question, and starts watching those that it names.
+func (d *Detector) Testify(now time.Duration, about []string) Testimony {
+	var t Testimony
+	for _, name := range about {
+		d.Watch(now, name)
+		if ago := now - d.peers[name].heard; ago < DeadAfter {
+			if t.HeardAgo == nil {
+				t.HeardAgo = map[string]time.Duration{}
+			}
+			t.HeardAgo[name] = ago
+		}
+		if d.Silence(now, name) >= DoubtAfter {
+			t.Silent = append(t.Silent, name)
+		}
+	}
+	return t
+}
+
+// Pong takes a peer's answer.
+func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
+	witness := d.peers[from]
+	if witness == nil {
+		return
+	}
+	if now-witness.heard > DeadAfter {
+		witness.steadySince = now
+	}
+	witness.heard, witness.report = max(witness.heard, now-r.Stall), r
+	for name, ago := range t.HeardAgo {
+		if p := d.peers[name]; p != nil {
+			p.vouched = max(p.vouched, now-ago)
+		}
+	}
+	// When a partition heals, everyone has just been silent to everyone else.
+	if now-witness.steadySince < DeadAfter {
+		return
+	}
+	for _, name := range t.Silent {
+		if p := d.peers[name]; p != nil {
+			p.confirmed = now
+		}
+	}
+}
+
+// StoreProbed notes whether the store has just answered promptly.
+func (d *Detector) StoreProbed(now time.Duration, prompt bool) {
+	switch {
+	case !prompt:
+		d.storeSince, d.storeAt = 0, 0
+	case d.storeSince == 0:
+		d.storeSince, d.storeAt = now, now
+	default:
+		d.storeAt = now
+	}
+}
+
+// StoreSteadyFor is how long the store has been answering promptly.
+func (d *Detector) StoreSteadyFor() time.Duration { return d.storeAt - max(d.storeSince, d.awakeSince) }
+
+// LastStall is when this node last stood still, or zero.
+func (d *Detector) LastStall() time.Duration { return d.lastStall }
+
+// Silence is how long this node has been awake and listening for a peer in vain.
+func (d *Detector) Silence(now time.Duration, name string) time.Duration {
+	p := d.peers[name]
+	if p == nil || now-d.lastTick > stalledAfter {
+		return 0
+	}
+	return now - max(p.heard, p.watchedSince, d.awakeSince)
+}
+
+// Unknown reports whether a peer has had no chance to answer.
+func (d *Detector) Unknown(now time.Duration, name string) bool {
+	p := d.peers[name]
+	return p == nil || p.heard == 0 && d.Silence(now, name) < DoubtAfter
+}
+
+// Verdict judges a peer.
+func (d *Detector) Verdict(now time.Duration, name string) Verdict {
+	p := d.peers[name]
+	if p == nil {
+		return Undecided
+	}
+	if now-p.heard < DeadAfter {
+		return Alive
+	}
+	silence := min(d.Silence(now, name), now-p.vouched)
+	witnessed := now-p.confirmed < DoubtAfter
+	alone := d.storeAt-max(d.storeSince, now-silence) >= aloneAfter
+	if silence >= DeadAfter && (witnessed || alone) {
+		return Dead
+	}
+	return Undecided
+}
+
+// ReportOf returns a peer's latest report, if it is alive.
+func (d *Detector) ReportOf(now time.Duration, name string) (Report, bool) {
+	if d.Verdict(now, name) != Alive {
+		return Report{}, false
+	}
+	return d.peers[name].report, true
+}

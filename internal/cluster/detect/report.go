@@ -1,0 +1,34 @@
+package detect
+
+import "time"
+
+// Report is what a relay says about itself in each pong.
+type Report struct {
+	// Stall is how long its slowest shard has made no progress.
+	Stall time.Duration `json:"stall,omitempty"`
+	// Storeless is how long it has gone without an answer from the store.
+	Storeless time.Duration `json:"storeless,omitempty"`
+	Draining  bool          `json:"draining,omitempty"`
+	// Overloaded says that it has too little CPU for its calls.
+	Overloaded bool `json:"starved,omitempty"`
+	// Deaf says that it has lost touch with most of its clients.
+	Deaf bool `json:"deaf,omitempty"`
+	// Shunned says that it was lately overloaded, or could not be reached by clients.
+	Shunned bool `json:"shunned,omitempty"`
+	// Crowded names a room that it would give away, to relieve a shard far busier than its others.
+	Crowded string `json:"crowded,omitempty"`
+
+	// Reserved counts the streams that its running rooms would have with every member present,
+	// and Largest those of the largest. It can carry Capacity, and takes new lessons up to Limit.
+	Reserved int `json:"reserved"`
+	Largest  int `json:"largest,omitempty"`
+	Limit    int `json:"limit"`
+	Capacity int `json:"capacity,omitempty"`
+	// Cores is its due share of the cluster's load.
+	Cores float64 `json:"cores,omitempty"`
+
+	Rooms        int `json:"rooms"`
+	StandbyRooms int `json:"standby_rooms"`
+	People       int `json:"people"`
+	Streams      int `json:"streams"`
+}

@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/signal"
+)
+
+// This file carries the negotiation of standby connections between a room's relays.
+
+var errNoStandby = errors.New("that relay cannot stand by for this room now")
+
+// mirrorRequest has the room's record, which may not have reached the standby by its watch.
+type mirrorRequest struct {
+	addressee
+	Record plan.Record   `json:"record"`
+	Mirror signal.Mirror `json:"mirror"`
+}
+
+type remirrorRequest struct {
+	addressee
+	Room string `json:"room"`
+}
+
+// Mirror implements signal.Directory.
+func (c *Cluster) Mirror(ctx context.Context, standby string, m signal.Mirror) (signal.Hosted, error) {
+	asked, usable := mirrorRequest{addressee: addressee{standby}, Mirror: m}, false
+	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
+	c.with(func(p *plan.Planner, now time.Duration) {
+		asked.Record, usable = p.Record(m.Room)
+		usable = usable && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
+	})
+	unlock()
+	if !usable {
+		return signal.Hosted{}, errNoStandby
+	}
+	return call[signal.Hosted](ctx, c, mirrorPath, asked)
+}
+
+func (c *Cluster) onMirror(asked mirrorRequest) (signal.Hosted, error) {
+	if !c.hasJoined() {
+		return signal.Hosted{}, errStarting
+	}
+	return c.config.Hub.Host(asked.Mirror, func() { c.apply(asked.Record) })
+}
+
+// AskOwner implements signal.Directory. If it is lost, the client asks for a new connection.
+func (c *Cluster) AskOwner(roomID string) {
+	owner := ask(c, func(p *plan.Planner, _ time.Duration) string { r, _ := p.Record(roomID); return r.Room().Owner })
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), detect.DeadAfter)
+		defer cancel()
+		_, _ = call[struct{}](ctx, c, remirrorPath, remirrorRequest{addressee{owner}, roomID})
+	}()
+}
+
+func (c *Cluster) onRemirror(asked remirrorRequest) (struct{}, error) {
+	c.config.Hub.Remirror(asked.Room)
+	return struct{}{}, nil
+}

@@ -1,0 +1,155 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const (
+	// refusedFor is how long a refusal also holds for the room's other members, who would be alone in it.
+	refusedFor = 15 * time.Second
+	// maxJoinURLs gives a client the room's relays, and one more for when all are gone.
+	maxJoinURLs = 2 + room.MaxStandbys
+)
+
+var (
+	// ErrFull refuses a lesson that is not running yet.
+	ErrFull = errors.New("no relay has capacity for this lesson")
+	// ErrSpaceSoon rests on placements that no report shows yet. Ask again after ReportLag.
+	ErrSpaceSoon = errors.New("a relay may soon have capacity")
+	errNoRelay   = fmt.Errorf("no relay takes new rooms now: %w", store.ErrUnavailable)
+)
+
+// Admit edits a room for members who are joining through this relay. It gives the room relays if it has none,
+// and lists the clients if this one is the owner. Only a patient caller gets ErrSpaceSoon.
+func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients []string, patient bool) error {
+	if r.Owner == "" || r.Owner == p.self.Name && len(r.Clients) == 0 {
+		if err := p.start(now, r, patient); err != nil {
+			return err
+		}
+		r.Used = wall.UTC()
+	}
+	if r.Owner == p.self.Name {
+		// Used makes this a write even for a client that is listed. That voids
+		// any write in flight that would take the client off the list.
+		r.Used = wall.UTC()
+		r.AddClients(clients)
+	}
+	return nil
+}
+
+// start finds space for a lesson. The owner has the last word, since several nodes may have chosen it at once.
+func (p *Planner) start(now time.Duration, r *room.Room, patient bool) error {
+	interrupted := len(r.Former) > 0 // it lost its owner in mid-lesson
+	if !interrupted && now-p.placer.refused[r.ID] < refusedFor {
+		return ErrFull
+	}
+	candidates := p.candidates(now, r.ID)
+	if len(candidates) == 0 {
+		return errNoRelay
+	}
+	self := candidates[:0]
+	if candidates[0].reached {
+		self = candidates[:1]
+	}
+	var owner string
+	var soon bool
+	if r.Owner != "" {
+		owner, _ = p.placer.choose(now, r.ID, cost(*r), self)
+	}
+	if owner == "" {
+		owner, soon = p.placer.choose(now, r.ID, cost(*r), candidates)
+	}
+	switch {
+	case interrupted && len(self) > 0 && (owner == "" || r.Owner != ""):
+		owner = p.self.Name // that is what the slack is for
+	case owner == "" && soon && patient:
+		return ErrSpaceSoon
+	case owner == "":
+		p.placer.refused[r.ID] = now
+		return ErrFull
+	}
+	if owner != r.Owner {
+		if r.Owner != "" {
+			r.Release()
+		}
+		r.Owner = owner
+		r.SetStandbys(p.firstStandbys(now, *r))
+	}
+	return nil
+}
+
+// candidates lists the relays in view that take new rooms, this one first.
+func (p *Planner) candidates(now time.Duration, roomID string) (list []candidate) {
+	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
+		if r, _ := p.reportOf(now, name); p.accepts(now, name) {
+			c := candidate{name: name, reserved: r.Reserved, limit: r.Limit, cores: r.Cores, shunned: r.Shunned, reached: name == p.self.Name}
+			if h := p.rooms.held[roomID]; c.reached && h != nil && h.Owner == name && h.running {
+				c.reserved -= cost(h.Room) // it is awaited, and must not count twice
+			}
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
+// firstStandbys spreads new rooms evenly over their owner's neighbours, and needs no state for it.
+// If one of them is unfit, the owner replaces it.
+func (p *Planner) firstStandbys(now time.Duration, r room.Room) (names []string) {
+	hash := xxhash.Sum64String(r.ID)
+	for range p.ring.maxStandbys {
+		preferred := p.standbysOf(now, r.Owner, func(name string) bool { return p.mayAccept(now, name) && !slices.Contains(names, name) })
+		if len(preferred) > 0 {
+			names = append(names, preferred[hash%uint64(len(preferred))])
+			hash /= uint64(len(preferred))
+		}
+	}
+	return names
+}
+
+// Orphaned reports whether all of a room's relays are dead, and whether that is known yet.
+// They must be being judged. Any node then releases the room, and places it again.
+func (p *Planner) Orphaned(now time.Duration, r room.Room) (orphaned, known bool) {
+	known = true
+	for _, name := range append(r.Standbys(), r.Owner) {
+		verdict := p.Peers.Verdict(now, name)
+		if name == p.self.Name || verdict == detect.Alive {
+			return false, true
+		}
+		known = known && verdict == detect.Dead
+	}
+	return known, known
+}
+
+// JoinURLs lists where a room's members can join, the best first. For a room that is not running, all
+// nodes name the same relay, so that its members meet there and are admitted or refused together.
+func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
+	offer := func(name string) {
+		if relay, ok := p.ring.relay(name); ok && !slices.Contains(urls, relay.URL) {
+			urls = append(urls, relay.URL)
+		}
+	}
+	for _, name := range append([]string{r.Owner}, r.Standbys()...) {
+		offer(name)
+	}
+	for _, relay := range p.ring.from(r.ID) {
+		if len(urls) == maxJoinURLs {
+			break
+		}
+		if p.mayAccept(now, relay.Name) {
+			offer(relay.Name)
+		}
+	}
+	if len(urls) == 0 {
+		return []string{p.self.URL}
+	}
+	return urls
+}

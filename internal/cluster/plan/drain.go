@@ -1,0 +1,154 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// A drain moves rooms whose owner still forwards: a few at a time, each once
+// its clients are connected to the standby, and never past that one's capacity.
+const (
+	// drainEvery lets each round show in the reports before the next.
+	drainEvery = 2 * detect.PingEvery
+	// drainPerRound spreads the keyframes over time: 500 rooms a second. Evening out can take longer.
+	drainPerRound, evenPerRound = 100, 12
+	// drainWaitsFor is how long an owner that must lose a room waits for its clients. Those
+	// that are not connected to the standby by then reconnect cold.
+	drainWaitsFor = 3 * time.Second
+
+	// Evening out starts when it would take more than all of these from a relay: this share of its
+	// streams, this many, and its largest room. Placement alone never leaves such a difference.
+	evenShare, evenStreams = 0.125, 8
+	// It then goes on down to this share, so that it does not start again at once.
+	evenedShare = 0.04
+	// evenSteps rounds take a relay's excess, which keeps its sixteen standbys from taking it sixteen times.
+	evenSteps = spread / 2
+	// A relay evens out only once it has run for a while, and not soon after it stood still.
+	evenAfterStart, evenAfterStall = 3 * time.Second, 30 * time.Second
+
+	// A shard gives rooms away while it is this busy, and this much busier than the relay's mean.
+	crowdedBusy, crowdedBeyond = 0.8, 0.2
+	// crowdedEvery is one room for each new reading of that.
+	crowdedEvery = time.Second
+)
+
+type drains struct {
+	started, last time.Duration
+	evening       map[string]bool // by owner
+}
+
+func (d *drains) due(now time.Duration) bool {
+	if now-d.last < drainEvery {
+		return false
+	}
+	d.last = now
+	return true
+}
+
+// reasonToDrain says why a peer should lose some rooms to this relay, if it should.
+func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
+	switch r, isAlive := p.reportOf(now, owner); {
+	case !isAlive || p.Draining() || now-p.overloaded < overloadLasts:
+		return ""
+	case r.Overloaded:
+		return Overloaded
+	case r.Draining:
+		return Draining
+	case p.excess(now, owner, r) > 0 || r.Crowded != "" && p.calm(now):
+		return Uneven
+	}
+	return ""
+}
+
+// calm reports whether this relay can be trusted with lessons that are doing well elsewhere.
+func (p *Planner) calm(now time.Duration) bool {
+	return now-p.takeovers.drains.started > evenAfterStart && now-p.Peers.LastStall() > evenAfterStall && !p.Report(now).Shunned
+}
+
+// excess is the streams that would make a peer and this relay even if they moved here, or zero if they are even enough.
+func (p *Planner) excess(now time.Duration, owner string, theirs detect.Report) float64 {
+	ours, evening := p.Report(now), p.takeovers.drains.evening
+	excess := (float64(theirs.Reserved)*ours.Cores - float64(ours.Reserved)*theirs.Cores) / (ours.Cores + theirs.Cores)
+	least := max(evenShare*float64(theirs.Reserved), evenStreams, float64(theirs.Largest))
+	if evening[owner] {
+		least = max(evenedShare*float64(theirs.Reserved), evenStreams/2)
+	}
+	if excess <= least || !p.calm(now) {
+		delete(evening, owner)
+		return 0
+	}
+	evening[owner] = true
+	return excess
+}
+
+// drainRound is what one round has taken so far.
+type drainRound struct {
+	p              *Planner
+	now            time.Duration
+	self           detect.Report
+	rooms, streams int
+	from           map[string]float64 // streams, by owner
+}
+
+func (p *Planner) newDrainRound(now time.Duration) *drainRound {
+	return &drainRound{p: p, now: now, self: p.Report(now), from: map[string]float64{}}
+}
+
+// takes reports whether a room moves in this round.
+func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
+	streams := 0
+	if len(h.Clients) > 0 {
+		streams = cost(h.Room)
+	}
+	ready := len(keep(h.Clients, func(client string) bool { return slices.Contains(present.Ready, client) }))
+	var takes bool
+	if why == Uneven {
+		takes = d.rooms < evenPerRound && d.fits(streams, d.self.Limit) && streams > 0 && ready == len(h.Clients) && d.evens(h)
+	} else {
+		if h.drainingSince == 0 {
+			h.drainingSince = d.now
+		}
+		// An overloaded owner's pictures are frozen, so two who could see each other wait for no third.
+		enough := ready == len(h.Clients) || why == Overloaded && ready >= 2 || d.now-h.drainingSince > drainWaitsFor
+		takes = d.rooms < drainPerRound && d.fits(streams, d.self.Capacity) && enough
+	}
+	if takes {
+		d.rooms, d.streams = d.rooms+1, d.streams+streams
+		d.from[h.Owner] += float64(streams)
+	}
+	return takes
+}
+
+func (d *drainRound) fits(streams, limit int) bool {
+	return streams == 0 || d.self.Reserved+d.streams+streams <= limit
+}
+
+func (d *drainRound) evens(h *held) bool {
+	owner, _ := d.p.reportOf(d.now, h.Owner)
+	excess, taken := d.p.excess(d.now, h.Owner, owner)-float64(d.streams)/2, d.from[h.Owner]
+	return h.ID == owner.Crowded || float64(cost(h.Room)) <= excess && (taken == 0 || taken+float64(cost(h.Room)) <= excess/evenSteps)
+}
+
+// chooseCrowded offers the standbys one room of a shard that is far busier than the others.
+// A room's shard is its port, so only a move can change it.
+func (p *Planner) chooseCrowded(now time.Duration, running []*held, presence map[string]room.Presence) {
+	if now-p.crowdedAt < crowdedEvery || len(p.health.Busy) == 0 {
+		return
+	}
+	p.crowded, p.crowdedAt = "", now
+	most, sum := slices.Max(p.health.Busy), 0.0
+	for _, busy := range p.health.Busy {
+		sum += busy
+	}
+	if most < crowdedBusy || most-sum/float64(len(p.health.Busy)) < crowdedBeyond {
+		return
+	}
+	shard := slices.Index(p.health.Busy, most)
+	onShard := slices.DeleteFunc(slices.Clone(running), func(h *held) bool { return len(h.Clients) == 0 || presence[h.ID].Shard != shard })
+	if len(onShard) > 1 { // a lone room would crowd any shard
+		p.crowded = onShard[int(now/crowdedEvery)%len(onShard)].ID
+	}
+}

@@ -1,0 +1,168 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// rememberGoneFor is far longer than any read takes to be applied.
+	rememberGoneFor = time.Minute
+	// awaitedFor is how long a room that was placed here counts as running before its first client has come.
+	awaitedFor = 5 * time.Second
+)
+
+// holdings is a relay's copy of the rooms that name it, with running totals.
+// Records reach it from the watch, from peers and from its own writes, in any order.
+type holdings struct {
+	relay string
+	held  map[string]*held
+	gone  map[string]goneRoom
+
+	owned, standbys int
+	// reserved is the cost of the owned rooms that are running, and bySize counts those by cost.
+	reserved int
+	bySize   map[int]int
+	// partners counts, for each peer, the rooms that we both serve.
+	partners map[string]int
+}
+
+type held struct {
+	room.Room // as it is served
+	record    Record
+	since     time.Duration // when this relay first saw it at this epoch
+	running   bool
+
+	// These are zero while they do not hold.
+	taking        Cause
+	drainingSince time.Duration
+	coldSince     time.Duration            // the first standby is, and the second is not
+	unheardAt     time.Duration            // the standby was last told of lost touch
+	desertedSince map[uint64]time.Duration // by former epoch
+}
+
+type goneRoom struct {
+	revision int64
+	at       time.Duration
+}
+
+func newHoldings(relay string) *holdings {
+	return &holdings{
+		relay: relay, held: map[string]*held{}, gone: map[string]goneRoom{}, bySize: map[int]int{}, partners: map[string]int{},
+	}
+}
+
+// Put takes a record from Merge, once it is in force. If that completes a takeover, it returns the cause.
+func (p *Planner) Put(now time.Duration, record Record) (taken Cause) {
+	hs, r := p.rooms, record.Room()
+	h := hs.held[r.ID]
+	switch {
+	case r.Revision <= hs.gone[r.ID].revision || h != nil && r.Revision < h.Revision:
+		return ""
+	case !slices.Contains(r.Relays(), hs.relay):
+		if h != nil {
+			p.Remove(now, r.ID, r.Revision)
+		}
+		return ""
+	case h == nil:
+		h = &held{}
+		hs.held[r.ID] = h
+	}
+	hs.tally(h, -1)
+	if r.Epoch != h.Epoch || r.Owner != h.Owner {
+		if r.Owner == hs.relay {
+			taken = h.taking
+		}
+		*h = held{since: now, desertedSince: h.desertedSince}
+	}
+	h.Room, h.record = r, record
+	hs.tally(h.weighed(now), 1)
+	if r.Owner == hs.relay && h.running {
+		p.placer.reported(r.ID)
+	}
+	return taken
+}
+
+// Remove notes that a room did not name this relay at a revision.
+func (p *Planner) Remove(now time.Duration, id string, revision int64) {
+	hs := p.rooms
+	if h := hs.held[id]; h != nil {
+		if revision < h.Revision {
+			return
+		}
+		hs.tally(h, -1)
+		delete(hs.held, id)
+	}
+	hs.gone[id] = goneRoom{max(revision, hs.gone[id].revision), now}
+}
+
+// Record returns what this relay holds of a room.
+func (p *Planner) Record(id string) (Record, bool) {
+	if h := p.rooms.held[id]; h != nil {
+		return h.record, true
+	}
+	return Record{}, false
+}
+
+// Rooms lists the IDs of the held rooms that pass a test.
+func (p *Planner) Rooms(test func(*room.Room) bool) (ids []string) {
+	for id, h := range p.rooms.held {
+		if test(&h.Room) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (h *held) weighed(now time.Duration) *held {
+	h.running = len(h.Clients) > 0 || now-h.since < awaitedFor && !h.Closed
+	return h
+}
+
+// age lets go of what was only kept for a while.
+func (hs *holdings) age(now time.Duration) {
+	maps.DeleteFunc(hs.gone, func(_ string, gone goneRoom) bool { return now-gone.at > rememberGoneFor })
+	for _, h := range hs.held {
+		if h.running && len(h.Clients) == 0 {
+			hs.tally(h, -1)
+			hs.tally(h.weighed(now), 1)
+		}
+	}
+}
+
+func (hs *holdings) largest() (most int) {
+	for size := range hs.bySize {
+		most = max(most, size)
+	}
+	return most
+}
+
+func (hs *holdings) tally(h *held, sign int) {
+	switch {
+	case !h.Serves(hs.relay):
+		return
+	case h.Owner != hs.relay:
+		hs.standbys += sign
+	case h.running:
+		hs.reserved += sign * cost(h.Room)
+		add(hs.bySize, cost(h.Room), sign)
+		fallthrough
+	default:
+		hs.owned += sign
+	}
+	for _, partner := range append(h.Standbys(), h.Owner) {
+		if partner != hs.relay {
+			add(hs.partners, partner, sign)
+		}
+	}
+}
+
+func add[K comparable](counts map[K]int, key K, n int) {
+	if counts[key] += n; counts[key] == 0 {
+		delete(counts, key)
+	}
+}

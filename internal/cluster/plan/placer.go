@@ -1,0 +1,112 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// ReportLag is how long a placement takes to show in its owner's pongs.
+	ReportLag = 300 * time.Millisecond
+	// writeLag bounds the wait for a write that admits a lesson here.
+	writeLag = 3 * time.Second
+
+	// A relay keeps a client that has reached it, unless it is this much fuller than another. That saves
+	// the client a connection. It is half the difference at which running rooms are evened out.
+	keptShare, keptStreams = evenShare, evenStreams
+)
+
+// cost is a room's outgoing video streams with every member present.
+func cost(r room.Room) int {
+	n := max(len(r.Members), 2)
+	return n * (n - 1)
+}
+
+// admissionLimit leaves space for one dead neighbour's share, when the rooms of
+// each relay are spread over the given number of standbys.
+func admissionLimit(capacity, standbys int) int {
+	if standbys == 0 {
+		return capacity
+	}
+	return capacity * standbys / (standbys + 1)
+}
+
+// candidate is a relay that takes new rooms.
+type candidate struct {
+	name            string
+	reserved, limit int
+	cores           float64
+	shunned         bool // it is chosen only if no other has space
+	reached         bool // it is the one that chooses, and the client has reached it
+}
+
+// placer chooses owners. It remembers its recent choices, which reports do not show yet.
+type placer struct {
+	recent  map[string]placed // by room
+	pending map[string]int    // streams, by relay
+	expired time.Duration
+	refused map[string]time.Duration // by room
+}
+
+type placed struct {
+	relay string
+	cost  int
+	until time.Duration
+}
+
+func newPlacer() *placer {
+	return &placer{recent: map[string]placed{}, pending: map[string]int{}, refused: map[string]time.Duration{}}
+}
+
+// choose returns the least loaded candidate with space for a room. If there is
+// none, soon says that one may have space once the reports have caught up.
+func (p *placer) choose(now time.Duration, roomID string, cost int, candidates []candidate) (owner string, soon bool) {
+	p.reported(roomID)
+	p.expire(now)
+	var best *candidate
+	var lowest float64
+	for i, c := range candidates {
+		soon = soon || c.reserved+cost <= c.limit
+		load := float64(c.reserved + p.pending[c.name])
+		if int(load)+cost > c.limit {
+			continue
+		}
+		if c.reached {
+			load = load*(1-keptShare) - keptStreams
+		}
+		if load /= c.cores; best == nil || best.shunned && !c.shunned || best.shunned == c.shunned && load < lowest {
+			best, lowest = &candidates[i], load
+		}
+	}
+	if best == nil {
+		return "", soon
+	}
+	lag := ReportLag
+	if best.reached {
+		lag = writeLag
+	}
+	p.recent[roomID] = placed{best.name, cost, now + lag}
+	p.pending[best.name] += cost
+	return best.name, soon
+}
+
+// reported forgets a choice, because its owner's report now covers it.
+func (p *placer) reported(roomID string) {
+	if choice, ok := p.recent[roomID]; ok {
+		add(p.pending, choice.relay, -choice.cost)
+		delete(p.recent, roomID)
+	}
+}
+
+func (p *placer) expire(now time.Duration) {
+	if now-p.expired < ReportLag/10 {
+		return // a rush need not look through them at each join
+	}
+	p.expired = now
+	for id, choice := range p.recent {
+		if now >= choice.until {
+			p.reported(id)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+// Package plan makes one relay's decisions in the cluster: where a lesson goes, who stands by
+// for it, when to take a room over, and when a change is in force. It has no clock, socket,
+// lock or goroutine, so that hundreds of relays can be simulated from a seed.
+//
+// Each "now" is a time of package detect, on this relay's own clock. "Wall" is the time of day.
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const (
+	// samplesPerRound peers beyond the neighbours are pinged, in turn, for their
+	// load. So a node that gets all the joins still fills the whole cluster.
+	samplesPerRound = 2
+	// storelessAfter is several elections. A relay without the store for longer
+	// can admit nobody, so it gets no new duties.
+	storelessAfter = 3 * time.Second
+	// shunFor is how long a relay that was overloaded or unreachable is passed over.
+	// It may be empty by then, and would otherwise be the first choice for every room.
+	shunFor = time.Minute
+	// overloadLasts keeps a drain going when losing the first rooms brings a brief relief.
+	overloadLasts = time.Second
+	// streamsPerCore turns an operator's bound on a relay's capacity into its share of the load.
+	streamsPerCore = 500
+)
+
+// Health is what a relay knows of its own packet path.
+type Health struct {
+	Stall      time.Duration
+	Overloaded bool
+	Capacity   int // as measured
+	Cores      float64
+	// Busy is the share of its time for which each shard works.
+	Busy            []float64
+	Streams, People int
+}
+
+// Planner is one relay's view of the cluster. It is not safe for concurrent use.
+type Planner struct {
+	// Peers is for reading verdicts, and for having more peers judged.
+	Peers *detect.Detector
+
+	self    store.Relay
+	ring    *ring
+	sampled int // the place on the ring that was last pinged for its load
+	rooms   *holdings
+	placer  *placer
+
+	health         Health
+	deaf, stopping bool
+	crowded        string // a room
+	crowdedAt      time.Duration
+	// The times of the last of each. Unreached is word that no client reaches this relay.
+	overloaded, unreached, storeSeen time.Duration
+
+	takeovers takeovers
+}
+
+// New returns the Planner of a relay that has just started, and has just reached the store.
+func New(now time.Duration, self store.Relay) *Planner {
+	return &Planner{
+		Peers: detect.New(), self: self, ring: newRing(nil), rooms: newHoldings(self.Name), placer: newPlacer(),
+		storeSeen: now, takeovers: newTakeovers(now),
+	}
+}
+
+// SetRelays takes the whole registry.
+func (p *Planner) SetRelays(relays []store.Relay) { p.ring = newRing(relays) }
+
+// Relays returns the registry, in the order of the ring. It must not be changed.
+func (p *Planner) Relays() []store.Relay { return p.ring.relays }
+
+// Relay finds an entry of the registry.
+func (p *Planner) Relay(name string) (store.Relay, bool) { return p.ring.relay(name) }
+
+// Stop drains this relay for good.
+func (p *Planner) Stop() { p.stopping = true }
+
+// Draining reports whether this relay is giving up its rooms.
+func (p *Planner) Draining() bool {
+	self, _ := p.ring.relay(p.self.Name)
+	return p.stopping || self.Draining
+}
+
+// StoreProbed notes when a quorum last answered, and whether it has just done so promptly.
+func (p *Planner) StoreProbed(seen time.Duration, prompt bool) {
+	p.storeSeen = max(p.storeSeen, seen)
+	p.Peers.StoreProbed(p.storeSeen, prompt)
+}
+
+// Storeless is the time since a quorum last answered.
+func (p *Planner) Storeless(now time.Duration) time.Duration { return now - p.storeSeen }
+
+// Ping is a heartbeat to send.
+type Ping struct {
+	detect.Ping
+	// Unreached says "your clients cannot reach you".
+	Unreached bool
+}
+
+// Tick must be called every detect.TickEvery. It returns the pings that are due.
+func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
+	if p.health = health; health.Overloaded {
+		p.overloaded = now
+	}
+	for _, ping := range p.Peers.Tick(now, health.Stall) {
+		pings = append(pings, Ping{ping, now-p.takeovers.unreached[ping.To] < unreachedFor})
+	}
+	if len(pings) > 0 || len(p.Peers.Watched()) == 0 {
+		p.choosePeers(now)
+	}
+	return pings
+}
+
+// choosePeers has the neighbours and the rooms' other relays pinged. Their number does not grow with the cluster.
+func (p *Planner) choosePeers(now time.Duration) {
+	for _, name := range p.ring.neighboursOf(p.self.Name).all() {
+		p.Peers.Enlist(now, name)
+	}
+	for name := range p.rooms.partners {
+		p.Peers.Judge(now, name)
+		p.Peers.Enlist(now, name)
+	}
+	for range min(samplesPerRound, len(p.ring.relays)) {
+		p.sampled++
+		if name := p.ring.relays[(p.ring.index[p.self.Name]+p.sampled)%len(p.ring.relays)].Name; name != p.self.Name {
+			p.Peers.Watch(now, name)
+		}
+	}
+}
+
+// Answer returns the contents of the pong to a ping. Stall is that of this relay's shards just now.
+func (p *Planner) Answer(now, stall time.Duration, ping Ping) (detect.Report, detect.Testimony) {
+	if p.health.Stall = stall; ping.Unreached {
+		p.unreached = now
+	}
+	about := slices.DeleteFunc(slices.Clone(ping.About), func(name string) bool { return name == p.self.Name })
+	return p.Report(now), p.Peers.Testify(now, about)
+}
+
+// Report describes this relay.
+func (p *Planner) Report(now time.Duration) detect.Report {
+	r := detect.Report{
+		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Deaf: p.deaf, Crowded: p.crowded,
+		Overloaded: now-p.overloaded < overloadLasts, Shunned: now-max(p.unreached, p.overloaded) < shunFor,
+		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
+		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,
+	}
+	if bound := p.self.Capacity; bound > 0 {
+		r.Capacity, r.Cores = min(r.Capacity, bound), min(r.Cores, float64(bound)/streamsPerCore)
+	}
+	if r.Limit = admissionLimit(r.Capacity, p.ring.sharers(p.self.Name)); r.Overloaded {
+		r.Limit = 0
+	}
+	return r
+}
+
+// reportOf returns the report of a relay that is alive, which may be this one.
+func (p *Planner) reportOf(now time.Duration, name string) (detect.Report, bool) {
+	if name == p.self.Name {
+		return p.Report(now), true
+	}
+	r, isAlive := p.Peers.ReportOf(now, name)
+	r.Cores, r.Capacity = cmp.Or(r.Cores, p.health.Cores), max(r.Capacity, r.Limit)
+	return r, isAlive
+}
+
+// accepts reports whether a relay is known to be fit for new duties.
+func (p *Planner) accepts(now time.Duration, name string) bool {
+	r, isAlive := p.reportOf(now, name)
+	entry, registered := p.ring.relay(name)
+	return isAlive && registered && !entry.Draining && !r.Draining && r.Storeless < storelessAfter
+}
+
+// mayAccept is accepts with the benefit of the doubt for a relay out of view.
+func (p *Planner) mayAccept(now time.Duration, name string) bool {
+	entry, _ := p.ring.relay(name)
+	return p.accepts(now, name) || name != p.self.Name && p.Peers.Unknown(now, name) && !entry.Draining
+}
+
+// HasHeir reports whether any relay in view could take this one's rooms.
+func (p *Planner) HasHeir(now time.Duration) bool {
+	return p.anyPeer(now, func(r detect.Report) bool { return !r.Draining })
+}
+
+func (p *Planner) anyPeer(now time.Duration, test func(detect.Report) bool) bool {
+	return slices.ContainsFunc(p.Peers.Watched(), func(name string) bool {
+		r, isAlive := p.Peers.ReportOf(now, name)
+		return isAlive && test(r)
+	})
+}
+
+// sortedKeys keeps decisions the same from run to run.
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

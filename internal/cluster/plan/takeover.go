@@ -1,0 +1,226 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// complaintEvery is how often one member's word alone may move a room.
+	complaintEvery = time.Minute
+	// unreachedFor is how long one room's complaint counts for all rooms of a deaf owner.
+	unreachedFor = time.Second
+)
+
+// Cause is why a standby takes a room. It names a counter.
+type Cause string
+
+// The owner has failed the room, and all such rooms are taken at once.
+const (
+	Dead      Cause = "dead"
+	Deaf      Cause = "deaf" // most of its clients cannot reach it
+	Complaint Cause = "complaint"
+	Storeless Cause = "storeless"
+)
+
+// The owner still forwards, so its rooms are drained: see drain.go.
+const (
+	Overloaded Cause = "starved"
+	Draining   Cause = "drain"
+	Uneven     Cause = "uneven"
+)
+
+// Causes lists them all.
+var Causes = []Cause{Dead, Deaf, Complaint, Storeless, Overloaded, Draining, Uneven}
+
+func (why Cause) gradual() bool { return why == Overloaded || why == Draining || why == Uneven }
+
+// urgent reports whether the room's people are without media meanwhile.
+func (why Cause) urgent() bool {
+	return why == Dead || why == Deaf || why == Complaint || why == Overloaded
+}
+
+// takeovers is a standby's state.
+type takeovers struct {
+	complaints map[string]bool // rooms with a new one
+	// unreached holds when a complaint last showed that no client reaches a peer.
+	unreached map[string]time.Duration
+	drains    drains
+}
+
+func newTakeovers(now time.Duration) takeovers {
+	return takeovers{complaints: map[string]bool{}, unreached: map[string]time.Duration{}, drains: drains{started: now, evening: map[string]bool{}}}
+}
+
+// Takeover is a decision to take a room.
+type Takeover struct {
+	Cause Cause
+	// Record has the new claim as its last.
+	Record Record
+	// Seconder, unless empty, can let it take effect before it is stored.
+	Seconder string
+
+	owner string
+	epoch uint64
+}
+
+// Complained notes that a room's Presence has a complaint.
+func (p *Planner) Complained(now time.Duration, id string) {
+	h := p.rooms.held[id]
+	if h == nil || h.Standby != p.self.Name {
+		return
+	}
+	p.takeovers.complaints[id] = true
+	// That most people are silent may be their own outage. That one of them reaches this relay says otherwise.
+	if owner, _ := p.Peers.ReportOf(now, h.Owner); owner.Deaf {
+		p.takeovers.unreached[h.Owner] = now
+	}
+}
+
+// Troubled returns the rooms that this relay may have to take. Pass them to Decide, with their presence.
+// It should be called at each tick. Nothing is drained while an earlier takeover is being written.
+func (p *Planner) Troubled(now time.Duration, writing bool) map[string]Cause {
+	troubled := map[string]Cause{}
+	for id := range p.takeovers.complaints {
+		troubled[id] = Complaint
+	}
+	clear(p.takeovers.complaints)
+
+	mayDrain := !writing && p.takeovers.drains.due(now)
+	causes := map[string]Cause{}
+	for partner := range p.rooms.partners {
+		why := p.failure(now, partner)
+		if why == "" && mayDrain {
+			why = p.reasonToDrain(now, partner)
+		}
+		if why != "" {
+			causes[partner] = why
+		}
+	}
+	if len(causes) == 0 {
+		return troubled
+	}
+	for id, h := range p.rooms.held {
+		why := causes[h.Owner]
+		isNext := h.Standby == p.self.Name || why == Dead && h.SecondStandby == p.self.Name && causes[h.Standby] == Dead
+		if why != "" && isNext && (troubled[id] == "" || !why.gradual()) {
+			troubled[id] = why
+		}
+	}
+	return troubled
+}
+
+// failure says why a peer should lose all its rooms at once, if it should.
+func (p *Planner) failure(now time.Duration, owner string) Cause {
+	r, isAlive := p.reportOf(now, owner)
+	switch {
+	case p.Peers.Verdict(now, owner) == detect.Dead:
+		return Dead
+	case !isAlive || p.Draining():
+		return ""
+	case r.Deaf && now-p.takeovers.unreached[owner] < unreachedFor:
+		return Deaf
+	case min(r.Storeless, p.Peers.StoreSteadyFor()) > storelessAfter:
+		return Storeless
+	}
+	return ""
+}
+
+// Decide returns the takeovers to make now, and how many complaints it ignored.
+func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]Cause, presence map[string]room.Presence) (list []Takeover, ignored int) {
+	round := p.newDrainRound(now)
+	for _, id := range sortedKeys(troubled) {
+		h, why, present := p.rooms.held[id], troubled[id], presence[id]
+		if h == nil {
+			continue
+		}
+		place := slices.Index(h.Standbys(), p.self.Name)
+		if place < 0 || why.gradual() && !round.takes(h, why, present) {
+			continue
+		}
+		claim := Claim{Owner: p.self.Name, Epoch: h.Epoch + 1 + uint64(place), Clients: h.Clients, Complained: h.Complained}
+		if why == Complaint {
+			if claim.Complained = heed(h.Complained, present.Complaining, wall); claim.Complained == nil || present.Epoch != h.Epoch {
+				ignored++
+				continue
+			}
+			if owner, isAlive := p.Peers.ReportOf(now, h.Owner); isAlive && owner.People == 0 {
+				p.takeovers.unreached[h.Owner] = now // it has nobody whose silence could show it
+			}
+		}
+		h.taking = why
+		t := Takeover{Cause: why, Record: h.record, owner: h.Owner, epoch: h.Epoch}
+		t.Record.Claims = append(slices.Clone(h.record.Claims), claim)
+		if why.urgent() && place == 0 && len(h.Clients) > 0 {
+			t.Seconder = p.firstAlive(now, h.SecondStandby, h.Owner)
+		}
+		list = append(list, t)
+	}
+	return list, ignored
+}
+
+func (p *Planner) firstAlive(now time.Duration, names ...string) string {
+	for _, name := range names {
+		if p.Peers.Verdict(now, name) == detect.Alive {
+			return name
+		}
+	}
+	return ""
+}
+
+// Take edits a stored room for a takeover, after Overlay. The cause is checked
+// again, because the store may have kept the write waiting through a whole cut.
+func (p *Planner) Take(now time.Duration, r *room.Room, t Takeover) {
+	claim := t.Record.Claims[len(t.Record.Claims)-1]
+	place := slices.Index(r.Standbys(), p.self.Name)
+	if r.Owner != t.owner || r.Epoch != t.epoch || place < 0 || claim.Epoch != r.Epoch+1+uint64(place) {
+		return
+	}
+	// An overloaded owner seems dead and alive by turns, so any failure will do.
+	present := cmp.Or(p.failure(now, r.Owner), p.reasonToDrain(now, r.Owner))
+	if t.Cause != Complaint && t.Cause != Uneven && (present == "" || present == Uneven) {
+		return
+	}
+	claim.Clients = nil // this relay has not begun to serve them
+	if claim.apply(r); t.Cause == Draining {
+		r.SetStandbys(keep(r.Standbys(), func(name string) bool { return name != t.owner }))
+	}
+}
+
+// heed returns the members' last complaints with these among them, or nil if these are not
+// enough to move a room. Two members who agree are always believed.
+func heed(complained map[string]time.Time, complaining []string, wall time.Time) map[string]time.Time {
+	recent := map[string]time.Time{}
+	maps.Copy(recent, complained)
+	maps.DeleteFunc(recent, func(_ string, at time.Time) bool { return wall.Sub(at).Abs() >= complaintEvery })
+	if len(complaining) == 0 || len(complaining) == 1 && !recent[complaining[0]].IsZero() {
+		return nil
+	}
+	for _, member := range complaining {
+		recent[member] = wall.UTC()
+	}
+	return recent
+}
+
+// Unheard takes the members with whom this relay has lost touch, by room. It returns what to tell each standby.
+func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[string]map[string][]string {
+	byStandby, silent := map[string]map[string][]string{}, 0
+	for id, members := range unheard {
+		silent += len(members)
+		h := p.rooms.held[id]
+		if h == nil || p.Peers.Verdict(now, h.Standby) != detect.Alive {
+			continue
+		}
+		if byStandby[h.Standby] == nil {
+			byStandby[h.Standby] = map[string][]string{}
+		}
+		byStandby[h.Standby][id], h.unheardAt = members, now
+	}
+	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
+	return byStandby
+}

@@ -1,0 +1,20 @@
+package room
+
+// Presence is what a relay knows of a room's clients, beside the record.
+type Presence struct {
+	Epoch uint64
+	// Clients are connected or being admitted. They are sorted.
+	Clients []string
+	// Ready are those of them that have a media path.
+	Ready []string
+	// LeftBelow gives, for a client, the epoch below which no relay holds its media any more.
+	LeftBelow map[string]uint64
+	// Deserted is an epoch whose owner had lost touch with a client when this relay took over.
+	Deserted uint64
+	// Complaining lists the members who reach this relay now, and not the owner of Epoch.
+	Complaining []string
+	// Cold lists the standbys to which some client of this owner is not connected.
+	Cold []string
+	// Shard carries the room's media, if it has any.
+	Shard int
+}

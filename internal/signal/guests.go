@@ -1,0 +1,128 @@
+package signal
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+// Mirror is an owner's list of the clients for whom a standby should keep sessions.
+type Mirror struct {
+	Room  string `json:"room"`
+	Epoch uint64 `json:"epoch"`
+	// Serial orders the lists of one Run of the owner.
+	Run    uint64  `json:"run"`
+	Serial uint64  `json:"serial"`
+	Guests []Guest `json:"guests,omitempty"`
+}
+
+// Guest is one of those clients.
+type Guest struct {
+	Claims token.Claims   `json:"claims"`
+	Client string         `json:"client"`
+	Age    time.Duration  `json:"age"`
+	State  protocol.State `json:"state,omitzero"`
+	Answer string         `json:"answer,omitempty"` // to the standby's last offer
+	Reopen bool           `json:"reopen,omitempty"`
+	// WantsOffer says that the owner can pass one on now.
+	WantsOffer bool `json:"wants_offer,omitempty"`
+}
+
+// Hosted is the standby's reply to a Mirror.
+type Hosted struct {
+	Offers map[string]protocol.StandbySDP `json:"offers,omitempty"` // by client
+	// Warm says that every guest is connected.
+	Warm bool `json:"warm,omitempty"`
+}
+
+// hosting is a standby's side of mirroring.
+type hosting struct {
+	run, serial uint64 // of the last Mirror
+	busy        bool   // with one now, so the owner is about to learn of any change
+}
+
+var (
+	errStaleMirror = errors.New("the room has moved, or a later list has come")
+	errNoGuest     = protocol.NewError(protocol.CodeReconnect, "the owner has no such session any more")
+)
+
+// Host keeps sessions for an owner's clients. First it calls apply, which must pass the room to Apply.
+func (h *Hub) Host(m Mirror, apply func()) (Hosted, error) {
+	l := h.open(m.Room)
+	l.lastBusy = time.Now()
+	l.mu.Unlock()
+	apply()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isStandby := slices.Contains(l.record.Standbys(), h.config.Relay)
+	if !isStandby || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
+		return Hosted{}, errStaleMirror
+	}
+	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
+	defer func() { l.hosting.busy = false }()
+	for _, s := range slices.Clone(l.sessions) {
+		if s.mirrored && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
+			l.end(s, errNoGuest)
+		}
+	}
+	for _, guest := range m.Guests {
+		l.seat(guest)
+	}
+	return l.offerGuests(m.Guests), nil
+}
+
+func (l *lesson) guestSession(guest Guest) *session {
+	if s := l.sessionOf(guest.Claims.Member); s != nil && s.mirrored && s.client == guest.Client {
+		return s
+	}
+	return nil
+}
+
+// seat brings a guest's session up to date, and opens one if need be.
+func (l *lesson) seat(guest Guest) {
+	s := l.guestSession(guest)
+	switch {
+	case s != nil && guest.Answer != "":
+		if refusal := s.takeAnswer(guest.Answer); refusal != nil {
+			l.hub.count("guests_failed")
+			l.end(s, protocol.NewError(protocol.CodeReconnect, refusal.Message))
+			return // the owner's next try opens another, so that a client who cannot answer causes no rush
+		}
+		l.sendOffers()
+	case s == nil:
+		s = newSession(guest.Claims, guest.Client, guest.Age)
+		if s.mirrored = true; l.evictFor(s, guest.Age) != nil || l.start(s, nil) != nil {
+			l.hub.count("guests_failed")
+			return
+		}
+	}
+	if s.socket == nil { // or else the client says it here too, and sooner
+		l.setState(s, guest.State)
+	}
+}
+
+func (l *lesson) offerGuests(guests []Guest) Hosted {
+	hosted, members := Hosted{Offers: map[string]protocol.StandbySDP{}, Warm: true}, l.memberIDs()
+	for _, guest := range guests {
+		s := l.guestSession(guest)
+		hosted.Warm = hosted.Warm && s != nil && s.ready()
+		if s != nil && guest.WantsOffer && s.media.OfferDue(members) {
+			offer := offerMessage(s.media.Offer(members))
+			hosted.Offers[s.client] = protocol.StandbySDP{
+				Relay: l.hub.config.Relay, Connection: s.id, SDP: offer.SDP, Streams: offer.Streams, ICEServers: l.iceServers(s),
+			}
+		}
+	}
+	return hosted
+}
+
+// askOwner has the owner fetch what has changed on this standby.
+func (l *lesson) askOwner() {
+	if !l.owned() && !l.hosting.busy {
+		l.hub.Directory.AskOwner(l.id)
+	}
+}

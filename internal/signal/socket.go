@@ -1,0 +1,79 @@
+package signal
+
+import (
+	"context"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+const (
+	// A complaining client sends 40 messages a second, and after an outage TCP
+	// delivers many seconds of them at once.
+	messagesPerSecond = 100
+	messageBurst      = 1000
+	// Answers are the only large messages, and are exempt: the relay asks for each.
+	bytesPerSecond = 128 << 10
+	byteBurst      = 2 << 20
+	// maxUnsent is several times a takeover's repeated notices. A client beyond it has stopped reading.
+	maxUnsent = 512
+	// lastWordsWithin is how long an ended session is still read, for its "leave".
+	lastWordsWithin = 2 * time.Second
+	// lastWordsBytes is all that a refused client may send at once, since a short message can inflate to the full limit.
+	lastWordsBytes = 256
+)
+
+// socket is one WebSocket of a client.
+type socket struct {
+	conn *websocket.Conn
+	out  *protocol.Outbox
+	join protocol.Join
+}
+
+// serve reads the WebSocket for a session until it closes. The session is nil if the client was refused.
+func (k *socket) serve(s *session) {
+	defer k.conn.CloseNow() //nolint:errcheck // it is usually closed already
+	messages := rate.NewLimiter(messagesPerSecond, messageBurst)
+	bytes := rate.NewLimiter(bytesPerSecond, byteBurst)
+	if s == nil {
+		k.conn.SetReadLimit(lastWordsBytes)
+	}
+	for {
+		_, data, err := k.conn.Read(context.Background())
+		if err != nil {
+			break
+		}
+		if s == nil {
+			continue
+		}
+		m, err := protocol.Decode(data)
+		switch {
+		case !messages.Allow() || m.Type != protocol.TypeAnswer && !bytes.AllowN(time.Now(), len(data)):
+			s.end(protocol.NewError(protocol.CodeBadMessage, "too many messages"))
+		case err != nil:
+			s.end(protocol.NewError(protocol.CodeBadMessage, err.Error()))
+		default:
+			s.handle(k, m)
+		}
+		// A short message can inflate to the full limit, and ending the session does not stop them.
+		if !s.uses(k) {
+			_ = bytes.WaitN(context.Background(), len(data))
+		}
+	}
+	if s != nil {
+		s.lose(k)
+	}
+}
+
+// hangUp closes the WebSocket: at once if there is no reason to give, or else after the delay.
+func (k *socket) hangUp(reason *protocol.Error, delay time.Duration) {
+	if reason == nil {
+		k.out.Close(0)
+		return
+	}
+	k.out.Send(protocol.Message{Type: protocol.TypeError, Error: reason})
+	k.out.Close(delay)
+}
