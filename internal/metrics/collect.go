@@ -139,9 +139,9 @@ func (s sink) store(stats store.Stats) {
 	s.flag("store_caught_up", "Whether this node's store member has caught up since it started.", stats.CaughtUp)
 	s.flag("store_has_leader", "Whether this node's store member is in a quorum.", stats.HasLeader)
 	s.flag("store_leading", "Whether this node's store member leads.", stats.Leading)
-	s.counter("store_restarts_total", "Times that this node's store member started again, because it fell behind or its disk was damaged.", stats.Restarts)
-	s.gauge("store_size_bytes", "Size of the store's database.", float64(stats.Bytes))
-	s.gauge("store_quota_bytes", "Size at which the store refuses writes.", float64(stats.QuotaBytes))
+	s.counter("store_restarts_total", "Times that this node's store member was started again, after a crash or a fault of its disk.", stats.Restarts)
+	s.gauge("store_size_bytes", "The part of the store's database that is in use.", float64(stats.Bytes))
+	s.gauge("store_quota_bytes", "Size at which the store refuses new rooms.", float64(stats.QuotaBytes))
 }
 
 func (s sink) turn(stats turn.Stats) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/tls"
 	"net"
+
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 // sockets are a node's listeners, other than the media ports. Those not asked for are nil.
@@ -34,7 +36,12 @@ func (n *node) listenAll() (s *sockets, err error) {
 		if want.address == "" {
 			continue
 		}
-		if *want.listener, err = net.Listen("tcp", want.address); err != nil {
+		if want.listener == &s.store {
+			s.store, err = store.Listen(want.address)
+		} else {
+			*want.listener, err = net.Listen("tcp", want.address)
+		}
+		if err != nil {
 			return nil, wrong(want.key, "%w", err)
 		}
 		n.atEnd(func() { _ = (*want.listener).Close() })

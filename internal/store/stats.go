@@ -17,7 +17,8 @@ type Stats struct {
 	CaughtUp, Leading bool
 	HasLeader         bool
 	Bytes, QuotaBytes int64
-	Restarts          uint64 // times that it started again, behind or damaged
+	Restarts          uint64 // of its process
+	PID               int    // zero while it has no process
 }
 
 // Stats asks no other node.
@@ -30,10 +31,10 @@ func (s *Store) Stats() Stats {
 	}
 	if s.member != nil {
 		state := s.member.State()
-		stats.Embedded, stats.CaughtUp = true, s.member.Ready() == nil
+		stats.Embedded, stats.CaughtUp = true, state.Waiting == ""
 		stats.Leading, stats.HasLeader = state.Leading, state.HasLeader
-		stats.Bytes, stats.QuotaBytes = state.Bytes, state.QuotaBytes
-		stats.Restarts = state.Restarts
+		stats.Bytes, stats.QuotaBytes = state.Bytes, s.quotaBytes
+		stats.Restarts, stats.PID = state.Restarts, state.PID
 	}
 	return stats
 }

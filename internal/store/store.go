@@ -23,7 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
-// CallTimeout covers an election and a second one after a split vote.
+// CallTimeout covers an election.
 const CallTimeout = 2500 * time.Millisecond
 
 // warnEvery keeps an outage, in which every call fails, from flooding the log.
@@ -50,6 +50,8 @@ type Config struct {
 	// Dir holds an embedded member's data.
 	Dir  string
 	Keys *pki.Keys
+	// QuotaBytes is the size at which an embedded member refuses new records. Zero means 8 GiB.
+	QuotaBytes int64
 
 	// External lists the host:port of each member of an etcd that is run separately.
 	External []string
@@ -61,21 +63,22 @@ type Config struct {
 
 // Store is safe for concurrent use. No call takes longer than CallTimeout.
 type Store struct {
-	endpoints []*endpoint
-	preferred atomic.Int32 // the endpoint that answered last
-	latency   atomic.Int64 // the mean time to an answer, as a Duration
-	latest    atomic.Int64 // the highest revision in any answer
-	opened    time.Time
-	confirmed atomic.Int64 // when the latest call that was answered began, as a Duration since opened
-	member    *member.Member
-	own       *endpoint     // the member's
-	changes   chan struct{} // holds one for each that is in progress
-	turns     turns
-	receipts  receipts
-	failed    chan error
-	log       *slog.Logger
-	warning   rate.Sometimes
-	counters  counters
+	endpoints  []*endpoint
+	preferred  atomic.Int32 // the endpoint that answered last
+	latency    atomic.Int64 // the mean time to an answer, as a Duration
+	latest     atomic.Int64 // the highest revision in any answer
+	opened     time.Time
+	confirmed  atomic.Int64 // when the latest call that was answered began, as a Duration since opened
+	member     *member.Member
+	quotaBytes int64
+	own        *endpoint     // the member's
+	changes    chan struct{} // holds one for each that is in progress
+	turns      turns
+	receipts   receipts
+	failed     chan error
+	log        *slog.Logger
+	warning    rate.Sometimes
+	counters   counters
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -96,6 +99,8 @@ func Open(c Config) (*Store, error) {
 		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		warning: rate.Sometimes{Interval: warnEvery},
 		stop:    stop,
+
+		quotaBytes: cmp.Or(c.QuotaBytes, member.QuotaBytes),
 	}
 	if err := s.connect(c); err != nil {
 		s.Close()
@@ -104,6 +109,9 @@ func Open(c Config) (*Store, error) {
 	s.background.Go(func() { s.keepSweeping(ctx) })
 	return s, nil
 }
+
+// Listen opens an embedded member's port. After a kill, it waits for the last run's member to let go of it.
+func Listen(address string) (net.Listener, error) { return member.Listen(address) }
 
 func (c Config) validate() error {
 	switch n := len(c.Members); {
@@ -149,9 +157,8 @@ func (s *Store) connect(c Config) error {
 	s.own = s.endpoints[s.home(c.Name)]
 	var err error
 	s.member, err = member.Start(member.Config{
-		Name: c.Name, Members: c.Members, Listener: c.Listener, Dir: memberDir(c.Dir),
-		Keys: c.Keys, Log: s.log, OnFailure: s.fail,
-	})
+		Name: c.Name, Members: c.Members, Dir: memberDir(c.Dir), KeysDir: c.Keys.Dir, QuotaBytes: s.quotaBytes,
+	}, c.Listener, s.log, s.fail)
 	return err
 }
 
@@ -167,7 +174,7 @@ func (s *Store) Close() {
 	}
 }
 
-// Failed yields an error if the embedded member stops for good, or if the store
+// Failed yields an error if the embedded member can never start, or if the store
 // has been replaced by an earlier one. The node should then exit.
 func (s *Store) Failed() <-chan error { return s.failed }
 

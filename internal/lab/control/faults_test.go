@@ -26,6 +26,14 @@ var faults = map[string]func(*nemesis) error{
 	"one-way cut": func(n *nemesis) error {
 		return n.during(n.cluster.Cut(harness.Route{From: n.nodes[1].Index, To: n.nodes[0].Index}))
 	},
+	"store members crash while a node is dead": func(n *nemesis) error {
+		n.nodes[2].Kill()
+		for _, node := range n.nodes[:1+n.random.IntN(2)] {
+			node.KillStore()
+		}
+		n.linger()
+		return n.crash(n.badDisk(), n.nodes[2])
+	},
 	"a second crash during a rejoin": func(n *nemesis) error {
 		err := n.crash(n.badDisk(), n.nodes[0])
 		time.Sleep(time.Duration(n.random.IntN(150)) * time.Millisecond)

@@ -42,9 +42,11 @@ func startShell(t *testing.T, nodes int) shell {
 }
 
 // try returns standard output, or an error that holds standard error. Like an operator, it asks a node that runs, if any does.
-func (s shell) try(line string) (string, error) {
+func (s shell) try(line string) (string, error) { return s.tryWith(harnesstest.Binary(s.t), line) }
+
+func (s shell) tryWith(program, line string) (string, error) {
 	node := s.local.Nodes[max(0, slices.IndexFunc(s.local.Nodes, (*harness.Node).Running))]
-	command := exec.CommandContext(s.t.Context(), harnesstest.Binary(s.t), strings.Fields(line)...)
+	command := exec.CommandContext(s.t.Context(), program, strings.Fields(line)...)
 	command.Env = []string{"BRIGHTRELAY_URL=" + node.URL, "BRIGHTRELAY_KEYS=" + s.local.Keys.Dir}
 	var complaint strings.Builder
 	command.Stderr = &complaint

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"syscall"
 
@@ -23,3 +24,6 @@ func confine(cmd *exec.Cmd, cores []int) error {
 	}
 	return nil
 }
+
+// signalGroup reaches the node and its store member, as a fault of their machine would.
+func signalGroup(p *os.Process, signal syscall.Signal) error { return syscall.Kill(-p.Pid, signal) }

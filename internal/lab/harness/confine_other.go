@@ -4,7 +4,9 @@ package harness
 
 import (
 	"errors"
+	"os"
 	"os/exec"
+	"syscall"
 )
 
 func confine(_ *exec.Cmd, cores []int) error {
@@ -13,3 +15,5 @@ func confine(_ *exec.Cmd, cores []int) error {
 	}
 	return nil
 }
+
+func signalGroup(p *os.Process, signal syscall.Signal) error { return p.Signal(signal) }

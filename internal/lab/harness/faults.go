@@ -22,18 +22,24 @@ const (
 // starvePeriod is the one by which Linux throttles a container.
 const starvePeriod = 100 * time.Millisecond
 
-// Kill ends the node's process at once, and waits until it is gone.
+// Kill ends the node and its store member at once, and waits until they are gone.
 func (n *Node) Kill() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process != nil && n.process.running() {
 		n.killed = true
-		n.past.PeakRSS = max(n.past.PeakRSS, n.process.usage().PeakRSS)
 		n.process.kill()
 	}
 }
 
-// Terminate sends SIGTERM, on which a node drains, and waits for it to end.
+// KillStore ends only the node's store member, if it has one, which the node then starts again.
+func (n *Node) KillStore() {
+	if pid := n.StorePID(); pid != 0 {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+	}
+}
+
+// Terminate sends SIGTERM to all of the node's processes, as systemd does. The node drains, and this waits for its end.
 func (n *Node) Terminate(ctx context.Context) error {
 	n.mu.Lock()
 	p := n.process
@@ -88,7 +94,7 @@ func copyDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
-// Pause freezes the node's present process until resume is called. Pauses may overlap.
+// Pause freezes the node and its store member until resume is called. Pauses may overlap.
 func (n *Node) Pause() (resume func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

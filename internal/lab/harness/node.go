@@ -96,12 +96,10 @@ func (n *Node) launch() error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	cmd := exec.Command(n.cluster.config.Binary, n.args()...)
-	cmd.Stdout, cmd.Stderr = log, log
 	// Settings meant for a real node on this machine must not reach this one.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "BRIGHTRELAY_") })
-	p, err := startProcess(cmd, n.cluster.config.Cores)
+	p, err := startProcess(cmd, n.cluster.config.Cores, log)
 	if err != nil {
 		return err
 	}
@@ -136,6 +134,16 @@ func (n *Node) Crash() error {
 
 // PID is that of the node's latest process.
 func (n *Node) PID() int { return n.current().cmd.Process.Pid }
+
+// StorePID is that of the node's store member, or zero while it has none. It needs /proc.
+func (n *Node) StorePID() int {
+	for _, proc := range n.current().family(processGroups()) {
+		if stat, err := proc.Stat(); err == nil && stat.PPID == n.PID() {
+			return proc.PID
+		}
+	}
+	return 0
+}
 
 // Usage is what the node has cost so far.
 func (n *Node) Usage() Usage {

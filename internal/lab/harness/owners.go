@@ -30,10 +30,10 @@ func (c *Cluster) ownerOf(network string, port uint16) int {
 }
 
 func (c *Cluster) readOwners() map[socketKey]int {
-	nodeOf := map[uint64]int{}
+	nodeOf, groups := map[uint64]int{}, processGroups()
 	for _, n := range c.Nodes {
 		if p := n.current(); p != nil {
-			for _, inode := range p.sockets() {
+			for _, inode := range p.sockets(groups) {
 				nodeOf[inode] = n.Index
 			}
 		}

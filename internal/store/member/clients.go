@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,12 +19,12 @@ import (
 // newClientServer serves etcd's API. A call that etcd would leave hanging is
 // refused instead, so that the client can send it again at once: one made without
 // a leader, or one that went to a leader that has since been replaced. So is one
-// whose answer is damaged, which sets damaged, if there is another member to ask.
-func newClientServer(etcd *etcdserver.EtcdServer, damaged *atomic.Bool) *grpc.Server {
+// whose answer is damaged, if there is another member to ask.
+func newClientServer(etcd *running, quotaBytes int64) *grpc.Server {
 	refuseDamaged := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, request)
 		if isDamaged(answer) && len(etcd.Cluster().Members()) > 1 {
-			damaged.Store(true)
+			etcd.damaged.Store(true)
 			return nil, errDamaged
 		}
 		return answer, err
@@ -45,14 +44,19 @@ func newClientServer(etcd *etcdserver.EtcdServer, damaged *atomic.Bool) *grpc.Se
 			}
 		}()
 		if page, ok := request.(*pb.RangeRequest); ok && page.Limit > 0 {
-			return readPage(ctx, etcd, page)
+			return readPage(ctx, etcd.EtcdServer, page)
 		}
 		return handle(ctx, request)
 	}
-	return v3rpc.Server(etcd, nil, refuseDamaged,
-		grpc.ChainUnaryInterceptor(refuseLost),
+	refuseOverQuota := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if etcd.Backend().SizeInUse() > quotaBytes && creates(request) {
+			return nil, rpctypes.ErrGRPCNoSpace
+		}
+		return handle(ctx, request)
+	}
+	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
+		grpc.ChainUnaryInterceptor(refuseOverQuota, refuseLost),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
-		grpc.WaitForHandlers(true),                              // none may be reading when the database closes
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }

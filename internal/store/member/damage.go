@@ -13,29 +13,66 @@ import (
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-const refusalPath = "/brightrelay/v1/refusal"
+const (
+	refusalPath = "/brightrelay/v1/refusal"
+	readPath    = "/brightrelay/v1/read"
+)
 
 var errDamaged = errors.New("a record on the disk does not match its checksum")
 
 // errRefused says that members wait for the longest log, which is this one's, and that its copy was bad.
 var errRefused = errors.New("there is no quorum, and a starting member found this one's database damaged")
 
-// awaitDamage returns why the member should replace its database, or nil when ctx ends.
+// awaitDamage returns why the member should start again, and so replace its database.
 // While the quorum needs it, it goes on, and others answer for its bad records.
-func (m *Member) awaitDamage(ctx context.Context, etcd *running) error {
+func (m *server) awaitDamage(ctx context.Context, etcd *running) error {
 	for wait.Sleep(ctx, readPause) {
 		switch {
-		case etcd.refused.Swap(false) && etcd.Lead() == 0 && m.restartLimit.Allow():
+		case etcd.refused.Swap(false) && etcd.Lead() == 0:
 			return errRefused
-		case etcd.damaged.Load() && m.othersHaveQuorum(ctx) && m.restartLimit.Allow():
+		case etcd.damaged.Load() && m.othersHaveQuorum(ctx):
 			return errDamaged
 		}
 	}
-	return nil
+	return ctx.Err()
+}
+
+// othersHaveQuorum needs a read from each of a quorum. One read would not do,
+// since this member's own heartbeats may be what confirms it.
+func (m *server) othersHaveQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	results := make(chan error, len(m.config.Members))
+	for name := range m.config.Members {
+		if name == m.config.Name {
+			continue
+		}
+		go func() {
+			body, err := m.call(ctx, http.MethodGet, name, readPath)
+			if err == nil {
+				err = body.Close()
+			}
+			results <- err
+		}()
+	}
+	missing := quorumOf(len(m.config.Members))
+	for pending := len(m.config.Members) - 1; missing > 0 && pending >= missing; pending-- {
+		if <-results == nil {
+			missing--
+		}
+	}
+	return missing == 0
+}
+
+// serveRead fails on a damaged member, or two such could each leave the quorum to the other.
+func (m *server) serveRead(w http.ResponseWriter, r *http.Request) {
+	if etcd := m.etcd.Load(); etcd == nil || etcd.damaged.Load() || etcd.read(r.Context()) != nil {
+		http.Error(w, "this member is not in a quorum", http.StatusServiceUnavailable)
+	}
 }
 
 // reportBadCopy has a donor with no leader start again, so that it checks its own disk. Until then it would be chosen each time.
-func (m *Member) reportBadCopy(ctx context.Context, donor string) {
+func (m *server) reportBadCopy(ctx context.Context, donor string) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if body, err := m.call(ctx, http.MethodPost, donor, refusalPath); err == nil { // the next bad copy repeats it
@@ -43,7 +80,7 @@ func (m *Member) reportBadCopy(ctx context.Context, donor string) {
 	}
 }
 
-func (m *Member) serveRefusal(http.ResponseWriter, *http.Request) {
+func (m *server) serveRefusal(http.ResponseWriter, *http.Request) {
 	if etcd := m.etcd.Load(); etcd != nil && etcd.Lead() == 0 {
 		etcd.refused.Store(true)
 	}

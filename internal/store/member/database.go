@@ -18,9 +18,9 @@ import (
 
 // database is what recovery needs to know of etcd's bbolt file.
 type database struct {
-	applied uint64 // the index of the last log entry in it
-	members []membership.Member
-	bad     badRecordsError
+	Applied uint64 // the index of the last log entry in it
+	Members []membership.Member
+	Bad     badRecordsError
 }
 
 // badRecordsError lists the keys of records that do not match their checksums. etcd can
@@ -31,19 +31,7 @@ func (e badRecordsError) Error() string {
 	return fmt.Sprintf("%d record(s) do not match their checksums, the first under %.100q", len(e), e[0])
 }
 
-// readDatabase checks the whole of a file that is not in use, to find damage now and
-// not after other members have copied it. Only our own values have checksums, so the rest goes by form.
-// With a badRecordsError, the database is returned too.
-func readDatabase(path string) (db database, err error) {
-	if err := walkDatabase(path, db.note); err != nil {
-		return db, fmt.Errorf("%s cannot be read: %w", path, err)
-	}
-	if db.bad != nil {
-		return db, fmt.Errorf("%s: %w", path, db.bad)
-	}
-	return db, nil
-}
-
+// note checks one record. Only our own values have checksums, so the rest goes by form.
 func (db *database) note(bucket, key, value []byte) error {
 	switch {
 	case bytes.Equal(bucket, schema.Key.Name()):
@@ -52,11 +40,11 @@ func (db *database) note(bucket, key, value []byte) error {
 	case !isText(bucket) || !isText(key):
 		return fmt.Errorf("a garbled name, %.32x/%.32x", bucket, key)
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
-		_, err := binary.Decode(value, binary.BigEndian, &db.applied)
+		_, err := binary.Decode(value, binary.BigEndian, &db.Applied)
 		return err
 	case bytes.Equal(bucket, schema.Members.Name()):
-		db.members = append(db.members, membership.Member{})
-		return json.Unmarshal(value, &db.members[len(db.members)-1])
+		db.Members = append(db.Members, membership.Member{})
+		return json.Unmarshal(value, &db.Members[len(db.Members)-1])
 	}
 	return nil
 }
@@ -76,7 +64,7 @@ func (db *database) checkRevision(revision, record []byte) error {
 		return fmt.Errorf("revision %.32x is garbled", revision)
 	}
 	if !checksum.Holds(kv.Key, kv.Value) {
-		db.bad = append(db.bad, string(kv.Key))
+		db.Bad = append(db.Bad, string(kv.Key))
 	}
 	return nil
 }

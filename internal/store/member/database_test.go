@@ -3,6 +3,8 @@ package member
 import (
 	"bytes"
 	"context"
+	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -62,54 +64,97 @@ func contents(path string) string {
 	})).String()
 }
 
-func TestABadSectorIsFoundOrHarmless(t *testing.T) {
-	const sector = 512
+// Each case takes a process, so a run tries a fresh sample of them.
+var sample = flag.Int("sample", 40, "how many kinds and places of damage each test tries")
+
+// damage spoils a copy of a sound file.
+type damage struct {
+	name  string
+	spoil func(file []byte)
+}
+
+// wantFoundOrHarmless makes the cases for each page but the first two. bbolt has checksums
+// for those. Without one it is a commit behind, which the log makes up.
+func wantFoundOrHarmless(t *testing.T, casesAt func(page int) []damage) {
+	t.Parallel()
 	sound, path := usedDatabase(t.Context(), t.TempDir()), filepath.Join(t.TempDir(), "db")
-	sound = sound[:len(bytes.TrimRight(sound, "\x00"))/os.Getpagesize()*os.Getpagesize()+os.Getpagesize()]
+	size := os.Getpagesize()
+	sound = sound[:len(bytes.TrimRight(sound, "\x00"))/size*size+size]
 	read := func(file []byte) error {
-		if err := os.WriteFile(path, file, 0o600); err != nil {
+		_, err := readDatabase(must(path, os.WriteFile(path, file, 0o600)))
+		if errors.Is(err, errNotChecked) {
 			t.Fatal(err)
 		}
-		_, err := readDatabase(path)
 		return err
 	}
 	if err := read(sound); err != nil {
 		t.Fatal(err)
 	}
-	want, noise := contents(path), rand.NewChaCha8([32]byte{})
-	for name, spoil := range map[string]func([]byte){"garbled": func(b []byte) { _, _ = noise.Read(b) }, "zeroed": func(b []byte) { clear(b) }} {
-		// bbolt has checksums for its first two pages. Without one it is a commit behind, which the log makes up.
-		for at := 2 * os.Getpagesize(); at < len(sound); at += sector {
-			file := bytes.Clone(sound)
-			spoil(file[at:][:sector])
-			if read(file) == nil && contents(path) != want {
-				t.Errorf("a %s sector at %d changed the contents unnoticed", name, at)
-			}
+	want := contents(path)
+	var cases []damage
+	for page := 2 * size; page < len(sound); page += size {
+		cases = append(cases, casesAt(page)...)
+	}
+	t.Logf("%d cases", len(cases))
+	for _, i := range rand.Perm(len(cases))[:min(*sample, len(cases))] {
+		file := bytes.Clone(sound)
+		cases[i].spoil(file)
+		if read(file) == nil && contents(path) != want {
+			t.Errorf("%s changed the contents unnoticed", cases[i].name)
 		}
 	}
 }
 
-// Offsets, sizes and counts steer the walk, so no value of theirs may crash it or lose a record.
-func TestAFlippedBitInTheFormOfAPageIsFoundOrHarmless(t *testing.T) {
-	sound, path := usedDatabase(t.Context(), t.TempDir()), filepath.Join(t.TempDir(), "db")
-	file := must(os.Create(path))
-	defer file.Close()
-	must(file.Write(sound))
-	records := func() (all []byte, err error) {
-		err = walkDatabase(path, func(bucket, key, value []byte) error {
-			all = append(append(append(all, bucket...), key...), value...)
-			return (&database{}).note(bucket, key, value)
-		})
-		return all, err
-	}
-	want := must(records())
-	for page := 2 * os.Getpagesize(); page < len(bytes.TrimRight(sound, "\x00")); page += os.Getpagesize() {
-		for at := page; at < page+pageHeaderSize+elementSize; at++ {
-			must(file.WriteAt([]byte{sound[at] ^ 1<<(page/os.Getpagesize()%8)}, int64(at)))
-			if got, err := records(); err == nil && !bytes.Equal(got, want) {
-				t.Errorf("a flipped bit at %d changed the contents unnoticed", at)
-			}
-			must(file.WriteAt(sound[at:][:1], int64(at)))
+func TestABadSectorIsFoundOrHarmless(t *testing.T) {
+	const sector = 512
+	wantFoundOrHarmless(t, func(page int) (cases []damage) {
+		for at := page; at < page+os.Getpagesize(); at += sector {
+			cases = append(cases,
+				damage{fmt.Sprint("a zeroed sector at ", at), func(file []byte) { clear(file[at:][:sector]) }},
+				damage{fmt.Sprint("a garbled sector at ", at), func(file []byte) {
+					_, _ = rand.NewChaCha8([32]byte{byte(at / sector), byte(at / sector >> 8)}).Read(file[at:][:sector])
+				}})
 		}
+		return cases
+	})
+}
+
+func flip(at, bit int) damage {
+	return damage{fmt.Sprintf("a flip of bit %d at %d", bit, at), func(file []byte) { file[at] ^= 1 << bit }}
+}
+
+// A page's header and first element hold the offsets, sizes and counts that steer bbolt.
+func TestAFlippedBitInTheFormOfAPageIsFoundOrHarmless(t *testing.T) {
+	wantFoundOrHarmless(t, func(page int) (cases []damage) {
+		for at := page; at < page+32; at++ {
+			cases = append(cases, flip(at, page/os.Getpagesize()%8))
+		}
+		return cases
+	})
+}
+
+func TestAPageThatCountsTooFewRecordsIsFound(t *testing.T) {
+	const countAt = 10
+	wantFoundOrHarmless(t, func(page int) []damage {
+		return []damage{
+			{fmt.Sprint("one fewer at ", page), func(file []byte) { file[page+countAt]-- }},
+			{fmt.Sprint("none at ", page), func(file []byte) { file[page+countAt] = 0 }},
+		}
+	})
+}
+
+// bbolt's own check passes over a small bucket, which lies inside its parent's page.
+func TestABucketThatLeadsToItselfIsFound(t *testing.T) {
+	t.Parallel()
+	file, name := usedDatabase(t.Context(), t.TempDir()), []byte("cluster\x00\x00\x00\x00")
+	for rest := file; bytes.Contains(rest, name); {
+		rest = rest[bytes.Index(rest, name)+len("cluster"):]
+		clear(rest[16:48]) // its page's header and first element
+	}
+	path := filepath.Join(t.TempDir(), "db")
+	if _, err := readDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "cannot be read") {
+		t.Errorf("got %v", err)
+	} else {
+		t.Log(err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -75,43 +76,75 @@ func (l *raftLog) diskState() diskState {
 	return diskState{Last: last, Term: max(l.state.GetTerm(), last.Term)}
 }
 
-// readStopped returns the log of a member that is not running, and the path of
-// the database that goes with it. With a badRecordsError, it returns them too.
-func readStopped(dir string) (*raftLog, string, error) {
-	log, err := readLog(dir, anyIndex)
-	if err != nil {
-		return nil, "", err
+// stoppedDisk is the state of a member that is not running.
+type stoppedDisk struct {
+	log  *raftLog
+	path string // of the database that goes with the log
+	db   database
+}
+
+// readStopped returns the disk with a badRecordsError too.
+func readStopped(dir string) (d stoppedDisk, err error) {
+	if d.log, err = readLog(dir, anyIndex); err != nil {
+		return d, err
 	}
 	// A member that stopped while installing its leader's snapshot has it under this name.
-	path := filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", log.start.GetIndex()))
-	if _, err := os.Stat(path); err != nil {
-		path = datadir.ToBackendFileName(dir)
+	d.path = filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", d.log.start.GetIndex()))
+	if _, err := os.Stat(d.path); err != nil {
+		d.path = datadir.ToBackendFileName(dir)
 	}
-	db, err := readDatabase(path)
-	if err != nil && !errors.As(err, new(badRecordsError)) {
-		return nil, "", err
+	if d.db, err = readDatabase(d.path); err != nil && !errors.As(err, new(badRecordsError)) {
+		return d, err
 	}
-	return log, path, cmp.Or(log.covers(db), err)
+	return d, cmp.Or(d.log.covers(d.db), err)
 }
 
 // covers checks that replaying the log continues where the database ends.
 func (l *raftLog) covers(db database) error {
-	if first, last := l.start.GetIndex(), l.diskState().Last.Index; db.applied < first || db.applied > last {
-		return fmt.Errorf("the database is at entry %d, but the log runs from %d to %d", db.applied, first, last)
+	if first, last := l.start.GetIndex(), l.diskState().Last.Index; db.Applied < first || db.Applied > last {
+		return fmt.Errorf("the database is at entry %d, but the log runs from %d to %d", db.Applied, first, last)
 	}
 	return nil
 }
 
+// checkSpace keeps a member off a full disk. Its log is allocated ahead, so etcd
+// would take part in the quorum for a moment after each start, and then fail again.
+func checkSpace(dir string) error {
+	const growthStep = 16 << 20 // of the database
+	file, err := namelessFile(dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := fileutil.Preallocate(file, growthStep, true); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	return nil
+}
+
+// namelessFile takes no space once it is closed, even by a crash.
+func namelessFile(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "scratch-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
+
 // inspectDisk counts a disk that cannot be read as one with nothing on it.
-func (m *Member) inspectDisk() diskState {
+func (m *server) inspectDisk() (diskState, error) {
 	dir := dataDir(m.config.Dir)
 	if _, err := os.Stat(datadir.ToWALDir(dir)); errors.Is(err, fs.ErrNotExist) {
-		return diskState{}
+		return diskState{}, nil
 	}
-	log, _, err := readStopped(dir)
-	if err != nil {
-		m.config.Log.Error("the store's disk is damaged", "dir", dir, "error", err)
-		return diskState{Damaged: true}
+	disk, err := readStopped(dir)
+	if errors.Is(err, errNotChecked) {
+		return diskState{}, err
+	} else if err != nil {
+		m.log.Error("the store's disk is damaged", "dir", dir, "error", err)
+		return diskState{Damaged: true}, nil
 	}
-	return log.diskState()
+	state := disk.log.diskState()
+	state.members = len(disk.db.Members)
+	return state, nil
 }

@@ -15,23 +15,11 @@ const doorWait = 2 * time.Second
 // door is a listener through which the port's HTTP server passes connections to
 // gRPC. Serving gRPC as an HTTP handler instead would take twice the CPU.
 type door struct {
-	addr   net.Addr
-	conns  chan net.Conn
-	closed chan struct{}
-	close  func()
+	addr  net.Addr
+	conns chan net.Conn
 }
 
-func newDoor(addr net.Addr) *door {
-	closed := make(chan struct{})
-	return &door{addr, make(chan net.Conn), closed, sync.OnceFunc(func() { close(closed) })}
-}
-
-// share returns a listener for the same connections, whose closing leaves the door open.
-func (d *door) share() net.Listener {
-	shared := newDoor(d.addr)
-	shared.conns = d.conns
-	return shared
-}
+func newDoor(addr net.Addr) *door { return &door{addr, make(chan net.Conn)} }
 
 // admit returns when gRPC is done with the connection, since the HTTP server then closes it.
 func (d *door) admit(_ *http.Server, conn *tls.Conn, _ http.Handler) {
@@ -39,26 +27,13 @@ func (d *door) admit(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 	select {
 	case d.conns <- lentConn{conn, sync.OnceFunc(func() { close(done) })}:
 		<-done
-	case <-d.closed:
 	case <-time.After(doorWait):
 	}
 }
 
-func (d *door) Accept() (net.Conn, error) {
-	select {
-	case conn := <-d.conns:
-		return conn, nil
-	case <-d.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (d *door) Close() error {
-	d.close()
-	return nil
-}
-
-func (d *door) Addr() net.Addr { return d.addr }
+func (d *door) Accept() (net.Conn, error) { return <-d.conns, nil }
+func (d *door) Close() error              { return nil }
+func (d *door) Addr() net.Addr            { return d.addr }
 
 type lentConn struct {
 	net.Conn

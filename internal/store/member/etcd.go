@@ -16,12 +16,15 @@ import (
 )
 
 const (
-	// With these, writes resume about 0.4 s after the leader dies: by the time that
-	// its standbys know it dead. A disk must sync well within the timeout.
-	heartbeat       = 30 * time.Millisecond
-	electionTimeout = 300 * time.Millisecond
-	// quotaBytes is etcd's suggested maximum, and several times what 300,000 rooms need.
-	quotaBytes = 8 << 30
+	// An election begins one to two timeouts after the leader dies, so calls are back within 2 s.
+	// The timeout also outlasts a slow disk's sync, during which a leader sends no heartbeat.
+	heartbeat       = 50 * time.Millisecond
+	electionTimeout = 800 * time.Millisecond
+	// The log is what makes a write durable. Each commit of the database syncs twice, and at
+	// etcd's ten a second they would leave a slow disk no time for the log. The limit keeps
+	// that pace at peak load, since readers copy whatever is not committed.
+	commitInterval = 2 * time.Second
+	commitKeys     = 2000
 	// maxStreams is per connection, and so per node. A takeover and a burst of
 	// joins, each hedged, must not queue behind calls that wait for a dead leader.
 	maxStreams = 1 << 16
@@ -66,7 +69,9 @@ func etcdConfig(name string, members map[string]string, dir string, log *zap.Log
 		ElectionTicks:              int(electionTimeout / heartbeat),
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
-		QuotaBackendBytes:          quotaBytes,
+		QuotaBackendBytes:          -1, // see QuotaBytes
+		BackendBatchInterval:       commitInterval,
+		BackendBatchLimit:          commitKeys,
 		CompactionBatchLimit:       compactionBatch,
 		CompactionSleepInterval:    compactionPause,
 		SnapshotCatchUpEntries:     catchUp,

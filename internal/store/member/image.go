@@ -3,13 +3,11 @@ package member
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,8 +23,8 @@ import (
 const (
 	imagePath  = "/brightrelay/v1/image"
 	barrierKey = "brightrelay/barrier"
-	// barrierTimeout is short because a write sent to a dead leader is never answered.
-	barrierTimeout = time.Second
+	// barrierTimeout allows for slow disks. A write sent to a dead leader is never answered.
+	barrierTimeout = 2 * time.Second
 	// stallTimeout ends a transfer in which the other side has been paused or cut off.
 	stallTimeout = 3 * time.Second
 	// imageBuffer gathers the small entries, since each write also sets a deadline.
@@ -36,7 +34,7 @@ const (
 // serveImage sends this member's state. With ?live it first commits a write. The
 // asker has no vote in that, so the write follows every entry that the asker
 // acknowledged before it stopped, and every term in which its vote elected a leader.
-func (m *Member) serveImage(w http.ResponseWriter, r *http.Request) {
+func (m *server) serveImage(w http.ResponseWriter, r *http.Request) {
 	m.disk.RLock()
 	image, err := m.openImage(r.Context(), r.URL.Query().Has("live"))
 	m.disk.RUnlock()
@@ -59,21 +57,18 @@ type image struct {
 }
 
 // openImage needs the disk lock. The image stays as it is after that is released.
-func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
+func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 	etcd, dir := m.etcd.Load(), dataDir(m.config.Dir)
 	if etcd == nil {
 		if live {
 			return image{}, errors.New("this member is not running")
 		}
-		log, path, err := readStopped(dir)
+		disk, err := readStopped(dir)
 		if err != nil {
 			return image{}, err
 		}
-		// A nameless copy, since etcd may start on the file while it is being sent.
-		name := filepath.Join(m.config.Dir, "image-"+rand.Text())
-		defer os.Remove(name)
-		data, err := copyFile(path, name)
-		return image{log, data}, err
+		data, err := namelessCopy(disk.path, m.config.Dir) // etcd may start on the file while it is being sent
+		return image{disk.log, data}, err
 	}
 	if live {
 		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
@@ -89,6 +84,29 @@ func (m *Member) openImage(ctx context.Context, live bool) (image, error) {
 		return image{}, errors.Join(err, snapshot.Close())
 	}
 	return image{log, snapshot}, nil
+}
+
+// namelessCopy returns a copy that is open at its start.
+func namelessCopy(path, dir string) (*os.File, error) {
+	file, err := namelessFile(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := copyFile(file, path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	_, err = file.Seek(0, io.SeekStart)
+	return file, err
+}
+
+func copyFile(to io.Writer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(to, file)
+	return err
 }
 
 func (i image) send(w io.Writer) error {

@@ -1,277 +1,236 @@
-// Package member runs one embedded etcd member behind a single mutual-TLS port.
+// Package member runs one etcd member in a child process, behind a single mutual-TLS port.
+// etcd exits when it cannot write, and can crash on a bad disk. Its parent, which
+// carries media, then only starts it again.
 //
 // Raft assumes that a member never forgets what it has acknowledged, and nothing on
-// a disk shows that it is an old copy. So a member of several never trusts its own
-// disk: before etcd starts, it takes a state that is known to hold every
-// acknowledged write (recover.go). Its identity and the membership stay as they
-// are, so a crash at any point of this leaves nothing to undo. A member that raft
-// fails to catch up starts again in the same way (stuck.go), and so does one whose
-// disk goes bad (damage.go).
+// a disk shows that it is an old copy. So before etcd first starts, a member of several
+// takes a state that is known to hold every acknowledged write (recover.go). From then
+// on the parent holds the directory, and vouches for it to each later child.
 package member
 
 import (
+	"bufio"
 	"context"
-	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"maps"
 	"net"
-	"net/http"
 	"os"
-	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.uber.org/zap"
-	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
-	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/wait"
+)
+
+const (
+	// The pause before a restart doubles up to maxRestartPause, which is how long a
+	// mended disk may go unused. A child that lasts for settledAfter resets it.
+	minRestartPause = 100 * time.Millisecond
+	maxRestartPause = 5 * time.Second
+	settledAfter    = 30 * time.Second
+	// maxMissedReports end a child that hangs. They are counted and not timed, so
+	// that a pause of the whole machine misses only one.
+	maxMissedReports = int64(10 * time.Second / reportInterval)
+	// stopWithin is ample for handing over the lead.
+	stopWithin = 5 * time.Second
 )
 
 // Config describes one member.
 type Config struct {
-	Name     string
-	Members  map[string]string // name to advertised host:port
-	Listener net.Listener
-	Dir      string
-	Keys     *pki.Keys
-	Log      *slog.Logger
-	// OnFailure is called if the member stops by itself.
-	OnFailure func(error)
+	Name       string
+	Members    map[string]string // name to advertised host:port
+	Dir        string
+	KeysDir    string
+	QuotaBytes int64
 }
 
-// Member is an etcd member that is catching up or running.
+// State is what a member last said of itself.
+type State struct {
+	Waiting            string // why it is not ready; empty once it has caught up
+	Leading, HasLeader bool
+	Bytes              int64  // in use, which falls when history is compacted
+	Applied            uint64 // the index of the last log entry that etcd has applied
+	Restarts           uint64
+	PID                int // zero between children
+}
+
+// Member keeps a child process running.
 type Member struct {
-	config Config
-	zap    *zap.Logger
-	peers  *http.Client
-	server *http.Server
-	conns  connections
-	door   *door
+	log    *slog.Logger
+	socket *os.File
 	lock   *fileutil.LockedFile
 
-	// disk is held for reading while the files are read, and for writing while
-	// they are replaced and etcd starts on them.
-	disk     sync.RWMutex
-	stopped  func() diskState // the disk as it was found, which lasts until etcd starts
-	etcd     atomic.Pointer[running]
-	notReady atomic.Pointer[error]
-
-	restarts     atomic.Uint64
-	restartLimit *rate.Limiter
+	mu    sync.Mutex
+	state State
 
 	stop context.CancelFunc
 	done chan struct{}
 }
 
-// running is a started etcd and its handlers.
-type running struct {
-	*etcdserver.EtcdServer
-	raft     http.Handler
-	clients  *grpc.Server
-	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
-	damaged  atomic.Bool               // it has read a bad record
-	refused  atomic.Bool               // a starting member could not use its copy
-}
-
-// Start returns at once. The member answers its peers from now on, and clients
-// once it has caught up.
-func Start(c Config) (*Member, error) {
+// Start takes over the listener, and returns at once. It calls onRefusal if the member
+// has never run and never can. Any other failure is retried.
+func Start(c Config, listener net.Listener, log *slog.Logger, onRefusal func(error)) (*Member, error) {
+	defer listener.Close()
+	tcp, ok := listener.(*net.TCPListener)
+	if !ok {
+		return nil, fmt.Errorf("a store member needs a TCP listener, not %T", listener)
+	}
 	lock, err := lockDir(c.Dir)
 	if err != nil {
-		return nil, errors.Join(err, c.Listener.Close())
+		return nil, err
+	}
+	socket, err := tcp.File()
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	m := &Member{
-		config: c, zap: newZap(c.Log), lock: lock, door: newDoor(c.Listener.Addr()),
-		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Keys.ClientTLS(), DisableKeepAlives: true}},
-		stop:  stop, done: make(chan struct{}),
-		restartLimit: rate.NewLimiter(rate.Every(restartInterval), restartBurst),
-	}
-	m.stopped = sync.OnceValue(m.inspectDisk)
-	m.setNotReady(errors.New("starting"))
-	m.server = &http.Server{
-		Handler:           m.routes(),
-		ConnState:         m.conns.track,
-		ReadHeaderTimeout: 10 * time.Second,
-		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
-		// Clients speak gRPC, and so HTTP/2. Members speak HTTP/1.1.
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": m.door.admit},
-	}
-	security := c.Keys.ServerTLS()
-	security.NextProtos = []string{"h2", "http/1.1"}
-	go m.server.Serve(tls.NewListener(c.Listener, security)) //nolint:errcheck // ends with Stop
+	m := &Member{log: log, socket: socket, lock: lock, state: State{Waiting: "starting"}, stop: stop, done: make(chan struct{})}
 	go func() {
 		defer close(m.done)
-		if err := m.run(ctx); ctx.Err() == nil {
-			m.setNotReady(err)
-			c.OnFailure(err)
+		if err := m.keepRunning(ctx, c); err != nil {
+			onRefusal(err)
 		}
 	}()
 	return m, nil
 }
 
-func lockDir(dir string) (*fileutil.LockedFile, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_WRONLY, 0o600)
-	if errors.Is(err, fileutil.ErrLocked) {
-		return nil, fmt.Errorf("%s is in use by a running node", dir)
-	}
-	return lock, err
-}
-
-// run returns only when ctx ends or the member fails.
-func (m *Member) run(ctx context.Context) error {
-	for {
-		err := m.runEtcd(ctx)
-		if !errors.Is(err, errStuck) && !errors.Is(err, errDamaged) && !errors.Is(err, errRefused) {
+func (m *Member) keepRunning(ctx context.Context, c Config) error {
+	for pause := minRestartPause; ; pause = min(2*pause, maxRestartPause) {
+		began := time.Now()
+		err := m.runChild(ctx, orders{Config: c, Reached: m.State().Applied})
+		m.update(func(s *State) {
+			*s = State{Waiting: fmt.Sprint("it stopped: ", err), Applied: s.Applied, Restarts: s.Restarts}
+		})
+		if ctx.Err() != nil {
+			if err != nil {
+				m.log.Warn("store member did not stop cleanly", "reason", err)
+			}
+			return nil
+		}
+		if errors.As(err, new(refusalError)) && m.State().Applied == 0 {
 			return err
 		}
-		m.config.Log.Warn("store member is starting again", "reason", err)
-		m.setNotReady(errors.New("starting again"))
-		m.restarts.Add(1)
-		m.stopEtcd()
-	}
-}
-
-// runEtcd takes etcd through the guard, and leaves it to the caller to stop it.
-func (m *Member) runEtcd(ctx context.Context) error {
-	began := time.Now()
-	if err := m.recoverAndStart(ctx); err != nil {
-		return err
-	}
-	m.setNotReady(errors.New("waiting for a leader"))
-	etcd := m.etcd.Load()
-
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watcher.Go(func() {
-		if m.awaitStuck(ctx, etcd) {
-			cancel(errStuck)
+		if time.Since(began) > settledAfter {
+			pause = minRestartPause
 		}
-	})
-	watcher.Go(func() {
-		if reason := m.awaitDamage(ctx, etcd); reason != nil {
-			cancel(reason)
-		}
-	})
-	watcher.Go(func() { m.resignWhenCrawling(ctx, etcd) })
-	for ready := etcd.ReadyNotify(); ; ready = nil {
-		select {
-		case <-ready:
-			m.notReady.Store(nil)
-			go etcd.clients.Serve(m.door.share()) //nolint:errcheck // ends with stopEtcd
-			m.config.Log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
-		case <-etcd.StopNotify():
-			return errors.New("etcd stopped")
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		m.log.Warn("store member is starting again", "reason", err, "in", pause.String())
+		m.update(func(s *State) { s.Restarts++ })
+		if !m.turnAwayFor(ctx, pause) {
+			return nil
 		}
 	}
 }
 
-// stopEtcd leaves the member as a new process would find it: silent in raft, and
-// with a disk that it does not trust.
-func (m *Member) stopEtcd() {
-	m.disk.Lock()
-	defer m.disk.Unlock()
-	etcd := m.etcd.Swap(nil)
-	if etcd == nil {
-		return
+// runChild returns why the child ended.
+func (m *Member) runChild(ctx context.Context, o orders) error {
+	runtime.LockOSThread() // the child dies with the thread that started it
+	defer runtime.UnlockOSThread()
+	child := command(ctx, memberRole)
+	child.ExtraFiles = []*os.File{m.socket, m.lock.File} // so the directory stays locked until both have ended
+	child.Stderr = os.Stderr                             // for the trace of a crash
+	input, inputErr := child.StdinPipe()
+	output, outputErr := child.StdoutPipe()
+	child.Cancel, child.WaitDelay = func() error { return input.Close() }, stopWithin
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return err
 	}
-	m.conns.closeAll() // etcd would wait for every stream and image that it is sending
-	etcd.clients.Stop()
-	etcd.HardStop()
-	m.stopped = sync.OnceValue(m.inspectDisk)
+	if err := child.Start(); err != nil {
+		return err
+	}
+	m.update(func(s *State) { s.PID = child.Process.Pid })
+	_ = json.NewEncoder(input).Encode(o) // it fails only if the child has ended
+
+	var missed atomic.Int64
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go func() {
+		for wait.Sleep(watching, reportInterval) {
+			if missed.Add(1) > maxMissedReports {
+				m.log.Error("store member hangs, and is killed")
+				_ = child.Process.Kill()
+				return
+			}
+		}
+	}()
+	reason := m.readReports(output, func() { missed.Store(0) })
+	if err := child.Wait(); reason == nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return reason
 }
 
-// startEtcd needs the disk lock.
-func (m *Member) startEtcd() error {
-	config, err := etcdConfig(m.config.Name, m.config.Members, m.config.Dir, m.zap)
-	if err != nil {
-		return err
+// readReports returns when the child has ended, with the reason if it gave one.
+func (m *Member) readReports(output io.Reader, heard func()) (reason error) {
+	for lines := bufio.NewScanner(output); lines.Scan(); heard() {
+		var r report
+		switch err := json.Unmarshal(lines.Bytes(), &r); {
+		case err != nil:
+			m.log.Warn("store member wrote something unexpected", "line", lines.Text())
+		case r.State != nil:
+			m.update(func(s *State) {
+				r.State.Applied, r.State.Restarts, r.State.PID = max(r.State.Applied, s.Applied), s.Restarts, s.PID
+				*s = *r.State
+			})
+		case r.Refusal != "":
+			reason = refusalError(r.Refusal)
+		case r.Failure != "":
+			reason = errors.New(r.Failure)
+		default:
+			var attrs []slog.Attr
+			for _, key := range slices.Sorted(maps.Keys(r.Attrs)) {
+				attrs = append(attrs, slog.Any(key, r.Attrs[key]))
+			}
+			m.log.LogAttrs(context.Background(), r.Level, r.Message, attrs...)
+		}
 	}
-	keys := m.config.Keys
-	config.PeerTLSInfo = transport.TLSInfo{
-		CertFile:      keys.Path(pki.NodeCertFile),
-		KeyFile:       keys.Path(pki.NodeKeyFile),
-		TrustedCAFile: keys.Path(pki.CAFile),
-		ServerName:    pki.NodeName,
+	return reason
+}
+
+// turnAwayFor ends each connection that comes while there is no child. Left waiting, it would hold up its caller.
+func (m *Member) turnAwayFor(ctx context.Context, pause time.Duration) bool {
+	if listener, err := net.FileListener(m.socket); err == nil {
+		defer listener.Close()
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				conn.Close()
+			}
+		}()
 	}
-	// Clusters with different keys get different IDs, even at the same addresses.
-	config.InitialClusterToken = string(keys.Secret("store cluster ID"))
-	server, err := etcdserver.NewServer(config)
-	if err != nil {
-		return err
-	}
-	server.Start()
-	etcd := &running{EtcdServer: server, raft: etcdhttp.NewPeerHandler(m.zap, server)}
-	etcd.clients = newClientServer(server, &etcd.damaged)
-	m.etcd.Store(etcd)
-	return nil
+	return wait.Sleep(ctx, pause)
+}
+
+func (m *Member) update(change func(*State)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.state)
+}
+
+// State does not wait for the child.
+func (m *Member) State() State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
 }
 
 // Ready returns nil once the member has caught up, and until then what it waits for.
 func (m *Member) Ready() error {
-	if reason := m.notReady.Load(); reason != nil {
-		return *reason
+	if reason := m.State().Waiting; reason != "" {
+		return errors.New("store member is not ready: " + reason)
 	}
 	return nil
-}
-
-func (m *Member) setNotReady(reason error) {
-	err := fmt.Errorf("store member is not ready: %w", reason)
-	m.notReady.Store(&err)
-}
-
-// State is what a member knows of itself.
-type State struct {
-	Leading, HasLeader bool
-	Bytes, QuotaBytes  int64
-	Restarts           uint64
-}
-
-// State asks no other member.
-func (m *Member) State() State {
-	state := State{QuotaBytes: quotaBytes, Restarts: m.restarts.Load()}
-	if etcd := m.etcd.Load(); etcd != nil {
-		state.Leading, state.HasLeader = etcd.Leader() == etcd.MemberID(), etcd.Lead() != 0
-		state.Bytes = etcd.Backend().Size()
-	}
-	return state
 }
 
 // Stop hands over the leadership, if the member has it, and stops.
 func (m *Member) Stop() {
 	m.stop()
 	<-m.done
-	m.setNotReady(errors.New("stopped"))
-	if etcd := m.etcd.Load(); etcd != nil {
-		handOver(etcd.EtcdServer)
-	}
-	_, _ = m.server.Close(), m.door.Close()
-	m.stopEtcd()
-	_ = m.lock.Close()
-}
-
-// handOver spares the others an election. It tries each in turn, since one may be
-// catching up itself.
-func handOver(etcd *etcdserver.EtcdServer) {
-	for _, other := range etcd.Cluster().Members() {
-		if self := etcd.MemberID(); other.ID != self && etcd.Leader() == self {
-			ctx, cancel := context.WithTimeout(context.Background(), electionTimeout+heartbeat)
-			_ = etcd.MoveLeader(ctx, uint64(self), uint64(other.ID))
-			cancel()
-		}
-	}
+	_, _ = m.socket.Close(), m.lock.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -25,23 +26,27 @@ const (
 	waitLogInterval = 5 * time.Second
 )
 
-// errMisconfigured marks a failure that no waiting will mend.
-var errMisconfigured = errors.New("the store's members differ from those that it was created with")
+const errMisconfigured = refusalError("the store's members differ from those that it was created with")
 
 var errBadCopy = errors.New("the copy of the database")
 
 // recoverAndStart starts etcd once its directory holds every acknowledged write.
-func (m *Member) recoverAndStart(ctx context.Context) error {
-	if err := m.finishReplacing(); err != nil {
-		return err
-	}
+func (m *server) recoverAndStart(ctx context.Context) error {
 	if len(m.config.Members) == 1 {
 		return m.startAlone()
+	}
+	if m.config.Reached > 0 {
+		if started, err := m.startAgain(ctx); started || err != nil {
+			return err
+		}
 	}
 	logged := time.Now()
 	var failedDonor string
 	for {
 		answers, absences := m.survey(ctx, failedDonor)
+		if errors.Is(absences, errNotChecked) {
+			return absences
+		}
 		d, err := decide(m.config.Name, m.names(), answers)
 		if err == nil && d.donor != "" {
 			err = m.stage(ctx, d)
@@ -54,12 +59,13 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 		if err == nil {
 			return m.startFrom(d)
 		}
-		if errors.Is(err, errMisconfigured) {
+		// After a fault of its own disk, the parent's back-off keeps it from asking for copy after copy.
+		if errors.Is(err, errMisconfigured) || errors.As(err, new(*fs.PathError)) {
 			return err
 		}
-		m.setNotReady(err)
+		m.waiting.Store(new(err.Error()))
 		if time.Since(logged) > waitLogInterval {
-			m.config.Log.Warn("store member is waiting", "reason", err, "unanswered", absences)
+			m.log.Warn("store member is waiting", "reason", err, "unanswered", absences)
 			logged = time.Now()
 		}
 		if !wait.Sleep(ctx, surveyPause+rand.N(surveyPause)) {
@@ -68,31 +74,51 @@ func (m *Member) recoverAndStart(ctx context.Context) error {
 	}
 }
 
-// startAlone has only its own disk to go by. It refuses that of a larger cluster,
-// with which it could never reach a quorum.
-func (m *Member) startAlone() error {
+// startAgain is for a disk that the parent vouches for, which needs no other member. A copy is
+// still better where there is a quorum to give one, since the disk may be why the last child ended.
+func (m *server) startAgain(ctx context.Context) (started bool, err error) {
+	if m.othersHaveQuorum(ctx) {
+		answers, _ := m.survey(ctx, "")
+		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d) == nil {
+			return true, m.startFrom(d)
+		}
+	}
+	if disk, err := m.stopped(); err != nil || disk.Last.Index < m.config.Reached {
+		return false, err // it was damaged or swapped under the parent
+	}
+	m.log.Info("store member goes on from its own disk")
 	m.disk.Lock()
 	defer m.disk.Unlock()
-	if m.stopped().Damaged {
-		return errors.New("the disk is damaged: try backup --from-disk, then empty the disk and restore")
-	}
-	if db, err := readDatabase(datadir.ToBackendFileName(dataDir(m.config.Dir))); err == nil && len(db.members) > 1 {
-		return fmt.Errorf("%w: it had %d", errMisconfigured, len(db.members))
+	return true, m.startEtcd()
+}
+
+// startAlone has only its own disk to go by. It refuses that of a larger cluster,
+// with which it could never reach a quorum.
+func (m *server) startAlone() error {
+	m.disk.Lock()
+	defer m.disk.Unlock()
+	switch disk, err := m.stopped(); {
+	case err != nil:
+		return err
+	case disk.Damaged || disk.Last.Index < m.config.Reached:
+		return refusalError("the disk is damaged: try backup --from-disk, then empty the disk and restore")
+	case disk.members > 1:
+		return fmt.Errorf("%w: it had %d", errMisconfigured, disk.members)
 	}
 	return m.startEtcd()
 }
 
-func (m *Member) startFrom(d decision) error {
+func (m *server) startFrom(d decision) error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
 	if d.donor == "" {
-		m.config.Log.Info("creating a new store")
+		m.log.Info("creating a new store")
 		if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
 			return err
 		}
 		return m.startEtcd()
 	}
-	m.config.Log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
+	m.log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
 	if err := errors.Join(os.Rename(m.stagingDir(), m.stagedDir()), syncDirs(m.config.Dir)); err != nil {
 		return err
 	}
@@ -103,11 +129,11 @@ func (m *Member) startFrom(d decision) error {
 }
 
 // A new state is built in stagingDir, and counts once it is renamed to stagedDir.
-func (m *Member) stagingDir() string { return filepath.Join(m.config.Dir, "staging") }
-func (m *Member) stagedDir() string  { return filepath.Join(m.config.Dir, "staged") }
+func (m *server) stagingDir() string { return filepath.Join(m.config.Dir, "staging") }
+func (m *server) stagedDir() string  { return filepath.Join(m.config.Dir, "staged") }
 
 // finishReplacing moves a staged state into place. It is safe to interrupt.
-func (m *Member) finishReplacing() error {
+func (m *server) finishReplacing() error {
 	if _, err := os.Stat(m.stagedDir()); err != nil {
 		return nil //nolint:nilerr // nothing is staged
 	}
@@ -118,8 +144,13 @@ func (m *Member) finishReplacing() error {
 }
 
 // stage builds this member's next directory from the donor's state.
-func (m *Member) stage(ctx context.Context, d decision) error {
+func (m *server) stage(ctx context.Context, d decision) (err error) {
 	dir := m.stagingDir()
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(dir) // it may be what fills the disk
+		}
+	}()
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(datadir.ToSnapDir(dir), 0o700)); err != nil {
 		return err
 	}
@@ -128,7 +159,9 @@ func (m *Member) stage(ctx context.Context, d decision) error {
 		return fmt.Errorf("copying the state of %s: %w", d.donor, err)
 	}
 	db, err := readDatabase(datadir.ToBackendFileName(dir))
-	if err != nil {
+	if errors.Is(err, errNotChecked) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w of %s: %w", errBadCopy, d.donor, err)
 	}
 	if err := log.covers(db); err != nil {
@@ -144,7 +177,7 @@ func (m *Member) stage(ctx context.Context, d decision) error {
 	log.state = &raftpb.HardState{
 		Term:   new(max(d.term, log.diskState().Term)),
 		Vote:   &id,
-		Commit: new(max(log.state.GetCommit(), db.applied)),
+		Commit: new(max(log.state.GetCommit(), db.Applied)),
 	}
 	if err := log.write(dir); err != nil {
 		return err
@@ -152,7 +185,7 @@ func (m *Member) stage(ctx context.Context, d decision) error {
 	return syncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
 }
 
-func (m *Member) download(ctx context.Context, d decision, database string) (*raftLog, error) {
+func (m *server) download(ctx context.Context, d decision, database string) (*raftLog, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	path, patience := imagePath, time.Minute // a stopped donor checks and copies its disk first
@@ -175,14 +208,14 @@ func (m *Member) download(ctx context.Context, d decision, database string) (*ra
 }
 
 // ownID finds this member among a database's, and checks that they are those configured.
-func (m *Member) ownID(db database) (uint64, error) {
-	if len(db.members) < len(m.config.Members) && db.applied <= uint64(len(db.members)) {
+func (m *server) ownID(db database) (uint64, error) {
+	if len(db.Members) < len(m.config.Members) && db.Applied <= uint64(len(db.Members)) {
 		return 0, errors.New("the new store is still adding its members")
 	}
 	var found []string
 	var id uint64
-	matches := len(db.members) == len(m.config.Members)
-	for _, member := range db.members {
+	matches := len(db.Members) == len(m.config.Members)
+	for _, member := range db.Members {
 		found = append(found, fmt.Sprintf("%s=%s", member.Name, member.PeerURLs))
 		matches = matches && m.isConfigured(member)
 		if member.Name == m.config.Name {
@@ -195,7 +228,7 @@ func (m *Member) ownID(db database) (uint64, error) {
 	return id, nil
 }
 
-func (m *Member) isConfigured(member membership.Member) bool {
+func (m *server) isConfigured(member membership.Member) bool {
 	return slices.Equal(member.PeerURLs, []string{"https://" + m.config.Members[member.Name]})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 
@@ -31,11 +30,11 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 	}
 	defer os.RemoveAll(scratch)
 	var bad badRecordsError
-	log, path, err := readStopped(dataDir(dir))
+	disk, err := readStopped(dataDir(dir))
 	if err != nil && !errors.As(err, &bad) {
 		return nil, nil, err
 	}
-	if err := copyCommitted(log, path, dataDir(scratch)); err != nil {
+	if err := copyCommitted(disk, dataDir(scratch)); err != nil {
 		return nil, nil, err
 	}
 
@@ -61,35 +60,15 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 	}
 }
 
-func copyCommitted(log *raftLog, path, to string) error {
+func copyCommitted(disk stoppedDisk, to string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
 		return err
 	}
-	file, err := copyFile(path, datadir.ToBackendFileName(to))
+	file, err := os.Create(datadir.ToBackendFileName(to))
 	if err != nil {
 		return err
 	}
-	disk := log.diskState()
-	log.state.Term, log.state.Commit = &disk.Term, &disk.Last.Index
-	return errors.Join(file.Close(), log.write(to))
-}
-
-// copyFile returns the copy, open at its start.
-func copyFile(from, to string) (*os.File, error) {
-	original, err := os.Open(from)
-	if err != nil {
-		return nil, err
-	}
-	defer original.Close()
-	file, err := os.OpenFile(to, os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if _, err = io.Copy(file, original); err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	state := disk.log.diskState()
+	disk.log.state.Term, disk.log.state.Commit = &state.Term, &state.Last.Index
+	return errors.Join(copyFile(file, disk.path), file.Close(), disk.log.write(to))
 }

@@ -35,6 +35,7 @@ type diskState struct {
 	Last    position `json:"last"`
 	Term    uint64   `json:"term"` // the highest in which the member took part
 	Damaged bool     `json:"damaged,omitempty"`
+	members int
 }
 
 // status is a member's answer to a survey.
@@ -106,7 +107,7 @@ func decide(self string, members []string, answers map[string]status) (decision,
 // survey asks every member for its status. It stops early at one that is serving,
 // so that a paused one delays nobody. The error says why any gave no answer.
 // A running member may not know that its disk is bad, so lastResort counts as serving only if no other is.
-func (m *Member) survey(ctx context.Context, lastResort string) (answers map[string]status, absences error) {
+func (m *server) survey(ctx context.Context, lastResort string) (answers map[string]status, absences error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type answer struct {
@@ -136,7 +137,7 @@ func (m *Member) survey(ctx context.Context, lastResort string) (answers map[str
 	return answers, absences
 }
 
-func (m *Member) askStatus(ctx context.Context, name string) (status, error) {
+func (m *server) askStatus(ctx context.Context, name string) (status, error) {
 	if name == m.config.Name {
 		return m.status()
 	}
@@ -150,7 +151,7 @@ func (m *Member) askStatus(ctx context.Context, name string) (status, error) {
 	return s, err
 }
 
-func (m *Member) serveStatus(w http.ResponseWriter, _ *http.Request) {
+func (m *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	s, err := m.status()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -159,12 +160,13 @@ func (m *Member) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(w).Encode(s)
 }
 
-func (m *Member) status() (status, error) {
+func (m *server) status() (status, error) {
 	m.disk.RLock()
 	defer m.disk.RUnlock()
 	etcd := m.etcd.Load()
 	if etcd == nil {
-		return status{diskState: m.stopped()}, nil
+		disk, err := m.stopped()
+		return status{diskState: disk}, err
 	}
 	if etcd.Lead() != 0 {
 		return status{Running: true, Serving: true}, nil
@@ -176,4 +178,4 @@ func (m *Member) status() (status, error) {
 	return status{Running: true, diskState: log.diskState()}, nil
 }
 
-func (m *Member) names() []string { return slices.Sorted(maps.Keys(m.config.Members)) }
+func (m *server) names() []string { return slices.Sorted(maps.Keys(m.config.Members)) }

@@ -1,4 +1,4 @@
-// Package storetest runs stores inside a test's process.
+// Package storetest runs stores in a test. Their members are children of the test's process.
 package storetest
 
 import (
@@ -25,6 +25,8 @@ type Cluster struct {
 	Stores  []*store.Store // nil while stopped
 	Keys    *pki.Keys
 	Members map[string]string
+	// QuotaBytes applies to the members that start from now on.
+	QuotaBytes int64
 
 	t     testing.TB
 	dir   string
@@ -75,7 +77,7 @@ func (c *Cluster) Client() *store.Store {
 
 func (c *Cluster) open(name string, listener net.Listener, dir string) *store.Store {
 	s, err := store.Open(store.Config{
-		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys,
+		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys, QuotaBytes: c.QuotaBytes,
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	})
 	if err != nil {

@@ -36,9 +36,30 @@ func (n *Node) KeepOldDisk() error { return copyDir(n.data, n.data+".old") }
 func (n *Node) KeepOldDiskLive() error {
 	n.Signal(syscall.SIGSTOP)
 	defer n.Signal(syscall.SIGCONT)
-	// Its threads may write until the last has stopped. An exit is already on record.
-	_ = unix.Waitid(unix.P_PID, n.process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	for deadline := time.Now().Add(stopLimit); n.memberRuns() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
 	return n.KeepOldDisk()
+}
+
+// memberRuns reports whether any thread of the node's store member has yet to stop, and so may still write.
+// It goes by the network namespace, since /proc has the process IDs of the outside.
+func (n *Node) memberRuns() bool {
+	host, _ := os.Stat("/run/netns/" + n.Name)
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, process := range processes {
+		name, _ := os.ReadFile(process + "/comm") // It may have ended.
+		if network, _ := os.Stat(process + "/ns/net"); string(name) != "brightrelay-db\n" || !os.SameFile(network, host) {
+			continue
+		}
+		threads, _ := filepath.Glob(process + "/task/*/stat")
+		for _, thread := range threads {
+			if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // copyDir does not use cp, which reads all the 128 MB that a store allocates ahead. That can take

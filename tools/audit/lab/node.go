@@ -1,7 +1,9 @@
 package lab
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -83,17 +85,20 @@ func (n *Node) Start(disk Disk) error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	command := onHost(n.Name, n.args...)
-	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Through a pipe, so that Wait also waits for the node's store member, which holds it too.
+	command.Stdout = struct{ io.Writer }{log}
+	command.Stderr = command.Stdout
 	if err := command.Start(); err != nil {
-		return err
+		return errors.Join(err, log.Close())
 	}
 	exited := make(chan struct{})
 	n.process, n.exited = command.Process, exited
 	n.doomed.Store(false)
 	go func() {
 		defer close(exited)
+		defer log.Close()
 		if err := command.Wait(); !n.doomed.Load() {
 			n.recorder.Mishap("%s ended by itself: %v", n.Name, err)
 		}
@@ -101,10 +106,10 @@ func (n *Node) Start(disk Disk) error {
 	return nil
 }
 
-// Stop sends a signal that ends the node, and waits for that.
+// Stop sends a signal that ends the node, and waits for that. Its store member must end with it, unasked.
 func (n *Node) Stop(signal syscall.Signal) {
 	n.doomed.Store(true)
-	n.Signal(signal)
+	_ = n.process.Signal(signal) // An early exit is already on record.
 	select {
 	case <-n.exited:
 	case <-time.After(stopLimit):
@@ -114,7 +119,7 @@ func (n *Node) Stop(signal syscall.Signal) {
 	}
 }
 
-// Signal pauses or wakes the node.
+// Signal pauses or wakes the node and its store member.
 func (n *Node) Signal(signal syscall.Signal) {
-	_ = n.process.Signal(signal) // An early exit is already on record.
+	_ = syscall.Kill(-n.process.Pid, signal) // An early exit is already on record.
 }

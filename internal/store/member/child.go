@@ -1,0 +1,111 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// A child is this same program, started under the name of its role.
+const (
+	memberRole  = "brightrelay: store member"
+	checkerRole = "brightrelay: store checker"
+)
+
+const (
+	reportInterval = 100 * time.Millisecond
+	// socketFD is the first of a child's extra files.
+	socketFD = 3
+)
+
+// Choosing the role here lets any program that links a member be its child, tests included.
+func init() {
+	role := map[string]func(){memberRole: runMember, checkerRole: runChecker}[os.Args[0]]
+	if role == nil {
+		return
+	}
+	// A terminal or a service manager signals every process, but the parent needs its store while it drains.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM)
+	markAsChild()
+	role()
+	os.Exit(0)
+}
+
+func command(ctx context.Context, role string, args ...string) *exec.Cmd {
+	child := selfCommand(ctx, args...)
+	child.Args[0] = role
+	return child
+}
+
+// orders are what a member reads from its standard input. The end of that input stops it.
+type orders struct {
+	Config
+	// Reached is how far an earlier child of the same parent had applied the log, or zero.
+	Reached uint64
+}
+
+// report is one line of a member's standard output: its state, its last words, or a log record.
+type report struct {
+	State   *State `json:"state,omitempty"`
+	Failure string `json:"failure,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
+
+	Level   slog.Level     `json:"level,omitempty"`
+	Message string         `json:"msg,omitempty"`
+	Attrs   map[string]any `json:"attrs,omitempty"`
+}
+
+func (r report) send() { _ = json.NewEncoder(os.Stdout).Encode(r) }
+
+// refusalError is a failure that no waiting will mend.
+type refusalError string
+
+func (e refusalError) Error() string { return string(e) }
+
+func runMember() {
+	if err := serveParent(); errors.As(err, new(refusalError)) {
+		report{Refusal: err.Error()}.send()
+	} else if err != nil {
+		report{Failure: err.Error()}.send()
+	}
+}
+
+// serveParent leaves etcd running. Its files are always fit for a crash.
+func serveParent() error {
+	var o orders
+	if err := json.NewDecoder(os.Stdin).Decode(&o); err != nil {
+		return err
+	}
+	listener, err := net.FileListener(os.NewFile(socketFD, "socket"))
+	if err != nil {
+		return err
+	}
+	m, err := newServer(o, listener, slog.New(slog.NewJSONHandler(os.Stdout, nil)).WithGroup("attrs"))
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 2)
+	go func() { ended <- m.run(context.Background()) }()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		time.AfterFunc(stopWithin, func() { os.Exit(1) }) // there may be no parent left to kill it
+		m.leave()
+		ended <- nil
+	}()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(reportInterval):
+			report{State: m.state()}.send()
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package member
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/wait"
+)
+
+const (
+	// readPause and readTimeout pace the reads by which a member sees that it keeps up.
+	readPause   = 250 * time.Millisecond
+	readTimeout = time.Second
+	// A leader is slow if slowReads of its last 8 reads took over slowRead. One stall does not count.
+	// An API call is several such round trips, and must end within 2.5 s.
+	slowRead  = 200 * time.Millisecond
+	slowReads = 3
+)
+
+// keepPace reads through the quorum until ctx ends. A leader whose disk or CPU is slow
+// still sends enough heartbeats to keep the lead, and holds up every call, so it resigns.
+func (m *server) keepPace(ctx context.Context, etcd *running) {
+	var p pace
+	for began := time.Now(); wait.Sleep(ctx, readPause); began = time.Now() {
+		led := etcd.leads()
+		_ = etcd.read(ctx) // one that fails is slow too
+		if p.note(time.Since(began)-readPause, led && etcd.leads()) {
+			if m.handOver(etcd); !etcd.leads() {
+				m.log.Warn("store member gave up the lead, because it is slow: look at its disk and CPU")
+			}
+		}
+	}
+}
+
+// read succeeds only if the member has applied all that a quorum has committed.
+func (r *running) read(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	began := time.Now()
+	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(barrierKey)})
+	if err == nil {
+		r.caughtUp.Store(&began)
+	}
+	return err
+}
+
+// behind reports whether several of the member's own reads are overdue.
+func (r *running) behind() bool {
+	at := r.caughtUp.Load()
+	return at == nil || time.Since(*at) > readTimeout
+}
+
+// pace follows how long a member's reads take.
+type pace struct {
+	slow     uint64 // a bit for each of the last 64 reads, the latest lowest
+	led      uint8  // the same, for those that it made as the leader
+	resigned bool
+}
+
+// note has a member resign only once in a spell of slow reads. If all are slow, the lead then goes round once.
+func (p *pace) note(took time.Duration, leads bool) (resign bool) {
+	p.slow, p.led = p.slow<<1, p.led<<1
+	if took > slowRead {
+		p.slow |= 1
+	}
+	if leads {
+		p.led |= 1
+	}
+	resign = leads && !p.resigned && bits.OnesCount8(uint8(p.slow)&p.led) >= slowReads
+	p.resigned = resign || p.resigned && p.slow != 0
+	return resign
+}

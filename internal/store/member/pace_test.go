@@ -1,0 +1,38 @@
+package member
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestALeaderResignsOnceInASpellOfSlowReads(t *testing.T) {
+	// Each letter is a read: quick or slow, and a capital if the member leads.
+	for name, c := range map[string]struct {
+		reads string
+		want  int
+	}{
+		"a slow disk":             {"QQSQSQS", 1},
+		"one long pause":          {"QQQSSQQQ", 0},
+		"now and then":            {strings.Repeat("SQQQQ", 20), 0},
+		"a slow follower":         {"ssssss", 0},
+		"elected after an outage": {"ssssSQQQ", 0},
+		"all members are slow":    {strings.Repeat("SSSSqsqs", 50), 1},
+		"slow again later":        {"SSS" + strings.Repeat("q", 64) + "SSS", 2},
+	} {
+		var p pace
+		var got int
+		for _, read := range c.reads {
+			took := time.Millisecond
+			if read == 's' || read == 'S' {
+				took = 450 * time.Millisecond
+			}
+			if p.note(took, read < 'a') {
+				got++
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: it resigned %d times", name, got)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+// server is the member inside the child. It starts etcd at most once.
+type server struct {
+	config orders
+	keys   *pki.Keys
+	log    *slog.Logger
+	peers  *http.Client
+	port   *http.Server
+	door   *door
+
+	// disk is held for reading while the files are read, and for writing while
+	// they are replaced and etcd starts on them.
+	disk    sync.RWMutex
+	stopped func() (diskState, error) // the disk as it was found, which lasts until etcd starts
+	etcd    atomic.Pointer[running]
+	waiting atomic.Pointer[string]
+}
+
+// running is a started etcd.
+type running struct {
+	*etcdserver.EtcdServer
+	raft     http.Handler
+	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
+	damaged  atomic.Bool               // it has read a bad record
+	refused  atomic.Bool               // a starting member could not use its copy
+}
+
+// newServer answers its peers from now on, and clients once it has caught up.
+func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, error) {
+	keys, err := pki.Load(o.KeysDir)
+	if err != nil {
+		return nil, err
+	}
+	m := &server{
+		config: o, keys: keys, log: log, door: newDoor(listener.Addr()),
+		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
+	}
+	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir()), checkSpace(o.Dir)); err != nil {
+		return nil, err
+	}
+	m.stopped = sync.OnceValues(m.inspectDisk)
+	m.waiting.Store(new("starting"))
+	m.port = &http.Server{
+		Handler:           m.routes(),
+		ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		// Clients speak gRPC, and so HTTP/2. Members speak HTTP/1.1.
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": m.door.admit},
+	}
+	security := keys.ServerTLS()
+	security.NextProtos = []string{"h2", "http/1.1"}
+	go m.port.Serve(tls.NewListener(listener, security)) //nolint:errcheck // ends with the process
+	return m, nil
+}
+
+// run returns why the process should end.
+func (m *server) run(ctx context.Context) error {
+	began := time.Now()
+	if err := m.recoverAndStart(ctx); err != nil {
+		return err
+	}
+	m.waiting.Store(new("waiting for a leader"))
+	etcd := m.etcd.Load()
+	damage := make(chan error, 1)
+	go func() { damage <- m.awaitDamage(ctx, etcd) }()
+	go m.keepPace(ctx, etcd)
+	for ready := etcd.ReadyNotify(); ; ready = nil {
+		select {
+		case <-ready:
+			go clearAlarms(ctx, etcd.EtcdServer)
+			go newClientServer(etcd, m.config.QuotaBytes).Serve(m.door) //nolint:errcheck // ends with the process
+			m.waiting.Store(new(""))
+			m.log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
+		case <-etcd.StopNotify():
+			return errors.New("etcd stopped")
+		case err := <-damage:
+			return err
+		}
+	}
+}
+
+// startEtcd needs the disk lock.
+func (m *server) startEtcd() error {
+	config, err := etcdConfig(m.config.Name, m.config.Members, m.config.Dir, newZap(m.log))
+	if err != nil {
+		return err
+	}
+	config.PeerTLSInfo = transport.TLSInfo{
+		CertFile:      m.keys.Path(pki.NodeCertFile),
+		KeyFile:       m.keys.Path(pki.NodeKeyFile),
+		TrustedCAFile: m.keys.Path(pki.CAFile),
+		ServerName:    pki.NodeName,
+	}
+	// Clusters with different keys get different IDs, even at the same addresses.
+	config.InitialClusterToken = string(m.keys.Secret("store cluster ID"))
+	etcd, err := etcdserver.NewServer(config)
+	if err != nil {
+		return err
+	}
+	etcd.Start()
+	m.etcd.Store(&running{EtcdServer: etcd, raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
+	return nil
+}
+
+func (m *server) state() *State {
+	state := &State{Waiting: *m.waiting.Load()}
+	if etcd := m.etcd.Load(); etcd != nil {
+		state.Leading, state.HasLeader = etcd.leads(), etcd.Lead() != 0
+		state.Bytes, state.Applied = etcd.Backend().SizeInUse(), etcd.AppliedIndex()
+	}
+	return state
+}
+
+// leave spares the others an election, and the next start a replay of the log.
+func (m *server) leave() {
+	if etcd := m.etcd.Load(); etcd != nil {
+		m.handOver(etcd)
+		etcd.KV().Commit()
+	}
+}
+
+func (r *running) leads() bool { return r.Leader() == r.MemberID() }
+
+// handOver tries each of the others in turn, since one may be catching up itself.
+func (m *server) handOver(etcd *running) {
+	for _, other := range etcd.Cluster().Members() {
+		if other.ID != etcd.MemberID() && etcd.leads() {
+			ctx, cancel := context.WithTimeout(context.Background(), electionTimeout+heartbeat)
+			if s, err := m.askStatus(ctx, other.Name); err == nil && s.Serving {
+				_ = etcd.MoveLeader(ctx, uint64(etcd.MemberID()), uint64(other.ID))
+			}
+			cancel()
+		}
+	}
+}
