@@ -35,7 +35,7 @@ func TestOneWrongClockLosesNoRoomAndRefusesNoToken(t *testing.T) {
 		leads[0].Store(int64(lead))
 		id := "room" + lead.String()
 		tokens := makeRoom(t, nodes[0].api, id, "ann")
-		made := awaitRoom(t, nodes[0].api, id, "be placed", func(r api.Room) bool { return r.Owner != "" })
+		made := placeRoom(t, nodes[0].api, id, tokens["ann"])
 		// Expiry goes by this stamp, and by the same clock at the node that sweeps.
 		if off := time.Since(made.Created).Abs(); off > time.Hour {
 			t.Errorf("the room was stamped %v off", off)
