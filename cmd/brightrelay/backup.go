@@ -18,10 +18,10 @@ import (
 const backupVersion = 1
 
 // backupFile is one JSON value, so a file that was cut short does not parse.
-type backupFile struct {
-	Version int         `json:"brightrelay_backup"`
-	Taken   time.Time   `json:"taken"`
-	Rooms   []room.Room `json:"rooms"`
+type backupFile[Room any] struct {
+	Version int       `json:"brightrelay_backup"`
+	Taken   time.Time `json:"taken"`
+	Rooms   []Room    `json:"rooms"`
 }
 
 type backupCommand struct {
@@ -31,26 +31,26 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run() error {
-	backup := backupFile{Version: backupVersion, Taken: time.Now().UTC()}
-	var err error
-	if backup.Rooms, err = c.read(); err != nil {
+	taken := time.Now().UTC()
+	rooms, badKeys, err := c.read()
+	if err != nil {
 		return err
 	}
+	for _, key := range badKeys {
+		fmt.Fprintf(os.Stderr, "the record under %q cannot be read, so its room may be missing or out of date\n", key)
+	}
+	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Rooms: rooms}
 	if err := backup.write(string(c.File)); err != nil {
 		return err
 	}
-	return show(&c.Admin, map[string]int{"saved": len(backup.Rooms)}, func(w io.Writer, _ map[string]int) {
+	return show(&c.Admin, map[string]int{"saved": len(backup.Rooms), "unreadable": len(badKeys)}, func(w io.Writer, _ map[string]int) {
 		fmt.Fprintf(w, "saved %d rooms to %s\n", len(backup.Rooms), c.File)
 	})
 }
 
-func (c *backupCommand) read() ([]room.Room, error) {
+func (c *backupCommand) read() (rooms []room.Room, badKeys []string, err error) {
 	if c.FromDisk != "" {
-		rooms, badKeys, err := store.Salvage(context.Background(), c.FromDisk)
-		for _, key := range badKeys {
-			fmt.Fprintf(os.Stderr, "the record under %q is damaged, so its room may be missing or out of date\n", key)
-		}
-		return rooms, err
+		return store.Salvage(context.Background(), c.FromDisk)
 	}
 	var all api.BackupPage
 	for more := true; more; more = all.Next != "" {
@@ -58,15 +58,16 @@ func (c *backupCommand) read() ([]room.Room, error) {
 			return client.Backup(ctx, all.Next)
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		all.Rooms, all.Next = append(all.Rooms, page.Rooms...), page.Next
+		badKeys = append(badKeys, page.Unreadable...)
 	}
-	return all.Rooms, nil
+	return all.Rooms, badKeys, nil
 }
 
 // write leaves a file that only its owner can read, since it holds children's names.
-func (b backupFile) write(path string) error {
+func (b backupFile[Room]) write(path string) error {
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file, and a backup would replace it", path)
 	}

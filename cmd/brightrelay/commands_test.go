@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -8,10 +9,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/brightbay/brightrelay/internal/api"
+
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 func TestAFileThatCannotBeWrittenIsRefusedBeforeTheWork(t *testing.T) {
@@ -30,14 +34,26 @@ func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
 	if err := os.WriteFile(path, nil, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if err := (backupFile{Version: backupVersion}).write(path); err != nil {
+	if err := (backupFile[any]{Version: backupVersion}).write(path); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readBackup(path); err != nil {
+	if _, _, err := readBackup(path); err != nil {
 		t.Fatal(err)
 	}
 	if file, _ := os.Stat(path); file.Mode().Perm() != 0o600 {
 		t.Errorf("the mode is %v", file.Mode())
+	}
+}
+
+func TestABadRoomInABackupCostsOnlyItself(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rooms.json")
+	rooms := []any{map[string]any{"v": 2, "id": "later"}, room.New("sound", time.Now()), room.New("a/b", time.Now())}
+	if err := (backupFile[any]{Version: backupVersion, Rooms: rooms}).write(path); err != nil {
+		t.Fatal(err)
+	}
+	sound, unreadable, err := readBackup(path)
+	if named := fmt.Sprint(unreadable); err != nil || len(sound) != 1 || !strings.Contains(named, `"later"`) || !strings.Contains(named, `"a/b"`) {
+		t.Errorf("got %v and %v; %v", sound, unreadable, err)
 	}
 }
 
@@ -46,7 +62,7 @@ func TestABackupDoesNotReplaceAPipe(t *testing.T) {
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := (backupFile{}).write(path); err == nil {
+	if err := (backupFile[any]{}).write(path); err == nil {
 		t.Error("it was replaced")
 	}
 }

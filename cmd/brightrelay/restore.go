@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 type restoreCommand struct {
@@ -17,12 +20,12 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run() error {
-	backup, err := readBackup(c.File)
+	sound, unreadable, err := readBackup(c.File)
 	if err != nil {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
 	var total api.RestoreResult
-	for rooms := range slices.Chunk(backup.Rooms, api.MaxRestoreRooms) {
+	for rooms := range slices.Chunk(sound, api.MaxRestoreRooms) {
 		result, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 			return client.Restore(ctx, api.BackupPage{Rooms: rooms})
 		})
@@ -31,28 +34,35 @@ func (c *restoreCommand) Run() error {
 		}
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 	}
-	return show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
+	return errors.Join(unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)
-	})
+	}))
 }
 
-// readBackup checks the whole file, so that a bad one restores nothing.
-func readBackup(path string) (backupFile, error) {
-	var backup backupFile
+// readBackup returns the rooms that can be restored, and says why each other cannot.
+func readBackup(path string) (sound []room.Room, unreadable, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return backup, err
+		return nil, nil, err
 	}
+	var backup backupFile[json.RawMessage]
 	if err := json.Unmarshal(data, &backup); err != nil {
-		return backup, err
+		return nil, nil, err
 	}
 	if backup.Version != backupVersion {
-		return backup, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
+		return nil, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
-	for _, r := range backup.Rooms {
-		if err := r.Validate(); err != nil {
-			return backup, fmt.Errorf("room %q: %w", r.ID, err)
+	var problems []error
+	for i, record := range backup.Rooms {
+		var r room.Room
+		err := json.Unmarshal(record, &r)
+		if err := cmp.Or(err, r.Validate()); err != nil {
+			var named struct{ ID string }
+			_ = json.Unmarshal(record, &named) // its place in the file will do
+			problems = append(problems, fmt.Errorf("room %d of the backup, %q, was not restored: %w", i+1, named.ID, err))
+		} else {
+			sound = append(sound, r)
 		}
 	}
-	return backup, nil
+	return sound, errors.Join(problems...), nil
 }

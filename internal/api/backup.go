@@ -31,7 +31,7 @@ func (s *server) backup(r *http.Request) (any, error) {
 	if errors.Is(err, store.ErrCompacted) {
 		return nil, invalid("after", "the backup took too long; start it again")
 	}
-	var page BackupPage
+	page := BackupPage{Unreadable: found.Unreadable}
 	if found.More && err == nil {
 		page.Next = fmt.Sprintf("%d/%s", found.Revision, found.Rooms[len(found.Rooms)-1].ID)
 	}

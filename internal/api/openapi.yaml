@@ -319,6 +319,7 @@ components:
       properties:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         next: {type: string, description: Absent on the last page.}
+        unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}
     RestoreResult:
       type: object
       additionalProperties: false

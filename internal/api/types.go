@@ -129,6 +129,8 @@ type Sample struct {
 type BackupPage struct {
 	Rooms []room.Room `json:"rooms"`
 	Next  string      `json:"next,omitempty"`
+	// Unreadable names the store's records that were left out.
+	Unreadable []string `json:"unreadable,omitempty"`
 }
 
 // RestoreResult counts the rooms of a BackupPage that were restored, and those

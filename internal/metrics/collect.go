@@ -133,6 +133,7 @@ func (s sink) store(stats store.Stats) {
 	s.counter("store_conflicts_total", "Writes planned again because another got in first.", stats.Conflicts)
 	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
 	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
+	s.counter("store_unreadable_records_total", "Records that a list or a watch passed over, because they are damaged or of a later version.", stats.Unreadable)
 	if !stats.Embedded {
 		return
 	}

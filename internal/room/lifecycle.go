@@ -12,6 +12,7 @@ const (
 // Reopen makes a closed room a new one. It keeps the relays and the epoch, because
 // those relays may not have applied the closing yet.
 func (r *Room) Reopen(now time.Time) {
+	r.forgetUnknown()
 	fresh := New(r.ID, now)
 	if r.Closed && fresh.Created.Equal(r.Created) { // Created tells the two apart
 		fresh.Created = fresh.Created.Add(time.Millisecond)

@@ -84,6 +84,8 @@ type Room struct {
 	// Revision is set by the store: it rises with every write, across all rooms.
 	// It is zero in a room that is not stored yet.
 	Revision int64 `json:"-"`
+
+	unknown *unknownFields
 }
 
 // New returns a room with the default budget and no members.

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
 const (
@@ -196,8 +195,13 @@ func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.Reques
 		return before, nil, err
 	}
 	value, err := json.Marshal(after)
-	if err != nil || !e.upsert && bytes.Equal(value, checksum.Remove(current.GetValue())) {
+	if err != nil {
 		return before, nil, err
+	}
+	if !e.upsert { // not against the stored bytes, whose fields another program may order differently
+		if unchanged, err := json.Marshal(before); err != nil || bytes.Equal(value, unchanged) {
+			return before, nil, err
+		}
 	}
 	relays := after.Relays()
 	writes := append(unassign(before, relays), putOp(roomPrefix+id, value))

@@ -1,49 +1,143 @@
 package store_test
 
 import (
+	"archive/zip"
 	"encoding/json"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-// firstRelease is a room with every field set, as the first release stored it.
-const firstRelease = `{"v":1,"id":"maths","created":"2027-01-04T08:59:12.031Z",` +
-	`"members":[{"id":"t7","name":"Zoë","role":"tutor","incarnation":"ABCDEFGHIJKL"}],"owner":"a","standby":"b",` +
-	`"former":[{"relay":"c","epoch":1,"clients":["t7/x"]}],"clients":["t7/y"],"complained":{"t7":"2027-01-04T09:01:00Z"},` +
-	`"used":"2027-01-04T09:02:00Z","booked":"2027-01-11T09:00:00Z","epoch":2,"closed":true,` +
-	`"ratio":0.6,"burst_bytes":524288,"max_age_ms":400}`
-
-func TestWhatTheFirstReleaseStoredIsReadWholeAndSwept(t *testing.T) {
+// The released program wrote the backup, and was then killed on that disk.
+func TestADiskAndABackupOfTheLastReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
+	disk, err := zip.OpenReader("testdata/38a3309/disk.zip")
+	must(t, err)
+	defer disk.Close()
 	c := storetest.NewCluster(t, 1)
-	s, f := c.Stores[0], &front{}
-	f.serve(t, c)
-	for key, value := range map[string]string{
-		"rooms/maths": firstRelease, "assigned/a/maths": firstRelease, "assigned/b/maths": firstRelease, "assigned/c/maths": firstRelease,
-		"relays/a": `{"v":1,"name":"a","url":"https://a","peer_addr":"a:7441","capacity":4500,"started":"2027-01-04T08:00:00Z"}`,
-		"receipts/0000000000000001/ABCDEFGHIJKLMNOP": "", "receipts/0000000000000001/QRSTUVWXYZABCDEF/failed": "",
-	} {
-		_, err := pb.NewKVClient(f.member).Put(t.Context(), &pb.PutRequest{Key: []byte("brightrelay/" + key), Value: []byte(value)})
+	c.Stop(0)
+	must(t, os.RemoveAll(c.Dir(0)))
+	must(t, os.CopyFS(c.Dir(0), disk))
+	c.Start(0)
+	c.AwaitReady()
+	s := c.Stores[0]
+
+	file, err := os.ReadFile("testdata/38a3309/backup.json")
+	must(t, err)
+	var want struct{ Rooms []map[string]any }
+	var backup struct{ Rooms []room.Room }
+	must(t, json.Unmarshal(file, &want))
+	must(t, json.Unmarshal(file, &backup))
+	for _, r := range want.Rooms {
+		delete(r, "reserved") // it lapsed within a minute
+	}
+	stored := patiently(t, func() (store.Page, error) { return s.List(t.Context(), "", 10, 0) })
+	for _, rooms := range [][]room.Room{stored.Rooms, backup.Rooms} {
+		var got []map[string]any
+		written, err := json.Marshal(rooms)
 		must(t, err)
-	}
-	held := patiently(t, func() ([]room.Room, error) { return s.Assigned(t.Context(), "c") })
-	if len(held) != 1 {
-		t.Fatalf("the former owner holds %v", held)
-	}
-	for _, r := range []room.Room{get(t, s, "maths"), held[0]} {
-		if again, err := json.Marshal(r); err != nil || string(again) != firstRelease {
-			t.Errorf("read as %s, %v", again, err)
+		if must(t, json.Unmarshal(written, &got)); len(got) != 3 || !reflect.DeepEqual(got, want.Rooms) {
+			t.Errorf("read as %s", written)
 		}
 	}
-	if relays, err := s.Relays(t.Context()); err != nil || len(relays) != 1 || relays[0].Capacity != 4500 {
+	if relays, err := s.Relays(t.Context()); err != nil || len(relays) != 1 || relays[0].URL != "http://127.0.0.1:15440" {
 		t.Errorf("the registry holds %v, %v", relays, err)
 	}
-	must(t, s.Sweep(t.Context()))
-	if n, err := s.Receipts(t.Context()); n != 0 || err != nil {
-		t.Errorf("%d receipts are left, %v", n, err)
+	put(t, s, "maths", "n0", "")
+}
+
+// rawStore reads and writes records as another program would.
+type rawStore struct {
+	t  *testing.T
+	kv pb.KVClient
+}
+
+func startRaw(t *testing.T) (*store.Store, rawStore) {
+	c, f := storetest.NewCluster(t, 1), &front{}
+	f.serve(t, c)
+	return c.Stores[0], rawStore{t, pb.NewKVClient(f.member)}
+}
+
+func (r rawStore) put(key, object string) {
+	full := []byte("brightrelay/" + key)
+	_, err := r.kv.Put(r.t.Context(), &pb.PutRequest{Key: full, Value: checksum.Add(full, []byte(object))})
+	must(r.t, err)
+}
+
+func (r rawStore) get(key string) string {
+	answer, err := r.kv.Range(r.t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/" + key)})
+	must(r.t, err)
+	return string(answer.Kvs[0].Value)
+}
+
+func TestARewriteKeepsANewerProgramsFields(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	const added = `"added":[1,2]`
+	raw.put("rooms/a", `{`+added+`,"v":1,"id":"a","created":"2027-01-04T08:59:12Z","epoch":1,"ratio":0.6,"burst_bytes":524288,"max_age_ms":400}`)
+	raw.put("relays/r", `{"v":1,`+added+`,"name":"r","url":"https://r"}`)
+
+	before := get(t, s, "a")
+	if same, err := s.Update(t.Context(), "a", func(*room.Room) error { return nil }); err != nil || same.Revision != before.Revision {
+		t.Errorf("a change that alters nothing was written, so two programs could rewrite a room in turn for ever: %v", err)
 	}
+	put(t, s, "a", "r", "")
+	_, err := s.UpdateRelay(t.Context(), "r", func(r *store.Relay) error { r.Draining = true; return nil })
+	must(t, err)
+	for key, changed := range map[string]string{"rooms/a": `"owner":"r"`, "assigned/r/a": `"owner":"r"`, "relays/r": `"draining":true`} {
+		if got := raw.get(key); !strings.Contains(got, added) || !strings.Contains(got, changed) || strings.Count(got, `"crc"`) != 1 {
+			t.Errorf("%s holds %s", key, got)
+		}
+	}
+}
+
+func TestAnUnreadableRecordCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	m := watchRelay(t, s, "r")
+	first, second := put(t, s, "c", "r", ""), put(t, s, "g", "r", "")
+	_, err := s.UpdateRelay(t.Context(), "r", func(*store.Relay) error { return nil })
+	must(t, err)
+	raw.put("relays/q", `{"v":2}`)
+	var bad []string
+	for i, id := range []string{"a", "b", "d", "e", "f", "h"} {
+		object := []string{`{"v":2}`, `{"v":1,"members":7}`}[i%2]
+		raw.put("rooms/"+id, object)
+		raw.put("assigned/r/"+id, object)
+		bad = append(bad, "brightrelay/rooms/"+id)
+	}
+
+	for limit := 1; limit <= 9; limit++ {
+		var ids, unreadable []string
+		for after, more := "", true; more; {
+			page, err := s.List(t.Context(), after, limit, 0)
+			must(t, err)
+			ids, unreadable = append(ids, idsOf(page.Rooms)...), append(unreadable, page.Unreadable...)
+			if more = page.More; more {
+				after = page.Rooms[len(page.Rooms)-1].ID
+			}
+		}
+		if fmt.Sprint(ids) != "[c g]" || !slices.Equal(unreadable, bad) {
+			t.Errorf("pages of %d gave %v, and left out %v", limit, ids, unreadable)
+		}
+	}
+	if held, err := s.Assigned(t.Context(), "r"); err != nil || len(held) != 2 {
+		t.Errorf("the relay holds %v, %v", held, err)
+	}
+	if relays, err := s.Relays(t.Context()); err != nil || len(relays) != 1 || s.Stats().Unreadable == 0 {
+		t.Errorf("the registry holds %v, %v; %+v", relays, err, s.Stats())
+	}
+	third := put(t, s, "i", "r", "")
+	m.await(t, first, second, third)
+	watchRelay(t, s, "r").await(t, first, second, third)
 }

@@ -61,7 +61,8 @@ func readAll[T any](ctx context.Context, s *Store, prefix string, decode decoder
 	if err != nil {
 		return nil, err
 	}
-	return decodeAll(response.Kvs, decode)
+	values, _ := decodeAll(response.Kvs, decode, s.noteUnreadable)
+	return values, nil
 }
 
 func (s *Store) readPrefix(ctx context.Context, prefix string) (*pb.RangeResponse, error) {
@@ -82,19 +83,27 @@ func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
 	if err := verify(kv); err != nil {
 		return err
 	}
-	if err := into(kv.Value); err != nil {
+	if err := into(checksum.Remove(kv.Value)); err != nil {
 		return fmt.Errorf("store: %s: %w", kv.Key, err)
 	}
 	return nil
 }
 
-func decodeAll[T any](kvs []*mvccpb.KeyValue, decode decoder[T]) ([]T, error) {
-	values := make([]T, len(kvs))
-	for i, kv := range kvs {
-		var err error
-		if values[i], err = decode(kv); err != nil {
-			return nil, err
+// decodeAll passes over a record that cannot be read, so that it costs only itself, and returns its key.
+func decodeAll[T any](kvs []*mvccpb.KeyValue, decode decoder[T], note func(error)) (values []T, unreadable []string) {
+	values = make([]T, 0, len(kvs))
+	for _, kv := range kvs {
+		if value, err := decode(kv); err != nil {
+			note(err)
+			unreadable = append(unreadable, string(kv.Key))
+		} else {
+			values = append(values, value)
 		}
 	}
-	return values, nil
+	return values, unreadable
+}
+
+func (s *Store) noteUnreadable(err error) {
+	s.counters.unreadable.Add(1)
+	s.unreadableWarning.Do(func() { s.log.Error("unreadable record", "error", err) })
 }

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/unknown"
 )
 
 // Relay is a node's entry in the registry. Every node watches every entry, so
@@ -43,15 +45,19 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 	key := relayPrefix + name
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) (_ []*pb.RequestOp, err error) {
 		relay = Relay{Name: name}
+		var rest unknown.Fields
 		if current[0] != nil {
 			if relay, err = decodeRelay(current[0]); err != nil {
+				return nil, err
+			}
+			if rest, err = unknown.In[storedRelay](checksum.Remove(current[0].Value)); err != nil {
 				return nil, err
 			}
 		}
 		if err := change(&relay); err != nil {
 			return nil, err
 		}
-		value, err := json.Marshal(storedRelay{relayVersion, relay})
+		value, err := rest.Marshal(storedRelay{relayVersion, relay})
 		if err != nil {
 			return nil, err
 		}

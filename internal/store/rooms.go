@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -25,26 +26,34 @@ func (s *Store) Get(ctx context.Context, id string) (room.Room, error) {
 
 // Page is a run of rooms in the order of their IDs, Closed ones included.
 type Page struct {
-	Rooms    []room.Room
-	More     bool
-	Revision int64
+	Rooms      []room.Room
+	Unreadable []string // the keys of records in that run that could not be read
+	More       bool     // then Rooms is not empty, and the next page starts after its last
+	Revision   int64
 }
 
 // List returns up to limit rooms whose IDs sort after the given one. It reads the
 // present if revision is zero, and otherwise that revision, or gives ErrCompacted.
 func (s *Store) List(ctx context.Context, after string, limit int, revision int64) (Page, error) {
-	response, err := s.read(ctx, &pb.RangeRequest{
-		Key: []byte(roomPrefix + after + "\x00"), RangeEnd: prefixEnd(roomPrefix),
-		Limit: int64(limit), Revision: revision,
-	})
-	if err != nil {
-		return Page{}, err
+	page := Page{More: true, Revision: revision}
+	for last := roomPrefix + after; page.More && len(page.Rooms) == 0; {
+		response, err := s.read(ctx, &pb.RangeRequest{
+			Key: []byte(last + "\x00"), RangeEnd: prefixEnd(roomPrefix), Limit: int64(limit), Revision: page.Revision,
+		})
+		if err != nil {
+			return Page{}, err
+		}
+		rooms, unreadable := decodeAll(response.Kvs, decodeRoom, s.noteUnreadable)
+		page = Page{rooms, append(page.Unreadable, unreadable...), response.More, cmp.Or(page.Revision, response.Header.Revision)}
+		if page.More {
+			last = string(response.Kvs[len(response.Kvs)-1].Key)
+		}
 	}
-	if revision == 0 {
-		revision = response.Header.Revision
+	if page.More { // the next page meets these again
+		last := roomPrefix + page.Rooms[len(page.Rooms)-1].ID
+		page.Unreadable = slices.DeleteFunc(page.Unreadable, func(key string) bool { return key > last })
 	}
-	rooms, err := decodeAll(response.Kvs, decodeRoom)
-	return Page{Rooms: rooms, More: response.More, Revision: revision}, err
+	return page, nil
 }
 
 // Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
@@ -54,8 +63,9 @@ func Salvage(ctx context.Context, dir string) (rooms []room.Room, badKeys []stri
 	if err != nil {
 		return nil, nil, err
 	}
-	rooms, err = decodeAll(slices.DeleteFunc(response.Kvs, func(kv *mvccpb.KeyValue) bool { return verify(kv) != nil }), decodeRoom)
-	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), badKeys, err
+	rooms, unreadable := decodeAll(response.Kvs, decodeRoom, func(error) {})
+	badKeys = slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...))))
+	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), badKeys, nil
 }
 
 // Assigned returns the rooms that name a relay as owner, standby or former owner.

@@ -3,7 +3,7 @@ package store
 import "sync/atomic"
 
 type counters struct {
-	hedges, conflicts, unavailable, resets atomic.Uint64
+	hedges, conflicts, unavailable, resets, unreadable atomic.Uint64
 }
 
 // Stats counts what has happened since Open, and describes the embedded member.
@@ -12,6 +12,7 @@ type Stats struct {
 	Conflicts   uint64 // writes planned again because another got in first
 	Unavailable uint64 // calls that gave up
 	WatchResets uint64 // full reads made by watches
+	Unreadable  uint64 // records that a list or a watch passed over
 
 	Embedded          bool
 	CaughtUp, Leading bool
@@ -28,6 +29,7 @@ func (s *Store) Stats() Stats {
 		Conflicts:   s.counters.conflicts.Load(),
 		Unavailable: s.counters.unavailable.Load(),
 		WatchResets: s.counters.resets.Load(),
+		Unreadable:  s.counters.unreadable.Load(),
 	}
 	if s.member != nil {
 		state := s.member.State()

@@ -63,22 +63,23 @@ type Config struct {
 
 // Store is safe for concurrent use. No call takes longer than CallTimeout.
 type Store struct {
-	endpoints  []*endpoint
-	preferred  atomic.Int32 // the endpoint that answered last
-	latency    atomic.Int64 // the mean time to an answer, as a Duration
-	latest     atomic.Int64 // the highest revision in any answer
-	opened     time.Time
-	confirmed  atomic.Int64 // when the latest call that was answered began, as a Duration since opened
-	member     *member.Member
-	quotaBytes int64
-	own        *endpoint     // the member's
-	changes    chan struct{} // holds one for each that is in progress
-	turns      turns
-	receipts   receipts
-	failed     chan error
-	log        *slog.Logger
-	warning    rate.Sometimes
-	counters   counters
+	endpoints         []*endpoint
+	preferred         atomic.Int32 // the endpoint that answered last
+	latency           atomic.Int64 // the mean time to an answer, as a Duration
+	latest            atomic.Int64 // the highest revision in any answer
+	opened            time.Time
+	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
+	member            *member.Member
+	quotaBytes        int64
+	own               *endpoint     // the member's
+	changes           chan struct{} // holds one for each that is in progress
+	turns             turns
+	receipts          receipts
+	failed            chan error
+	log               *slog.Logger
+	warning           rate.Sometimes
+	unreadableWarning rate.Sometimes
+	counters          counters
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -100,7 +101,8 @@ func Open(c Config) (*Store, error) {
 		warning: rate.Sometimes{Interval: warnEvery},
 		stop:    stop,
 
-		quotaBytes: cmp.Or(c.QuotaBytes, member.QuotaBytes),
+		unreadableWarning: rate.Sometimes{Interval: warnEvery},
+		quotaBytes:        cmp.Or(c.QuotaBytes, member.QuotaBytes),
 	}
 	if err := s.connect(c); err != nil {
 		s.Close()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -98,9 +97,6 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 		if current[i] == nil {
 			request.Compare = append(request.Compare, unwrittenSince(fenceOf(key), readAt))
 		}
-	}
-	if slices.Contains(current, nil) { // nodes of the first release delete without a fence
-		request.Compare = append(request.Compare, unwrittenSince(receipt.key, readAt))
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {

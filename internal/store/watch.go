@@ -164,7 +164,7 @@ func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
 				batch.Put = append(batch.Put, value)
 				continue
 			}
-			w.store.log.Error("unreadable record", "error", err)
+			w.store.noteUnreadable(err)
 		}
 		batch.Gone = append(batch.Gone, string(event.Kv.Key[len(w.prefix):]))
 	}

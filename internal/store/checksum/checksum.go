@@ -1,15 +1,13 @@
 // Package checksum ties a stored JSON object to its key, since etcd's database has no
-// checksums. The sum is the object's last field, which a reader that does not know it ignores.
+// checksums. The sum is the object's last field.
 package checksum
 
 import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"hash/crc32"
 	"slices"
-	"unicode/utf8"
 )
 
 const (
@@ -24,13 +22,10 @@ func Add(key, object []byte) []byte {
 	return appendTail(append(make([]byte, 0, len(fields)+tailSize), fields...), key, fields)
 }
 
-// Holds reports whether a record matches its sum. The first release wrote none,
-// so a record without one passes if it is empty or well formed.
+// Holds reports whether a record matches its sum. An empty one has none.
 func Holds(key, record []byte) bool {
-	if fields, summed := split(record); summed {
-		return bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
-	}
-	return len(record) == 0 || utf8.Valid(record) && json.Valid(record)
+	fields, summed := split(record)
+	return len(record) == 0 || summed && bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
 }
 
 // Remove undoes Add.

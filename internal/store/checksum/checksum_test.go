@@ -12,21 +12,17 @@ func TestTheStoredForm(t *testing.T) {
 	if got := Add([]byte(key), []byte(object)); string(got) != want {
 		t.Errorf("got %s", got)
 	}
-	for _, record := range []string{want, object} {
-		if !Holds([]byte(key), []byte(record)) || string(Remove([]byte(record))) != object {
-			t.Errorf("%s is not read as it was written", record)
-		}
+	if !Holds([]byte(key), []byte(want)) || string(Remove([]byte(want))) != object {
+		t.Error("it is not read as it was written")
 	}
 }
 
-func TestEveryFlippedBitIsFoundOrLeavesTheFieldsAlone(t *testing.T) {
+func TestEveryFlippedBitIsFound(t *testing.T) {
 	sound := append([]byte(key), Add([]byte(key), []byte(object))...)
-	fieldsEnd := len(key) + len(object) - 1
 	for bit := range 8 * len(sound) {
 		both := bytes.Clone(sound)
 		both[bit/8] ^= 1 << (bit % 8)
-		inName := bit/8 >= fieldsEnd+len(`,"`) && bit/8 < fieldsEnd+len(`,"crc`)
-		if !inName && Holds(both[:len(key)], both[len(key):]) {
+		if Holds(both[:len(key)], both[len(key):]) {
 			t.Errorf("%s passes", both)
 		}
 	}

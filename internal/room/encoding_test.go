@@ -1,0 +1,47 @@
+package room
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+)
+
+const fromANewerProgram = `{"v":1,"id":"maths","created":"2027-01-04T08:59:12Z","epoch":2,"owner":"a","recording":{"to":"s3","n":9007199254740993},` +
+	`"members":[{"id":"ann","role":"tutor","incarnation":"A","tracks":["screen"]},{"id":"bo","role":"student","incarnation":"B","hand":true}],` +
+	`"former":[{"relay":"c","epoch":1,"clients":["ann/x"],"zone":"west"}],"ratio":0.6,"burst_bytes":524288,"max_age_ms":400}`
+
+func TestUnknownFieldsLastAsLongAsWhatTheyBelongTo(t *testing.T) {
+	const recording, tracks, hand, zone = `"recording":{"to":"s3","n":9007199254740993}`, `"tracks":["screen"]`, `"hand":true`, `"zone":"west"`
+	for name, c := range map[string]struct {
+		change     func(*Room)
+		kept, gone []string
+	}{
+		"a known field is cleared": {func(r *Room) { r.Owner = "" }, []string{recording, tracks, hand, zone}, []string{`"owner"`}},
+		"a member is renamed":      {func(r *Room) { _ = r.SetMember("ann", "Ann", Student) }, []string{tracks, `"name":"Ann"`}, []string{"tutor"}},
+		"a member is removed":      {func(r *Room) { r.RemoveMember("ann") }, []string{`"incarnation":"B",` + hand}, []string{tracks}},
+		"a member is added again":  {func(r *Room) { r.RemoveMember("bo"); _ = r.SetMember("bo", "", Student) }, []string{tracks}, []string{hand}},
+		"the room is made again":   {func(r *Room) { r.Close(); r.Reopen(time.Now()) }, []string{zone}, []string{recording, tracks, `"members"`}},
+	} {
+		var r Room
+		if err := json.Unmarshal([]byte(fromANewerProgram), &r); err != nil {
+			t.Fatal(err)
+		}
+		r = r.Clone()
+		c.change(&r)
+		written, err := json.Marshal(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, field := range c.kept {
+			if strings.Count(string(written), field) != 1 {
+				t.Errorf("%s: want %s once in %s", name, field, written)
+			}
+		}
+		for _, field := range c.gone {
+			if strings.Contains(string(written), field) {
+				t.Errorf("%s: %s is still in %s", name, field, written)
+			}
+		}
+	}
+}
