@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -20,6 +21,7 @@ type Sources struct {
 	Load   func() api.Relay
 	// Cluster and Signal return counts since the start, under a fixed set of names.
 	Cluster, Signal func() map[string]uint64
+	Ports           map[string]*connlimit.Listener
 	// TURN is nil on a node without it.
 	TURN func() turn.Stats
 }
@@ -41,6 +43,9 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	}
 	for event, n := range c.Signal() {
 		out.counter("signal_events_total", "Joins, refusals and other events in signalling.", n, "event", event)
+	}
+	for name, port := range c.Ports {
+		out.port(name, port.Stats())
 	}
 	if c.TURN != nil {
 		out.turn(c.TURN())
@@ -143,6 +148,13 @@ func (s sink) store(stats store.Stats) {
 	s.counter("store_restarts_total", "Times that this node's store member was started again, after a crash or a fault of its disk.", stats.Restarts)
 	s.gauge("store_size_bytes", "The part of the store's database that is in use.", float64(stats.Bytes))
 	s.gauge("store_quota_bytes", "Size at which the store refuses new rooms.", float64(stats.QuotaBytes))
+}
+
+func (s sink) port(name string, stats connlimit.Stats) {
+	s.gauge("connections", "Open TCP connections.", float64(stats.Open), "port", name)
+	s.gauge("connections_limit", "A port's share of the limit on open files.", float64(stats.Limit), "port", name)
+	s.counter("connections_evicted_total", "Idle connections closed to make space for new ones.", stats.Evicted, "port", name)
+	s.counter("connections_refused_total", "New connections closed because a port was full of busy ones.", stats.Refused, "port", name)
 }
 
 func (s sink) turn(stats turn.Stats) {

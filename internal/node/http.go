@@ -11,9 +11,8 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/web"
@@ -26,15 +25,13 @@ const (
 	idleFor       = time.Minute
 	// maxHeaderBytes has room for a token and a browser's cookies.
 	maxHeaderBytes = 32 << 10
-	// spareConnections stay open to the API, and to refuse joins, when the WebSockets are at their limit.
-	spareConnections = 4000
-	readyWithin      = time.Second
+	readyWithin    = time.Second
 )
 
 func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
-	mux.Handle("GET "+protocol.Path, n.hub)
+	mux.Handle("GET "+protocol.Path, n.paceJoins(n.hub))
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
@@ -48,6 +45,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
+		Ports: n.ports,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats
@@ -60,7 +58,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 		n.serve(sockets.metrics, private)
 	}
 
-	listener := netutil.LimitListener(api.Listener(sockets.http), n.MaxConnections+spareConnections)
+	listener := sockets.http
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
@@ -70,6 +68,11 @@ func (n *node) serveHTTP(sockets *sockets) {
 func (n *node) serve(listener net.Listener, handler http.Handler) {
 	server := &http.Server{
 		Handler: handler, ReadTimeout: requestWithin, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				connlimit.Idle(conn)
+			}
+		},
 		// These are about strangers' connections, which could flood the log.
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -32,6 +33,7 @@ type node struct {
 	metrics *metrics.Metrics
 	clock   *wallclock.Clock
 
+	ports   map[string]*connlimit.Listener
 	engine  *shard.Engine
 	turn    *turn.Server // may be nil
 	store   *store.Store
@@ -101,6 +103,7 @@ func (n *node) start() (err error) {
 		return fmt.Errorf("--media-listen and --media-port: %w", err)
 	}
 	n.atEnd(n.engine.Close)
+	n.guard(sockets)
 	if err := n.startTURN(sockets); err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Engine struct {
 	identity  *transport.Identity
 	workers   *transport.Workers
 	placement sync.Mutex
+	joins     *Pacer
+	standbys  *Pacer // their handshakes, which no line at this relay has held back
 
 	cores      float64
 	estimating sync.Mutex
@@ -58,8 +60,9 @@ func newEngine(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Handshakes may use a quarter of the cores, so a rush of joins leaves the rest to media.
+	// Handshakes may use a quarter of the cores at once, so that most shards keep theirs.
 	e := &Engine{identity: identity, workers: transport.NewWorkers(Cores() / 4), cores: min(cores, float64(config.Shards))}
+	e.joins, e.standbys = e.NewPacer(dialPrice), e.NewPacer(handshakePrice)
 	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
 	for i := range config.Shards {
 		s, err := newShard(e, nthPort(config.Listen, i))

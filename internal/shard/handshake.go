@@ -12,9 +12,17 @@ const maxHandshakes = 256
 func (s *Session) connect() {
 	if s.phase == checking && s.answered && s.path.Current().IsValid() {
 		s.phase = handshaking
-		s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
-		s.shard.startHandshakes()
+		if s.room.media != nil {
+			s.awaitHandshake()
+		} else {
+			s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.awaitHandshake) }})
+		}
 	}
+}
+
+func (s *Session) awaitHandshake() {
+	s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
+	s.shard.startHandshakes()
 }
 
 func (s *shard) startHandshakes() {

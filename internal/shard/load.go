@@ -44,9 +44,20 @@ type meter struct {
 	from, cpuAt time.Duration // when the window began, by the clock and by the thread's CPU time
 	slept       time.Duration
 	ticks       int
+	wokeAt      time.Duration
+	pressure    capacity.Pressure
 	usage       capacity.Usage
 	shedder     capacity.Shedder
 	rooms       []capacity.Room // in step with shard.active
+}
+
+// noteSleep counts a sleep that was to last until a time. Any longer was spent waiting for the processor.
+func (s *shard) noteSleep(start, until, end time.Duration) {
+	m := &s.meter
+	woke := max(start, min(until, end))
+	m.slept += end - start
+	m.pressure, m.wokeAt = m.pressure.After(start-m.wokeAt, woke-start), woke
+	s.shared.pressure.Store(float64(m.pressure))
 }
 
 // endWindow publishes what the shard has used, and pauses or resumes videos.

@@ -100,6 +100,9 @@ func (s *shard) call(work func()) { s.commands.Call(work) }
 
 func (s *shard) run() {
 	runtime.LockOSThread()
+	if tuned {
+		raisePriority()
+	}
 	s.meter.from, s.meter.cpuAt = udp.Now(), threadCPU()
 	go func() {
 		for range s.newEvents {
@@ -128,13 +131,19 @@ func (s *shard) sleep() {
 		until, wakeOn = s.lastSweep+sweepInterval, s.conn
 	}
 	s.shared.due.Store(int64(until))
-	if start := udp.Now(); start < until {
+	start := udp.Now()
+	if len(s.active) == 0 {
+		s.meter.pressure = 0 // it may now sleep for long
+		s.shared.pressure.Store(0)
+	}
+	end := start
+	if start < until {
 		s.waiter.Wait(until, wakeOn)
-		end := udp.Now()
+		end = udp.Now()
 		s.slept += end - start
-		s.meter.slept += end - start
 		s.shared.due.Store(int64(min(until, end)))
 	}
+	s.noteSleep(start, until, end)
 }
 
 // step does all that is due.

@@ -111,7 +111,8 @@ type shared struct {
 	due                                atomic.Int64 // a time
 	behind                             atomic.Int64 // a duration
 	busy                               atomicFloat
-	cpu, carriedStreams, carriedPeople atomicFloat  // a capacity.Usage
+	cpu, carriedStreams, carriedPeople atomicFloat // a capacity.Usage
+	pressure                           atomicFloat
 	shed                               atomic.Int64 // streams
 	rooms, sessions, streams           atomic.Int64
 	activeWeight, standbyWeight        atomic.Int64

@@ -1,0 +1,54 @@
+package capacity
+
+import "time"
+
+const (
+	// recently is a few ticks. Work that crowds a shard out must stop before a frame is late.
+	recently = 25 * time.Millisecond
+	// leastSpare, as a share of the cores, lets people in and out of a saturated relay.
+	leastSpare = 0.02
+	// mostBusy leaves a shard the time to catch up after a collection.
+	mostBusy = 0.95
+	// saved is how much spare time may be spent at once: a few ticks' worth.
+	saved = 20 * time.Millisecond
+	// owed bounds the debt, so that a dead neighbour's standby sessions do not shut the door for seconds.
+	owed = 250 * time.Millisecond
+)
+
+// Pressure is the share of the last few ticks in which a shard was awake. Unlike its
+// CPU time, it rises when other work takes the processor.
+type Pressure float64
+
+// After counts one stretch of work and the sleep that followed it.
+func (p Pressure) After(awake, asleep time.Duration) Pressure {
+	if awake+asleep <= 0 {
+		return p
+	}
+	return p + Pressure(fading(awake+asleep, recently))*(Pressure(awake)/Pressure(awake+asleep)-p)
+}
+
+// Spare is what the process's cores have left, given the shards' summed Pressure and CPU.
+func Spare(cores float64, shards int, pressure, cpu float64) float64 {
+	// Shards that share a core are also awake while they wait for each other.
+	used := max(cpu, pressure*min(1, cores/float64(shards)))
+	return max(mostBusy*cores-used, leastSpare*cores)
+}
+
+// Purse saves up spare time, and spends it on work other than media. Prices need only be
+// rough: work that takes more than it paid for raises the Pressure, and then less is spare.
+type Purse struct {
+	credit, at time.Duration
+}
+
+// Wait says how long it is until more work may begin, or until it is worth asking again. Spare is in cores.
+func (p *Purse) Wait(now time.Duration, spare float64) time.Duration {
+	worth := func(d time.Duration) time.Duration { return time.Duration(float64(d) * spare) }
+	p.credit, p.at = min(max(p.credit, -worth(owed))+worth(min(now-p.at, time.Hour)), worth(saved)), now
+	if p.credit < 0 {
+		return min(time.Duration(float64(-p.credit)/spare)+1, saved)
+	}
+	return 0
+}
+
+// Charge pays for work, if need be from time to come.
+func (p *Purse) Charge(price time.Duration) { p.credit -= price }

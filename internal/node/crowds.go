@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/connlimit"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/shard"
+)
+
+// What each step of a join costs, roughly, in CPU time.
+const (
+	acceptPrice = 300 * time.Microsecond // with reading a request, and closing
+	tlsPrice    = time.Millisecond
+	attachPrice = 500 * time.Microsecond // a new WebSocket for a connection that is up
+)
+
+const (
+	// tlsWaitsFor is less than a client waits for its welcome, so no time goes to one that has given up.
+	tlsWaitsFor = 4 * time.Second
+	// spareConnections stay open to the API, and to refuse joins, when the WebSockets are at their limit.
+	spareConnections = 4000
+)
+
+// shares are how many connections each port may hold.
+type shares struct{ http, webSockets, turn, peers, metrics int }
+
+// shareOut divides the process's descriptors. A tenth stays for files, media
+// sockets, and calls to the store and to other relays.
+func shareOut(descriptors, maxWebSockets, turnPorts int) (s shares) {
+	s.peers, s.metrics, s.http = descriptors/20, max(1, descriptors/100), descriptors*84/100
+	if turnPorts > 0 {
+		const each = 2 // a TURN connection also has a UDP socket
+		s.turn = descriptors * 30 / 100 / each / turnPorts
+		s.http -= s.turn * each * turnPorts
+	}
+	s.webSockets = min(maxWebSockets, s.http*9/10)
+	s.http = min(s.http, s.webSockets+spareConnections)
+	return s
+}
+
+func descriptorLimit() int {
+	const plenty = 1 << 24 // the limit may be infinite
+	limit := syscall.Rlimit{Cur: plenty}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Go has raised it as far as it goes
+	return int(min(limit.Cur, plenty))
+}
+
+// guard keeps a crowd on any port from taking the descriptors of the others, or the shards' time.
+// The store's port belongs to its member's process.
+func (n *node) guard(s *sockets) {
+	turnPorts := 0
+	for _, listener := range []net.Listener{s.turn, s.turnTLS} {
+		if listener != nil {
+			turnPorts++
+		}
+	}
+	descriptors := descriptorLimit()
+	share := shareOut(descriptors, n.MaxConnections, turnPorts)
+	if share.webSockets < n.MaxConnections {
+		n.log.Info("the limit on open files lowers --max-connections", "limit", descriptors, "max_connections", share.webSockets)
+		n.MaxConnections = share.webSockets
+	}
+	s.http, n.ports = api.Listener(s.http), map[string]*connlimit.Listener{}
+	for _, port := range []struct {
+		name     string
+		listener *net.Listener
+		limit    int
+	}{
+		{"http", &s.http, share.http}, {"metrics", &s.metrics, share.metrics}, {"peer", &s.calls, share.peers},
+		{"turn", &s.turn, share.turn}, {"turn_tls", &s.turnTLS, share.turn},
+	} {
+		if *port.listener != nil {
+			n.ports[port.name] = connlimit.New(pacedListener{*port.listener, n.engine.NewPacer(acceptPrice)}, port.limit)
+			*port.listener = n.ports[port.name]
+		}
+	}
+	if s.tls != nil {
+		pacer := n.engine.NewPacer(tlsPrice)
+		s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			ctx, cancel := context.WithTimeout(hello.Context(), tlsWaitsFor)
+			defer cancel()
+			return nil, pacer.Wait(ctx)
+		}
+	}
+}
+
+type pacedListener struct {
+	net.Listener
+	pacer *shard.Pacer
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	_ = l.pacer.Wait(context.Background())
+	return l.Listener.Accept()
+}
+
+// paceJoins makes joins wait in a line of their own, so that the API, health checks and running lessons pass them.
+func (n *node) paceJoins(next http.Handler) http.HandlerFunc {
+	attaching := n.engine.NewPacer(attachPrice)
+	return func(w http.ResponseWriter, r *http.Request) {
+		pacer := n.engine.Joins()
+		if join, _ := protocol.ParseJoin(r); join.Connection != "" {
+			pacer = attaching
+		}
+		if pacer.Wait(r.Context()) == nil { // or else the client has gone
+			next.ServeHTTP(w, r)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/capacity"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// What the steps of a join cost, roughly, in CPU time.
+const (
+	dialPrice      = 500 * time.Microsecond // the WebSocket, the token and the store: all that a refusal costs
+	sessionPrice   = 3 * time.Millisecond   // offers, answers, ICE and DTLS
+	handshakePrice = 1500 * time.Microsecond
+)
+
+// Pacer lets one kind of work begin only as fast as the shards leave time for it. The kernel
+// shares a core evenly among threads, so a crowd would otherwise take most of a shard's.
+type Pacer struct {
+	engine *Engine
+	price  time.Duration
+
+	mu      sync.Mutex
+	purse   capacity.Purse
+	line    capacity.Line[waiter]
+	serving bool
+}
+
+type waiter struct {
+	gone  <-chan struct{}
+	begin func()
+}
+
+// NewPacer returns a Pacer for work that takes about so much CPU time each.
+func (e *Engine) NewPacer(price time.Duration) *Pacer { return &Pacer{engine: e, price: price} }
+
+// Joins paces new clients. Each session that opens is charged to it, so refusals pass
+// quickly, and whoever is let in has the time to finish.
+func (e *Engine) Joins() *Pacer { return e.joins }
+
+// Wait returns when the work may begin, or with the context's error.
+func (p *Pacer) Wait(ctx context.Context) error {
+	begun := make(chan struct{})
+	p.enqueue(waiter{ctx.Done(), func() { close(begun) }})
+	select {
+	case <-begun:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// enqueue calls begin in its turn, which may be at once. It must not block.
+func (p *Pacer) enqueue(w waiter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := udp.Now()
+	if !p.serving && p.purse.Wait(now, p.engine.spare()) == 0 {
+		p.purse.Charge(p.price)
+		w.begin()
+		return
+	}
+	p.line.Push(now, w)
+	if !p.serving {
+		p.serving = true
+		go func() {
+			for wait := p.serve(); wait > 0; wait = p.serve() {
+				time.Sleep(wait)
+			}
+		}()
+	}
+}
+
+// serve begins all the work that is paid for. It returns the wait for more, or zero if the line is empty.
+func (p *Pacer) serve() (wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for now, spare := udp.Now(), p.engine.spare(); ; {
+		if wait = p.purse.Wait(now, spare); wait > 0 {
+			return wait
+		}
+		w, ok := p.line.Pop(now, waiter.left)
+		if !ok {
+			p.serving = false
+			return 0
+		}
+		p.purse.Charge(p.price)
+		w.begin()
+	}
+}
+
+func (w waiter) left() bool {
+	select {
+	case <-w.gone:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *Pacer) charge(price time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.purse.Charge(price)
+}
+
+func (e *Engine) spare() float64 {
+	var pressure, cpu float64
+	for _, s := range e.shards {
+		pressure += s.shared.pressure.Load()
+		cpu += s.shared.cpu.Load()
+	}
+	return capacity.Spare(cores, len(e.shards), pressure, cpu)
+}
