@@ -103,10 +103,10 @@ func (l *lineup) choose(h *held, cold []string) []string {
 	h.coldSince = cmp.Or(h.coldSince, l.now)
 	firstFails := l.now-h.coldSince >= settleFor || p.Peers.Verdict(l.now, first) == detect.Dead || l.useless(first)
 	switch {
-	case warm(second) && !l.useless(second) && (firstFails || h.running && l.better(second, first, l.first, streams)):
+	case warm(second) && !l.useless(second) && (firstFails || h.running && l.better(second, first, streams, l.first, l.tolerance)):
 		h.coldSince = 0
 		return []string{second, first}
-	case spare != "" && h.running && warm(first) && l.better(spare, second, l.either, streams+l.tolerance):
+	case spare != "" && h.running && warm(first) && l.better(spare, second, streams, l.either, 2*l.tolerance):
 		return []string{first, spare}
 	}
 	return names
@@ -123,8 +123,8 @@ func (l *lineup) spareFor(h *held) (best string) {
 }
 
 // better reports whether a relay should take another's place, given their present shares.
-func (l *lineup) better(name, other string, shares map[string]int, streams int) bool {
-	return cmp.Or(l.compare(name, other, streams), shares[name]+streams+l.tolerance-shares[other]) < 0
+func (l *lineup) better(name, other string, streams int, shares map[string]int, tolerance int) bool {
+	return cmp.Or(l.compare(name, other, streams), shares[name]+streams+tolerance-shares[other]) < 0
 }
 
 // compare puts first a relay with space for a room that is being drained, and then a preferred one.

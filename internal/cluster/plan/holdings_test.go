@@ -1,0 +1,22 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+func TestHoldingsIgnoreRecordsThatArriveLate(t *testing.T) {
+	f := newFixture(2)
+	h, owned := f.rooms, RecordOf(room.Room{ID: "r", Owner: "n0", Standby: "n1", Clients: []string{"c"}, Revision: 5})
+	f.Put(f.now, owned)
+	f.Put(f.now, RecordOf(room.Room{ID: "r", Owner: "n1", Standby: "n0", Revision: 4}))
+	if h.owned != 1 || h.standbys != 0 || h.reserved != 2 || h.partners["n1"] != 1 {
+		t.Errorf("after an older record: %+v", h)
+	}
+	f.Remove(f.now, "r", 6)
+	f.Put(f.now, owned)
+	if len(h.held) != 0 || h.reserved != 0 || h.largest() != 0 || len(h.partners) != 0 {
+		t.Errorf("a room that had gone came back: %+v", h)
+	}
+}
