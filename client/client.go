@@ -1,5 +1,5 @@
 // Package client joins a Brightrelay lesson from Go. It publishes VP8 and Opus,
-// and receives everyone else's. It keeps a session with the room's standby relay
+// and receives everyone else's. It keeps connections with the room's standby relays
 // and moves there by itself, so a caller sees a relay's failure only as a short
 // Reconnecting and a request for a keyframe.
 //
@@ -12,14 +12,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/udp"
@@ -47,24 +48,25 @@ type Client struct {
 	lastErr  atomic.Pointer[error]
 	joined   chan struct{} // closed at the first Connected
 	done     chan struct{}
-	err      error // set before the status is Closed
-	sockets  sync.WaitGroup
+	err      error          // set before the status is Closed
+	running  sync.WaitGroup // the sockets' goroutines
 
 	// The rest belongs to the goroutine that polls.
-	now            time.Duration
-	token          string
-	state          TrackState
-	route          protocol.Route
-	sessions       []*session
-	active         *session // the owner's, once it has said welcome
-	live           *session // the one that media last flowed on
-	people         []Person
-	dialler        dialler
-	doubt          suspicion
-	ownerlessSince time.Duration // when the route or the active session last changed
-	ownerRetries   int           // left before the owner counts as unreachable
-	checked        time.Duration
-	made           uint64 // connections so far
+	now, ticked time.Duration
+	token       string
+	state       *TrackState // nil until it is set
+	people      []Person
+	paused      []string // members
+	made        uint64   // endpoints so far
+
+	// The machine decides, and these follow its actions.
+	machine     *failover.Machine
+	sockets     map[string]*socket // by URL
+	connections []*connection
+	used        *connection // the owner's
+	live        *connection // the same, once it is secured
+	epoch       uint64
+	flowing     bool
 }
 
 // Join enters a lesson, and returns once media can flow. It tries until ctx ends
@@ -99,16 +101,18 @@ func New(config Config, network Network) (*Client, error) {
 	if !protocol.TokenPattern.MatchString(config.Token) {
 		return nil, protocol.NewError(CodeBadToken, "a token has only letters, digits, and . _ -")
 	}
+	var urls []string
 	for _, base := range config.URLs {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not an http or https URL", base)
 		}
+		urls = append(urls, baseURL(base))
 	}
 	work := make(chan struct{}, 1)
 	return &Client{
 		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
-		dialler: dialler{known: slices.Clone(config.URLs)},
-		mail:    mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
+		machine: failover.New(Now(), urls, mathrand.Float64), sockets: map[string]*socket{},
+		mail: mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
 		outgoing: outgoing{payloader: codecs.VP8Payloader{EnablePictureID: true}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil
@@ -120,18 +124,15 @@ func New(config Config, network Network) (*Client, error) {
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	c.now = now
 	c.mail.Run()
-	if now >= c.checked+checkInterval && c.Status() != Closed {
-		c.check()
+	if now >= c.ticked+tickEvery {
+		c.tick()
 	}
-	next = c.checked + checkInterval
-	for _, s := range c.sessions {
-		if s.media != nil {
-			next = min(next, s.media.tick(now))
-		}
+	next = c.ticked + tickEvery
+	for _, media := range c.connections {
+		next = min(next, media.tick(now))
 	}
-	c.goLive()
 	if c.outgoing.drain(now, c.sink()) {
-		next = min(next, c.live.media.tick(now))
+		next = min(next, c.live.tick(now))
 	}
 	return next
 }
@@ -155,10 +156,10 @@ func (c *Client) pollUntilDone() {
 func (c *Client) SetTrackState(state TrackState) {
 	c.outgoing.setState(state)
 	c.mail.Post(func() {
-		unmuted := c.state.VideoMuted && !state.VideoMuted
-		c.state = state
-		for _, s := range c.sessions {
-			s.sendState()
+		unmuted := c.state != nil && c.state.VideoMuted && !state.VideoMuted
+		c.state = &state
+		for _, s := range c.sockets {
+			c.sendState(s)
 		}
 		if unmuted {
 			c.wantKeyframe()
@@ -176,7 +177,7 @@ func (c *Client) Close() {
 	<-c.done
 	heard := make(chan struct{})
 	go func() {
-		c.sockets.Wait()
+		c.running.Wait()
 		close(heard)
 	}()
 	select {
@@ -216,10 +217,16 @@ func (c *Client) end(err error) {
 	if c.Status() == Closed {
 		return
 	}
-	for _, s := range slices.Clone(c.sessions) {
-		s.socket.send(protocol.Message{Type: protocol.TypeLeave})
-		c.drop(s)
+	for _, media := range c.connections {
+		media.close()
 	}
+	for _, s := range c.sockets {
+		s.send(protocol.Message{Type: protocol.TypeLeave})
+		s.close()
+	}
+	c.sockets, c.connections, c.used, c.live = nil, nil, nil, nil
+	c.outgoing.setOpen(false)
+	c.keepPauses(nil)
 	c.err = err
 	c.setStatus(Closed)
 	close(c.done)

@@ -61,9 +61,9 @@ type Testing struct {
 	FirstSeq *uint16
 	// Quirks change how the client asks for repair. Only this module can name them.
 	Quirks endpoint.Quirks
-	// NoStandby keeps no session with the standby, so that every failover is cold.
+	// NoStandby keeps no connections with standbys, so that every failover is cold.
 	NoStandby bool
-	// Lies makes the client complain about a healthy owner, all the time.
+	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.
 	Lies bool
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -18,8 +19,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// maxHeld is about a second of a full room's media.
-const maxHeld = 1500
+// maxEarly is about a second of a full room's media.
+const maxEarly = 1500
 
 // One certificate serves the whole process: a relay checks only its fingerprint.
 var identity = sync.OnceValues(transport.NewIdentity)
@@ -32,14 +33,18 @@ type datagramBuffer = [udp.MaxDatagram]byte
 // scratch is shared, so that with many clients it stays in the processor's cache.
 var scratch = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
-// connection is a session's ICE, DTLS and SRTP, and the RTP endpoint above them.
+// connection is the ICE, DTLS and SRTP with one relay, and the RTP endpoint above them.
 type connection struct {
-	session  *session
+	client    *Client
+	relay, id string
+	closed    bool
+
 	local    transport.Answer
 	relayICE transport.Credentials
 
 	flows                          []*Flow
 	lastHeard, lastCheck, checkDue time.Duration
+	lastRead                       time.Duration // lastHeard, when the machine was last told
 
 	handshake *transport.Handshake
 	keys      transport.Keys
@@ -51,7 +56,6 @@ type connection struct {
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
 	packet   Packet
-	held     []Packet // that came before the word that this relay is the owner
 }
 
 type heldDatagram struct {
@@ -59,17 +63,14 @@ type heldDatagram struct {
 	data    []byte
 }
 
-// newConnection publishes under the relay's preset, if it gave one.
-func newConnection(s *session, tracks wire.Tracks) *connection {
-	c := &connection{session: s, lastHeard: s.client.now}
+func newConnection(client *Client, relay, id string) *connection {
+	c := &connection{client: client, relay: relay, id: id, lastHeard: client.now}
 	c.local.ICE = transport.NewCredentials()
-	if tracks == (wire.Tracks{}) {
-		tracks = wire.RandomTracks() // the relay refuses the rare clash, and the client tries again
-	}
-	if s.client.config.Audio {
+	tracks := wire.RandomTracks() // the relay refuses the rare clash, and the client tries again
+	if client.config.Audio {
 		c.local.Tracks.Audio = tracks.Audio
 	}
-	if s.client.config.Video {
+	if client.config.Video {
 		c.local.Tracks.Video, c.local.Tracks.VideoRTX = tracks.Video, tracks.VideoRTX
 	}
 	return c
@@ -105,7 +106,7 @@ func (c *connection) connect(offer *transport.Offer) error {
 	if err := c.openFlows(offer.Candidates); err != nil {
 		return err
 	}
-	mail := &c.session.client.mail
+	mail := &c.client.mail
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Identity: id, Peer: offer.Fingerprint, Workers: handshakeWorkers,
 		Send: func(datagram []byte) { mail.Post(func() { c.send(datagram) }) },
@@ -116,19 +117,29 @@ func (c *connection) connect(offer *transport.Offer) error {
 
 func (c *connection) secure(keys transport.Keys, err error) {
 	if err != nil {
-		c.session.fail(err)
+		c.fail(err)
 		return
 	}
 	c.keys, c.sender, c.receiver = keys, srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
-	if c.session.dropped {
-		return
-	}
-	c.lastHeard = c.session.client.now
-	c.session.client.dialler.at(c.session.url).stalls = 0
+	c.lastHeard = c.client.now
+	c.report(failover.Up)
 	for _, datagram := range c.early {
 		c.receive(datagram.arrival, datagram.data)
 	}
 	c.early = nil
+}
+
+func (c *connection) report(kind failover.EventKind) {
+	if !c.closed {
+		c.client.step(failover.Event{Kind: kind, Relay: c.relay})
+	}
+}
+
+func (c *connection) fail(err error) {
+	if !c.closed {
+		c.client.noteFailure(c.relay, err)
+		c.report(failover.Failed)
+	}
 }
 
 func (c *connection) secured() bool { return c.sender != nil }
@@ -165,11 +176,11 @@ func (c *connection) startMedia() {
 	if c.endpoint != nil {
 		return
 	}
-	client := c.session.client
+	client := c.client
 	testing := client.config.Testing
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.local.Tracks, Output: c, Encoder: encoder{c.session},
+		Tracks: c.local.Tracks, Output: c, Encoder: encoder{c},
 		VideoBps: client.videoBitrate(), Adapts: client.config.OnBitrate != nil,
 		FirstSeq: testing.FirstSeq, Quirks: testing.Quirks, Seed: cmp.Or(testing.Seed, rand.Uint64()) + client.made,
 	})
@@ -177,8 +188,11 @@ func (c *connection) startMedia() {
 }
 
 func (c *connection) receive(arrival time.Duration, datagram []byte) {
+	if c.closed {
+		return
+	}
 	if !c.secured() {
-		if len(c.early) < maxHeld {
+		if len(c.early) < maxEarly {
 			c.early = append(c.early, heldDatagram{arrival, bytes.Clone(datagram)})
 		}
 		return
@@ -199,14 +213,20 @@ func (c *connection) receive(arrival time.Duration, datagram []byte) {
 		c.handshake.Close() // the relay has finished too
 		c.handshake = nil
 	}
-	if err == nil {
-		c.session.client.heardMedia(c.session)
+	if err != nil {
+		return
+	}
+	if c != c.client.live {
+		c.client.now = max(c.client.now, arrival)
+		c.report(failover.Media)
+	}
+	if c == c.client.live {
 		take(arrival, plain)
 	}
 }
 
 func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packet) {
-	client := c.session.client
+	client := c.client
 	if client.config.OnPacket == nil {
 		return
 	}
@@ -214,28 +234,15 @@ func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packe
 		Member: member, Video: p.Video, SSRC: p.SSRC, Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker,
 		Payload: p.Payload, RTP: p.Bytes, Arrival: now, MissedAt: p.MissedAt, Resent: p.Resent,
 	}
-	if client.live == c.session {
-		client.config.OnPacket(&c.packet)
-	} else if len(c.held) < maxHeld {
-		c.packet.RTP = bytes.Clone(p.Bytes)
-		c.packet.Payload = p.RTP.Payload(c.packet.RTP)
-		c.held = append(c.held, c.packet)
-	}
-}
-
-// release delivers what the relay forwarded before its connection went live.
-func (c *connection) release(now time.Duration) {
-	c.lastHeard = max(c.lastHeard, now)
-	for i := range c.held {
-		c.held[i].Arrival = now
-		c.session.client.config.OnPacket(&c.held[i])
-	}
-	c.held = nil
+	client.config.OnPacket(&c.packet)
 }
 
 func (c *connection) tick(now time.Duration) (next time.Duration) {
 	if now >= c.checkDue && len(c.flows) > 0 {
 		c.keepAlive(now)
+	}
+	if len(c.flows) == 0 {
+		return now + tickEvery // it awaits its offer, or has closed
 	}
 	if c.endpoint == nil {
 		return c.checkDue
@@ -263,5 +270,5 @@ func (c *connection) close() {
 	if c.handshake != nil {
 		c.handshake.Close()
 	}
-	c.early, c.held, c.endpoint = nil, nil, nil
+	c.closed, c.early, c.endpoint = true, nil, nil
 }

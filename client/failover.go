@@ -2,21 +2,20 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 const (
-	// checkInterval paces the probes, and is fine enough for the other timers.
-	checkInterval = protocol.ProbeEvery
-	// coldAfter is how long a suspicion lasts before other nodes are asked.
-	coldAfter = time.Second
-	// welcomeTimeout gives up on a socket. It spans an election in the store.
-	welcomeTimeout = 5 * time.Second
-	// setupTimeout gives up on a session whose offer or answer is stuck in TCP's
-	// back-off. It doubles each time in a row, in case the relay is only busy.
-	setupTimeout, mostSetupDoublings = 2 * time.Second, 4
+	// tickEvery is fine enough for all the machine's timers.
+	tickEvery = 50 * time.Millisecond
+	// recheckAfter is a silence that spans two of the owner's keepalives.
+	recheckAfter = 250 * time.Millisecond
 )
 
 var (
@@ -24,141 +23,155 @@ var (
 	errNoSetup   = errors.New("the media connection did not come up")
 )
 
-// follow obeys a route, if it is the highest so far.
-func (c *Client) follow(route protocol.Route) {
-	if !route.After(c.route) {
-		return
+// step tells the machine of an event, and does what it says. It reports whether that is to end the stay.
+func (c *Client) step(event failover.Event) (ends bool) {
+	if c.Status() == Closed {
+		return false
 	}
-	moved := route.Epoch > c.route.Epoch
-	c.route = route
-	c.dialler.learn(route)
-	if moved {
-		if c.active != nil {
-			c.drop(c.active) // a session serves one epoch only
+	actions := c.machine.Step(c.now, event)
+	for _, action := range actions {
+		ends = ends || action.Kind == failover.End
+		c.do(action)
+	}
+	if len(actions) > 0 {
+		c.showPeople()
+	}
+	c.goLive()
+	if c.live != nil && c.flowing {
+		c.setStatus(Connected)
+	}
+	return ends
+}
+
+func (c *Client) do(action failover.Action) {
+	switch action.Kind {
+	case failover.Dial:
+		c.dial(action)
+	case failover.HangUp:
+		if action.Reason == failover.Stalled {
+			c.noteFailure(action.URL, errNoWelcome)
 		}
-		c.ownerlessSince = c.now
-		c.doubt.clear()
+		c.sockets[action.URL].close()
+		delete(c.sockets, action.URL)
+	case failover.Open:
+		c.connections = append(c.connections, newConnection(c, action.Relay, action.Connection))
+	case failover.Close:
+		if action.Reason == failover.Stalled {
+			c.noteFailure(action.Relay, errNoSetup)
+		}
+		c.disconnect(c.connectionWith(action.Relay))
+	case failover.Use:
+		c.used, c.epoch = c.connectionWith(action.Relay), action.Epoch
+	case failover.SendSwitched:
+		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeSwitched, Epoch: action.Epoch})
+	case failover.SendReopen:
+		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeReopen, Relay: action.Relay})
+	case failover.Flowing:
+		c.flowing = true
+	case failover.Interrupted:
+		c.flowing = false
+		c.interrupt()
+	case failover.End:
 	}
-	c.dropIf(func(s *session) bool { return s.relay != "" && !c.wants(s.relay) })
-	c.arrange()
 }
 
-// heardMedia takes media from the standby as word that it has taken over. That
-// word comes by UDP, so no stall of TCP can hold it up.
-func (c *Client) heardMedia(from *session) {
-	if from != c.active && from == c.standby() {
-		c.follow(protocol.Route{Epoch: c.route.Epoch + 1, Owner: *c.route.Standby})
+func (c *Client) noteFailure(where string, err error) {
+	err = fmt.Errorf("%s: %w", where, err)
+	c.lastErr.Store(&err)
+}
+
+func (c *Client) interrupt() {
+	if c.Status() == Connected {
+		c.setStatus(Reconnecting)
 	}
 }
 
-func (c *Client) wants(relay string) bool {
-	return relay == c.route.Owner.ID || c.wantsStandby() && relay == c.route.Standby.ID
-}
-
-func (c *Client) wantsStandby() bool { return c.route.Standby != nil && !c.config.Testing.NoStandby }
-
-func (c *Client) sessionWith(relay string) *session {
-	for _, s := range c.sessions {
-		if s.relay == relay && relay != "" {
-			return s
+func (c *Client) connectionWith(relay string) *connection {
+	for _, media := range c.connections {
+		if media.relay == relay {
+			return media
 		}
 	}
 	return nil
 }
 
-func (c *Client) standby() *session {
-	if c.route.Standby == nil {
-		return nil
-	}
-	return c.sessionWith(c.route.Standby.ID)
-}
-
-// arrange switches to the owner's session if there is one, and dials what is missing.
-func (c *Client) arrange() {
-	if c.Status() == Closed {
+func (c *Client) disconnect(media *connection) {
+	// Poll may be ranging over the old slice.
+	c.connections = slices.DeleteFunc(slices.Clone(c.connections), func(other *connection) bool { return other == media })
+	media.close()
+	if media != c.used {
 		return
 	}
-	if owner := c.sessionWith(c.route.Owner.ID); owner != nil && c.active == nil {
-		c.active = owner
-		owner.socket.send(protocol.Message{Type: protocol.TypeSwitched, Epoch: c.route.Epoch})
-		c.showPeople()
-	}
-	if c.route.Owner.ID != "" && c.active == nil {
-		c.redial(c.route.Owner.URL)
-	}
-	if c.wantsStandby() && c.standby() == nil {
-		c.redial(c.route.Standby.URL)
-	}
-	if c.route.Owner.ID == "" || c.needsColdPath() || c.missesStandby() {
-		c.dialAnother()
-	}
-}
-
-// missesStandby reports whether word of a new standby is overdue after a move. It
-// may be stuck in the owner's TCP, and any other node can give it.
-func (c *Client) missesStandby() bool {
-	const from, until = 2500 * time.Millisecond, 6 * time.Second
-	sinceMove := c.now - c.ownerlessSince
-	return c.route.Epoch > 1 && c.route.Standby == nil && !c.config.Testing.NoStandby && sinceMove > from && sinceMove < until
-}
-
-// needsColdPath reports whether neither of the room's relays is of any use.
-func (c *Client) needsColdPath() bool {
-	if c.active == nil && c.standby() == nil {
-		return c.dialler.at(c.route.Owner.URL).pause != 0 || c.now-c.ownerlessSince >= protocol.RedialAfter
-	}
-	return c.doubt.since != 0 && c.doubt.ponged.first == 0 && (c.standby() == nil || c.now-c.doubt.since >= coldAfter)
+	c.used, c.live = nil, nil
+	c.outgoing.setOpen(false)
+	c.keepPauses(nil)
+	c.interrupt()
 }
 
 // goLive starts the media once the owner's connection is ready.
 func (c *Client) goLive() {
-	s := c.active
-	if s == nil || c.live == s || s.media == nil || !s.media.secured() {
+	media := c.used
+	if media == nil || c.live == media || !media.secured() {
 		return
 	}
-	c.live = s
-	s.media.startMedia()
+	c.live = media
+	media.lastHeard = max(media.lastHeard, c.now)
+	media.startMedia()
 	c.outgoing.setOpen(true)
 	if c.config.OnRelay != nil {
-		c.config.OnRelay(s.relay, c.route.Epoch)
+		c.config.OnRelay(media.relay, c.epoch)
 	}
 	if c.config.OnBitrate != nil {
 		c.config.OnBitrate(c.videoBitrate())
 	}
 	c.wantKeyframe()
-	c.setStatus(Connected)
-	s.media.release(c.now)
 }
 
-// check runs the timers that watch the relays.
-func (c *Client) check() {
-	// A client that has itself stalled was silent too, so it starts its case afresh.
-	if c.now-c.checked >= protocol.SuspectAfter {
-		c.doubt.clear()
-	}
-	c.checked = c.now
-	for _, s := range c.sessions {
-		if s.relay == "" && c.now-s.dialled > welcomeTimeout {
-			s.fail(errNoWelcome)
+// tick gives the machine a reading of the owner's connection, and runs its timers.
+func (c *Client) tick() {
+	c.ticked = c.now
+	if media := c.live; media != nil {
+		reading := failover.Event{Kind: failover.Quiet, Relay: media.relay}
+		if media.lastHeard > media.lastRead {
+			reading.Kind, media.lastRead = failover.Heard, media.lastHeard
 		}
-		if s.relay != "" && (s.media == nil || !s.media.secured()) {
-			if a := c.dialler.at(s.url); c.now-s.welcomed > setupTimeout<<min(a.stalls, mostSetupDoublings) {
-				a.stalls++
-				s.fail(errNoSetup)
+		c.step(reading)
+		// If the client's address has changed, a check is what brings the media back.
+		if c.now-media.lastHeard >= recheckAfter {
+			for _, each := range c.connections {
+				each.sendCheck(c.now)
 			}
 		}
 	}
-	c.retryOwner()
-	suspect := c.suspectsOwner()
-	if !suspect && !c.config.Testing.Lies {
-		c.doubt.clear()
-	} else {
-		c.probe()
+	if c.config.Testing.Lies {
+		c.redialStandby()
 	}
-	if c.live != nil && !suspect {
-		c.setStatus(Connected)
-	} else if c.Status() == Connected {
-		c.setStatus(Reconnecting)
-	}
-	c.arrange()
+	c.step(failover.Event{Kind: failover.Tick})
 }
+
+// redialStandby gives a liar its next chance, since the lie is part of a dial.
+func (c *Client) redialStandby() {
+	if standbys := c.machine.Route().Standbys; len(standbys) > 0 {
+		if s := c.socketWith(standbys[0].ID); s != nil {
+			c.step(failover.Event{Kind: failover.Disconnected, URL: s.url})
+		}
+	}
+}
+
+// routeToFollow is a relay's route in the form that the machine takes.
+func (c *Client) routeToFollow(route protocol.Route) protocol.Route {
+	if len(route.Standbys) == 0 && route.Standby != nil {
+		route.Standbys = []protocol.Relay{*route.Standby}
+	}
+	if c.config.Testing.NoStandby {
+		route.Standbys = nil
+	}
+	route.Owner.URL = baseURL(route.Owner.URL)
+	for i := range route.Standbys {
+		route.Standbys[i].URL = baseURL(route.Standbys[i].URL)
+	}
+	return route
+}
+
+// baseURL gives a node one spelling, so that it gets one socket.
+func baseURL(url string) string { return strings.TrimSuffix(url, "/") }

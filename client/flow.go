@@ -38,9 +38,8 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 			c.choose(f)
 			c.lastHeard = max(c.lastHeard, arrival)
 			c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
-			if client := c.session.client; c.session == client.standby() {
-				client.doubt.reply(arrival)
-			}
+		} else if reply := transport.AnswerProbe(datagram, c.local.ICE); reply != nil {
+			f.path.Send(reply)
 		}
 	case transport.DTLS:
 		// The relay sends its handshake by the way that it has chosen, and that may beat its reply.
@@ -55,7 +54,7 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 }
 
 // Relay is the name of the node at the other end.
-func (f *Flow) Relay() string { return f.connection.session.relay }
+func (f *Flow) Relay() string { return f.connection.relay }
 
 // Keys returns the SRTP keys once there are any, so that a Network can inspect the traffic.
 func (f *Flow) Keys() (transport.Keys, bool) { return f.connection.keys, f.connection.secured() }
@@ -76,7 +75,7 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 	failures := errors.New("no way to any of the relay's media addresses")
 	for _, candidate := range candidates {
 		flow := &Flow{connection: c}
-		path, err := c.session.client.network.Open(candidate, flow)
+		path, err := c.client.network.Open(candidate, flow)
 		if err != nil {
 			failures = fmt.Errorf("%w; %w", failures, err)
 			continue
@@ -109,7 +108,7 @@ func (c *connection) send(datagram []byte) {
 // keepAlive sends the connectivity check that is due, and gives up a dead connection.
 func (c *connection) keepAlive(now time.Duration) {
 	if now-c.lastHeard > deadAfter {
-		c.session.fail(errSilent)
+		c.fail(errSilent)
 		return
 	}
 	c.sendCheck(now)

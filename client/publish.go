@@ -121,7 +121,7 @@ func (c *Client) sink() *endpoint.Endpoint {
 	if c.live == nil {
 		return nil
 	}
-	return c.live.media.endpoint
+	return c.live.endpoint
 }
 
 func (c *Client) wantKeyframe() {
@@ -131,16 +131,16 @@ func (c *Client) wantKeyframe() {
 }
 
 // encoder passes a connection's wishes on to the caller, while it is the live one.
-type encoder struct{ session *session }
+type encoder struct{ connection *connection }
 
 func (e encoder) RequestKeyframe(time.Duration) {
-	if c := e.session.client; c.live == e.session {
+	if c := e.connection.client; c.live == e.connection {
 		c.wantKeyframe()
 	}
 }
 
 func (e encoder) SetTarget(bps int) {
-	if c := e.session.client; c.live == e.session && c.config.OnBitrate != nil {
+	if c := e.connection.client; c.live == e.connection && c.config.OnBitrate != nil {
 		c.config.OnBitrate(bps)
 	}
 }

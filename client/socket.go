@@ -16,28 +16,33 @@ import (
 const (
 	// farewellTimeout is how long a closed socket may go on sending its last messages.
 	farewellTimeout = 5 * time.Second
-	// maxUnsent is over a minute of probes. A socket that far behind is dead.
-	maxUnsent = 2048
-	// maxRivals fills the second between one attempt's SYNs.
-	maxRivals = 4
+	// maxUnsent is far more than a client says in a minute. A socket that far behind is dead.
+	maxUnsent = 256
+	// Rival attempts fill the second between one attempt's SYNs.
+	maxRivals, rivalEvery = 4, 250 * time.Millisecond
 )
 
 // socket is one WebSocket. None of its methods blocks.
 type socket struct {
+	url    string
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	out atomic.Pointer[protocol.Outbox] // once the connection is open
+
+	// These belong to the goroutine that polls.
+	relay  string // from its welcome
+	people []Person
 }
 
-func newSocket() *socket {
-	s := &socket{}
+func newSocket(url string) *socket {
+	s := &socket{url: url}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
 
 // run dials a node and hands over its messages until the connection ends.
-func (s *socket) run(network Network, security *tls.Config, url string, join protocol.Join, receive func(protocol.Message)) error {
+func (s *socket) run(network Network, security *tls.Config, join protocol.Join, receive func(protocol.Message)) error {
 	defer s.cancel()
 	client := &http.Client{Transport: &http.Transport{
 		TLSClientConfig: security, DisableKeepAlives: true,
@@ -47,7 +52,7 @@ func (s *socket) run(network Network, security *tls.Config, url string, join pro
 		},
 	}}
 	//nolint:bodyclose // the library owns the response
-	conn, _, err := websocket.Dial(s.ctx, join.URL(url), &websocket.DialOptions{
+	conn, _, err := websocket.Dial(s.ctx, join.URL(s.url), &websocket.DialOptions{
 		HTTPClient: client, Subprotocols: join.Subprotocols(), CompressionMode: protocol.Compression,
 	})
 	if err != nil {
@@ -91,7 +96,7 @@ func dialEagerly(ctx context.Context, network Network, kind, address string) (ne
 		}
 	}
 	// Each attempt goes on resending by itself, so a few cover all later times too.
-	rival := time.NewTicker(protocol.RedialAfter / 2)
+	rival := time.NewTicker(rivalEvery)
 	defer rival.Stop()
 	for attempts := 0; ; attempts++ {
 		if attempts < maxRivals {

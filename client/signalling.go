@@ -1,0 +1,164 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/failover"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+func (c *Client) dial(dial failover.Action) {
+	s := newSocket(dial.URL)
+	c.sockets[s.url] = s
+	join := protocol.Join{
+		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
+		Standbys: true, Connection: dial.Connection, Unreached: dial.Unreached,
+	}
+	if owner := c.machine.Route().Owner; c.config.Testing.Lies && s.url != owner.URL {
+		join.Unreached = owner.ID
+	}
+	c.running.Go(func() {
+		err := s.run(c.network, c.config.TLS, join, func(m protocol.Message) {
+			c.mail.Post(func() { c.receive(s, m) })
+		})
+		c.mail.Post(func() {
+			if c.holds(s) {
+				c.noteFailure(s.url, err)
+				c.step(failover.Event{Kind: failover.Disconnected, URL: s.url})
+			}
+		})
+	})
+}
+
+// holds is false once the client has hung a socket up.
+func (c *Client) holds(s *socket) bool { return c.sockets[s.url] == s }
+
+// socketWith is the socket that a relay has welcomed.
+func (c *Client) socketWith(relay string) *socket {
+	for _, s := range c.sockets {
+		if s.relay == relay && relay != "" {
+			return s
+		}
+	}
+	return nil
+}
+
+func (c *Client) ownerSocket() *socket { return c.socketWith(c.machine.Route().Owner.ID) }
+
+func (c *Client) receive(s *socket, m protocol.Message) {
+	if !c.holds(s) {
+		return
+	}
+	switch m.Type {
+	case protocol.TypeRoute:
+		c.step(failover.Event{Kind: failover.Routed, URL: s.url, Route: c.routeToFollow(*m.Route)})
+	case protocol.TypeWelcome:
+		s.relay = m.Relay
+		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
+		c.sendState(s)
+	case protocol.TypeIsolated:
+		c.step(failover.Event{Kind: failover.Isolated, URL: s.url})
+	case protocol.TypeError:
+		if m.Error.Code != protocol.CodeElsewhere {
+			c.noteFailure(s.url, m.Error)
+		}
+		if c.step(failover.Event{Kind: failover.Refused, URL: s.url, Code: m.Error.Code, Final: m.Error.Final}) {
+			c.end(m.Error)
+		}
+	default:
+		c.step(failover.Event{Kind: failover.Spoke, URL: s.url})
+		c.take(s, m)
+	}
+}
+
+// take handles the messages that have no bearing on where the room is.
+func (c *Client) take(s *socket, m protocol.Message) {
+	fromOwner := s == c.ownerSocket()
+	switch m.Type {
+	case protocol.TypeOffer:
+		c.answer(s, m)
+	case protocol.TypeRoster:
+		s.people = m.People
+		if fromOwner {
+			c.keepPauses(m.People) // a pause ends with its member's stay, and the relay does not say so
+		}
+		c.showPeople()
+	case protocol.TypePaused, protocol.TypeResumed:
+		if fromOwner {
+			c.setPaused(m.Member, m.Type == protocol.TypePaused)
+		}
+	case protocol.TypeQuality:
+		if fromOwner && c.config.OnQuality != nil {
+			c.config.OnQuality(*m.Quality)
+		}
+	case protocol.TypeToken:
+		c.token = m.Token
+	default: // a newer relay's
+	}
+}
+
+func (c *Client) answer(s *socket, offer protocol.Message) {
+	answer := protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID}
+	if media := c.connectionWith(s.relay); media != nil && offer.SDP != "" {
+		if answer.SDP = c.negotiate(media, offer.SDP, offer.Streams); answer.SDP == "" {
+			return
+		}
+	}
+	for _, standby := range offer.Standbys {
+		c.step(failover.Event{Kind: failover.Offered, Relay: standby.Relay, Connection: standby.Connection})
+		if media := c.connectionWith(standby.Relay); media != nil && media.id == standby.Connection {
+			if sdp := c.negotiate(media, standby.SDP, standby.Streams); sdp != "" {
+				answer.Standbys = append(answer.Standbys, protocol.StandbySDP{Relay: standby.Relay, SDP: sdp})
+			}
+		}
+	}
+	s.send(answer)
+}
+
+// negotiate returns a connection's answer, or fails the connection and returns "".
+func (c *Client) negotiate(media *connection, offer string, streams []protocol.Stream) string {
+	sdp, err := media.answer(offer, streams)
+	if err != nil {
+		media.fail(fmt.Errorf("answer an offer: %w", err))
+	}
+	return sdp
+}
+
+func (c *Client) sendState(s *socket) {
+	if c.state != nil && s.relay != "" {
+		s.send(protocol.Message{Type: protocol.TypeState, State: c.state})
+	}
+}
+
+func (c *Client) showPeople() {
+	s := c.ownerSocket()
+	if s == nil || s.people == nil || slices.Equal(c.people, s.people) {
+		return
+	}
+	c.people = s.people
+	if c.config.OnPeople != nil {
+		c.config.OnPeople(slices.Clone(c.people))
+	}
+}
+
+// keepPauses ends the pauses of everyone but these people.
+func (c *Client) keepPauses(people []Person) {
+	for _, member := range slices.Clone(c.paused) {
+		c.setPaused(member, slices.ContainsFunc(people, func(p Person) bool { return p.Member == member }))
+	}
+}
+
+func (c *Client) setPaused(member string, paused bool) {
+	if slices.Contains(c.paused, member) == paused {
+		return
+	}
+	if paused {
+		c.paused = append(c.paused, member)
+	} else {
+		c.paused = slices.DeleteFunc(c.paused, func(m string) bool { return m == member })
+	}
+	if c.config.OnVideoPaused != nil {
+		c.config.OnVideoPaused(member, paused)
+	}
+}

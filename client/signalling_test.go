@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// offline is a Network whose dials hang.
+type offline struct{ Network }
+
+func (offline) DialContext(ctx context.Context, _, _ string) (net.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// seated returns a client that an owner has welcomed, and that socket.
+func seated(t *testing.T) (*Client, *socket) {
+	c, err := New(Config{URLs: []string{"http://owner/"}, Token: "token"}, offline{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.end(nil) })
+	c.Poll(Now() + tickEvery)
+	s := c.sockets["http://owner"]
+	c.receive(s, protocol.Message{Type: protocol.TypeRoute, Route: &protocol.Route{
+		Epoch: 1, Revision: 1, Owner: protocol.Relay{ID: "owner", URL: "http://owner"},
+	}})
+	c.receive(s, protocol.Message{Type: protocol.TypeWelcome, Relay: "owner", Connection: "1"})
+	return c, s
+}
+
+func TestATokenWithALineBreakIsRefusedAtOnce(t *testing.T) {
+	_, err := New(Config{URLs: []string{"http://relay"}, Token: "token\n"}, offline{})
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeBadToken {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPauseEndsWhenItsMemberLeaves(t *testing.T) {
+	c, s := seated(t)
+	var told []bool
+	c.config.OnVideoPaused = func(_ string, paused bool) { told = append(told, paused) }
+	for range 2 {
+		c.receive(s, protocol.Message{Type: protocol.TypePaused, Member: "ann"})
+		c.receive(s, protocol.Message{Type: protocol.TypeRoster, People: []Person{{Member: "ann"}}})
+		c.receive(s, protocol.Message{Type: protocol.TypeRoster})
+	}
+	if want := []bool{true, false, true, false}; !slices.Equal(told, want) {
+		t.Errorf("told %v, want %v", told, want)
+	}
+}
+
+// lostSYN is a Network whose first attempt never connects.
+type lostSYN struct {
+	Network
+	attempts, abandoned atomic.Int32
+}
+
+func (n *lostSYN) DialContext(ctx context.Context, _, _ string) (net.Conn, error) {
+	if n.attempts.Add(1) > 1 {
+		conn, _ := net.Pipe()
+		return conn, nil
+	}
+	<-ctx.Done()
+	n.abandoned.Add(1)
+	return nil, errors.New("abandoned")
+}
+
+func TestALostSYNCostsAQuarterOfASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, start := &lostSYN{}, time.Now()
+		_, err := dialEagerly(t.Context(), network, "tcp", "relay:1")
+		synctest.Wait()
+		if took := time.Since(start); err != nil || took != 250*time.Millisecond || network.abandoned.Load() != 1 {
+			t.Errorf("got %v after %v, with %d attempts abandoned", err, took, network.abandoned.Load())
+		}
+	})
+}
