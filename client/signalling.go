@@ -57,6 +57,9 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.relay = m.Relay
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		c.sendState(s)
+		if s == c.ownerSocket() {
+			c.keepPauses(nil) // it repeats those that still hold
+		}
 	case protocol.TypeIsolated:
 		c.step(failover.Event{Kind: failover.Isolated, URL: s.url})
 	case protocol.TypeError:

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
@@ -54,6 +55,19 @@ func TestAPauseEndsWhenItsMemberLeaves(t *testing.T) {
 		c.receive(s, protocol.Message{Type: protocol.TypeRoster})
 	}
 	if want := []bool{true, false, true, false}; !slices.Equal(told, want) {
+		t.Errorf("told %v, want %v", told, want)
+	}
+}
+
+func TestAPauseThatEndedWhileThereWasNoSocketIsLifted(t *testing.T) {
+	c, s := seated(t)
+	c.receive(s, protocol.Message{Type: protocol.TypePaused, Member: "ann"})
+	c.step(failover.Event{Kind: failover.Disconnected, URL: s.url})
+	c.Poll(Now() + time.Second)
+	var told []bool
+	c.config.OnVideoPaused = func(_ string, paused bool) { told = append(told, paused) }
+	c.receive(c.sockets[s.url], protocol.Message{Type: protocol.TypeWelcome, Relay: "owner", Connection: "1"})
+	if want := []bool{false}; !slices.Equal(told, want) {
 		t.Errorf("told %v, want %v", told, want)
 	}
 }
