@@ -65,7 +65,7 @@ type Client struct {
 	connections []*connection
 	used        *connection // the owner's
 	live        *connection // the same, once it is secured
-	epoch       uint64
+	epoch       uint64      // the least that it can be
 	flowing     bool
 }
 

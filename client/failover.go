@@ -33,6 +33,9 @@ func (c *Client) step(event failover.Event) (ends bool) {
 		ends = ends || action.Kind == failover.End
 		c.do(action)
 	}
+	if !c.machine.Assumes() {
+		c.epoch = c.machine.Route().Epoch
+	}
 	if len(actions) > 0 {
 		c.showPeople()
 	}
@@ -61,7 +64,8 @@ func (c *Client) do(action failover.Action) {
 		}
 		c.disconnect(c.connectionWith(action.Relay))
 	case failover.Use:
-		c.used, c.epoch = c.connectionWith(action.Relay), action.Epoch
+		c.used = c.connectionWith(action.Relay)
+		c.epoch++ // unless a relay has said which
 	case failover.SendSwitched:
 		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeSwitched, Epoch: action.Epoch})
 	case failover.SendReopen:

@@ -72,6 +72,24 @@ func TestAPauseThatEndedWhileThereWasNoSocketIsLifted(t *testing.T) {
 	}
 }
 
+// The standbys may have changed places unheard, so the second one's epoch may be the very next.
+func TestTheEpochOfATakeoverIsNeverOverstated(t *testing.T) {
+	c, s := seated(t)
+	c.receive(s, protocol.Message{Type: protocol.TypeRoute, Route: &protocol.Route{
+		Epoch: 1, Revision: 2, Owner: protocol.Relay{ID: "owner", URL: s.url},
+		Standbys: []protocol.Relay{{ID: "first", URL: "http://first"}, {ID: "second", URL: "http://second"}},
+	}})
+	var told []uint64
+	c.config.OnRelay = func(_ string, epoch uint64) { told = append(told, epoch) }
+	c.step(failover.Event{Kind: failover.Offered, Relay: "second", Connection: "2"})
+	media := c.connectionWith("second")
+	media.secure(media.keys, nil)
+	media.report(failover.Media)
+	if want := []uint64{2}; !slices.Equal(told, want) {
+		t.Errorf("told %v, want %v", told, want)
+	}
+}
+
 // lostSYN is a Network whose first attempt never connects.
 type lostSYN struct {
 	Network

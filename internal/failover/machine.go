@@ -54,6 +54,9 @@ func New(now time.Duration, urls []string, random func() float64) *Machine {
 // Route is the route in force. Its owner has no ID until a node has answered.
 func (m *Machine) Route() protocol.Route { return m.route }
 
+// Assumes reports whether that route is a guess, which no relay has confirmed yet.
+func (m *Machine) Assumes() bool { return m.assumed }
+
 // Step takes an event, and returns what to do about it.
 func (m *Machine) Step(now time.Duration, event Event) []Action {
 	if m.ended {

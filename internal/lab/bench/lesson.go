@@ -80,7 +80,8 @@ func (l *lesson) servedBy(relay string, epoch uint64) {
 	if epoch <= l.epoch {
 		return
 	}
-	if l.epoch != 0 && l.worker.now >= l.worker.measured.From {
+	// Two people may give different epochs for one move.
+	if l.epoch != 0 && relay != l.owner && l.worker.now >= l.worker.measured.From {
 		l.moves++
 	}
 	l.owner, l.epoch = relay, epoch
