@@ -214,7 +214,7 @@ func TestALyingClientMovesARoomOnlyOnce(t *testing.T) {
 	complain := func(s *socket, epoch uint64, times int) {
 		for range times {
 			s.send(protocol.Message{Type: protocol.TypeComplain, Epoch: epoch})
-			time.Sleep(protocol.ProbeEvery)
+			time.Sleep(50 * time.Millisecond)
 		}
 	}
 	complain(l.atStandby["bob"], l.epoch, 20)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/coder/websocket"
 )
@@ -17,26 +16,6 @@ const MaxMessageBytes = 192 << 10
 // Compression fits an offer or an answer into a TCP segment or two, where a full room's
 // takes eight and often stalls under loss. Without a context, an idle socket holds no memory for it.
 const Compression = websocket.CompressionNoContextTakeover
-
-// The timers of a client.
-const (
-	// RedialAfter is when a WebSocket that has not spoken gets a rival. TCP
-	// itself would wait a second for a lost SYN.
-	RedialAfter = 500 * time.Millisecond
-	// SuspectAfter is a silence that spans two of the owner's keepalives.
-	SuspectAfter = 250 * time.Millisecond
-	// UnreachableAfter is how long the owner's WebSocket may take to open.
-	UnreachableAfter = 2 * time.Second
-	// ProbeEvery keeps enough segments in flight for TCP's fast retransmit.
-	ProbeEvery = 50 * time.Millisecond
-	// ComplainAfter is how long the standby alone must answer. When a client's
-	// own outage ends, the owner's packets are back well within it.
-	ComplainAfter = 500 * time.Millisecond
-)
-
-// OwnerRetries is how often a client that is joining dials the owner afresh before
-// it is suspected. With 15% loss, a few connections in a thousand stall for seconds.
-const OwnerRetries = 2
 
 // Type says which of a Message's fields are set.
 type Type string
