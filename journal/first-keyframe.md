@@ -65,3 +65,34 @@ The higher late share on the busy machine came with fewer bytes resent, as in on
 
 A browser makes a keyframe every 300 ms at most, so there are seven tries and no more. With a ratio below the link's loss, up to one viewer in a hundred still misses.
 The budget is a promise too, and it wins. Smaller keyframes, by asking the publisher for a lower rate at first, were not tried.
+
+## At 15% loss and a round trip of 200 ms
+
+A takeover has 3 s, of which detection may take 0.8. In `sim`, with both legs this bad and everyone connecting at once, one viewer in 300 of a pair
+and one in 100 of a class of six lacked a picture or a sound after 2 s. With loss on the downlink alone, none of 4,000 did. A packet that the uplink
+repairs is 200 ms old when it comes, so the downlink has no round trip left for it.
+
+Traces showed keyframes 600 to 1,000 ms apart, since each had to be seen to fail. They also showed each lost packet resent 10 to 20 times by its publisher,
+who knew no round trip yet and so answered every repeated NACK. Those copies held the next keyframe up by as much as 450 ms.
+
+Viewers who waited over 1.5 s and over 2 s, with nine changes made and then each taken out:
+
+| | 8,000 in pairs | 1,500 in sixes | 2,400 in pairs, loss not in bursts | Kept |
+| --- | --- | --- | --- | --- |
+| Before | 105, 25 | 61, 10 | 103, 58 | |
+| All nine | 37, 3 | 7, 1 | 6, 2 | |
+| Without asking for the next keyframe at once | 53, 11 | 26, 6 | 9, 4 | Yes |
+| Without slower NACKs until the publisher has a round trip | 54, 9 | 14, 1 | 8, 4 | Yes |
+| Without sparing a first keyframe the dip | 38, 3 | 7, 1 | 12, 8 | Yes |
+| Without letting it spend the reserve | 47, 6 | 12, 2 | 14, 1 | Yes |
+| Without ranking its repairs first | 36, 4 | 14, 1 | 9, 3 | |
+| Without starting at an older keyframe | 39, 3 | 7, 1 | 6, 2 | |
+| Without asking again before any report | 41, 6 | 15, 0 | 5, 1 | |
+| Without sparing a keyframe between two others | 36, 3 | 9, 1 | 4, 1 | |
+| Without keeping tokens at any ratio | 33, 4 | 9, 1 | 11, 5 | |
+
+These gave nothing that the counts could show: a faster pace, a blind second copy of the whole keyframe, more repeats of the request, asking the publisher for longer, and not
+stopping at a break. Sending the publisher its round trip sooner took late frames in the first 3 s from 50% to 45%, but lengthened the tail where loss was not in bursts.
+
+On a fresh seed, the four that were kept took the viewers over 2 s from 18, 15 and 55 to 1, 0 and 2. The worst took 2.2, 1.9 and 3.2 s. The median stayed at 460 ms in pairs
+and 615 ms in sixes, and no option lowered it: 300 ms of it is the way there and the keyframe's length, and most keyframes need one repair on one of the legs.

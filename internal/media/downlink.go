@@ -45,7 +45,8 @@ type downlink struct {
 	lastArrived bool          // the fate of the last packet reported
 	totals      PeerStats
 
-	openingTokens int // kept for a picture that has yet to appear
+	opening       bool // a picture has yet to appear
+	openingTokens int  // kept for it
 }
 
 func (d *downlink) init(p *Peer) {
@@ -95,7 +96,7 @@ func (d *downlink) pace(now time.Duration) rate {
 	switch {
 	case d.prober.sending(now):
 		return d.prober.target
-	case now < d.estimator.dip.until:
+	case now < d.estimator.dip.until && !d.opening:
 		return min(pace, d.demand.times(dipGain))
 	case d.ledger.reportedAt == 0:
 		return min(pace, max(d.peakDemand*unreportedGain, leastCarefulPace))

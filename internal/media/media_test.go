@@ -330,3 +330,16 @@ func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
 		t.Errorf("%d bytes forwarded, %d keyframes asked for", viewed.mediaBytes, asked)
 	}
 }
+
+func TestOnlyAFirstKeyframeMaySpendTheReserve(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	keyframe := firstCycle + int64(p.seq) - 1
+	p.play(50 * ms)
+	sub := p.viewer.down.subscriptionTo(videoSSRC)
+	for _, seq := range []int64{keyframe + 1, keyframe} {
+		sub.down.resend(p.now, sub, seq, sub.down.bucket.bytes(), ResentBlind)
+		if resent := p.viewed.resends > 0; resent != (seq == keyframe) {
+			t.Errorf("packet %d after the keyframe: resent %v", seq-keyframe, resent)
+		}
+	}
+}

@@ -74,3 +74,26 @@ func TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn(t *testing.
 		t.Errorf("asked %d times in its first second", p.core.Counters[KeyframesRequested]-before)
 	}
 }
+
+func TestVideoThatComesBackIsPacedForItsFullRateAtOnce(t *testing.T) {
+	for name, away := range map[string]func(*pair){
+		"muted": func(p *pair) { p.idle(5 * time.Second) },
+		"slowed": func(p *pair) {
+			p.room.LimitVideo(NoVideo)
+			for range 25 {
+				p.idle(200 * ms)
+				p.publish(false)
+			}
+			p.room.LimitVideo(AllVideo)
+			p.idle(upkeepInterval)
+		},
+	} {
+		p := newPair(t, DefaultBudget)
+		p.play(2 * time.Second)
+		away(p)
+		p.publish(true)
+		if p.play(150 * ms); p.viewer.Stats().PacerDelay > 4*TickInterval {
+			t.Errorf("%s: video waits %v", name, p.viewer.Stats().PacerDelay)
+		}
+	}
+}

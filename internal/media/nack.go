@@ -56,7 +56,7 @@ func (sub *subscription) onNACK(now time.Duration, seq int64) (reason Counter, r
 	switch record.state {
 	case sent:
 		// With its report lost, only a NACK can save a first keyframe. Believing a false one costs little.
-		onlyWord := sub.opening && record.flying == 0 && sub.stream.inKeyframe(seq) && !late
+		onlyWord := sub.opens(seq) && record.flying == 0 && !late
 		if !sub.down.trustsNACKs() && !onlyWord {
 			reason = RefusedDistrusted
 			break

@@ -146,7 +146,7 @@ func (sub *subscription) giveUpIfHopeless(now time.Duration, seq int64, owed *de
 			return false
 		}
 		why = DroppedQueued
-	case left < 0 && tokens < linkSize(int(p.size))+sub.keptFrom(seq):
+	case left < 0 && tokens < linkSize(int(p.size))+sub.keptFrom(seq, 0):
 		why = RefusedBudget
 	case left < 0, !s.video && d.estimator.congested && now-p.born > audioDeadline:
 		why = RefusedBandwidth // Late audio would only push out audio that need not be.

@@ -22,7 +22,8 @@ const (
 type reports struct {
 	sentAt time.Duration
 	limit  rate
-	urgent int // reports still to be sent early
+	echoed bool // a report has let the peer measure its round trip
+	urgent int  // reports still to be sent early
 
 	// The peer's last receiver reference time.
 	referenceSSRC uint32
@@ -76,6 +77,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	for _, s := range p.up.streams {
 		if s.packets.end != 0 {
 			blocks = append(blocks, s.report(now))
+			r.echoed = r.echoed || s.reception.senderReportAt != 0
 		}
 	}
 	packet := p.beginCompound(blocks)

@@ -47,6 +47,8 @@ type stream struct {
 	keyframeAt        time.Duration
 	keyframeTimestamp uint32
 	keyframeBytes     int
+	// The two before it, which may still be under repair when they come as fast as they can.
+	earlierKeyframes [2]span
 
 	brokenAt   int64 // the newest video packet that will never come
 	run        openRun
@@ -127,6 +129,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 	}
 	core.count(PacketsReceived)
 	if s.video && seq > s.keyframe && wire.StartsKeyframe(h.Payload(bytes)) {
+		s.earlierKeyframes = [2]span{s.earlierKeyframes[1], {s.keyframe, s.keyframeEnd}}
 		s.keyframe, s.keyframeAt, s.keyframeTimestamp, s.keyframeBytes = seq, now, h.Timestamp, 0
 		s.up.keyframes.arrived(now)
 	}
@@ -279,7 +282,15 @@ func (s *stream) demand() rate {
 // young reports whether the stream began to send in the last three seconds.
 func (s *stream) young() bool { return s.sending && s.meter.rolled < 3*meterSpans }
 
-func (s *stream) inKeyframe(seq int64) bool { return seq >= s.keyframe && seq < s.keyframeEnd }
+// span is the numbers from first up to end.
+type span struct{ first, end int64 }
+
+func (s span) has(seq int64) bool { return seq >= s.first && seq < s.end }
+
+// inKeyframe reports whether a packet is of one of the last three keyframes.
+func (s *stream) inKeyframe(seq int64) bool {
+	return span{s.keyframe, s.keyframeEnd}.has(seq) || s.earlierKeyframes[0].has(seq) || s.earlierKeyframes[1].has(seq)
+}
 
 // recentKeyframe is the size of a keyframe that may still be queued. A still
 // screen's is many seconds' worth of its usual rate.

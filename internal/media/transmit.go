@@ -56,7 +56,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	if s.video {
 		size += 2 // RTX carries the original number
 	}
-	if !d.bucket.spend(size, max(reserve, sub.keptFrom(seq))) {
+	if !d.bucket.spend(size, sub.keptFrom(seq, reserve)) {
 		return
 	}
 	if s.video {

@@ -82,6 +82,9 @@ func (u *uplink) dueNACKs(now time.Duration, s *stream) []uint16 {
 	if max(u.peer.down.loss.expected(), u.loss.share) > lossyAbove {
 		repeat = min(repeat, upstreamRepeat+time.Duration(s.missing)*repeatPerMissing)
 	}
+	if !u.peer.reports.echoed { // It would answer every repeat, and hold up its keyframe with the copies.
+		repeat = max(repeat, blindSpacing)
+	}
 	if u.steering.congested() {
 		repeat = maxAge // More resends would only lengthen the queue that lost them.
 	}

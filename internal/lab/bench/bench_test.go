@@ -133,7 +133,9 @@ rooms:
   - {name: twice, count: 2, people: [{count: 2, link: clean}]}
   - {name: moving, count: 2, people: [{count: 2, link: clean}]}
   - {name: brief, count: 2, start: 0s, stay: 6s, people: [{count: 2, link: clean}]}
+  - {name: quiet, people: [{microphone: false}, {camera: false}]}
 events:
+  - {at: 0s, mute: quiet}
   - {at: 0s, second_connection: twice, share: 0.5}
   - {at: 0s, rebind: moving}
 `), Options{Plot: true})
@@ -142,6 +144,9 @@ events:
 		if calls.VideoKbps == 0 {
 			t.Errorf("nobody in %s saw any video", name)
 		}
+	}
+	if quiet := result.Part.Score.Rooms["quiet"]; len(quiet.Viewers) != 1 || quiet.Audio.All > 50 {
+		t.Errorf("%d saw a camera, and %d audio packets were sent after the mute", len(quiet.Viewers), quiet.Audio.All)
 	}
 	if err := result.Timeline.WriteHTML(filepath.Join(t.TempDir(), "plots.html"), result.Report); err != nil {
 		t.Error(err)

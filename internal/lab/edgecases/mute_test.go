@@ -45,7 +45,7 @@ func TestClassThatUnmutesTogetherIsOnTimeAtOnce(t *testing.T) {
 duration: 45s
 media: {adapts: true}
 rooms: [{name: class, count: 2, people: [{count: 6, link: wifi2}]}]
-events: [{at: 0s, mute: class, for: 41s}]
+events: [{at: 0s, mute: class, for: 41s}, {at: 20s, second_connection: class, share: 0.5}]
 expect:
   class.late_frames: {max: 0.002}
   class.video_kbps: {min: 1450}

@@ -2,6 +2,7 @@ package edgecases
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -76,5 +77,78 @@ func TestARequestIsPassedOnOnceAFirstKeyframeIsPastRepair(t *testing.T) {
 	}})
 	if nextAt == 0 || nextAt > lostAt+time.Second {
 		t.Errorf("the next keyframe came %v after the one that was lost", nextAt-lostAt)
+	}
+}
+
+const farPair = `
+warmup: 0s
+duration: 3s
+links: {far: {delay: 90ms}}
+rooms: [{name: pair, people: [{count: 2, link: far}]}]
+`
+
+// spoilKeyframes is a Tap that loses a share of the student's packets, and every copy of each keyframe's first.
+func spoilKeyframes(share float64, seed uint64, onKeyframe func(sim.Packet)) func(sim.Packet) bool {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return func(p sim.Packet) bool {
+		if p.Up || p.RTCP || p.Person != student {
+			return true
+		}
+		if _, payload, resent, isVideo := video(p.Data); isVideo && wire.StartsKeyframe(payload) {
+			if !resent {
+				onKeyframe(p)
+			}
+			return false
+		}
+		return random.Float64() >= share
+	}
+}
+
+func TestFarLossyNewcomerIsSentKeyframesWithoutWaitingForEachToFail(t *testing.T) {
+	var at []time.Duration
+	simulate(t, farPair, sim.Options{Tap: spoilKeyframes(0.05, 1, func(p sim.Packet) { at = append(at, p.At) })})
+	if len(at) < 7 || at[6]-at[0] > 2200*ms {
+		t.Errorf("keyframes at %v", at)
+	}
+}
+
+func TestFarNewcomerOnACleanLinkCostsNoExtraKeyframe(t *testing.T) {
+	// Each of the two sends one unasked, and is asked for one.
+	if made := simulate(t, farPair, sim.Options{}).Report.Total.KeyframesMadePerMin; made > 2*60/3 {
+		t.Errorf("%v keyframes a minute", made)
+	}
+}
+
+func TestScatteredLossDoesNotSlowAPictureThatHasYetToAppear(t *testing.T) {
+	for seed := range uint64(3) {
+		var longest time.Duration
+		spoil := spoilKeyframes(0.13, seed, func(sim.Packet) {})
+		simulate(t, fmt.Sprint("seed: ", seed, farPair), sim.Options{Tap: func(p sim.Packet) bool {
+			if p.Person == student && p.At < 2900*ms {
+				longest = max(longest, p.Peer.Stats().PacerDelay)
+			}
+			return spoil(p)
+		}})
+		if longest > 220*ms {
+			t.Errorf("seed %d: video waited %v", seed, longest)
+		}
+	}
+}
+
+func TestPublisherThatKnowsNoRoundTripYetIsNotMadeToResendWithoutEnd(t *testing.T) {
+	const lostFrom, lostTo = 1005, 1010
+	copies := 0
+	simulate(t, farPair+"media: {first_seq: 1000}", sim.Options{Tap: func(p sim.Packet) bool {
+		seq, _, resent, isVideo := video(p.Data)
+		if !p.Up || p.RTCP || p.Person != tutor || !isVideo || seq < lostFrom || seq >= lostTo {
+			return true
+		}
+		if resent {
+			copies++
+		}
+		return resent
+	}})
+	if each := copies / (lostTo - lostFrom); each < 1 || each > 4 {
+		t.Errorf("%d copies of each lost packet", each)
 	}
 }
