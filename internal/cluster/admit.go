@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
@@ -66,9 +65,7 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 		if len(clients) == 0 {
 			return party[0].refusal
 		}
-		if r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && slices.Equal(r.Standbys(), orphan.Standbys()) {
-			r.Release()
-		}
+		plan.ReleaseOrphan(r, orphan)
 		return ask(c, func(p *plan.Planner, now time.Duration) error {
 			p.Overlay(r)
 			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)

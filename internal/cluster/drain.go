@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -28,17 +27,10 @@ func (c *Cluster) Drain(ctx context.Context, relay string, drain bool) error {
 // Leave drains this relay, and returns once no room names it, no other relay is
 // left to take them, or ctx ends. Without the store, it waits only for its sessions.
 func (c *Cluster) Leave(ctx context.Context) {
-	c.with(func(p *plan.Planner, _ time.Duration) { p.Stop() })
-	lastHope := c.now()
+	c.with((*plan.Planner).Stop)
 	until(ctx, func() bool {
 		sessions, _ := c.config.Hub.Sessions()
-		return ask(c, func(p *plan.Planner, now time.Duration) bool {
-			if !p.HasHeir(now) {
-				return sessions == 0 || now-lastHope > detect.DeadAfter
-			}
-			lastHope = now
-			return sessions == 0 && (p.Storeless(now) > time.Second || len(p.Rooms(func(*room.Room) bool { return true })) == 0)
-		})
+		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Drained(now, sessions) })
 	})
 }
 

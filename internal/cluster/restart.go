@@ -2,16 +2,13 @@ package cluster
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 )
 
 const (
-	// yieldWithin covers a standby's verdict and an election in the store.
-	yieldWithin = 2 * time.Second
 	// lastNodeAfter is how long a node must reach the store, and no peer, to believe that it is the only one left.
 	lastNodeAfter = 10 * time.Second
 	// warnOfClockEvery keeps a long wait from filling the log.
@@ -22,12 +19,12 @@ const (
 // may have reset. It returns false if ctx ends first.
 func (c *Cluster) settleClock(ctx context.Context) bool {
 	clock, began := c.config.Clock, c.now()
-	lastStoreless, warnAt := began, began+yieldWithin
+	lastStoreless, warnAt := began, began+plan.YieldWithin
 	settled := until(ctx, func() bool {
 		c.mu.Lock()
 		now, nodes, storeless := c.now(), max(len(c.planner.Relays()), c.config.StoreMembers), c.planner.Storeless(c.now())
 		c.mu.Unlock()
-		if storeless > yieldWithin {
+		if storeless > plan.YieldWithin {
 			lastStoreless = now
 		}
 		if now > warnAt {
@@ -50,25 +47,8 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 	return settled
 }
 
-// yieldLessons keeps a relay that has just started as good as dead, until standbys have
-// taken the lessons of its earlier process. If it were back before they noticed, it would
-// keep those rooms, and everyone would reconnect cold beside a warm session.
 func (c *Cluster) yieldLessons(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, yieldWithin)
+	ctx, cancel := context.WithTimeout(ctx, plan.YieldWithin)
 	defer cancel()
-	alive := c.reports(ctx, c.lessonStandbys()...)
-	until(ctx, func() bool {
-		return !slices.ContainsFunc(c.lessonStandbys(), func(name string) bool { _, ok := alive[name]; return ok })
-	})
-}
-
-// lessonStandbys lists the standbys of this relay's rooms that have people in them.
-func (c *Cluster) lessonStandbys() (names []string) {
-	c.heldRooms(func(r *room.Room) bool {
-		if r.Owner == c.name && len(r.Clients) > 0 && r.Standby != "" && !slices.Contains(names, r.Standby) {
-			names = append(names, r.Standby)
-		}
-		return false
-	})
-	return names
+	until(ctx, func() bool { return !ask(c, (*plan.Planner).Yields) })
 }

@@ -35,11 +35,8 @@ func (c *Cluster) Complained(roomID string) {
 func (c *Cluster) runTakeovers(ctx context.Context) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
-	writing := map[string]plan.Takeover{} // by room; guarded by mu
 	for received(ctx, c.takeoverDue) {
-		troubled := ask(c, func(p *plan.Planner, now time.Duration) map[string]plan.Cause {
-			return p.Troubled(now, len(writing) > 0)
-		})
+		troubled := ask(c, (*plan.Planner).Troubled)
 		if len(troubled) == 0 {
 			continue
 		}
@@ -51,24 +48,12 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 		})
 		c.claim(ctx, takeovers)
 
-		var ids []string
-		c.mu.Lock()
-		for _, t := range takeovers {
-			id := t.Record.Stored.ID
-			if _, underWay := writing[id]; !underWay {
-				writing[id], ids = t, append(ids, id)
-			}
-		}
-		c.mu.Unlock()
+		ids := ask(c, func(p *plan.Planner, _ time.Duration) []string { return p.BeginWrites(takeovers) })
 		writes.Go(func() {
 			c.write(ctx, ids, func(r *room.Room) {
-				c.with(func(p *plan.Planner, now time.Duration) { p.Take(now, r, writing[r.ID]) })
+				c.with(func(p *plan.Planner, now time.Duration) { p.Take(now, r) })
 			})
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			for _, id := range ids {
-				delete(writing, id)
-			}
+			c.with(func(p *plan.Planner, _ time.Duration) { p.EndWrites(ids) })
 		})
 	}
 }

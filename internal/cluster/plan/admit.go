@@ -129,6 +129,13 @@ func (p *Planner) Orphaned(now time.Duration, r room.Room) (orphaned, known bool
 	return known, known
 }
 
+// ReleaseOrphan releases a room if it still has the relays that it had when it was found Orphaned.
+func ReleaseOrphan(r *room.Room, orphan room.Room) {
+	if r.Epoch == orphan.Epoch && r.Owner == orphan.Owner && slices.Equal(r.Standbys(), orphan.Standbys()) {
+		r.Release()
+	}
+}
+
 // JoinURLs lists where a room's members can join, the best first. For a room that is not running, all
 // nodes name the same relay, so that its members meet there and are admitted or refused together.
 func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {

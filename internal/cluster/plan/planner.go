@@ -58,7 +58,7 @@ type Planner struct {
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
-	overloaded, unreached, storeSeen time.Duration
+	overloaded, unreached, storeSeen, heirSeen time.Duration
 
 	takeovers takeovers
 }
@@ -79,15 +79,6 @@ func (p *Planner) Relays() []store.Relay { return p.ring.relays }
 
 // Relay finds an entry of the registry.
 func (p *Planner) Relay(name string) (store.Relay, bool) { return p.ring.relay(name) }
-
-// Stop drains this relay for good.
-func (p *Planner) Stop() { p.stopping = true }
-
-// Draining reports whether this relay is giving up its rooms.
-func (p *Planner) Draining() bool {
-	self, _ := p.ring.relay(p.self.Name)
-	return p.stopping || self.Draining
-}
 
 // StoreProbed notes when a quorum last answered, and whether it has just done so promptly.
 func (p *Planner) StoreProbed(seen time.Duration, prompt bool) {
@@ -183,11 +174,6 @@ func (p *Planner) accepts(now time.Duration, name string) bool {
 func (p *Planner) mayAccept(now time.Duration, name string) bool {
 	entry, _ := p.ring.relay(name)
 	return p.accepts(now, name) || name != p.self.Name && p.Peers.Unknown(now, name) && !entry.Draining
-}
-
-// HasHeir reports whether any relay in view could take this one's rooms.
-func (p *Planner) HasHeir(now time.Duration) bool {
-	return p.anyPeer(now, func(r detect.Report) bool { return !r.Draining })
 }
 
 func (p *Planner) anyPeer(now time.Duration, test func(detect.Report) bool) bool {

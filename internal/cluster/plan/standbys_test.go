@@ -47,7 +47,7 @@ func TestADrainGoesRoundAStandbyThatIsFull(t *testing.T) {
 		for i, space := range test.spaces {
 			f.reports[fmt.Sprint("n", i+1)] = detect.Report{Reserved: 100 - space, Capacity: 100, Cores: 1}
 		}
-		f.Stop()
+		f.Stop(f.now)
 		f.write(running("four", 4, "n0", test.standbys...))
 		for range 3 * time.Second / UpkeepEvery {
 			f.upkeep()

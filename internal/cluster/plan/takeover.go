@@ -50,11 +50,16 @@ type takeovers struct {
 	complaints map[string]bool // rooms with a new one
 	// unreached holds when a complaint last showed that no client reaches a peer.
 	unreached map[string]time.Duration
-	drains    drains
+	// writing holds the takeovers that are on their way to the store, by room.
+	writing map[string]Takeover
+	drains  drains
 }
 
 func newTakeovers(now time.Duration) takeovers {
-	return takeovers{complaints: map[string]bool{}, unreached: map[string]time.Duration{}, drains: drains{started: now, evening: map[string]bool{}}}
+	return takeovers{
+		complaints: map[string]bool{}, unreached: map[string]time.Duration{}, writing: map[string]Takeover{},
+		drains: drains{started: now, evening: map[string]bool{}},
+	}
 }
 
 // Takeover is a decision to take a room.
@@ -84,14 +89,14 @@ func (p *Planner) Complained(now time.Duration, id string) {
 
 // Troubled returns the rooms that this relay may have to take. Pass them to Decide, with their presence.
 // It should be called at each tick. Nothing is drained while an earlier takeover is being written.
-func (p *Planner) Troubled(now time.Duration, writing bool) map[string]Cause {
+func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 	troubled := map[string]Cause{}
 	for id := range p.takeovers.complaints {
 		troubled[id] = Complaint
 	}
 	clear(p.takeovers.complaints)
 
-	mayDrain := !writing && p.takeovers.drains.due(now)
+	mayDrain := len(p.takeovers.writing) == 0 && p.takeovers.drains.due(now)
 	causes := map[string]Cause{}
 	for partner := range p.rooms.partners {
 		why := p.failure(now, partner)
@@ -173,9 +178,31 @@ func (p *Planner) firstAlive(now time.Duration, names ...string) string {
 	return ""
 }
 
+// BeginWrites returns the rooms to pass to Take, and then to EndWrites. It leaves out those that are being written.
+func (p *Planner) BeginWrites(list []Takeover) (ids []string) {
+	for _, t := range list {
+		id := t.Record.Stored.ID
+		if _, underWay := p.takeovers.writing[id]; !underWay {
+			p.takeovers.writing[id], ids = t, append(ids, id)
+		}
+	}
+	return ids
+}
+
+// EndWrites notes that the writes have succeeded or failed.
+func (p *Planner) EndWrites(ids []string) {
+	for _, id := range ids {
+		delete(p.takeovers.writing, id)
+	}
+}
+
 // Take edits a stored room for a takeover, after Overlay. The cause is checked
 // again, because the store may have kept the write waiting through a whole cut.
-func (p *Planner) Take(now time.Duration, r *room.Room, t Takeover) {
+func (p *Planner) Take(now time.Duration, r *room.Room) {
+	t, underWay := p.takeovers.writing[r.ID]
+	if !underWay {
+		return
+	}
 	claim := t.Record.Claims[len(t.Record.Claims)-1]
 	place := slices.Index(r.Standbys(), p.self.Name)
 	if r.Owner != t.owner || r.Epoch != t.epoch || place < 0 || claim.Epoch != r.Epoch+1+uint64(place) {

@@ -1,0 +1,45 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+)
+
+const (
+	// YieldWithin covers a standby's verdict and an election in the store.
+	YieldWithin = 2 * time.Second
+	// leaveStorelessAfter is an election. No record will stop naming a relay that waits longer.
+	leaveStorelessAfter = time.Second
+)
+
+// Yields reports whether a relay that has just started should stay as good as dead, for YieldWithin at most,
+// so that standbys take the lessons of its earlier process. If it were back before they
+// noticed, it would keep those rooms, and everyone would reconnect cold beside a warm session.
+func (p *Planner) Yields(now time.Duration) bool {
+	for _, h := range p.rooms.held {
+		if h.Owner == p.self.Name && len(h.Clients) > 0 && h.Standby != "" && p.Peers.Silence(now, h.Standby) < detect.DeadAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// Stop drains this relay for good.
+func (p *Planner) Stop(now time.Duration) { p.stopping, p.heirSeen = true, now }
+
+// Draining reports whether this relay is giving up its rooms.
+func (p *Planner) Draining() bool {
+	self, _ := p.ring.relay(p.self.Name)
+	return p.stopping || self.Draining
+}
+
+// Drained reports whether a relay may exit after Stop: no room names it, or no other relay is
+// left to take them. Without the store, it waits only for its sessions.
+func (p *Planner) Drained(now time.Duration, sessions int) bool {
+	if !p.anyPeer(now, func(r detect.Report) bool { return !r.Draining }) {
+		return sessions == 0 || now-p.heirSeen > detect.DeadAfter
+	}
+	p.heirSeen = now
+	return sessions == 0 && (p.Storeless(now) > leaveStorelessAfter || len(p.rooms.held) == 0)
+}
