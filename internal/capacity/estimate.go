@@ -8,73 +8,89 @@ import (
 	"time"
 )
 
+// A price is the share of a core that one stream of a pair takes.
 const (
-	// targetBusy is the share of its cores that a full relay's shards use. Frames
-	// come late from about 90%, and signalling and the store need some time too.
-	targetBusy = 0.8
-	// priorPrice is the share of a core that one stream of a pair takes, until it is
-	// measured. Server cores take 0.13 to 0.25%.
-	priorPrice = targetBusy / 300
-	// leastRemembered is a price that no core reaches with full video. Lessons that
-	// cost less send little, which says nothing of the next ones.
-	leastRemembered = priorPrice / 2
+	// targetBusy is the share of its cores that a full relay's shards use at their slowest.
+	// A shard gets more efficient as it saturates, so frames come late only with a third more load.
+	targetBusy = 0.85
+	// priorPrice is that of a slow server core. Fast ones take half as much.
+	priorPrice = targetBusy / 260
+	// Lessons that cost less than leastPrice send little, which says nothing of the next ones.
+	// Those that cost more than mostPrice are a flood, which must not shut the relay for good.
+	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
 	// memoryWeighs as much as this many measured streams on each shard. Ticks alone
 	// cost what 15 streams do, so a few streams would seem far too dear.
 	memoryWeighs = 100
-	// A shard is loaded enough to teach from this share of a core, and is believed after about learnsIn.
+	// Shards teach a price from this share of their cores on, and are believed after about learnsIn.
 	teachesFrom = 0.4
-	learnsIn    = 5 * time.Second
+	learnsIn    = 3 * time.Second
+	// A core takes up to this much longer while another tenant works on its other thread, and lessons let
+	// in at its best moments stay through its worst. So time is kept for one core to slow down, as far as
+	// the worst price that has been seen. That starts as the prior, and fades in forgetsIn.
+	slowdown  = 0.75
+	forgetsIn = 10 * time.Minute
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
 
-// Usage is what some shards spend, and what they carry for it.
+// Lessons counts outgoing video streams, and the people who send them.
+type Lessons struct{ Streams, People float64 }
+
+// asPairs is how many streams of pairs would cost the same. Taking in a person's
+// stream costs about as much as sending one, so a pair's are the dearest.
+func (l Lessons) asPairs() float64 { return (l.Streams + l.People) / 2 }
+
+// Usage is what some shards spend, and what they carry for it. Videos that are paused for lack of CPU are left out.
 type Usage struct {
 	// CPU is in cores. It is the threads' own time, so it does not grow while
 	// handshakes or other processes keep them from running.
 	CPU float64
-	// Streams counts the outgoing video streams that are not paused for lack of CPU.
-	Streams, People float64
+	Lessons
 }
 
 // Follow moves a running mean toward what was measured over some time.
 func (u *Usage) Follow(measured Usage, over time.Duration) {
-	share := fading(over, smoothing)
-	u.CPU += share * (measured.CPU - u.CPU)
-	u.Streams += share * (measured.Streams - u.Streams)
-	u.People += share * (measured.People - u.People)
+	approach(&u.CPU, measured.CPU, over, smoothing)
+	approach(&u.Streams, measured.Streams, over, smoothing)
+	approach(&u.People, measured.People, over, smoothing)
 }
 
-// asPairs is how many streams of pairs would cost the same. Taking in a person's
-// stream costs about as much as sending one, so a pair's are the dearest.
-func (u Usage) asPairs() float64 { return (u.Streams + u.People) / 2 }
-
-func fading(elapsed, constant time.Duration) float64 {
-	return 1 - math.Exp(-float64(elapsed)/float64(constant))
+func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
+	*mean += T(1-math.Exp(-float64(elapsed)/float64(constant))) * (value - *mean)
 }
 
 // Estimator learns how many outgoing video streams a relay can carry.
 type Estimator struct {
 	cores, shards float64
-	remembered    float64 // the price of a pair's stream
+	usual, worst  float64 // prices, which outlast the lessons that taught them
 	at            time.Duration
 }
 
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
-	return &Estimator{cores: cores, shards: float64(shards), remembered: priorPrice}
+	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice, worst: priorPrice}
 }
 
-// Capacity takes the usage of all shards. It returns the streams that they carry,
-// plus as many streams of pairs as the rest of their time would pay for. An error
-// in the price thus matters less and less as the relay fills.
-func (e *Estimator) Capacity(now time.Duration, u Usage) int {
-	if u.CPU >= teachesFrom*e.cores && u.asPairs() >= 1 {
-		measured := max(u.CPU/u.asPairs(), leastRemembered)
-		e.remembered += fading(min(now-e.at, smoothing), learnsIn) * (measured - e.remembered)
-	}
+// Capacity takes the usage of all shards, and their lessons as they would be with every member present.
+// It returns those lessons' streams, plus as many streams of pairs as the rest of the time would pay for.
+// An error in the price thus matters less and less as the relay fills.
+func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
+	e.learn(min(now-e.at, smoothing), u)
 	e.at = now
 	weight := memoryWeighs * e.shards
-	price := (u.CPU + weight*e.remembered) / (u.asPairs() + weight)
-	return max(0, int(math.Round(u.Streams+(targetBusy*e.cores-u.CPU)/price)))
+	price := (u.CPU + weight*e.usual) / (u.asPairs() + weight)
+	mayRise := min(max(1, e.worst/price), 1+slowdown/max(1, e.cores))
+	awaited := booked.asPairs() - u.asPairs()
+	free := (targetBusy*e.cores/mayRise-u.CPU)/price - awaited
+	return max(0, int(math.Round(booked.Streams+free)))
+}
+
+func (e *Estimator) learn(elapsed time.Duration, u Usage) {
+	if u.CPU < teachesFrom*e.cores {
+		return
+	}
+	price := min(max(u.CPU/u.asPairs(), leastPrice), mostPrice)
+	approach(&e.usual, price, elapsed, learnsIn)
+	approach(&e.worst, price, elapsed, forgetsIn)
+	e.worst = max(e.worst, e.usual)
 }

@@ -24,7 +24,8 @@ func (p Pressure) After(awake, asleep time.Duration) Pressure {
 	if awake+asleep <= 0 {
 		return p
 	}
-	return p + Pressure(fading(awake+asleep, recently))*(Pressure(awake)/Pressure(awake+asleep)-p)
+	approach(&p, Pressure(awake)/Pressure(awake+asleep), awake+asleep, recently)
+	return p
 }
 
 // Spare is what the process's cores have left, given the shards' summed Pressure and CPU.

@@ -20,8 +20,8 @@ const (
 	gentleCut, deepCut = 0.15, 0.35
 	veryLongTicks      = 25 * time.Millisecond
 
-	// Videos come back while a shard is less busy than the target, and only up to refillTo.
-	refillTo = 0.85
+	// Videos come back while a shard is less busy than calmBelow, and only up to the target.
+	calmBelow = 0.8
 	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
 	leastRefill = 0.05
 	// The wait for that doubles whenever the last refill proved too much.
@@ -107,7 +107,7 @@ func (s *Shedder) cutIfShort(m Measure, carried int) {
 }
 
 func (s *Shedder) refillIfCalm(m Measure, wanted int) {
-	if !s.limited || m.Busy >= targetBusy {
+	if !s.limited || m.Busy >= calmBelow {
 		s.calm, s.peak = 0, 0
 		return
 	}
@@ -116,7 +116,7 @@ func (s *Shedder) refillIfCalm(m Measure, wanted int) {
 		return
 	}
 	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
-	grown := min(float64(s.allowance)*refillTo/max(s.peak, leastRefill), float64(wanted))
+	grown := min(float64(s.allowance)*targetBusy/max(s.peak, leastRefill), float64(wanted))
 	s.allowance = max(int(grown), s.allowance+1+int(leastRefill*float64(wanted)))
 	s.limited = s.allowance < wanted
 	s.calm, s.peak, s.sinceRefill, s.refillOnParole = 0, 0, 0, true

@@ -4,21 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/connlimit"
-	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
-// What each step of a join costs, roughly, in CPU time.
+// What a new connection costs, roughly, in CPU time.
 const (
 	acceptPrice = 300 * time.Microsecond // with reading a request, and closing
 	tlsPrice    = time.Millisecond
-	attachPrice = 500 * time.Microsecond // a new WebSocket for a connection that is up
 )
 
 const (
@@ -99,18 +96,4 @@ type pacedListener struct {
 func (l pacedListener) Accept() (net.Conn, error) {
 	_ = l.pacer.Wait(context.Background())
 	return l.Listener.Accept()
-}
-
-// paceJoins makes joins wait in a line of their own, so that the API, health checks and running lessons pass them.
-func (n *node) paceJoins(next http.Handler) http.HandlerFunc {
-	attaching := n.engine.NewPacer(attachPrice)
-	return func(w http.ResponseWriter, r *http.Request) {
-		pacer := n.engine.Joins()
-		if join, _ := protocol.ParseJoin(r); join.Connection != "" {
-			pacer = attaching
-		}
-		if pacer.Wait(r.Context()) == nil { // or else the client has gone
-			next.ServeHTTP(w, r)
-		}
-	}
 }

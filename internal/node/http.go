@@ -31,7 +31,7 @@ const (
 func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
-	mux.Handle("GET "+protocol.Path, n.paceJoins(n.hub))
+	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,

@@ -30,6 +30,9 @@ type RoomConfig struct {
 	Members int
 	// Standby rooms negotiate and connect, but carry no media until Activate.
 	Standby bool
+	// Behind names the relays that come before this one in a standby room's succession.
+	// Rooms that have the same become active together, so they are spread among themselves.
+	Behind string
 }
 
 // SessionConfig describes one member's connection.
@@ -106,9 +109,6 @@ type Status struct {
 	// Overdue is how long the shard has been kept from work that is due. It is
 	// near zero on a healthy shard, busy or idle, and grows on a stuck one.
 	Overdue time.Duration
-	// Behind is the time that very late ticks have lost, less the time since spent
-	// on schedule. It reaches a second on a shard that runs, but too seldom.
-	Behind time.Duration
 	// Busy is the share of the last second or so that the thread was not asleep.
 	Busy float64
 	// Rooms and Sessions include standbys. Streams counts outgoing video streams.

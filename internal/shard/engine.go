@@ -28,7 +28,7 @@ type Engine struct {
 	shards    []*shard
 	identity  *transport.Identity
 	workers   *transport.Workers
-	placement sync.Mutex
+	placement *placement
 	joins     *Pacer
 	standbys  *Pacer // their handshakes, which no line at this relay has held back
 
@@ -62,7 +62,8 @@ func newEngine(config Config) (*Engine, error) {
 	}
 	// Handshakes may use a quarter of the cores at once, so that most shards keep theirs.
 	e := &Engine{identity: identity, workers: transport.NewWorkers(Cores() / 4), cores: min(cores, float64(config.Shards))}
-	e.joins, e.standbys = e.NewPacer(dialPrice), e.NewPacer(handshakePrice)
+	e.joins, e.standbys = e.NewPacer(DialPrice), e.NewPacer(handshakePrice)
+	e.placement = newPlacement(config.Shards)
 	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
 	for i := range config.Shards {
 		s, err := newShard(e, nthPort(config.Listen, i))
@@ -141,7 +142,6 @@ func (e *Engine) Status() []Status {
 		all[i] = Status{
 			Addr:     s.conn.Addr(),
 			Overdue:  s.overdue(),
-			Behind:   time.Duration(s.shared.behind.Load()),
 			Busy:     s.shared.busy.Load(),
 			Rooms:    int(s.shared.rooms.Load()),
 			Sessions: int(s.shared.sessions.Load()),
@@ -171,17 +171,4 @@ func (e *Engine) Stats() (sum Stats) {
 		s.shared.addTo(&sum)
 	}
 	return sum
-}
-
-// OpenRoom puts a room on the least loaded shard.
-func (e *Engine) OpenRoom(config RoomConfig) *Room {
-	e.placement.Lock()
-	defer e.placement.Unlock()
-	best := e.shards[0]
-	for _, s := range e.shards {
-		if s.shared.load(config.Standby) < best.shared.load(config.Standby) {
-			best = s
-		}
-	}
-	return newRoom(best, config)
 }

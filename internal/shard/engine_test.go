@@ -102,6 +102,20 @@ func TestLargeRoomsDoNotPileUpOnOneShard(t *testing.T) {
 	}
 }
 
+func TestShardsStayEvenWhicheverNeighbourDies(t *testing.T) {
+	r := newRig(t, 2)
+	rooms := map[string][2]int{}
+	for i := range 100 {
+		owner := []string{"east", "west"}[i%2] // taking turns would give each owner a shard
+		on := rooms[owner]
+		on[r.engine.OpenRoom(RoomConfig{Members: 2, Standby: true, Behind: owner}).Shard()]++
+		rooms[owner] = on
+	}
+	if even := [2]int{25, 25}; rooms["east"] != even || rooms["west"] != even {
+		t.Errorf("rooms on each shard: %v", rooms)
+	}
+}
+
 func TestIdleShardDoesNotTick(t *testing.T) {
 	r := newRig(t, 1)
 	r.pair(r.room(true))

@@ -32,7 +32,7 @@ func (e *Engine) Load() Load {
 	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
-	load.Capacity = e.estimator.Capacity(udp.Now(), all)
+	load.Capacity = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
 	return load
 }
 

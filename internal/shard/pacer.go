@@ -11,8 +11,9 @@ import (
 
 // What the steps of a join cost, roughly, in CPU time.
 const (
-	dialPrice      = 500 * time.Microsecond // the WebSocket, the token and the store: all that a refusal costs
-	sessionPrice   = 3 * time.Millisecond   // offers, answers, ICE and DTLS
+	// DialPrice is for the WebSocket, the token and the store: all that a refusal costs.
+	DialPrice      = 500 * time.Microsecond
+	sessionPrice   = 3 * time.Millisecond // offers, answers, ICE and DTLS
 	handshakePrice = 1500 * time.Microsecond
 )
 
@@ -36,7 +37,7 @@ type waiter struct {
 // NewPacer returns a Pacer for work that takes about so much CPU time each.
 func (e *Engine) NewPacer(price time.Duration) *Pacer { return &Pacer{engine: e, price: price} }
 
-// Joins paces new clients. Each session that opens is charged to it, so refusals pass
+// Joins paces new lessons. Each session that opens is charged to it, so refusals pass
 // quickly, and whoever is let in has the time to finish.
 func (e *Engine) Joins() *Pacer { return e.joins }
 
@@ -100,7 +101,8 @@ func (w waiter) left() bool {
 	}
 }
 
-func (p *Pacer) charge(price time.Duration) {
+// Charge pays for work that did not wait, and so holds back what does.
+func (p *Pacer) Charge(price time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.purse.Charge(price)

@@ -19,6 +19,7 @@ type Room struct {
 	mu       sync.Mutex
 	members  int
 	standby  bool
+	behind   string
 	closed   bool
 	sessions []*Session
 	presets  map[string]*preset // by member
@@ -32,7 +33,7 @@ type Room struct {
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
-	r := &Room{shard: s, members: config.Members, standby: config.Standby, budget: config.Budget, presets: map[string]*preset{}}
+	r := &Room{shard: s, members: config.Members, standby: config.Standby, behind: config.Behind, budget: config.Budget, presets: map[string]*preset{}}
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
@@ -41,22 +42,13 @@ func newRoom(s *shard, config RoomConfig) *Room {
 	return r
 }
 
-// weight estimates a room's cost, for placement.
-type weight struct{ active, standby int64 }
-
-// reweigh brings the shard's load up to date. A room of n costs about n streams
-// in and n(n-1) out.
+// reweigh brings the shard's load up to date.
 func (r *Room) reweigh() {
 	var w weight
-	switch n := int64(max(2, r.members, len(r.sessions))); {
-	case r.closed:
-	case r.standby:
-		w.standby = n * n
-	default:
-		w.active = n * n
+	if n := max(2, r.members, len(r.sessions)); !r.closed {
+		w = weight{cohortOf(r.standby, r.behind), n}
 	}
-	r.shard.shared.activeWeight.Add(w.active - r.weight.active)
-	r.shard.shared.standbyWeight.Add(w.standby - r.weight.standby)
+	r.shard.engine.placement.replace(r.shard.index, r.weight, w)
 	r.weight = w
 }
 
@@ -123,7 +115,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })
 	r.sessions = append(r.sessions, s)
-	r.shard.engine.joins.charge(sessionPrice)
+	r.shard.engine.joins.Charge(sessionPrice)
 	r.reweigh()
 	return s, nil
 }

@@ -115,22 +115,12 @@ type shared struct {
 	pressure                           atomicFloat
 	shed                               atomic.Int64 // streams
 	rooms, sessions, streams           atomic.Int64
-	activeWeight, standbyWeight        atomic.Int64
 	historyBytes                       atomic.Uint64
 
 	counters    [NumCounters]atomic.Uint64
 	media       [media.NumCounters]atomic.Uint64
 	lateness    [len(LatenessBounds) + 1]atomic.Uint64
 	latenessSum atomic.Int64
-}
-
-// load is what a new room's placement goes by. Standby rooms are spread among
-// themselves, so that whichever of them take over land evenly too.
-func (s *shared) load(standby bool) int64 {
-	if standby {
-		return s.standbyWeight.Load()
-	}
-	return s.activeWeight.Load()
 }
 
 func (s *shared) addTo(sum *Stats) {

@@ -18,6 +18,10 @@ const admitWithin = 2500 * time.Millisecond
 
 // ServeHTTP serves protocol.Path.
 func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	join, refusal := protocol.ParseJoin(r)
+	if !h.awaitDoor(r.Context(), join.Token) {
+		return
+	}
 	// Any page may connect: the token is the authority, and no cookie is read.
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true, CompressionMode: protocol.Compression,
@@ -27,7 +31,6 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	conn.SetReadLimit(protocol.MaxMessageBytes)
-	join, refusal := protocol.ParseJoin(r)
 	if h.connections.Add(1) > int64(h.config.MaxConnections) {
 		refusal = protocol.NewError(protocol.CodeUnavailable, "this relay has too many connections")
 	}

@@ -207,7 +207,7 @@ func (l *lesson) evictFor(s *session, age time.Duration) *protocol.Error {
 func (l *lesson) start(s *session, k *socket) *protocol.Error {
 	if l.media == nil {
 		l.media = l.hub.config.Engine.OpenRoom(shard.RoomConfig{
-			Budget: l.record.Budget, Members: len(l.record.Members), Standby: !l.owned(),
+			Budget: l.record.Budget, Members: len(l.record.Members), Standby: !l.owned(), Behind: l.ahead(),
 		})
 	}
 	member, _ := l.record.Member(s.claims.Member)
@@ -310,6 +310,14 @@ func (l *lesson) close(s *session, reason *protocol.Error) {
 		l.hub.count("ended_" + string(reason.Code))
 		l.hub.config.Log.Debug("session ended", "room", l.id, "reason", reason)
 	}
+}
+
+// ahead names the relays that must fail before this one carries the room.
+func (l *lesson) ahead() string {
+	if l.record.SecondStandby == l.hub.config.Relay {
+		return l.record.Owner + " " + l.record.Standby
+	}
+	return l.record.Owner
 }
 
 func (l *lesson) closeMediaIfUnused() {

@@ -33,11 +33,12 @@ type person struct {
 	legs     []*leg
 	packet   endpoint.Packet
 
-	leaveAt   time.Duration
-	left      bool
-	refusal   error         // with which a relay ended the stay
-	lastMedia time.Duration // when a relay last sent any
-	removal   removal
+	joinedAt, refusedAfter time.Duration
+	leaveAt                time.Duration
+	left                   bool
+	refusal                error         // with which a relay ended the stay
+	lastMedia              time.Duration // when a relay last sent any
+	removal                removal
 	resumption
 }
 
@@ -46,7 +47,7 @@ func (p *person) String() string { return fmt.Sprintf("room %s, %s", p.lesson.Na
 func (p *person) join(now time.Duration) {
 	l := p.lesson
 	p.down, p.up = p.access.NewPipesWith(&l.worker.buffers)
-	p.leaveAt = standin.Never
+	p.joinedAt, p.leaveAt = now, standin.Never
 	if l.Rooms.Stay > 0 {
 		p.leaveAt = now + l.Rooms.Stay
 	}
@@ -120,7 +121,8 @@ func (p *person) changed(c *client.Client, status client.Status) {
 	}
 	if refused && p.turnedAway() {
 		p.lesson.worker.run.joined.Add(1)
-		p.leaveAt, p.due = p.lesson.worker.now, 0
+		now := p.lesson.worker.now
+		p.refusedAfter, p.leaveAt, p.due = now-p.joinedAt, now, 0
 	}
 }
 

@@ -67,6 +67,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 	}
 	var mu sync.Mutex
 	refusals := map[string]int{}
+	var waits []time.Duration
 	r.eachWorker(func(w *worker) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -86,11 +87,17 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 				if p.refusal != nil && !p.removal.asked {
 					refusals[p.refusal.Error()]++
 				}
+				if p.turnedAway() {
+					waits = append(waits, p.refusedAfter.Round(time.Millisecond))
+				}
 			}
 		}
 	})
 	for _, refusal := range slices.Sorted(maps.Keys(refusals)) {
 		part.Notes = append(part.Notes, fmt.Sprintf("%d people were turned away with %q.", refusals[refusal], refusal))
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		part.Notes = append(part.Notes, fmt.Sprintf("A refusal took %v (median) and %v (longest).", waits[len(waits)/2], waits[len(waits)-1]))
 	}
 	part.Shared, part.Competition = part.Score.SharedLinks(r.network, start), r.network.Competition()
 	return &Result{Report: part.judge(r.scenario), Timeline: r.timeline, Part: part}
