@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -35,6 +37,8 @@ type Join struct {
 	Client string
 	// Age is the time since that stay began. Of a member's clients, the youngest stays.
 	Age time.Duration
+	// Tracks is what the client publishes.
+	Tracks track.Layout
 	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time.
 	Presets bool
 	// Standbys asks the owner to negotiate the connections with the standbys too.
@@ -50,6 +54,9 @@ func (j Join) URL(base string) string {
 	query := url.Values{
 		"client": {j.Client},
 		"age":    {strconv.FormatInt(j.Age.Milliseconds(), 10)},
+	}
+	if j.Tracks != track.Plain {
+		query.Set("tracks", string(j.Tracks))
 	}
 	if j.Presets {
 		query.Set("presets", "1")
@@ -82,7 +89,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	query := r.URL.Query()
 	join := Join{
 		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
-		Connection: query.Get("connection"), Unreached: query.Get("unreached"),
+		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
 	}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
@@ -94,6 +101,13 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	}
 	if !clientPattern.MatchString(join.Client) {
 		return Join{}, NewError(CodeBadMessage, "client must be 8 to 40 letters, digits, _ or -")
+	}
+	if query.Has("tracks") && join.Tracks == track.Plain {
+		return Join{}, NewError(CodeBadMessage, "tracks must list sources, or be none")
+	} else if err := join.Tracks.Check(); err != nil {
+		return Join{}, NewError(CodeBadMessage, "tracks: "+err.Error())
+	} else if join.Presets && join.Tracks != track.Plain {
+		return Join{}, NewError(CodeBadMessage, "presets are only for a client without tracks")
 	}
 	age, err := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 32)
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 
 	"github.com/coder/websocket"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // MaxMessageBytes is several times a browser's answer to three relays in a full room.
@@ -24,10 +26,10 @@ type Type string
 const (
 	TypeRoute    Type = "route"   // Route
 	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers
-	TypeOffer    Type = "offer"   // ID, SDP, Streams, Preset, Standbys
+	TypeOffer    Type = "offer"   // ID, SDP, Publish and Tracks or else Streams, Preset, Standbys
 	TypeRoster   Type = "roster"  // People
-	TypePaused   Type = "paused"  // Member
-	TypeResumed  Type = "resumed" // Member
+	TypePaused   Type = "paused"  // Member, Track
+	TypeResumed  Type = "resumed" // Member, Track
 	TypeQuality  Type = "quality" // Quality
 	TypeUnheard  Type = "unheard"
 	TypeHeard    Type = "heard"
@@ -41,6 +43,7 @@ const (
 const (
 	TypeAnswer   Type = "answer"   // ID, SDP, Standbys
 	TypeState    Type = "state"    // State
+	TypeView     Type = "view"     // Views
 	TypeSwitched Type = "switched" // Epoch
 	TypePing     Type = "ping"     // ID
 	TypeComplain Type = "complain" // Epoch, ID
@@ -50,24 +53,28 @@ const (
 
 // Message is one WebSocket text message, in either direction.
 type Message struct {
-	Type       Type         `json:"type"`
-	ID         uint64       `json:"id,omitempty"`
-	Epoch      uint64       `json:"epoch,omitempty"`
-	Route      *Route       `json:"route,omitempty"`
-	Relay      string       `json:"relay,omitempty"`
-	Room       string       `json:"room,omitempty"`
-	Member     string       `json:"member,omitempty"`
-	Connection string       `json:"connection,omitempty"`
-	ICEServers []ICEServer  `json:"ice_servers,omitempty"`
-	SDP        string       `json:"sdp,omitempty"`
-	Streams    []Stream     `json:"streams,omitempty"`
-	Preset     SSRCs        `json:"preset,omitzero"`
-	Standbys   []StandbySDP `json:"standbys,omitempty"`
-	People     []Person     `json:"people,omitempty"`
-	State      *State       `json:"state,omitempty"`
-	Quality    *Quality     `json:"quality,omitempty"`
-	Token      string       `json:"token,omitempty"`
-	Error      *Error       `json:"error,omitempty"`
+	Type       Type          `json:"type"`
+	ID         uint64        `json:"id,omitempty"`
+	Epoch      uint64        `json:"epoch,omitempty"`
+	Route      *Route        `json:"route,omitempty"`
+	Relay      string        `json:"relay,omitempty"`
+	Room       string        `json:"room,omitempty"`
+	Member     string        `json:"member,omitempty"`
+	Track      track.Source  `json:"track,omitempty"`
+	Connection string        `json:"connection,omitempty"`
+	ICEServers []ICEServer   `json:"ice_servers,omitempty"`
+	SDP        string        `json:"sdp,omitempty"`
+	Publish    []Publication `json:"publish,omitempty"`
+	Tracks     []Track       `json:"tracks,omitempty"`
+	Streams    []Stream      `json:"streams,omitempty"`
+	Preset     SSRCs         `json:"preset,omitzero"`
+	Standbys   []StandbySDP  `json:"standbys,omitempty"`
+	People     []Person      `json:"people,omitempty"`
+	State      *State        `json:"state,omitempty"`
+	Views      []View        `json:"views,omitempty"`
+	Quality    *Quality      `json:"quality,omitempty"`
+	Token      string        `json:"token,omitempty"`
+	Error      *Error        `json:"error,omitempty"`
 }
 
 // Route says which relays serve a room.
@@ -82,11 +89,13 @@ type Route struct {
 
 // StandbySDP is a standby's part of an offer. Its part of an answer has only Relay and SDP.
 type StandbySDP struct {
-	Relay      string      `json:"relay"`
-	Connection string      `json:"connection,omitempty"`
-	SDP        string      `json:"sdp"`
-	Streams    []Stream    `json:"streams,omitempty"`
-	ICEServers []ICEServer `json:"ice_servers,omitempty"`
+	Relay      string        `json:"relay"`
+	Connection string        `json:"connection,omitempty"`
+	SDP        string        `json:"sdp"`
+	Publish    []Publication `json:"publish,omitempty"`
+	Tracks     []Track       `json:"tracks,omitempty"`
+	Streams    []Stream      `json:"streams,omitempty"`
+	ICEServers []ICEServer   `json:"ice_servers,omitempty"`
 }
 
 // After reports whether r replaces old.
@@ -110,7 +119,7 @@ type ICEServer struct {
 	Credential string   `json:"credential,omitempty"`
 }
 
-// Stream says where an offer carries another member's tracks.
+// Stream says where a plain client's offer carries another member's microphone and video.
 type Stream struct {
 	Member   string `json:"member"`
 	AudioMid string `json:"audio_mid,omitempty"`
@@ -130,14 +139,16 @@ type Person struct {
 	Member string `json:"member"`
 	Name   string `json:"name"`
 	Role   string `json:"role"` // "tutor" or "student"
-	State  State  `json:"state"`
+	// State is that of the microphone, and of the one video that a plain client receives.
+	State  State         `json:"state"`
+	Tracks TrackStatuses `json:"tracks"`
 }
 
 // State is what a member says about their own tracks.
 type State struct {
 	AudioMuted bool `json:"audio_muted"`
 	VideoMuted bool `json:"video_muted"`
-	Screen     bool `json:"screen"` // the video shows a screen, not the camera
+	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
 }
 
 // Quality describes the receiver's own link. Counts run from the session's start.
@@ -165,6 +176,9 @@ func Decode(data []byte) (Message, error) {
 	if m.Type == TypeRoute && m.Route == nil || m.Type == TypeState && m.State == nil ||
 		m.Type == TypeQuality && m.Quality == nil || m.Type == TypeError && m.Error == nil {
 		return Message{}, fmt.Errorf("a %[1]s message needs the field %[1]q", m.Type)
+	}
+	if err := checkViews(m.Views); err != nil {
+		return Message{}, err
 	}
 	return m, nil
 }

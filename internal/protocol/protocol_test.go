@@ -14,7 +14,7 @@ func handshake(query, subprotocols string) *http.Request {
 }
 
 func TestAJoinSurvivesTheHandshake(t *testing.T) {
-	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond}
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera"}
 	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
 	if address != "wss://relay.example.com/v1/signal" {
 		t.Errorf("address = %s", address)
@@ -30,6 +30,11 @@ func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
 		{"client=12345678", "brightrelay.v2, token.t", "bad_version: offer the subprotocol brightrelay.v1"},
 		{"client=12345678", "brightrelay.v1", "bad_token"},
 		{"client=a/b/c/d/e", offered, "bad_message: client"},
+		{"client=12345678&tracks=", offered, "bad_message: tracks must list"},
+		{"client=12345678&tracks=camera,none", offered, `bad_message: tracks: "none" is not`},
+		{"client=12345678&tracks=microphone,microphone", offered, "bad_message: tracks: a microphone has only one"},
+		{"client=12345678&tracks=screen,screen,screen", offered, "bad_message: tracks: a screen has at most 2"},
+		{"client=12345678&tracks=camera&presets=1", offered, "bad_message: presets"},
 		{"client=12345678&age=1.5", offered, "bad_message: age"},
 	} {
 		_, refusal := ParseJoin(handshake(test.query, test.subprotocols))
@@ -43,6 +48,27 @@ func TestAHigherEpochOutranksAnyRevision(t *testing.T) {
 	old, restored := Route{Epoch: 1, Revision: 900}, Route{Epoch: 2, Revision: 3}
 	if !restored.After(old) || old.After(restored) || old.After(old) || !(Route{Epoch: 1, Revision: 901}).After(old) {
 		t.Error("routes are not ordered by epoch, then revision")
+	}
+}
+
+func TestAWrongViewIsToldWhatIsWrong(t *testing.T) {
+	for view, want := range map[string]string{
+		`{"member":"ann","track":"camera","size":"huge"}`: "off, small or large",
+		`{"member":"ann","size":"off"}`:                   `"track"`,
+		strings.Repeat("{},", MaxViews) + "{}":            "at most",
+	} {
+		if _, err := Decode([]byte(`{"type":"view","views":[` + view + `]}`)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.50s: %v", view, err)
+		}
+	}
+}
+
+func TestARosterKeepsTheTracksThatItKnows(t *testing.T) {
+	const known = `{"id":"camera","source":"screen","sending":true}`
+	m, err := Decode([]byte(`{"type":"roster","people":[{"tracks":[{"id":"whiteboard"},` + known + `]},{}]}`))
+	encoded, _ := json.Marshal(m)
+	if err != nil || !strings.Contains(string(encoded), `"tracks":[`+known+`]`) || !strings.Contains(string(encoded), `"tracks":[]`) {
+		t.Errorf("%s, %v", encoded, err)
 	}
 }
 

@@ -1,0 +1,88 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// Publication says where in an offer the client sends one of its own tracks.
+type Publication struct {
+	Source    track.Source `json:"source"`
+	Codec     track.Codec  `json:"codec"`
+	Encodings []Encoding   `json:"encodings"` // the largest first, with only Mid set
+}
+
+// Track says where an offer carries one of another member's tracks.
+type Track struct {
+	Member    string       `json:"member"`
+	ID        track.Source `json:"id"` // the source under which it is published
+	Codec     track.Codec  `json:"codec"`
+	Encodings []Encoding   `json:"encodings"` // the largest first
+}
+
+// Encoding is one m-line.
+type Encoding struct {
+	Mid  string `json:"mid"`
+	SSRC uint32 `json:"ssrc,omitempty"`
+	RTX  uint32 `json:"rtx_ssrc,omitempty"`
+}
+
+// View says how large a client shows a track.
+type View struct {
+	Member string       `json:"member"`
+	Track  track.Source `json:"track"`
+	Size   track.Size   `json:"size"`
+}
+
+// MaxViews is many times the tracks of a full room, since a list may still name members who have left.
+const MaxViews = 256
+
+func checkViews(views []View) error {
+	if len(views) > MaxViews {
+		return fmt.Errorf("a view message has at most %d views", MaxViews)
+	}
+	for _, v := range views {
+		if v.Member == "" || v.Track == "" {
+			return fmt.Errorf("a view needs the fields %q and %q", "member", "track")
+		} else if v.Size != track.Off && v.Size != track.Small && v.Size != track.Large {
+			return fmt.Errorf("a view's size is off, small or large, not %.20q", v.Size)
+		}
+	}
+	return nil
+}
+
+// TrackStatus is one of a person's tracks in a roster.
+type TrackStatus struct {
+	ID      track.Source `json:"id"`
+	Source  track.Source `json:"source"` // what it shows now
+	Sending bool         `json:"sending"`
+}
+
+// TrackStatuses is a list of them. It is no slice, so that a Person can be compared with ==.
+type TrackStatuses struct {
+	list  [3]TrackStatus // one for each source
+	count int
+}
+
+// NewTrackStatuses returns the list of these.
+func NewTrackStatuses(statuses ...TrackStatus) (t TrackStatuses) {
+	t.count = copy(t.list[:], statuses)
+	return t
+}
+
+// All returns the list's items.
+func (t TrackStatuses) All() []TrackStatus { return t.list[:t.count] }
+
+// MarshalJSON writes an array.
+func (t TrackStatuses) MarshalJSON() ([]byte, error) { return json.Marshal(t.All()) }
+
+// UnmarshalJSON reads an array, less the tracks that only a newer relay knows.
+func (t *TrackStatuses) UnmarshalJSON(data []byte) error {
+	var all []TrackStatus
+	err := json.Unmarshal(data, &all)
+	*t = NewTrackStatuses(slices.DeleteFunc(all, func(s TrackStatus) bool { return !slices.Contains(track.Sources, s.ID) })...)
+	return err
+}

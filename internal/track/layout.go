@@ -1,0 +1,63 @@
+package track
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Layout lists a client's publishing m-lines in order, as their sources with commas between.
+// A source that is repeated has a further, smaller encoding.
+type Layout string
+
+const (
+	// Plain is the layout of a client that names none. It receives one video of each member.
+	Plain Layout = ""
+	// None publishes nothing.
+	None Layout = "none"
+)
+
+// MaxEncodings is how many a video may have: one for a large tile, and one for a small one.
+const MaxEncodings = 2
+
+// NewLayout returns the layout with these m-lines.
+func NewLayout(sources ...Source) Layout {
+	if len(sources) == 0 {
+		return None
+	}
+	names := make([]string, len(sources))
+	for i, source := range sources {
+		names[i] = string(source)
+	}
+	return Layout(strings.Join(names, ","))
+}
+
+// Sources returns the source of each m-line.
+func (l Layout) Sources() (sources []Source) {
+	switch l {
+	case Plain:
+		return []Source{Microphone, Camera}
+	case None:
+		return nil
+	}
+	for name := range strings.SplitSeq(string(l), ",") {
+		sources = append(sources, Source(name))
+	}
+	return sources
+}
+
+// Check says what is wrong with a layout, if anything.
+func (l Layout) Check() error {
+	encodings := map[Source]int{}
+	for _, source := range l.Sources() {
+		switch encodings[source]++; {
+		case !slices.Contains(Sources, source):
+			return fmt.Errorf("%.20q is not microphone, camera or screen", source)
+		case !source.Video() && encodings[source] > 1:
+			return fmt.Errorf("a %s has only one encoding", source)
+		case encodings[source] > MaxEncodings:
+			return fmt.Errorf("a %s has at most %d encodings", source, MaxEncodings)
+		}
+	}
+	return nil
+}
