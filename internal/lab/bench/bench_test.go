@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,9 +39,8 @@ func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
 }
 
 // wantRightAnswers asserts what holds however slow the machine is, and then that
-// everyone got in and came back. How soon is for `bench` to judge, on a machine that
-// does nothing else. If the load generator itself stalled, the run is too short
-// to show the second part, and the test is skipped from there.
+// everyone got in, and came back within the promised 3 s. If the load generator itself
+// stalled, it cannot time the relays, and the test is skipped from there.
 func wantRightAnswers(t *testing.T, result *Result) {
 	t.Helper()
 	r := result.Report
@@ -65,10 +63,8 @@ func wantRightAnswers(t *testing.T, result *Result) {
 	if len(result.Part.Troubles) > 0 || r.Total.FailedJoins > 0 || r.Promises.Identical.Checked == 0 {
 		t.Error("the scenario was not played as written")
 	}
-	for _, example := range r.Promises.Resume.Examples {
-		if !strings.Contains(example, " resumed ") || strings.Contains(example, "never") {
-			t.Error(example)
-		}
+	if resume := r.Promises.Resume; resume.Violations > 0 {
+		t.Errorf("violations: %q", resume.Examples)
 	}
 }
 
