@@ -64,6 +64,11 @@ type guest struct {
 
 func join(t *testing.T, cluster *harness.Cluster, member string, publishes bool) *guest {
 	t.Helper()
+	return joinAs(t, cluster, member, publishes, client.Testing{})
+}
+
+func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes bool, quirks client.Testing) *guest {
+	t.Helper()
 	var token api.Token
 	must(t, func(ctx context.Context) (err error) {
 		token, err = cluster.Nodes[0].API().Token(ctx, roomID, member, 0)
@@ -77,7 +82,7 @@ func join(t *testing.T, cluster *harness.Cluster, member string, publishes bool)
 	}
 	must(t, func(ctx context.Context) (err error) {
 		g.Client, err = client.Join(ctx, client.Config{
-			URLs: cluster.URLs(), Token: token.Token, Audio: publishes, Video: publishes,
+			URLs: cluster.URLs(), Token: token.Token, Audio: publishes, Video: publishes, Testing: quirks,
 			OnPeople: func(people []client.Person) { locked(func() { g.people = people }) },
 			OnStatus: func(status client.Status) { locked(func() { g.statuses = append(g.statuses, status) }) },
 			OnRelay:  func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
@@ -190,6 +195,15 @@ func TestALessonOutlivesItsRelay(t *testing.T) {
 	b.await(t, "word of the interruption", func() bool {
 		return slices.Contains(b.statuses, client.Reconnecting) && b.statuses[len(b.statuses)-1] == client.Connected
 	})
+}
+
+func TestAStandbyHeedsAConnectedClientThatCannotReachTheOwner(t *testing.T) {
+	cluster := startLesson(t, 3)
+	a := join(t, cluster, "a", true)
+	var first string
+	a.await(t, "a relay", func() bool { first = a.relay; return true })
+	b := joinAs(t, cluster, "b", false, client.Testing{Lies: true})
+	b.await(t, "video from another relay", func() bool { return b.relay != first && b.frames > 0 })
 }
 
 func TestALessonGoesOnWhenItsOnlyRelayRestarts(t *testing.T) {

@@ -145,6 +145,8 @@ func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.E
 	}
 	if l.owned() {
 		l.sendOffers()
+	} else if k.join.Unreached == l.record.Owner {
+		l.complain(claims.Member, l.record.Epoch)
 	}
 	return s, nil
 }
