@@ -13,18 +13,19 @@ const (
 	// A shard that is never idle does more in each tick, and harms nobody until its
 	// ticks are too far apart for the pacers' bursts to make up for it.
 	saturated = 0.9
-	longTicks = 10 * time.Millisecond
+	longTicks = 15 * time.Millisecond
 	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
 	shortFor, stillShortFor = 4, 3 // windows
 	// A cut is gentle, unless ticks are so long that the socket is about to overflow with audio in it.
 	gentleCut, deepCut = 0.15, 0.35
-	veryLongTicks      = 25 * time.Millisecond
+	veryLongTicks      = 30 * time.Millisecond
 
-	// Videos come back while a shard is less busy than calmBelow, and only up to the target.
+	// Videos come back while a shard is less busy than calmBelow on average, and only up to saturated.
 	calmBelow = 0.8
 	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
 	leastRefill = 0.05
-	// The wait for that doubles whenever the last refill proved too much.
+	// That average is taken over twice as long whenever a cut comes within onTrial of a refill.
+	onTrial             = 5 * time.Second
 	leastCalm, mostCalm = time.Second, 32 * time.Second
 )
 
@@ -63,11 +64,13 @@ type Shedder struct {
 	limited   bool
 	allowance int // in Room.cost
 
-	short          int           // windows in a row
-	calm, calmFor  time.Duration // so far, and as needed for a refill
-	peak           float64       // Busy during the calm
-	sinceRefill    time.Duration
-	refillOnParole bool
+	short int // windows in a row
+	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
+	now, cutAt, trialEnds time.Duration
+	// A refill goes by Busy summed over so many windows, for at least calmFor.
+	busy    float64
+	windows int
+	calmFor time.Duration
 }
 
 // Plan takes a window's measure, and sets the Limit of each room, oldest first.
@@ -76,9 +79,7 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 	for _, r := range rooms {
 		carried, wanted = carried+r.cost(), wanted+Room{People: r.People}.cost()
 	}
-	if s.sinceRefill += m.Elapsed; s.sinceRefill > mostCalm {
-		s.refillOnParole, s.calmFor = false, 0
-	}
+	s.now += m.Elapsed
 	s.cutIfShort(m, carried)
 	s.refillIfCalm(m, wanted)
 	if !s.limited {
@@ -101,25 +102,29 @@ func (s *Shedder) cutIfShort(m Measure, carried int) {
 		cut = deepCut
 	}
 	s.limited, s.allowance, s.short = true, int(float64(carried)*(1-cut)), shortFor-stillShortFor
-	if s.refillOnParole {
-		s.refillOnParole, s.calmFor = false, min(2*max(s.calmFor, leastCalm), mostCalm)
+	if s.now < s.trialEnds {
+		s.calmFor = min(2*s.calmFor, mostCalm)
+	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {
+		s.calmFor = leastCalm
 	}
+	s.cutAt, s.trialEnds, s.busy, s.windows = s.now, 0, 0, 0
 }
 
 func (s *Shedder) refillIfCalm(m Measure, wanted int) {
-	if !s.limited || m.Busy >= calmBelow {
-		s.calm, s.peak = 0, 0
+	if !s.limited {
 		return
 	}
-	s.calm, s.peak = s.calm+m.Elapsed, max(s.peak, m.Busy)
-	if s.calm < max(s.calmFor, leastCalm) {
+	if s.busy, s.windows = s.busy+m.Busy, s.windows+1; time.Duration(s.windows)*Window < s.calmFor {
+		return
+	}
+	mean := s.busy / float64(s.windows)
+	if s.busy, s.windows = 0, 0; mean >= calmBelow {
 		return
 	}
 	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
-	grown := min(float64(s.allowance)*targetBusy/max(s.peak, leastRefill), float64(wanted))
+	grown := min(float64(s.allowance)*saturated/max(mean, leastRefill), float64(wanted))
 	s.allowance = max(int(grown), s.allowance+1+int(leastRefill*float64(wanted)))
-	s.limited = s.allowance < wanted
-	s.calm, s.peak, s.sinceRefill, s.refillOnParole = 0, 0, 0, true
+	s.limited, s.trialEnds = s.allowance < wanted, s.now+onTrial
 }
 
 // share spends an allowance on the tutors and then on the students, from the oldest room on.

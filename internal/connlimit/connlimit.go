@@ -8,11 +8,20 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 // acceptRetry is the pause after a failed accept, as when the whole system is out of descriptors.
 const acceptRetry = 100 * time.Millisecond
+
+// Descriptors is the process's limit on open files, which Go has raised as far as it goes.
+func Descriptors() int {
+	const plenty = 1 << 24 // the limit may be infinite
+	limit := syscall.Rlimit{Cur: plenty}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for an unknown resource
+	return int(min(limit.Cur, plenty))
+}
 
 // Listener holds a bounded number of connections. When it is full, a newcomer takes the
 // place of the one that has been idle longest, and is refused only if none is idle.

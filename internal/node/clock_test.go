@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/api"
 )
 
 func TestOneWrongClockLosesNoRoomAndRefusesNoToken(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -14,7 +13,7 @@ import (
 
 // What a new connection costs, roughly, in CPU time.
 const (
-	acceptPrice = 300 * time.Microsecond // with reading a request, and closing
+	acceptPrice = 100 * time.Microsecond
 	tlsPrice    = time.Millisecond
 )
 
@@ -42,13 +41,6 @@ func shareOut(descriptors, maxWebSockets, turnPorts int) (s shares) {
 	return s
 }
 
-func descriptorLimit() int {
-	const plenty = 1 << 24 // the limit may be infinite
-	limit := syscall.Rlimit{Cur: plenty}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Go has raised it as far as it goes
-	return int(min(limit.Cur, plenty))
-}
-
 // guard keeps a crowd on any port from taking the descriptors of the others, or the shards' time.
 // The store's port belongs to its member's process.
 func (n *node) guard(s *sockets) {
@@ -58,7 +50,7 @@ func (n *node) guard(s *sockets) {
 			turnPorts++
 		}
 	}
-	descriptors := descriptorLimit()
+	descriptors := connlimit.Descriptors()
 	share := shareOut(descriptors, n.MaxConnections, turnPorts)
 	if share.webSockets < n.MaxConnections {
 		n.log.Info("the limit on open files lowers --max-connections", "limit", descriptors, "max_connections", share.webSockets)

@@ -25,7 +25,7 @@ const (
 
 func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
 	t.Helper()
-	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Args: []string{oneShard}}
+	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Args: append(options.Cluster.Args, oneShard)}
 	result, err := Run(t.Context(), s, options)
 	if err != nil {
 		t.Fatal(err)
@@ -146,6 +146,23 @@ events:
 	}
 	if err := result.Timeline.WriteHTML(filepath.Join(t.TempDir(), "plots.html"), result.Report); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestLessonsPastTheCapacityAreRefusedWholeAndCountInNothingElse(t *testing.T) {
+	t.Parallel()
+	result := play(t, parse(t, thinMedia+`
+name: full
+warmup: 0s
+duration: 4s
+rooms:
+  - {name: running, count: 2, people: [{count: 2, link: clean}]}
+  - {name: surplus, count: 3, start: 0s, people: [{count: 3, link: clean}]}
+`), Options{Cluster: harness.Config{Args: []string{"--capacity=8"}}})
+	wantRightAnswers(t, result)
+	r := result.Report
+	if r.Rooms["surplus"] != (report.Calls{RefusedJoins: 9}) || r.Total.RefusedJoins != 9 || r.Relay.VideoStreams != 4 || r.Verdict == report.Pass {
+		t.Errorf("surplus: %+v", r.Rooms["surplus"])
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/pki"
 )
 
@@ -69,6 +70,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	}
 	security := keys.ServerTLS()
 	security.NextProtos = []string{"h2", "http/1.1"}
+	listener = connlimit.New(listener, connlimit.Descriptors()/2) // the log needs files whatever comes to the port
 	go m.port.Serve(tls.NewListener(listener, security)) //nolint:errcheck // ends with the process
 	return m, nil
 }

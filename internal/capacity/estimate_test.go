@@ -1,0 +1,140 @@
+package capacity
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// relay models shards whose lessons begin to cost a moment after they are admitted.
+type relay struct {
+	*Estimator
+	price float64 // of a pair's stream, in truth
+	now   time.Duration
+
+	booked, playing Lessons
+	joining         []Lessons // by window
+	usage           Usage
+	capacity        int
+}
+
+func newRelay(cores int, price float64) *relay {
+	const joinTakes = 4 // windows
+	return &relay{Estimator: NewEstimator(float64(cores), cores), price: price, joining: make([]Lessons, joinTakes)}
+}
+
+func (l *Lessons) add(o Lessons) { l.Streams, l.People = l.Streams+o.Streams, l.People+o.People }
+
+func (r *relay) cpu() float64 {
+	const ticks = 0.04
+	return ticks*min(r.shards, r.playing.People/2) + r.price*r.playing.asPairs()
+}
+
+// offer has so many rooms of a size arrive evenly over a time, and returns how many were refused.
+func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
+	room, windows := Lessons{float64(size * (size - 1)), float64(size)}, int(over/Window)
+	for i := range windows {
+		r.now += Window
+		r.playing.add(r.joining[0])
+		r.usage.Follow(Usage{r.cpu(), r.playing}, Window)
+		var admitted Lessons
+		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
+			if r.capacity = r.Capacity(r.now, r.usage, r.booked); n == 0 {
+				break
+			} else if int(r.booked.Streams+room.Streams) > r.capacity {
+				refused++
+			} else {
+				r.booked.add(room)
+				admitted.add(room)
+			}
+		}
+		r.joining = append(r.joining[1:], admitted)
+	}
+	return refused
+}
+
+func (r *relay) wait(d time.Duration) { r.offer(0, 2, d) }
+
+func TestNoCrowdFillsARelayPastItsTarget(t *testing.T) {
+	for _, cores := range []int{1, 3, 16} {
+		for _, price := range []float64{0.0012, 0.002, 0.003} {
+			for _, size := range []int{2, 5, 8} {
+				for _, over := range []time.Duration{Window, 3 * time.Second, time.Minute} {
+					r := newRelay(cores, price)
+					r.offer(6000*cores/size/size, size, over)
+					r.wait(time.Second)
+					if busy := r.cpu() / float64(cores); busy > 0.9 || busy < 0.3 {
+						t.Errorf("%d cores at %v, rooms of %d over %v: %.2f busy", cores, price, size, over, busy)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestWhatFitsIsAdmitted(t *testing.T) {
+	for _, c := range []struct {
+		cores       int
+		price       float64
+		rooms, size int
+		over        time.Duration
+	}{
+		{1, 0.003, 7, 8, Window},               // more streams than the prior, but cheap ones
+		{12, 0.0015, 1900, 2, 6 * time.Second}, // fast cores
+		{1, 0.0002, 800, 2, 8 * time.Second},   // thin media
+	} {
+		if refused := newRelay(c.cores, c.price).offer(c.rooms, c.size, c.over); refused > 0 {
+			t.Errorf("%+v: %d refused", c, refused)
+		}
+	}
+}
+
+func TestSpareTimeIsPricedAsPairs(t *testing.T) {
+	r := newRelay(4, 0.003)
+	r.offer(16, 8, 10*time.Second)
+	r.wait(10 * time.Second)
+	r.offer(2000, 2, Window)
+	if r.wait(time.Second); r.cpu() > 4*0.9 {
+		t.Errorf("pairs filled a relay of classes to %.2f cores", r.cpu())
+	}
+}
+
+func TestTicksOnManyNearlyIdleShardsAreNotTakenForThePrice(t *testing.T) {
+	r := newRelay(32, 0.002)
+	r.wait(Window)
+	prior := r.capacity
+	r.offer(32, 2, time.Second)
+	if r.wait(time.Minute); r.capacity < prior*8/10 {
+		t.Errorf("one pair on each shard took the capacity from %d to %d", prior, r.capacity)
+	}
+}
+
+func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
+	for price, want := range map[float64]float64{0.002: 0.002, 0.005: 0.005, 0.0002: leastPrice, 0.05: mostPrice} {
+		t.Run(fmt.Sprint(price), func(t *testing.T) {
+			r := newRelay(16, price)
+			r.booked = Lessons{12 / price, 12 / price}
+			r.playing = r.booked
+			r.wait(time.Hour)
+			r.booked, r.playing = Lessons{}, Lessons{}
+			r.wait(time.Hour)
+			if share := float64(r.capacity) * want / (16 * targetBusy); share < 0.88 || share > 1.05 {
+				t.Errorf("an idle relay has the capacity %d", r.capacity)
+			}
+		})
+	}
+}
+
+func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
+	const fast, slow = 0.0019, 0.003
+	r := newRelay(1, fast)
+	r.offer(3000, 2, 30*time.Second)
+	wary := r.booked.Streams
+	if r.price = slow; r.cpu() > 1 {
+		t.Errorf("%v streams need %.2f of a slow core", wary, r.cpu())
+	}
+	r.price = fast
+	if r.offer(3000, 2, time.Hour); r.cpu() < 0.8 {
+		t.Errorf("a core that was fast for an hour is only %.2f busy", r.cpu())
+	}
+}

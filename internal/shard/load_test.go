@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/capacity"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+func TestAShardWithoutTimePausesVideoKeepsAudioAndRecovers(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	s, crowding := r.engine.shards[0], true
+	var crowd func()
+	crowd = func() {
+		if udp.SleepUntil(udp.Now() + capacity.Window/4); crowding {
+			s.commands.Post(crowd)
+		}
+	}
+	s.commands.Post(crowd)
+	awaitEvent := func(kind EventKind) {
+		r.until("a video to pause or resume", func() bool { return len(b.events) > 0 && (<-b.events).Kind == kind })
+	}
+	awaitEvent(VideoPaused)
+	r.until("the overload to show", func() bool {
+		return r.engine.Load().Overloaded && r.engine.Status()[0].Shed > 0 && r.counted(RoomsShed) > 0
+	})
+	r.hears(b, a)
+	s.call(func() { crowding = false })
+	awaitEvent(VideoResumed)
+	r.until("the overload to end", func() bool { return !r.engine.Load().Overloaded })
+}
+
+func TestBookedClassesLeaveMoreCapacityThanBookedPairs(t *testing.T) {
+	r := newRig(t, 1)
+	idle := r.engine.Load().Capacity
+	class := r.engine.OpenRoom(RoomConfig{Members: 8, Standby: true})
+	onStandby := r.engine.Load().Capacity
+	class.Activate()
+	active := r.engine.Load().Capacity
+	class.Close()
+	// The shard's own few commands cost a little.
+	if closed := r.engine.Load().Capacity; onStandby > idle || active < idle+12 || closed > idle {
+		t.Errorf("capacity: %d idle, %d with a class on standby, %d with it active, %d after it", idle, onStandby, active, closed)
+	}
+}
+
+func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(false)
+	passIn := func(d time.Duration, opensSession bool) (passed int) {
+		ctx, cancel := context.WithTimeout(t.Context(), d)
+		defer cancel()
+		for ; r.engine.Joins().Wait(ctx) == nil && ctx.Err() == nil; passed++ {
+			if opensSession {
+				must(room.OpenSession(SessionConfig{}))
+			}
+		}
+		return passed
+	}
+	s := r.engine.shards[0]
+	s.call(func() {
+		const window = 200 * time.Millisecond
+		s.shared.cpu.Store(cores)
+		// A slow machine only makes these fewer.
+		most := 2 * float64(window) * capacity.Spare(cores, 1, 0, cores)
+		if refused := passIn(window, false); float64(refused) > most/float64(DialPrice) {
+			t.Errorf("%d dials passed", refused)
+		}
+		if admitted := passIn(window, true); float64(admitted) > 1+most/float64(sessionPrice) {
+			t.Errorf("%d joins passed", admitted)
+		}
+	})
+	if err := r.engine.Joins().Wait(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
