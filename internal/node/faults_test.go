@@ -28,10 +28,14 @@ type lesson struct {
 // startLesson uses three nodes. With drained, those three only hold the store, and two more relay.
 func startLesson(t *testing.T, drained bool) *lesson {
 	t.Helper()
-	nodes := 3
 	if drained {
-		nodes = 5
+		return startLessonOn(t, 5, drained)
 	}
+	return startLessonOn(t, 3, drained)
+}
+
+func startLessonOn(t *testing.T, nodes int, drained bool) *lesson {
+	t.Helper()
 	c := harnesstest.Start(t, nodes, "--shards", "1")
 	first := c.Nodes[0].API()
 	if drained {
@@ -249,4 +253,52 @@ func TestARelayThatNoClientReachedIsNotGivenTheNextRooms(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestALessonFailsOverWhileTheStoreIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	l := startLessonOn(t, 6, true)
+	for route := (&protocol.Route{}); len(route.Standbys) < 2; {
+		route = dial(t, l.other.URL, joinAs(l.joins["ann"].Token)).expect(protocol.TypeRoute).Route
+	}
+	var heal []func()
+	for _, n := range l.cluster.Nodes[3:] {
+		_, toStore := n.Routes(0, 1, 2)
+		heal = append(heal, l.cluster.Cut(toStore...))
+	}
+	l.owner.Kill()
+	l.switchOver("ann")
+	if r := must(l.other.API().Room(t.Context(), "maths")); r.Epoch != l.epoch {
+		t.Fatalf("the store has the takeover, so it was in reach: %+v", r)
+	}
+	l.expectRemovalPending()
+
+	for _, undo := range heal {
+		undo()
+	}
+	awaitRoom(t, l.other.API(), "maths", "store the takeover", func(r api.Room) bool { return r.Owner == l.standby.Name })
+	l.atStandby["bob"].expectEnd(protocol.CodeRemoved)
+}
+
+// The others cannot tell this from a relay that has died, with a client that has vanished.
+func TestAChangeStopsWaitingOnceACutOffRelayHasAbandonedARoomThatLostAClient(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	l.owner.Isolate()
+	l.switchOver("bob")
+	_ = l.atOwner["bob"].conn.CloseNow()
+	acknowledged := make(chan struct{})
+	go func() {
+		for l.removeBob(t.Context()) != nil && t.Context().Err() == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		close(acknowledged)
+	}()
+	l.atOwner["ann"].expectEnd(protocol.CodeUnavailable)
+	select {
+	case <-acknowledged:
+		t.Fatal("the removal was acknowledged while the old relay carried the room")
+	default:
+	}
+	eventually(t, "acknowledge", l.removeBob)
 }

@@ -102,9 +102,7 @@ func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	if err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
-	if k.join.Unreached == record.Owner {
-		l.complain(s.claims.Member, record.Epoch)
-	}
+	l.noteUnreached(s.claims.Member, k.join.Unreached)
 	if !h.admits(record, s) {
 		k.out.Send(protocol.Message{Type: protocol.TypeRoute, Route: &route})
 		return errElsewhere
@@ -145,8 +143,7 @@ func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.E
 	}
 	if l.owned() {
 		l.sendOffers()
-	} else if k.join.Unreached == l.record.Owner {
-		l.complain(claims.Member, l.record.Epoch)
 	}
+	l.noteUnreached(claims.Member, k.join.Unreached)
 	return s, nil
 }

@@ -21,12 +21,14 @@ type Mirror struct {
 
 // Guest is one of those clients.
 type Guest struct {
-	Claims token.Claims   `json:"claims"`
-	Client string         `json:"client"`
-	Age    time.Duration  `json:"age"`
-	State  protocol.State `json:"state,omitzero"`
-	Answer string         `json:"answer,omitempty"` // to the standby's last offer
-	Reopen bool           `json:"reopen,omitempty"`
+	Claims token.Claims  `json:"claims"`
+	Client string        `json:"client"`
+	Age    time.Duration `json:"age"`
+	// Dialled is the time since a socket of the client last reached the owner.
+	Dialled time.Duration  `json:"dialled"`
+	State   protocol.State `json:"state,omitzero"`
+	Answer  string         `json:"answer,omitempty"` // to the standby's last offer
+	Reopen  bool           `json:"reopen,omitempty"`
 	// WantsOffer says that the owner can pass one on now.
 	WantsOffer bool `json:"wants_offer,omitempty"`
 }
@@ -100,6 +102,7 @@ func (l *lesson) seat(guest Guest) {
 			return
 		}
 	}
+	s.dialledOwner = time.Now().Add(-guest.Dialled)
 	if s.socket == nil { // or else the client says it here too, and sooner
 		l.setState(s, guest.State)
 	}

@@ -23,6 +23,8 @@ const (
 	provingReplies = 7
 	// doubtLasts spans two late reports. An owner that hears a client again is quiet for longer.
 	doubtLasts = 4 * UnheardEvery
+	// dialLasts spans a client's three tries at the owner.
+	dialLasts = 6 * time.Second
 	// DesertedWithin of an owner's last report of lost touch, a takeover finds the room deserted.
 	DesertedWithin = time.Second
 )
@@ -82,6 +84,14 @@ func (h *Hub) TellUnheard(unheard map[string][]string) {
 				}
 			}
 		})
+	}
+}
+
+// noteUnreached takes a member's word that their dials to an owner fail, unless one has just arrived
+// there. On a lossy link, the owner's welcome is now and then lost three times in a row.
+func (l *lesson) noteUnreached(member, owner string) {
+	if s := l.sessionOf(member); owner == l.record.Owner && (s == nil || time.Since(s.dialledOwner) > dialLasts) {
+		l.complain(member, l.record.Epoch)
 	}
 }
 

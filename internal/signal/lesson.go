@@ -239,7 +239,9 @@ func (l *lesson) attach(s *session, k *socket) {
 	if s.socket != nil {
 		s.socket.hangUp(nil, 0)
 	}
-	s.socket, s.negotiation.waiting = k, false
+	if s.socket, s.negotiation.waiting = k, false; l.owned() {
+		s.dialledOwner = time.Now()
+	}
 	s.send(l.routeMessage())
 	s.send(protocol.Message{
 		Type: protocol.TypeWelcome, Relay: l.hub.config.Relay, Room: l.id, Member: s.claims.Member,

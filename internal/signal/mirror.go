@@ -114,7 +114,7 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 	for _, s := range l.sessions {
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{
-				Claims: s.claims, Client: s.client, Age: time.Since(s.began), State: s.state,
+				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner), State: s.state,
 				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

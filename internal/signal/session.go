@@ -25,18 +25,19 @@ type session struct {
 	probedAt time.Time // for Hub.Unheard alone
 
 	// The lesson's lock guards the rest.
-	socket      *socket // may be nil
-	socketless  time.Time
-	claims      token.Claims
-	media       *shard.Session
-	negotiation negotiation
-	state       protocol.State
-	paused      []string // members
-	active      bool     // it is the owner's, not a standby's
-	connected   bool
-	ended       bool
-	switched    uint64
-	doubt       doubt
+	socket       *socket   // may be nil
+	dialledOwner time.Time // when a socket of the client last reached the owner
+	socketless   time.Time
+	claims       token.Claims
+	media        *shard.Session
+	negotiation  negotiation
+	state        protocol.State
+	paused       []string // members
+	active       bool     // it is the owner's, not a standby's
+	connected    bool
+	ended        bool
+	switched     uint64
+	doubt        doubt
 
 	sampled   media.PeerStats
 	sampledAt time.Time

@@ -1,0 +1,65 @@
+package signal
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/token"
+)
+
+type complaints struct {
+	Directory
+	count int
+}
+
+func (c *complaints) Complained(string) { c.count++ }
+
+func TestAMemberWhoseDialHasJustReachedTheOwnerCannotBlameIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, heeded := &Hub{config: Config{Relay: "standby"}}, &complaints{}
+		hub.Directory = heeded
+		l := &lesson{hub: hub, record: room.Room{Owner: "owner", Standby: "standby"}, complaints: map[string]complaint{}}
+		l.sessions = []*session{{claims: token.Claims{Member: "ann"}, dialledOwner: time.Now()}}
+		for _, step := range []struct {
+			after         time.Duration
+			member, owner string
+			count         int
+		}{
+			{4 * time.Second, "ann", "owner", 0},
+			{0, "bob", "an earlier owner", 0},
+			{0, "bob", "owner", 1},
+			{3 * time.Second, "ann", "owner", 2},
+		} {
+			time.Sleep(step.after)
+			if l.noteUnreached(step.member, step.owner); heeded.count != step.count {
+				t.Errorf("%+v: %d complaints", step, heeded.count)
+			}
+		}
+	})
+}
+
+func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T) {
+	var d doubt
+	now, replies := time.Now(), uint64(100)
+	spell := func(reports int, repliesEach uint64) (proven bool) {
+		for range reports {
+			now, replies = now.Add(UnheardEvery), replies+repliesEach
+			proven = d.proves(now, replies) || proven
+		}
+		now = now.Add(unheardAfter) // the least for which an owner that hears the client says nothing
+		return proven
+	}
+	if spell(50, 0) {
+		t.Error("the client's own outage blames the owner")
+	}
+	for range 10 {
+		if spell(5, 1) {
+			t.Fatal("short spells add up")
+		}
+	}
+	if !spell(10, 1) {
+		t.Error("400 ms in which only the standby is answered prove nothing")
+	}
+}
