@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -40,6 +41,7 @@ type connection struct {
 	closed    bool
 
 	local    transport.Answer
+	tracks   wire.Tracks
 	relayICE transport.Credentials
 
 	flows                          []*Flow
@@ -68,11 +70,12 @@ func newConnection(client *Client, relay, id string) *connection {
 	c.local.ICE = transport.NewCredentials()
 	tracks := wire.RandomTracks() // the relay refuses the rare clash, and the client tries again
 	if client.config.Audio {
-		c.local.Tracks.Audio = tracks.Audio
+		c.tracks.Audio = tracks.Audio
 	}
 	if client.config.Video {
-		c.local.Tracks.Video, c.local.Tracks.VideoRTX = tracks.Video, tracks.VideoRTX
+		c.tracks.Video, c.tracks.VideoRTX = tracks.Video, tracks.VideoRTX
 	}
+	c.local.Sent = []track.Encoding{{SSRC: c.tracks.Audio}, {SSRC: c.tracks.Video, RTX: c.tracks.VideoRTX}}
 	return c
 }
 
@@ -180,7 +183,7 @@ func (c *connection) startMedia() {
 	testing := client.config.Testing
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.local.Tracks, Output: c, Encoder: encoder{c},
+		Tracks: c.tracks, Output: c, Encoder: encoder{c},
 		VideoBps: client.videoBitrate(), Adapts: client.config.OnBitrate != nil,
 		FirstSeq: testing.FirstSeq, Quirks: testing.Quirks, Seed: cmp.Or(testing.Seed, rand.Uint64()) + client.made,
 	})

@@ -61,7 +61,7 @@ func (f *Flow) Keys() (transport.Keys, bool) { return f.connection.keys, f.conne
 
 // Tracks returns the SSRCs that the client publishes on this Flow. Zero means none.
 func (f *Flow) Tracks() (audio, video, videoRTX uint32) {
-	tracks := f.connection.local.Tracks
+	tracks := f.connection.tracks
 	return tracks.Audio, tracks.Video, tracks.VideoRTX
 }
 

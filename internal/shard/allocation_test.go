@@ -41,13 +41,13 @@ func (x *exchange) onRTP(h wire.RTP, packet []byte) {
 func (x *exchange) round(s *shard) {
 	x.videoIndex++
 	x.frame[0], x.frame[1] = 0x10, byte(min(1, x.videoIndex%100)) // a whole frame, now and then a keyframe
-	tracks := x.from.answer.Tracks
-	h := wire.RTP{Marker: true, PayloadType: wire.PayloadTypeVP8, SSRC: tracks.Video, Timestamp: uint32(450 * x.videoIndex)}
+	video := x.from.answer.Sent[1]
+	h := wire.RTP{Marker: true, PayloadType: wire.PayloadTypeVP8, SSRC: video.SSRC, Timestamp: uint32(450 * x.videoIndex)}
 	x.from.send(x.from.seal(h, x.videoIndex, x.frame[:]))
 	x.from.speak()
 	x.to.poll()
 	if x.videoIndex%10 == 0 && len(x.report.Arrivals) > 0 {
-		packet := wire.AppendNACK(x.rtcp[:0], 1, tracks.Video, x.lost[:])
+		packet := wire.AppendNACK(x.rtcp[:0], 1, video.SSRC, x.lost[:])
 		packet, _ = wire.AppendArrivalReport(packet, x.report)
 		x.report.Count++
 		x.report.Arrivals = x.report.Arrivals[:0]

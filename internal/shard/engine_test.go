@@ -8,78 +8,12 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-func TestSSRCIsRefusedWhileAnyoneWhoSawItIsPresent(t *testing.T) {
-	r := newRig(t, 1)
-	room := r.room(false)
-	first, witness := r.open(room, "first"), r.open(room, "witness")
-	if err := errors.Join(first.negotiate(), witness.negotiate(first)); err != nil {
-		t.Fatal(err)
-	}
-	try := func(tracks wire.Tracks) error {
-		c := r.open(room, "second")
-		defer c.session.Close()
-		c.answer.Tracks = tracks
-		return c.negotiate()
-	}
-	stolen := wire.Tracks{Audio: first.answer.Tracks.VideoRTX}
-	for _, tracks := range []wire.Tracks{
-		stolen, first.answer.Tracks, {Audio: first.answer.Tracks.Video}, {Video: 90, VideoRTX: first.answer.Tracks.Audio},
-		{Audio: 7, Video: 7}, {Audio: wire.RelaySSRC},
-	} {
-		if err := try(tracks); !errors.Is(err, ErrSSRCConflict) {
-			t.Errorf("%+v: %v", tracks, err)
-		}
-	}
-	first.session.Close()
-	if err := try(stolen); !errors.Is(err, ErrSSRCConflict) {
-		t.Errorf("after its publisher left: %v", err)
-	}
-	witness.session.Close()
-	if err := try(stolen); err != nil || len(room.presets) > 1 {
-		t.Errorf("after everyone left: %v, %d presets", err, len(room.presets))
-	}
-}
-
-func TestOffersStayBoundedUnderChurn(t *testing.T) {
-	r := newRig(t, 1)
-	room := r.room(true)
-	tutor := r.open(room, "tutor")
-	for range 20 {
-		student := r.open(room, "a name\r\na=injected")
-		student.answer.Tracks.VideoRTX = 0
-		if err := errors.Join(student.negotiate(), tutor.negotiate(tutor, student)); err != nil {
-			t.Fatal(err)
-		}
-		used := 0
-		for _, slot := range tutor.offer.Slots {
-			if slot.Tracks.Video == student.answer.Tracks.Video && slot.Tracks.VideoRTX != 0 && sdpToken.MatchString(slot.StreamID) {
-				used++
-			}
-		}
-		if used != 1 || len(tutor.offer.Slots) > 2 {
-			t.Fatalf("%+v", tutor.offer.Slots)
-		}
-		student.session.Close()
-	}
-}
-
-func TestAnswerMustFitItsConnection(t *testing.T) {
+func TestAClosedRoomTakesNoSessionAndNoAnswer(t *testing.T) {
 	r := newRig(t, 1)
 	room := r.room(false)
 	c := r.open(room, "c")
-	if err := c.negotiate(); err != nil {
-		t.Fatal(err)
-	}
-	if err := c.session.Answer(c.answer.Marshal(c.offer)); !errors.Is(err, ErrNoOffer) {
-		t.Error(err)
-	}
-	c.answer.Tracks.Audio = 9
-	if err := c.negotiate(); !errors.Is(err, ErrAnswerChanged) {
-		t.Error(err)
-	}
 	room.Close()
 	if _, err := room.OpenSession(SessionConfig{}); !errors.Is(err, ErrClosed) || !errors.Is(c.negotiate(), ErrClosed) {
 		t.Error("a closed room is still open")

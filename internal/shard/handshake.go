@@ -10,7 +10,7 @@ const maxHandshakes = 256
 
 // connect starts DTLS once both its conditions hold.
 func (s *Session) connect() {
-	if s.phase == checking && s.answered && s.path.Current().IsValid() {
+	if s.phase == checking && s.answer != nil && s.path.Current().IsValid() {
 		s.phase = handshaking
 		if s.room.media != nil {
 			s.awaitHandshake()

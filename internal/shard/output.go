@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func (s *Session) send(datagram []byte, expires time.Duration) {
@@ -45,7 +46,7 @@ func (o output) VideoPaused(from *media.Peer, paused bool) {
 	if paused {
 		kind = VideoPaused
 	}
-	o.emit(Event{Kind: kind, From: from.ID()})
+	o.emit(Event{Kind: kind, From: from.ID(), Track: track.Camera})
 }
 
 // Desynced leaves the closing until the core has returned.

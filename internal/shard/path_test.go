@@ -75,7 +75,7 @@ func TestBadPacketsAreCountedAndDisturbNobody(t *testing.T) {
 			a.send(packet)
 			a.send(packet)
 		}},
-		{DroppedUnknownSSRC, func() { a.send(a.seal(wire.RTP{SSRC: b.answer.Tracks.Audio}, 1, speech)) }},
+		{DroppedUnknownSSRC, func() { a.send(a.seal(wire.RTP{SSRC: b.answer.Sent[0].SSRC}, 1, speech)) }},
 		{DroppedOversized, func() { a.send(a.audio(make([]byte, wire.MaxPacket))) }},
 		{DroppedOversized, func() {
 			conn := must(net.Dial("udp", a.offer.Candidates[0].String()))

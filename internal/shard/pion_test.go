@@ -16,7 +16,7 @@ func TestStockPionConnectsAndRenegotiates(t *testing.T) {
 	r := newRig(t, 1)
 	room := r.room(false)
 	ours := r.open(room, "ours")
-	session := must(room.OpenSession(SessionConfig{ID: "pion"}))
+	theirs := r.open(room, "pion")
 
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
@@ -33,12 +33,12 @@ func TestStockPionConnectsAndRenegotiates(t *testing.T) {
 		}
 	})
 	negotiate := func() {
-		offer := webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: session.Offer([]string{"ours"}).SDP}
+		offer := webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: theirs.party.Offer([]string{"ours"}).SDP}
 		if err := pc.SetRemoteDescription(offer); err != nil {
 			t.Fatal(err)
 		}
 		answer := must(pc.CreateAnswer(nil))
-		for _, err := range []error{pc.SetLocalDescription(answer), session.Answer(answer.SDP)} {
+		for _, err := range []error{pc.SetLocalDescription(answer), theirs.give(answer.SDP)} {
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -46,7 +46,7 @@ func TestStockPionConnectsAndRenegotiates(t *testing.T) {
 	}
 
 	negotiate()
-	if err := ours.negotiate(&client{session: session}); err != nil {
+	if err := ours.negotiate(theirs); err != nil {
 		t.Fatal(err)
 	}
 	ours.connect()

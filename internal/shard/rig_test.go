@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -32,13 +34,14 @@ type rig struct {
 	inbox    *udp.Inbox
 	outbox   *udp.Outbox
 	clients  []*client
+	offers   map[*Room]*negotiate.Room
 	lastSSRC uint32
 }
 
 func newRig(t *testing.T, shards int) *rig {
 	engine := must(Start(Config{Shards: shards, Listen: loopback, Logger: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(engine.Close)
-	return &rig{T: t, engine: engine, inbox: udp.NewInbox(), outbox: udp.NewOutbox(), lastSSRC: 100}
+	return &rig{T: t, engine: engine, inbox: udp.NewInbox(), outbox: udp.NewOutbox(), offers: map[*Room]*negotiate.Room{}, lastSSRC: 100}
 }
 
 func (r *rig) room(standby bool) *Room {
@@ -92,6 +95,7 @@ func (r *rig) hears(listener, speaker *client) {
 type client struct {
 	rig       *rig
 	session   *Session
+	party     *negotiate.Party
 	events    chan Event
 	conn      *udp.Conn
 	identity  *transport.Identity
@@ -111,19 +115,20 @@ type client struct {
 	header, plain [udp.MaxDatagram]byte
 }
 
-func (r *rig) open(room *Room, id string) *client { return r.openWith(room, SessionConfig{ID: id}) }
-
-func (r *rig) openWith(room *Room, config SessionConfig) *client {
+func (r *rig) open(room *Room, id string) *client {
 	c := &client{
 		rig: r, conn: r.socket(), identity: must(transport.NewIdentity()),
 		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1),
 	}
-	config.OnEvent = func(e Event) { c.events <- e }
-	c.session = must(room.OpenSession(config))
+	c.session = must(room.OpenSession(SessionConfig{ID: id, OnEvent: func(e Event) { c.events <- e }}))
+	if r.offers[room] == nil {
+		r.offers[room] = &negotiate.Room{}
+	}
+	c.party = r.offers[room].Join(negotiate.Config{Member: id, Transport: c.session.Transport()})
 	r.lastSSRC += 3
 	c.answer = transport.Answer{
 		ICE: transport.NewCredentials(), Fingerprint: c.identity.Fingerprint,
-		Tracks: wire.Tracks{Audio: r.lastSSRC, Video: r.lastSSRC + 1, VideoRTX: r.lastSSRC + 2},
+		Sent: []track.Encoding{{SSRC: r.lastSSRC}, {SSRC: r.lastSSRC + 1, RTX: r.lastSSRC + 2}},
 	}
 	r.clients = append(r.clients, c)
 	return c
@@ -131,7 +136,18 @@ func (r *rig) openWith(room *Room, config SessionConfig) *client {
 
 func (c *client) negotiate(publishers ...*client) error {
 	c.takeOffer(publishers...)
-	return c.session.Answer(c.answer.Marshal(c.offer))
+	return c.give(c.answer.Marshal(c.offer))
+}
+
+// give passes an answer on, as signalling does.
+func (c *client) give(sdp string) error {
+	first, err := c.party.Answer(sdp)
+	if first != nil {
+		published, offered := c.party.Tracks()
+		err = c.session.Connect(first, published, offered)
+	}
+	c.session.SetViews(c.party.Views(nil))
+	return err
 }
 
 func (c *client) takeOffer(publishers ...*client) {
@@ -139,7 +155,8 @@ func (c *client) takeOffer(publishers ...*client) {
 	for _, p := range publishers {
 		members = append(members, p.session.config.ID)
 	}
-	c.offer = must(transport.ParseOffer(c.session.Offer(members).SDP))
+	c.offer = must(transport.ParseOffer(c.party.Offer(members).SDP))
+	c.session.SetViews(c.party.Views(nil))
 }
 
 func (c *client) check() []byte {
@@ -172,9 +189,8 @@ func (c *client) connect() {
 	keys := <-c.keys
 	c.sender, c.receiver = srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
 	for _, slot := range c.offer.Slots {
-		c.receiver.Expect(slot.Tracks.Audio)
-		c.receiver.Expect(slot.Tracks.Video)
-		c.receiver.Expect(slot.Tracks.VideoRTX)
+		c.receiver.Expect(slot.SSRC)
+		c.receiver.Expect(slot.RTX)
 	}
 }
 
@@ -196,7 +212,7 @@ func (c *client) seal(h wire.RTP, index uint64, payload []byte) []byte {
 
 func (c *client) audio(payload []byte) []byte {
 	c.audioIndex++
-	h := wire.RTP{PayloadType: wire.PayloadTypeOpus, SSRC: c.answer.Tracks.Audio, Timestamp: uint32(960 * c.audioIndex)}
+	h := wire.RTP{PayloadType: wire.PayloadTypeOpus, SSRC: c.answer.Sent[0].SSRC, Timestamp: uint32(960 * c.audioIndex)}
 	return c.seal(h, c.audioIndex, payload)
 }
 

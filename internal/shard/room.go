@@ -14,7 +14,7 @@ import (
 type Room struct {
 	shard *shard
 
-	// mu guards negotiation, here and in the sessions. It is held while commands
+	// mu guards the fields below it. It is held while commands
 	// are sent, which keeps them in order; the shard's thread never takes it.
 	mu       sync.Mutex
 	members  int
@@ -22,8 +22,7 @@ type Room struct {
 	behind   string
 	closed   bool
 	sessions []*Session
-	presets  map[string]*preset // by member
-	weight   weight             // as last added to the shard's
+	weight   weight // as last added to the shard's
 
 	// The rest belongs to the shard's thread.
 	budget media.Budget
@@ -33,7 +32,7 @@ type Room struct {
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
-	r := &Room{shard: s, members: config.Members, standby: config.Standby, behind: config.Behind, budget: config.Budget, presets: map[string]*preset{}}
+	r := &Room{shard: s, members: config.Members, standby: config.Standby, behind: config.Behind, budget: config.Budget}
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
@@ -118,16 +117,6 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	r.shard.engine.joins.Charge(sessionPrice)
 	r.reweigh()
 	return s, nil
-}
-
-// sessionOf returns a member's open session, or nil. It needs mu held.
-func (r *Room) sessionOf(member string) *Session {
-	for _, s := range r.sessions {
-		if s.config.ID == member && !s.ended.Load() {
-			return s
-		}
-	}
-	return nil
 }
 
 // addPeers keeps count of the sessions that carry media. Only a room that has

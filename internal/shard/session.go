@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -28,24 +29,24 @@ type Session struct {
 	path     transport.Path
 	local    netip.Addr // the relay's end of the path; see udp.Packet
 
-	handshake   *transport.Handshake
-	phase       phase
-	answered    bool // answer and tracks no longer change
-	keys        transport.Keys
-	strayProbed time.Duration
-	wanted      []uint32 // the SSRCs of the last offer that its answer accepted
+	handshake          *transport.Handshake
+	phase              phase
+	keys               transport.Keys
+	strayProbed        time.Duration
+	views              []track.View
+	answer             *transport.Answer // nil until Connect
+	published, offered []track.Track
+	ssrcs              []uint32 // of published
 
 	heard, fedBack, replied atomic.Int64  // times
 	replies                 atomic.Uint64 // to probes
 	ended                   atomic.Bool
-	carried                 atomic.Bool // it has had a peer
 
 	room     *Room
 	config   SessionConfig
 	ice      transport.Credentials
 	probeKey probeKey
 	opened   time.Duration
-	negotiation
 }
 
 type phase uint8
@@ -59,6 +60,24 @@ const (
 
 // ID is the SessionConfig's.
 func (s *Session) ID() string { return s.config.ID }
+
+// Transport returns the part of each offer that says how to reach the session.
+func (s *Session) Transport() transport.Offer {
+	return transport.Offer{ICE: s.ice, Fingerprint: s.shard.engine.identity.Fingerprint, Candidates: s.shard.candidates}
+}
+
+// Connect takes the client's first answer, what it publishes, and how others' offers name that.
+// The SSRCs must be as media.Room.Join needs them.
+func (s *Session) Connect(answer *transport.Answer, published, offered []track.Track) error {
+	if s.ended.Load() {
+		return ErrClosed
+	}
+	s.shard.call(func() {
+		s.answer, s.published, s.offered, s.ssrcs = answer, published, offered, track.SSRCs(published)
+		s.connect()
+	})
+	return nil
+}
 
 // Stats returns the peer's state, or false if it carries no media.
 func (s *Session) Stats() (stats media.PeerStats, ok bool) {
@@ -119,31 +138,23 @@ func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
 	}
-	s.carried.Store(true)
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.tracks, OfferedRTX: s.source.Tracks.VideoRTX,
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: plainTracks(s.published), OfferedRTX: plainTracks(s.offered).VideoRTX,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)
 	s.receiver.TryNextRollover = true
-	for _, ssrc := range s.tracks.SSRCs() {
+	for _, ssrc := range s.ssrcs {
 		s.receiver.Expect(ssrc)
 		s.shard.bySSRC[ssrc] = s
 	}
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
-		other.subscribe()
+		other.view(s)
 	}
-}
-
-func (s *Session) subscribe() {
-	for _, ssrc := range s.wanted {
-		for _, publisher := range s.room.open {
-			if s.peer != nil && publisher.peer != nil && (ssrc == publisher.tracks.Audio || ssrc == publisher.tracks.Video) {
-				s.peer.SubscribeTrack(udp.Now(), publisher.peer, ssrc)
-			}
-		}
+	for _, other := range s.room.open {
+		s.view(other)
 	}
 }
 
@@ -181,7 +192,7 @@ func (s *Session) close() {
 	if s.peer != nil {
 		s.peer.Leave()
 		s.room.addPeers(-1)
-		for _, ssrc := range s.tracks.SSRCs() {
+		for _, ssrc := range s.ssrcs {
 			if s.shard.bySSRC[ssrc] == s {
 				delete(s.shard.bySSRC, ssrc)
 			}
@@ -194,7 +205,7 @@ func (s *Session) close() {
 	delete(s.shard.byProbe, s.probeKey)
 	s.room.open = remove(s.room.open, s)
 	s.shard.shared.sessions.Add(-1)
-	s.peer, s.sender, s.receiver, s.wanted = nil, nil, nil, nil
+	s.peer, s.sender, s.receiver, s.views = nil, nil, nil, nil
 	s.path, s.keys = transport.Path{}, transport.Keys{}
 }
 

@@ -66,7 +66,7 @@ func (h *Hub) admit(k *socket) (s *session, refusal *protocol.Error) {
 		return s, refusal
 	}
 	s = newSession(claims, room.ClientKey(claims.Member, k.join.Client), k.join.Age)
-	s.mirrored, s.presets = k.join.Standbys, k.join.Presets
+	s.mirrored, s.presets, s.layout = k.join.Standbys, k.join.Presets, k.join.Tracks
 	var ok bool
 	if s.endTurn, ok = h.turns.take(); !ok {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting")
@@ -138,8 +138,11 @@ func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.E
 	s.claims = claims
 	l.attach(s, k)
 	s.send(l.rosterMessage())
-	for _, member := range s.paused {
-		s.send(protocol.Message{Type: protocol.TypePaused, Member: member})
+	for _, video := range s.paused {
+		s.send(video.message(protocol.TypePaused))
+	}
+	if l.owned() {
+		l.after(sayWithin, func() { l.forgetUnsaid(s, k) })
 	}
 	if l.owned() {
 		l.sendOffers()

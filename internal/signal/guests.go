@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Mirror is an owner's list of the clients for whom a standby should keep sessions.
@@ -27,8 +29,12 @@ type Guest struct {
 	// Dialled is the time since a socket of the client last reached the owner.
 	Dialled time.Duration  `json:"dialled"`
 	State   protocol.State `json:"state,omitzero"`
-	Answer  string         `json:"answer,omitempty"` // to the standby's last offer
-	Reopen  bool           `json:"reopen,omitempty"`
+	Tracks  track.Layout   `json:"tracks,omitempty"`
+	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
+	Screen negotiate.Screen `json:"screen,omitempty"`
+	Views  []protocol.View  `json:"views,omitempty"`
+	Answer string           `json:"answer,omitempty"` // to the standby's last offer
+	Reopen bool             `json:"reopen,omitempty"`
 	// WantsOffer says that the owner can pass one on now.
 	WantsOffer bool `json:"wants_offer,omitempty"`
 }
@@ -97,26 +103,38 @@ func (l *lesson) seat(guest Guest) {
 		l.sendOffers()
 	case s == nil:
 		s = newSession(guest.Claims, guest.Client, guest.Age)
-		if s.mirrored = true; l.evictFor(s, guest.Age) != nil || l.start(s, nil) != nil {
+		s.mirrored, s.layout = true, guest.Tracks
+		if s.layout.Check() != nil || l.evictFor(s, guest.Age) != nil || l.start(s, nil) != nil {
 			l.hub.count("guests_failed")
 			return
 		}
 	}
 	s.dialledOwner = time.Now().Add(-guest.Dialled)
-	if s.socket == nil { // or else the client says it here too, and sooner
+	if s.party.Screen() != guest.Screen {
+		s.party.SetScreen(guest.Screen)
+		l.sendOffers()
+	}
+	// What the client says here too, it says sooner.
+	if s.socket == nil || !s.socket.saidState {
 		l.setState(s, guest.State)
+	}
+	if s.socket == nil || !s.socket.saidViews {
+		l.setViews(s, guest.Views)
 	}
 }
 
 func (l *lesson) offerGuests(guests []Guest) Hosted {
-	hosted, members := Hosted{Offers: map[string]protocol.StandbySDP{}, Warm: true}, l.memberIDs()
+	hosted := Hosted{Offers: map[string]protocol.StandbySDP{}, Warm: true}
 	for _, guest := range guests {
 		s := l.guestSession(guest)
 		hosted.Warm = hosted.Warm && s != nil && s.ready()
-		if s != nil && guest.WantsOffer && s.media.OfferDue(members) {
-			offer := offerMessage(s.media.Offer(members))
+		if s == nil || !guest.WantsOffer {
+			continue
+		}
+		if offer, due := l.nextOffer(s); due {
 			hosted.Offers[s.client] = protocol.StandbySDP{
-				Relay: l.hub.config.Relay, Connection: s.id, SDP: offer.SDP, Streams: offer.Streams, ICEServers: l.iceServers(s),
+				Relay: l.hub.config.Relay, Connection: s.id, ICEServers: l.iceServers(s),
+				SDP: offer.SDP, Publish: offer.Publish, Tracks: offer.Tracks, Streams: offer.Streams,
 			}
 		}
 	}

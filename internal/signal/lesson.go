@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -42,6 +43,7 @@ type lesson struct {
 	route  protocol.Route
 	// media is open while there are sessions. It serves at most one epoch.
 	media      *shard.Room
+	offers     negotiate.Room
 	sessions   []*session // at most one for each member
 	expected   map[*session]struct{}
 	joins      map[string]*rate.Limiter // by member and incarnation
@@ -55,6 +57,7 @@ type lesson struct {
 	unheardAt     time.Time
 	deserted      uint64
 	rosterDue     bool
+	announcing    bool
 	lastBusy      time.Time
 	lastKeepalive time.Time
 	forgotten     bool
@@ -150,6 +153,7 @@ func (l *lesson) takeOver(from uint64) {
 	if l.media != nil {
 		l.repeatNotice(l.record.Epoch, time.Now(), slices.Clone(l.sessions))
 		l.media.Activate()
+		l.announceSoon() // what a client told only this relay now counts
 	}
 }
 
@@ -214,12 +218,13 @@ func (l *lesson) start(s *session, k *socket) *protocol.Error {
 	s.lesson, s.negotiation = l, negotiation{answers: map[string]string{}, reopens: map[string]bool{}}
 	var err error
 	s.media, err = l.media.OpenSession(shard.SessionConfig{
-		ID: member.ID, Tutor: member.Role == room.Tutor, Presets: s.presets, Mirrored: s.mirrored, OnEvent: s.onEvent,
+		ID: member.ID, Tutor: member.Role == room.Tutor, OnEvent: s.onEvent,
 	})
 	if err != nil {
 		l.closeMediaIfUnused()
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
+	s.party = l.offers.Join(negotiate.Config{Member: member.ID, Layout: s.layout, Presets: s.presets, Transport: s.media.Transport()})
 	l.sessions = append(l.sessions, s)
 	l.hub.sessions.Add(1)
 	l.hub.count("sessions_opened")
@@ -302,6 +307,8 @@ func (l *lesson) close(s *session, reason *protocol.Error) {
 	s.ended = true
 	s.endTurn()
 	s.media.Close()
+	_, carried := s.media.Contact()
+	s.party.Leave(carried)
 	if s.socket != nil {
 		s.socket.hangUp(reason, lastWordsWithin)
 	}
@@ -325,7 +332,7 @@ func (l *lesson) ahead() string {
 func (l *lesson) closeMediaIfUnused() {
 	if len(l.sessions) == 0 && l.media != nil {
 		l.media.Close()
-		l.media = nil
+		l.media, l.offers = nil, negotiate.Room{}
 	}
 }
 

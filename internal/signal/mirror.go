@@ -73,14 +73,12 @@ func (l *lesson) startMirror() {
 // mirrorRound calls the stale standbys, and sends the offers that are due. It lets go of the lock meanwhile.
 func (l *lesson) mirrorRound() {
 	// The owner's offers come first, so that they name no stream whose answers the standbys lack.
-	offers, members := map[*session]*protocol.Message{}, l.memberIDs()
+	offers := map[*session]*protocol.Message{}
 	sockets := map[*session]*socket{}
 	for _, s := range l.sessions {
 		if s.mirrored && s.socket != nil && !s.negotiation.waiting {
-			offers[s], sockets[s] = &protocol.Message{}, s.socket
-			if s.media.OfferDue(members) {
-				*offers[s] = offerMessage(s.media.Offer(members))
-			}
+			offer, _ := l.nextOffer(s)
+			offers[s], sockets[s] = &offer, s.socket
 		}
 	}
 	var calls []*mirrorCall
@@ -114,7 +112,8 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 	for _, s := range l.sessions {
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{
-				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner), State: s.state,
+				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
+				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: s.views,
 				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
@@ -32,9 +33,11 @@ func (l *lesson) sendOffers() {
 	for _, s := range l.sessions {
 		switch {
 		case s.mirrored:
-			due = due || !l.owned() && s.media.OfferDue(members)
-		case !s.negotiation.waiting && s.media.OfferDue(members):
-			s.offer(offerMessage(s.media.Offer(members)))
+			due = due || !l.owned() && s.party.OfferDue(members)
+		case !s.negotiation.waiting:
+			if offer, due := l.nextOffer(s); due {
+				s.offer(offer)
+			}
 		}
 	}
 	if due {
@@ -50,15 +53,18 @@ func (s *session) offer(m protocol.Message) {
 	s.send(m)
 }
 
-func offerMessage(offer shard.Offer) protocol.Message {
-	m := protocol.Message{SDP: offer.SDP, Preset: protocol.SSRCs(offer.Preset)}
-	for _, stream := range offer.Streams {
-		m.Streams = append(m.Streams, protocol.Stream{
-			Member: stream.ID, AudioMid: stream.AudioMid, VideoMid: stream.VideoMid,
-			SSRCs: protocol.SSRCs(stream.Tracks),
-		})
+// nextOffer returns the session's next offer, and whether one is due.
+func (l *lesson) nextOffer(s *session) (offer protocol.Message, due bool) {
+	members := l.memberIDs()
+	if !s.party.OfferDue(members) {
+		return offer, false
 	}
-	return m
+	offer = s.party.Offer(members)
+	if s.mirrored && !l.owned() {
+		s.party.PresumeAnswer()
+	}
+	s.applyViews()
+	return offer, true
 }
 
 func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
@@ -82,13 +88,23 @@ func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
 }
 
 func (s *session) takeAnswer(sdp string) *protocol.Error {
-	switch err := s.media.Answer(sdp); {
-	case errors.Is(err, shard.ErrSSRCConflict):
+	_, expected := s.party.Describe(s.state)
+	first, err := s.party.Answer(sdp)
+	if first != nil {
+		published, offered := s.party.Tracks()
+		err = s.media.Connect(first, published, offered)
+	}
+	switch {
+	case errors.Is(err, negotiate.ErrSSRCConflict):
 		return protocol.NewError(protocol.CodeSSRCConflict, err.Error())
 	case errors.Is(err, shard.ErrClosed):
 		return protocol.NewError(protocol.CodeReconnect, err.Error())
 	case err != nil:
 		return protocol.NewError(protocol.CodeBadMessage, "answer: "+err.Error())
+	}
+	s.applyViews()
+	if _, tracks := s.party.Describe(s.state); tracks != expected {
+		s.lesson.sendRoster()
 	}
 	return nil
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/token"
 )
 
-// rosterEvery keeps one member's flood of changes from reaching the others.
-const rosterEvery = 100 * time.Millisecond
+const (
+	// announceEvery keeps one member's flood of changes from reaching the others.
+	announceEvery = 100 * time.Millisecond
+	// sayWithin is a welcome's round trip on a poor link. A client that is slower is set right by its message.
+	sayWithin = time.Second
+)
 
 // Membership returns the member that a token names, or why they are not let in.
 func Membership(record room.Room, claims token.Claims) (room.Member, *protocol.Error) {
@@ -29,23 +33,51 @@ func (l *lesson) rosterMessage() protocol.Message {
 	var people []protocol.Person
 	for _, member := range l.record.Members {
 		if s := l.sessionOf(member.ID); s != nil {
-			people = append(people, protocol.Person{Member: member.ID, Name: member.Name, Role: string(member.Role), State: s.state})
+			person := protocol.Person{Member: member.ID, Name: member.Name, Role: string(member.Role)}
+			person.State, person.Tracks = s.party.Describe(s.state)
+			people = append(people, person)
 		}
 	}
 	return protocol.Message{Type: protocol.TypeRoster, People: people}
 }
 
 func (l *lesson) setState(s *session, state protocol.State) {
-	if s.state == state {
+	if s.state != state {
+		s.state, l.rosterDue = state, true
+		l.announceSoon()
+	}
+}
+
+// forgetUnsaid drops what a client said on an earlier socket and has not said again,
+// since it leaves out a state or a list of views that is empty.
+func (l *lesson) forgetUnsaid(s *session, k *socket) {
+	if s.ended || s.socket != k {
 		return
 	}
-	s.state = state
-	if !l.rosterDue {
-		l.rosterDue = true
-		l.after(rosterEvery, func() {
-			l.rosterDue = false
-			l.sendRoster()
-			l.mirrorAll()
-		})
+	if !k.saidState {
+		l.setState(s, protocol.State{})
 	}
+	if !k.saidViews {
+		l.setViews(s, nil)
+	}
+}
+
+// announceSoon passes what the clients have said on to the others, and to the standbys.
+func (l *lesson) announceSoon() {
+	if l.announcing {
+		return
+	}
+	l.announcing = true
+	l.after(announceEvery, func() {
+		if l.rosterDue {
+			l.sendRoster()
+		}
+		l.announcing, l.rosterDue = false, false
+		for _, s := range l.sessions {
+			if l.owned() || !s.mirrored {
+				s.party.SetScreen(s.party.Screen().After(s.state.Screen))
+			}
+		}
+		l.sendOffers()
+	})
 }

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // session is one client's media connection, and the WebSocket that is attached to it.
@@ -20,6 +22,7 @@ type session struct {
 	// Such a session does not end with its socket.
 	mirrored bool
 	presets  bool
+	layout   track.Layout
 	lesson   *lesson
 	endTurn  func()
 	probedAt time.Time // for Hub.Unheard alone
@@ -30,10 +33,12 @@ type session struct {
 	socketless   time.Time
 	claims       token.Claims
 	media        *shard.Session
+	party        *negotiate.Party
 	negotiation  negotiation
 	state        protocol.State
-	paused       []string // members
-	active       bool     // it is the owner's, not a standby's
+	views        []protocol.View
+	paused       []pause
+	active       bool // it is the owner's, not a standby's
 	connected    bool
 	ended        bool
 	switched     uint64
@@ -94,7 +99,11 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeReopen:
 		l.reopen(s, m.Relay)
 	case protocol.TypeState:
+		from.saidState = true
 		l.setState(s, *m.State)
+	case protocol.TypeView:
+		from.saidViews = true
+		l.setViews(s, m.Views)
 	case protocol.TypePing:
 		s.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
@@ -113,6 +122,7 @@ func (s *session) onEvent(event shard.Event) {
 	l := s.lesson
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	video := pause{event.From, event.Track}
 	switch event.Kind {
 	case shard.Connected:
 		s.connected = true
@@ -120,14 +130,14 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.Failed:
 		l.end(s, protocol.NewError(protocol.CodeReconnect, event.Err.Error()))
 	case shard.VideoPaused:
-		s.paused = append(s.paused, event.From)
-		s.send(protocol.Message{Type: protocol.TypePaused, Member: event.From})
+		s.paused = append(s.paused, video)
+		s.send(video.message(protocol.TypePaused))
 	case shard.VideoResumed:
-		s.unpause(event.From)
-		s.send(protocol.Message{Type: protocol.TypeResumed, Member: event.From})
+		s.paused = slices.DeleteFunc(s.paused, func(other pause) bool { return other == video })
+		s.send(video.message(protocol.TypeResumed))
 	}
 }
 
 func (s *session) unpause(member string) {
-	s.paused = slices.DeleteFunc(s.paused, func(other string) bool { return other == member })
+	s.paused = slices.DeleteFunc(s.paused, func(p pause) bool { return p.member == member })
 }

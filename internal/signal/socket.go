@@ -31,6 +31,8 @@ type socket struct {
 	conn *websocket.Conn
 	out  *protocol.Outbox
 	join protocol.Join
+	// The lesson's lock guards these.
+	saidState, saidViews bool
 }
 
 // serve reads the WebSocket for a session until it closes. The session is nil if the client was refused.

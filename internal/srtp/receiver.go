@@ -29,6 +29,7 @@ type Receiver struct {
 
 	rtp, rtcp   sessionKey
 	streams     []source
+	dormant     []source // streams that are not expected now
 	rtcpSources []source
 	rtcpClock   uint64
 	newest      bool
@@ -50,14 +51,22 @@ func NewReceiver(key MasterKey) *Receiver {
 
 // Expect admits RTP packets with this SSRC. Repeating it does nothing.
 func (r *Receiver) Expect(ssrc uint32) {
-	if find(r.streams, ssrc) == nil {
+	if find(r.streams, ssrc) == nil && !move(&r.dormant, &r.streams, ssrc) {
 		r.streams = append(r.streams, source{ssrc: ssrc})
 	}
 }
 
-// Forget undoes Expect.
-func (r *Receiver) Forget(ssrc uint32) {
-	r.streams = slices.DeleteFunc(r.streams, func(s source) bool { return s.ssrc == ssrc })
+// Forget undoes Expect. The stream's index is kept: one that returns goes on from it, since
+// it could not start again under the same key.
+func (r *Receiver) Forget(ssrc uint32) { move(&r.streams, &r.dormant, ssrc) }
+
+func move(from, to *[]source, ssrc uint32) bool {
+	i := slices.IndexFunc(*from, func(s source) bool { return s.ssrc == ssrc })
+	if i >= 0 {
+		*to = append(*to, (*from)[i])
+		*from = slices.Delete(*from, i, i+1)
+	}
+	return i >= 0
 }
 
 // Newest reports whether the last packet accepted was ahead of all others of its

@@ -61,3 +61,18 @@ func (l Layout) Check() error {
 	}
 	return nil
 }
+
+// Tracks groups the m-lines' encodings, given in step with their codecs. A zero one is not sent.
+func (l Layout) Tracks(encodings []Encoding, codecs []Codec) (tracks []Track) {
+	for i, source := range l.Sources() {
+		if encodings[i].SSRC == 0 {
+			continue
+		}
+		at := slices.IndexFunc(tracks, func(t Track) bool { return t.Source == source })
+		if at < 0 {
+			at, tracks = len(tracks), append(tracks, Track{Source: source, Codec: codecs[i]})
+		}
+		tracks[at].Encodings = append(tracks[at].Encodings, encodings[i])
+	}
+	return tracks
+}

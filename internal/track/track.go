@@ -48,6 +48,36 @@ func SSRCs(tracks []Track) (ssrcs []uint32) {
 	return slices.DeleteFunc(ssrcs, func(ssrc uint32) bool { return ssrc == 0 })
 }
 
+// Views gives a size to the encoding that suits it, which is the first or the last, and Off to any other.
+func (t Track) Views(size Size) []View {
+	views, chosen := make([]View, len(t.Encodings)), 0
+	if size == Small {
+		chosen = len(views) - 1
+	}
+	for i, e := range t.Encodings {
+		if views[i] = (View{SSRC: e.SSRC, Size: Off}); i == chosen {
+			views[i].Size = size
+		}
+	}
+	return views
+}
+
+// Find returns the track with a source, and whether there is one.
+func Find(tracks []Track, source Source) (Track, bool) {
+	for _, t := range tracks {
+		if t.Source == source {
+			return t, true
+		}
+	}
+	return Track{}, false
+}
+
+// View is one encoding that a viewer has agreed to receive, and how large it shows it now.
+type View struct {
+	SSRC uint32
+	Size Size
+}
+
 // Size is how large a viewer shows a track. Audio is either Off or not.
 type Size string
 

@@ -10,7 +10,8 @@ import (
 
 	"github.com/pion/sdp/v3"
 
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // ParseOffer reads an offer that a relay wrote.
@@ -32,57 +33,101 @@ func ParseOffer(text string) (*Offer, error) {
 	if len(offer.Candidates) == 0 {
 		return nil, errors.New("SDP offer: no candidate")
 	}
-	for pair := range slices.Chunk(d.MediaDescriptions[2:], 2) {
-		var slot Slot
-		if slot.Tracks, err = d.tracks(pair[0], pair[1]); err != nil {
-			return nil, fmt.Errorf("SDP offer: %w", err)
+	for i, section := range d.MediaDescriptions {
+		slot, err := d.slot(section)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("SDP offer: m-line %d: %w", i, err)
+		case len(offer.Slots) == 0 && d.flows(section, "recvonly"):
+			offer.Publish = append(offer.Publish, slot.Codec)
+		default:
+			offer.Slots = append(offer.Slots, slot)
 		}
-		for _, msid := range append(values(pair[0], "msid"), values(pair[1], "msid")...) {
-			streamID, _, _ := strings.Cut(msid, " ")
-			slot.StreamID = strings.Clone(streamID)
-		}
-		offer.Slots = append(offer.Slots, slot)
 	}
 	return offer, nil
 }
 
-// ParseAnswer reads a client's answer to an offer with that many Slots. The
-// client's candidates are not needed: its checks show where it is.
-func ParseAnswer(text string, slots int) (*Answer, error) {
-	answer, err := parseAnswer(text, slots)
+func (d *description) slot(section *sdp.MediaDescription) (slot Slot, err error) {
+	var c *codec.Codec
+	for _, format := range section.MediaName.Formats {
+		if payloadType, err := strconv.ParseUint(format, 10, 7); err == nil && c == nil {
+			c = codec.WithPayloadType(uint8(payloadType))
+		}
+	}
+	if c == nil {
+		return Slot{}, errors.New("no known codec")
+	}
+	slot.Codec = c.Name
+	for _, msid := range values(section, "msid") {
+		streamID, _, _ := strings.Cut(msid, " ")
+		slot.StreamID = strings.Clone(streamID)
+	}
+	for _, source := range values(section, "ssrc") {
+		if _, name, ok := strings.Cut(source, " cname:"); ok {
+			slot.CNAME = strings.Clone(name)
+		}
+	}
+	slot.Encoding, err = d.encoding(section, c)
+	return slot, err
+}
+
+// ParseAnswer reads a client's answer to an offer. The client's candidates
+// are not needed: its checks show where it is.
+func ParseAnswer(text string, offer *Offer) (*Answer, error) {
+	answer, err := parseAnswer(text, offer)
 	if err != nil {
 		return nil, fmt.Errorf("SDP answer: %w", err)
 	}
 	return answer, nil
 }
 
-func parseAnswer(text string, slots int) (*Answer, error) {
+func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	d, err := parseDescription(text)
 	if err != nil {
 		return nil, err
 	}
-	if got, want := len(d.MediaDescriptions), 2+2*slots; got != want {
-		return nil, fmt.Errorf("it has %d m-lines, and the offer has %d", got, want)
+	if err := d.checkLines(offer); err != nil {
+		return nil, err
 	}
 	if err := d.checkTransport(); err != nil {
 		return nil, err
 	}
-	sections := d.MediaDescriptions
-	tracks, err := d.tracks(sections[0], sections[1])
-	answer := &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Tracks: tracks}
-	answer.CompoundRTCP = !has(sections[0], "rtcp-rsize") && !has(sections[1], "rtcp-rsize")
-	for i, section := range sections[2:] {
-		payloadType := [2]int{wire.PayloadTypeOpus, wire.PayloadTypeVP8}[i%2]
-		if !d.flows(section, "recvonly") || !lists(section, payloadType) {
-			answer.Declined = append(answer.Declined, strconv.Itoa(2+i))
+	answer := &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Sent: make([]track.Encoding, len(offer.Publish))}
+	answer.CompoundRTCP = !slices.ContainsFunc(d.MediaDescriptions, func(m *sdp.MediaDescription) bool { return has(m, "rtcp-rsize") })
+	for i, name := range offer.Publish {
+		if answer.Sent[i], err = d.encoding(d.MediaDescriptions[i], codec.Named(name)); err != nil {
+			return nil, fmt.Errorf("m-line %d: %w", i, err)
 		}
 	}
-	if slots > 0 {
-		answer.UnreportedAudio = !slices.ContainsFunc(values(sections[2], "extmap"), func(extension string) bool {
+	sections := d.MediaDescriptions[len(offer.Publish):]
+	for i, slot := range offer.Slots {
+		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], codec.Named(slot.Codec))) {
+			answer.Declined = append(answer.Declined, slot.SSRC)
+		}
+	}
+	if audio := slices.IndexFunc(offer.Slots, func(s Slot) bool { return !codec.Named(s.Codec).Video }); audio >= 0 {
+		answer.UnreportedAudio = !slices.ContainsFunc(values(sections[audio], "extmap"), func(extension string) bool {
 			return strings.HasSuffix(extension, transportSeqURI)
 		})
 	}
-	return answer, err
+	return answer, nil
+}
+
+// checkLines refuses an answer whose m-lines are not the offer's.
+func (d *description) checkLines(offer *Offer) error {
+	codecs := slices.Clone(offer.Publish)
+	for _, slot := range offer.Slots {
+		codecs = append(codecs, slot.Codec)
+	}
+	if got := len(d.MediaDescriptions); got != len(codecs) {
+		return fmt.Errorf("it has %d m-lines, and the offer has %d", got, len(codecs))
+	}
+	for i, section := range d.MediaDescriptions {
+		if want := kind(codec.Named(codecs[i])); section.MediaName.Media != want {
+			return fmt.Errorf("m-line %d is not %s", i, want)
+		}
+	}
+	return nil
 }
 
 // checkTransport refuses an answer that would never connect, or only in part.
@@ -114,13 +159,8 @@ func parseDescription(text string) (d *description, err error) {
 	if err := d.UnmarshalString(strings.TrimSpace(text) + "\r\n"); err != nil {
 		return nil, fmt.Errorf("%.100s", err.Error())
 	}
-	if n := len(d.MediaDescriptions); n == 0 || n%2 != 0 {
-		return nil, errors.New("need m-lines in pairs of audio and video")
-	}
-	for i, section := range d.MediaDescriptions {
-		if want := [2]string{"audio", "video"}[i%2]; section.MediaName.Media != want {
-			return nil, fmt.Errorf("m-line %d is not %s", i, want)
-		}
+	if len(d.MediaDescriptions) == 0 {
+		return nil, errors.New("need an m-line")
 	}
 	d.ice = Credentials{Ufrag: d.attribute("ice-ufrag"), Password: d.attribute("ice-pwd")}
 	if d.ice.Ufrag == "" || d.ice.Password == "" {
@@ -161,8 +201,8 @@ func rejected(section *sdp.MediaDescription) bool {
 	return section.MediaName.Port.Value == 0 && !has(section, "bundle-only")
 }
 
-func lists(section *sdp.MediaDescription, payloadType int) bool {
-	return slices.Contains(section.MediaName.Formats, strconv.Itoa(payloadType))
+func lists(section *sdp.MediaDescription, c *codec.Codec) bool {
+	return slices.Contains(section.MediaName.Formats, strconv.Itoa(int(c.PayloadType)))
 }
 
 func has(section *sdp.MediaDescription, key string) bool { return values(section, key) != nil }
@@ -176,23 +216,13 @@ func values(section *sdp.MediaDescription, key string) (found []string) {
 	return found
 }
 
-func (d *description) tracks(audio, video *sdp.MediaDescription) (tracks wire.Tracks, err error) {
-	if tracks.Audio, _, err = d.sources(audio, wire.PayloadTypeOpus); err != nil {
-		return wire.Tracks{}, fmt.Errorf("audio: %w", err)
-	}
-	if tracks.Video, tracks.VideoRTX, err = d.sources(video, wire.PayloadTypeVP8); err != nil {
-		return wire.Tracks{}, fmt.Errorf("video: %w", err)
-	}
-	return tracks, nil
-}
-
-// sources returns the SSRCs that an m-line sends, or zeros if it sends nothing.
-func (d *description) sources(section *sdp.MediaDescription, payloadType int) (ssrc, rtx uint32, err error) {
+// encoding returns the SSRCs that an m-line sends, or zeros if it sends nothing.
+func (d *description) encoding(section *sdp.MediaDescription, c *codec.Codec) (none track.Encoding, err error) {
 	if !d.flows(section, "sendonly") {
-		return 0, 0, nil
+		return none, nil
 	}
-	if !lists(section, payloadType) {
-		return 0, 0, fmt.Errorf("need payload type %d", payloadType)
+	if !lists(section, c) {
+		return none, fmt.Errorf("need payload type %d", c.PayloadType)
 	}
 	var sources []uint32 // a group's come first, since only it tells which is RTX
 	add := func(text string) {
@@ -216,13 +246,13 @@ func (d *description) sources(section *sdp.MediaDescription, payloadType int) (s
 	}
 	switch {
 	case err != nil:
-		return 0, 0, err
+		return none, err
 	case len(sources) == 0 && !has(section, "msid"):
-		return 0, 0, nil // pion answers sendonly even when it has no track
-	case len(sources) == 1:
-		return sources[0], 0, nil
+		return none, nil // pion answers sendonly even when it has no track
+	case len(sources) == 1, len(sources) == 2 && grouped && c.RTXPayloadType == 0:
+		return track.Encoding{SSRC: sources[0]}, nil
 	case len(sources) == 2 && grouped:
-		return sources[0], sources[1], nil
+		return track.Encoding{SSRC: sources[0], RTX: sources[1]}, nil
 	}
-	return 0, 0, errors.New("a sending m-line needs one a=ssrc, or two in an FID group; simulcast is not supported")
+	return none, errors.New("a sending m-line needs one a=ssrc, or two in an FID group; simulcast takes an m-line for each encoding")
 }

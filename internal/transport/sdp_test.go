@@ -9,23 +9,23 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 var (
 	sampleOffer = &Offer{
 		Version: 3, ICE: Credentials{"relay", "password"}, Fingerprint: "sha-256 AB:CD",
 		Candidates: []netip.AddrPort{addr(4000), netip.MustParseAddrPort("127.0.0.1:4000")},
+		Publish:    []track.Codec{track.Opus, track.VP8, track.VP8},
 		Slots: []Slot{
-			{StreamID: "ana", Tracks: wire.Tracks{Audio: 11, Video: 12, VideoRTX: 13}},
-			{},
-			{StreamID: "ben", Tracks: wire.Tracks{Audio: 4294967295}},
+			{Codec: track.VP8, StreamID: "ana", CNAME: "0000000b", Encoding: track.Encoding{SSRC: 12, RTX: 13}},
+			{Codec: track.VP8},
+			{Codec: track.Opus, StreamID: "ben", CNAME: "ffffffff", Encoding: track.Encoding{SSRC: 4294967295}},
 		},
 	}
 	sampleAnswer = &Answer{
 		ICE: Credentials{"client", "secret"}, Fingerprint: "sha-256 01:EF",
-		Tracks:   wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23},
-		Declined: []string{"4", "5", "7"}, // those that the offer leaves empty
+		Sent: []track.Encoding{{SSRC: 21}, {}, {SSRC: 22, RTX: 23}},
 	}
 )
 
@@ -44,15 +44,15 @@ func TestAnswersAsClientsWriteThem(t *testing.T) {
 		"weak hash first":  strings.NewReplacer("a=fingerprint:", "a=fingerprint:sha-1 99:99\r\na=fingerprint:"),
 		"RTX listed first": strings.NewReplacer("ssrc:22", "ssrc:23", "ssrc:23", "ssrc:22"),
 	} {
-		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), 3); err != nil || !reflect.DeepEqual(got, sampleAnswer) {
+		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), sampleOffer); err != nil || !reflect.DeepEqual(got, sampleAnswer) {
 			t.Errorf("%s: %+v, %v", name, got, err)
 		}
 	}
 }
 
 func TestAnswerMayDeclineTransportNumbersOnAudio(t *testing.T) {
-	text := strings.Replace(sampleAnswer.Marshal(sampleOffer), transportSeqURI, "urn:other", 1)
-	if got, err := ParseAnswer(text, 3); err != nil || !got.UnreportedAudio {
+	text := strings.Replace(sampleAnswer.Marshal(sampleOffer), transportSeqURI+"\r\na=extmap:1 ", "urn:other\r\na=extmap:1 ", 1)
+	if got, err := ParseAnswer(text, sampleOffer); err != nil || !got.UnreportedAudio {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
@@ -63,12 +63,12 @@ func TestAnswerMayDeclineStreamsAndReducedSize(t *testing.T) {
 	for _, edit := range [][2]string{{"recvonly", "inactive"}, {"video 9", "video 0"}, {"SAVPF 96", "SAVPF 100"}} {
 		edited := slices.Clone(sections)
 		edited[firstSlotsVideo] = strings.Replace(edited[firstSlotsVideo], edit[0], edit[1], 1)
-		if got, err := ParseAnswer(strings.Join(edited, "m="), 3); err != nil || !slices.Equal(got.Declined, []string{"3", "4", "5", "7"}) {
+		if got, err := ParseAnswer(strings.Join(edited, "m="), sampleOffer); err != nil || !slices.Equal(got.Declined, []uint32{12}) {
 			t.Errorf("%s: %+v, %v", edit[1], got, err)
 		}
 	}
 	text := strings.ReplaceAll(sampleAnswer.Marshal(sampleOffer), "a=rtcp-rsize\r\n", "")
-	if got, err := ParseAnswer(text, 3); err != nil || !got.CompoundRTCP {
+	if got, err := ParseAnswer(text, sampleOffer); err != nil || !got.CompoundRTCP {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
@@ -109,27 +109,27 @@ func TestBadAnswerIsRefusedWithItsCause(t *testing.T) {
 		{"sha-256", "sha-1", "fingerprint"},
 		{"a=ice-pwd", "a=other", "ice-pwd"},
 		{"m=audio", "m=video", "m-line 0 is not audio"},
-		{"SAVPF 96 97", "SAVPF 100", "payload type 96"},
+		{"SAVPF 111", "SAVPF 100", "payload type 111"},
 		{"ssrc:21", "ssrc:4294967296", "bad SSRC"},
 		{"a=ssrc:21", "a=other:21", "needs one a=ssrc"},
 		{"a=ssrc:23", "a=ssrc:24", "simulcast"},
 	} {
-		_, err := ParseAnswer(strings.Replace(sampleAnswer.Marshal(sampleOffer), c.old, c.new, 1), 3)
+		_, err := ParseAnswer(strings.Replace(sampleAnswer.Marshal(sampleOffer), c.old, c.new, 1), sampleOffer)
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v", c.new, err)
 		}
 	}
-	if _, err := ParseAnswer(sampleAnswer.Marshal(sampleOffer), 2); err == nil {
+	if _, err := ParseAnswer(sampleAnswer.Marshal(sampleOffer), &Offer{Publish: sampleOffer.Publish}); err == nil {
 		t.Error("an answer to another offer was accepted")
 	}
 }
 
 func FuzzSDP(f *testing.F) {
 	f.Add(sampleOffer.Marshal())
-	f.Add(sampleAnswer.Marshal(&Offer{}))
+	f.Add(sampleAnswer.Marshal(sampleOffer))
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = ParseOffer(text)
-		if answer, err := ParseAnswer(text, 0); err == nil && answer.Tracks.VideoRTX != 0 && answer.Tracks.Video == 0 {
+		if answer, err := ParseAnswer(text, sampleOffer); err == nil && answer.Sent[1].RTX != 0 && answer.Sent[1].SSRC == 0 {
 			t.Errorf("RTX without video: %+v", answer)
 		}
 	})

@@ -5,43 +5,45 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// Offer is the relay's session description. Its first two m-lines are for the
-// client's own audio and video, and each Slot is another such pair.
+// Offer is the relay's session description. One m-line is one encoding, and its mid is its place.
 type Offer struct {
 	Version     int // rises with each offer on a connection
 	ICE         Credentials
 	Fingerprint Fingerprint
 	Candidates  []netip.AddrPort
-	Slots       []Slot
+	Publish     []track.Codec // the first m-lines, on which the client sends
+	Slots       []Slot        // the others
 }
 
-// Slot is a pair of m-lines for one publisher. The zero Slot is a free one.
+// Slot is an m-line on which the relay sends. A free one has only a Codec.
 type Slot struct {
+	Codec    track.Codec
 	StreamID string // must be an SDP token
-	Tracks   wire.Tracks
-}
-
-// SlotMids returns the mids of a Slot's m-lines.
-func SlotMids(slot int) (audio, video string) {
-	return strconv.Itoa(2*slot + 2), strconv.Itoa(2*slot + 3)
+	CNAME    string
+	track.Encoding
 }
 
 // Answer is the client's session description.
 type Answer struct {
 	ICE         Credentials
 	Fingerprint Fingerprint
-	Tracks      wire.Tracks // what the client publishes
+	// Sent is in step with the offer's Publish. It is zero, or ends, where the client sends nothing.
+	Sent []track.Encoding
+	// Declined lists the SSRCs of the offer's Slots that the client does not receive.
+	Declined []uint32
 
-	// The rest is set by ParseAnswer, and says what the client declined.
-	Declined        []string // the mids of Slots' m-lines on which it receives nothing
-	UnreportedAudio bool     // transport-wide numbers on audio
-	CompoundRTCP    bool     // reduced-size RTCP
+	// The rest is set by ParseAnswer, and says what else the client declined.
+	UnreportedAudio bool // transport-wide numbers on audio
+	CompoundRTCP    bool // reduced-size RTCP
 }
 
 const (
@@ -49,9 +51,6 @@ const (
 	absSendTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	transportSeqURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 
-	// startKbps spares a publisher the slow climb from Chromium's 300 kbit/s,
-	// which it would otherwise repeat after each failover.
-	startKbps = 1500
 	// rtxTimeMs tells a receiver how long a resend is worth waiting for. A higher age
 	// limit does not change that: later resends come too late for their frame.
 	rtxTimeMs = 400
@@ -62,27 +61,34 @@ func (o *Offer) Marshal() string {
 	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates}
 	w.session(o)
 	w.line("a=ice-lite")
-	w.pair(uplink, "recvonly", "recvonly", Slot{})
+	for _, name := range o.Publish {
+		w.media(uplink, "recvonly", Slot{Codec: name})
+	}
 	for _, slot := range o.Slots {
-		w.pair(downlink, direction("sendonly", slot.Tracks.Audio), direction("sendonly", slot.Tracks.Video), slot)
+		w.media(downlink, direction("sendonly", slot.SSRC != 0), slot)
 	}
 	return w.String()
 }
 
-// Marshal writes the answer to an offer as SDP. It accepts every stream.
+// Marshal writes the answer to an offer as SDP.
 func (a *Answer) Marshal(offer *Offer) string {
 	w := sdpWriter{ice: a.ICE, fingerprint: a.Fingerprint, setup: "passive"}
 	w.session(offer)
-	w.pair(uplink, direction("sendonly", a.Tracks.Audio), direction("sendonly", a.Tracks.Video),
-		Slot{StreamID: "self", Tracks: a.Tracks})
+	for i, name := range offer.Publish {
+		own := Slot{Codec: name, StreamID: "self", CNAME: a.ICE.Ufrag}
+		if i < len(a.Sent) {
+			own.Encoding = a.Sent[i]
+		}
+		w.media(uplink, direction("sendonly", own.SSRC != 0), own)
+	}
 	for _, slot := range offer.Slots {
-		w.pair(downlink, direction("recvonly", slot.Tracks.Audio), direction("recvonly", slot.Tracks.Video), Slot{})
+		w.media(downlink, direction("recvonly", slot.SSRC != 0 && !slices.Contains(a.Declined, slot.SSRC)), Slot{Codec: slot.Codec})
 	}
 	return w.String()
 }
 
-func direction(active string, ssrc uint32) string {
-	if ssrc == 0 {
+func direction(active string, flows bool) string {
+	if !flows {
 		return "inactive"
 	}
 	return active
@@ -117,36 +123,44 @@ func (w *sdpWriter) line(format string, args ...any) {
 
 func (w *sdpWriter) session(offer *Offer) {
 	w.line("v=0\r\no=- %d %d IN IP4 0.0.0.0\r\ns=-\r\nt=0 0", crc32.ChecksumIEEE([]byte(w.ice.Ufrag)), offer.Version)
-	mids := []string{"0", "1"}
-	for i := range offer.Slots {
-		audio, video := SlotMids(i)
-		mids = append(mids, audio, video)
+	mids := make([]string, len(offer.Publish)+len(offer.Slots))
+	for i := range mids {
+		mids[i] = strconv.Itoa(i)
 	}
 	w.line("a=group:BUNDLE %s", strings.Join(mids, " "))
 	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=ice-options:ice2", w.ice.Ufrag, w.ice.Password)
 	w.line("a=fingerprint:%s\r\na=setup:%s", w.fingerprint, w.setup)
 }
 
-func (w *sdpWriter) pair(l leg, audioDirection, videoDirection string, slot Slot) {
-	const opus, vp8, rtx = wire.PayloadTypeOpus, wire.PayloadTypeVP8, wire.PayloadTypeRTX
+func kind(c *codec.Codec) string {
+	if c.Video {
+		return "video"
+	}
+	return "audio"
+}
 
-	w.line("m=audio 9 UDP/TLS/RTP/SAVPF %d", opus)
-	w.section(l, audioDirection)
-	w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
-	w.line("a=rtpmap:%d opus/48000/2", opus)
-	w.line("a=fmtp:%d minptime=10;useinbandfec=1", opus)
-	w.line("a=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d %[2]s", opus, l.feedback)
-	w.sources(slot, slot.Tracks.Audio, 0)
-
-	// A payload type's parameters must be the same on all bundled m-lines.
-	w.line("m=video 9 UDP/TLS/RTP/SAVPF %d %d", vp8, rtx)
-	w.section(l, videoDirection)
-	w.line("a=rtpmap:%d VP8/90000", vp8)
-	w.line("a=fmtp:%d x-google-start-bitrate=%d", vp8, startKbps)
-	w.line("a=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli\r\na=rtcp-fb:%[1]d %[2]s", vp8, l.feedback)
-	w.line("a=rtpmap:%d rtx/90000", rtx)
-	w.line("a=fmtp:%d apt=%d;rtx-time=%d", rtx, vp8, rtxTimeMs)
-	w.sources(slot, slot.Tracks.Video, slot.Tracks.VideoRTX)
+// media writes an m-line. A payload type's parameters must be the same on all that are bundled.
+func (w *sdpWriter) media(l leg, direction string, slot Slot) {
+	c := codec.Named(slot.Codec)
+	formats := strconv.Itoa(int(c.PayloadType))
+	if c.RTXPayloadType != 0 {
+		formats += " " + strconv.Itoa(int(c.RTXPayloadType))
+	}
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), formats)
+	w.section(l, direction)
+	if !c.Video {
+		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
+	}
+	w.line("a=rtpmap:%[1]d %[2]s\r\na=fmtp:%[1]d %[3]s\r\na=rtcp-fb:%[1]d nack", c.PayloadType, c.RTPMap, c.Parameters)
+	if c.Video {
+		w.line("a=rtcp-fb:%d nack pli", c.PayloadType)
+	}
+	w.line("a=rtcp-fb:%d %s", c.PayloadType, l.feedback)
+	if c.RTXPayloadType != 0 {
+		w.line("a=rtpmap:%d rtx/%d", c.RTXPayloadType, c.ClockRate)
+		w.line("a=fmtp:%d apt=%d;rtx-time=%d", c.RTXPayloadType, c.PayloadType, rtxTimeMs)
+	}
+	w.sources(slot)
 }
 
 func (w *sdpWriter) section(l leg, direction string) {
@@ -166,17 +180,17 @@ func (w *sdpWriter) section(l leg, direction string) {
 	w.mid++
 }
 
-func (w *sdpWriter) sources(slot Slot, ssrc, rtx uint32) {
-	if ssrc == 0 {
+func (w *sdpWriter) sources(slot Slot) {
+	if slot.SSRC == 0 {
 		return
 	}
-	w.line("a=msid:%s %d", slot.StreamID, ssrc)
-	if rtx != 0 {
-		w.line("a=ssrc-group:FID %d %d", ssrc, rtx)
+	w.line("a=msid:%s %d", slot.StreamID, slot.SSRC)
+	if slot.RTX != 0 {
+		w.line("a=ssrc-group:FID %d %d", slot.SSRC, slot.RTX)
 	}
-	for _, source := range []uint32{ssrc, rtx} {
-		if source != 0 {
-			w.line("a=ssrc:%d cname:%s", source, slot.Tracks.Name())
+	for _, ssrc := range []uint32{slot.SSRC, slot.RTX} {
+		if ssrc != 0 {
+			w.line("a=ssrc:%d cname:%s", ssrc, slot.CNAME)
 		}
 	}
 }

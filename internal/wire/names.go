@@ -4,20 +4,31 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Name is a CNAME (RFC 3550, 6.5.1), which ties one person's streams together.
 type Name [8]byte
 
 // RelayName goes with RelaySSRC.
-var RelayName = Tracks{Audio: RelaySSRC}.Name()
+var RelayName = nameOf(RelaySSRC)
 
-// Name is made from the publisher's first SSRC, so that SDP and RTCP agree
-// without being told, and a full class's reports fit one packet.
-func (t Tracks) Name() (name Name) {
-	var first [4]byte
-	binary.BigEndian.PutUint32(first[:], cmp.Or(t.Audio, t.Video-1))
-	hex.Encode(name[:], first[:])
+// NameOf is made from a publisher's first SSRC, so that SDP and RTCP agree without being told.
+func NameOf(tracks []track.Track) Name {
+	if len(tracks) == 0 {
+		return Name{}
+	}
+	return nameOf(tracks[0].Encodings[0].SSRC)
+}
+
+// Name is NameOf the tracks.
+func (t Tracks) Name() Name { return nameOf(cmp.Or(t.Audio, t.Video-1)) }
+
+func nameOf(ssrc uint32) (name Name) {
+	var bytes [4]byte
+	binary.BigEndian.PutUint32(bytes[:], ssrc)
+	hex.Encode(name[:], bytes[:])
 	return name
 }
 

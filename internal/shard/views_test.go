@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -16,9 +15,8 @@ func TestStreamIsNotSentUntilAnAnswerAcceptsIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	listener.takeOffer(speaker)
-	withoutVideo := strings.Replace(listener.answer.Marshal(listener.offer), "a=mid:3\r\na=recvonly", "a=mid:3\r\na=inactive", 1)
-	if err := listener.session.Answer(withoutVideo); err != nil {
+	listener.answer.Declined = []uint32{speaker.answer.Sent[1].SSRC}
+	if err := listener.negotiate(speaker); err != nil {
 		t.Fatal(err)
 	}
 	speaker.connect()
@@ -32,7 +30,7 @@ func TestStreamIsNotSentUntilAnAnswerAcceptsIt(t *testing.T) {
 	}
 	showAndSpeak := func() {
 		sent++
-		h := wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, SSRC: speaker.answer.Tracks.Video, Timestamp: uint32(sent)}
+		h := wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, SSRC: speaker.answer.Sent[1].SSRC, Timestamp: uint32(sent)}
 		speaker.send(speaker.seal(h, sent, []byte{0x10, 0}))
 		r.hears(listener, speaker)
 	}
@@ -42,6 +40,7 @@ func TestStreamIsNotSentUntilAnAnswerAcceptsIt(t *testing.T) {
 	if seen > 0 {
 		t.Fatalf("%d packets of declined video came", seen)
 	}
+	listener.answer.Declined = nil
 	if err := listener.negotiate(speaker); err != nil {
 		t.Fatal(err)
 	}

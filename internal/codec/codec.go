@@ -1,0 +1,48 @@
+// Package codec holds all that differs between payload formats, in one file for each.
+// The relay makes every SDP offer, so a codec's payload types are the same for everyone
+// and no packet needs rewriting.
+package codec
+
+import "github.com/brightbay/brightrelay/internal/track"
+
+// Codec is one payload format.
+type Codec struct {
+	Name        track.Codec
+	Video       bool
+	PayloadType uint8
+	// RTXPayloadType is zero if packets are resent as they are.
+	RTXPayloadType uint8
+	ClockRate      int64 // ticks a second of RTP timestamps
+	// RTPMap and Parameters are the values of its a=rtpmap and a=fmtp lines.
+	RTPMap, Parameters string
+	// StartsKeyframe reports whether a video's payload is the first packet of a keyframe.
+	StartsKeyframe func(payload []byte) bool
+}
+
+var all = map[track.Codec]*Codec{}
+
+func register(c Codec) *Codec {
+	all[c.Name] = &c
+	return &c
+}
+
+// Named returns a codec, or nil if there is none of that name.
+func Named(name track.Codec) *Codec { return all[name] }
+
+// WithPayloadType returns the codec whose original packets have a payload type, or nil.
+func WithPayloadType(payloadType uint8) *Codec {
+	for _, c := range all {
+		if c.PayloadType == payloadType {
+			return c
+		}
+	}
+	return nil
+}
+
+// For returns the codec in which a source is published.
+func For(source track.Source) *Codec {
+	if source.Video() {
+		return VP8
+	}
+	return Opus
+}

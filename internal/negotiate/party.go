@@ -1,0 +1,155 @@
+package negotiate
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// Config describes one member's connection.
+type Config struct {
+	// Member is also the media stream's id in others' offers, if it is an SDP token.
+	Member string
+	Layout track.Layout // that has passed its Check
+	// Presets asks for offers that also name the members who do not publish here yet.
+	Presets bool
+	// Transport has the relay's ICE credentials, fingerprint and candidates.
+	Transport transport.Offer
+}
+
+// Party is one connection's side of offer and answer.
+type Party struct {
+	room   *Room
+	config Config
+
+	// As a publisher. The tracks are set by the first answer.
+	first     *transport.Answer
+	published []track.Track
+	offered   []track.Track // as others' offers name them
+	screen    Screen
+
+	// As a viewer.
+	last     transport.Offer
+	waiting  bool // for its answer
+	seats    []seat
+	seen     map[uint32]bool // the SSRCs of any offer so far
+	accepted []uint32        // of the last offer
+	declined []uint32        // by the last answer
+}
+
+// Join adds a connection. The member's old one must have left.
+func (r *Room) Join(config Config) *Party {
+	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
+	for _, source := range config.Layout.Sources() {
+		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
+	}
+	r.parties = append(r.parties, p)
+	return p
+}
+
+// Leave removes a party. Its preset is spent if packets may have left under it. A standby's
+// have not, so a member who connects to it again costs the others nothing.
+func (p *Party) Leave(carriedMedia bool) {
+	r := p.room
+	r.parties = slices.DeleteFunc(r.parties, func(other *Party) bool { return other == p })
+	if own := r.presets[p.config.Member]; own != nil && own.holder == p {
+		if own.holder = nil; carriedMedia {
+			delete(r.presets, p.config.Member)
+		}
+	}
+}
+
+// OfferDue reports whether the last offer is unanswered, or one with these members would differ.
+func (p *Party) OfferDue(members []string) bool {
+	return p.last.Version == 0 || p.waiting || !slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
+}
+
+// Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
+func (p *Party) Offer(members []string) protocol.Message {
+	p.room.keepPresetsOf(members)
+	p.seats = reseat(p.seats, p.wantedSeats(members))
+	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
+	for _, s := range p.seats {
+		for _, l := range s.used() {
+			p.last.Slots = append(p.last.Slots, l.Slot)
+			p.seen[l.SSRC], p.seen[l.RTX] = true, true
+		}
+	}
+	// An unused preset may come back before the answer, when the client no longer expects it.
+	named := p.named()
+	p.accepted = slices.DeleteFunc(p.accepted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
+	return p.message()
+}
+
+// named lists the SSRCs of the last offer's encodings.
+func (p *Party) named() (ssrcs []uint32) {
+	for _, slot := range p.last.Slots {
+		if slot.SSRC != 0 {
+			ssrcs = append(ssrcs, slot.SSRC)
+		}
+	}
+	return ssrcs
+}
+
+// PresumeAnswer takes the last offer as accepted, but for what the client has declined before.
+// A standby cannot wait for an answer that comes by way of the owner, which may die first.
+func (p *Party) PresumeAnswer() {
+	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(p.declined, ssrc) })
+}
+
+// Answer takes the answer to the last offer. It returns it if it is the first, which fixes the party's Tracks.
+func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
+	if !p.waiting {
+		return nil, ErrNoOffer
+	}
+	answer, err := transport.ParseAnswer(sdp, &p.last)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.first == nil:
+		if err := p.room.claim(p, p.config.Layout.Tracks(answer.Sent, p.last.Publish)); err != nil {
+			return nil, err
+		}
+		p.first, first = answer, answer
+	case !continues(p.first, answer):
+		return nil, ErrAnswerChanged
+	}
+	p.waiting, p.declined = false, answer.Declined
+	p.PresumeAnswer()
+	return first, nil
+}
+
+// continues reports whether a later answer is of the same connection. It may
+// leave a track out, as a muted client does.
+func continues(first, later *transport.Answer) bool {
+	return first.ICE == later.ICE && first.Fingerprint == later.Fingerprint &&
+		slices.EqualFunc(first.Sent, later.Sent, func(a, b track.Encoding) bool { return b.SSRC == 0 || b.SSRC == a.SSRC })
+}
+
+// Tracks returns what the party publishes, and how others' offers name that: with
+// an RTX SSRC for each video, and with the whole of a preset.
+func (p *Party) Tracks() (published, offered []track.Track) { return p.published, p.offered }
+
+// Views returns each encoding that the client has accepted. Of a track's encodings, all
+// are Off but the one that suits the size that the client has asked for.
+func (p *Party) Views(asked []protocol.View) (views []track.View) {
+	for _, offered := range p.offeredTracks() {
+		size := track.Large
+		for _, v := range asked {
+			if v.Member == offered.Member && v.Track == offered.ID {
+				size = v.Size
+			}
+		}
+		var accepted track.Track
+		for _, e := range offered.Encodings {
+			if slices.Contains(p.accepted, e.SSRC) {
+				accepted.Encodings = append(accepted.Encodings, track.Encoding{SSRC: e.SSRC})
+			}
+		}
+		views = append(views, accepted.Views(size)...)
+	}
+	return views
+}

@@ -1,0 +1,30 @@
+package signal
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// pause is a video that a session is not sent, for lack of bandwidth.
+type pause struct {
+	member string
+	track  track.Source
+}
+
+func (p pause) message(kind protocol.Type) protocol.Message {
+	return protocol.Message{Type: kind, Member: p.member, Track: p.track}
+}
+
+// setViews takes effect at once here, and on the standbys with the next announcement.
+func (l *lesson) setViews(s *session, views []protocol.View) {
+	if !slices.Equal(s.views, views) {
+		s.views = views
+		s.applyViews()
+		l.announceSoon()
+	}
+}
+
+// applyViews tells the packet path what to send. It must follow each offer and answer.
+func (s *session) applyViews() { s.media.SetViews(s.party.Views(s.views)) }
