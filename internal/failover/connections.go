@@ -73,8 +73,14 @@ func (m *Machine) onConnection(c *connection, kind EventKind) {
 }
 
 func (m *Machine) offered(relay, id string) {
-	if placeOf(m.route.Standbys, relay) >= 0 && !m.has(relay, id) && !m.hasClosed(relay, id) {
-		m.open(relay, id)
+	place := placeOf(m.route.Standbys, relay)
+	if place < 0 || m.has(relay, id) || m.hasClosed(relay, id) {
+		return
+	}
+	m.open(relay, id)
+	// An earlier dial does not name the connection. If it arrived after a takeover, it would replace it.
+	if s := m.socketAt(m.route.Standbys[place].URL); s != nil {
+		m.hangUp(s, "")
 	}
 }
 

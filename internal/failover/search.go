@@ -74,16 +74,15 @@ func (m *Machine) dial(url string) bool {
 		return false
 	}
 	m.nodes = append(m.otherNodes(n), n)
-	s := &socket{url: url, dialledAt: m.now}
-	m.sockets = append(m.sockets, s)
+	m.sockets = append(m.sockets, &socket{url: url, dialledAt: m.now})
 	relay := m.relayAt(url)
 	if relay == "" {
 		relay = m.route.Owner.ID // the URL may lead there, and a dial without the id would replace the connection
 	}
+	action := Action{Kind: Dial, URL: url}
 	if c := m.connectionWith(relay); c != nil {
-		s.connection = c.id
+		action.Connection = c.id
 	}
-	action := Action{Kind: Dial, URL: url, Connection: s.connection}
 	if m.unreached() && url != m.route.Owner.URL {
 		action.Unreached = m.route.Owner.ID
 	}

@@ -18,10 +18,9 @@ const (
 
 // socket is the WebSocket to one node.
 type socket struct {
-	url        string
-	relay      string // from its welcome
-	connection string // the id that it asked for
-	switched   uint64 // the last epoch that it has reported
+	url      string
+	relay    string // from its welcome
+	switched uint64 // the last epoch that it has reported
 
 	answered           bool
 	dialledAt, spokeAt time.Duration
@@ -108,7 +107,7 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 		return
 	}
 	// Before its welcome, a node that is merely busy says nothing about the connection.
-	ends := s.relay != "" || code == protocol.CodeElsewhere && m.has(relay, s.connection)
+	ends := s.relay != "" || code == protocol.CodeElsewhere
 	if code == protocol.CodeElsewhere && relay != m.route.Owner.ID {
 		n := m.node(s.url)
 		n.failures, n.due = 0, s.dialledAt+searchEvery // it has done what it was asked

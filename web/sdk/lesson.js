@@ -148,7 +148,7 @@ export class Lesson extends Emitter {
 
   /** The browser's own statistics for the present relay. They start again after a failover. */
   async getStats() {
-    return this.#relays?.owner?.connection?.getStats();
+    return this.#relays?.owner?.getStats();
   }
 
   /**

@@ -1,7 +1,6 @@
 import { Player } from "./player.js";
 
-/** @import { Session } from "./session.js" */
-/** @import { Receivers, Tracks } from "./connection.js" */
+/** @import { Connection, Receivers, Tracks } from "./connection.js" */
 /** @import { MediaState } from "./protocol.js" */
 
 /**
@@ -97,7 +96,7 @@ export class People {
   /** @type {Map<string, Seat>} everyone else, by member id */
   #others = new Map();
   #me;
-  /** @type {Session | undefined} */
+  /** @type {Connection | undefined} */
   #owner;
   /** @type {Set<string>} those who have not yet appeared on the present owner */
   #awaited = new Set();
@@ -119,7 +118,7 @@ export class People {
   }
 
   /**
-   * @param {Session} owner
+   * @param {Connection} owner
    * @param {string} myID
    */
   update(owner, myID) {
@@ -130,13 +129,13 @@ export class People {
       this.#awaitedUntil = now + REJOIN_GRACE_MS;
     }
     for (const [id, seat] of this.#others) {
-      if (owner.roster.some(({ member }) => member === id)) continue;
+      if (owner.roster?.some(({ member }) => member === id)) continue;
       // The new owner's roster may be stuck in TCP while their media flows.
-      const receivers = owner.connection?.receivers.get(id);
-      if (this.#awaited.has(id) && (now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers);
+      const receivers = owner.receivers.get(id);
+      if (this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers);
       else this.#remove(id);
     }
-    for (const { member: id, name = "", role, state = {} } of owner.roster) {
+    for (const { member: id, name = "", role, state = {} } of owner.roster ?? []) {
       this.#awaited.delete(id);
       if (id === myID) {
         this.#me.change({ id, name, role });
@@ -144,7 +143,7 @@ export class People {
       }
       const fields = { id, name, role, ...stateFields(state), videoPaused: owner.paused.has(id) };
       const seat = this.#others.get(id) ?? this.#add(fields);
-      const receivers = owner.connection?.receivers.get(id);
+      const receivers = owner.receivers.get(id);
       seat.change({ ...fields, speaking: !fields.audioMuted && seat.speaking(receivers?.audio, now) });
       seat.receive(receivers);
     }

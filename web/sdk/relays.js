@@ -1,27 +1,16 @@
-import { Nodes } from "./nodes.js";
-import { isHigher } from "./protocol.js";
-import { Pulse } from "./pulse.js";
-import { Session } from "./session.js";
-import { Suspicion } from "./suspicion.js";
+import { Connection } from "./connection.js";
+import { Failover } from "./failover.js";
+import { baseURL } from "./protocol.js";
+import { Socket } from "./socket.js";
 
 /** @import { Tracks } from "./connection.js" */
-/** @import { Failure, LinkReport, MediaState, Message, Relay, Route, Welcome } from "./protocol.js" */
+/** @import { Action, Event, SocketEvent } from "./failover.js" */
+/** @import { Failure, LinkReport, MediaState, Message, Offer, Relay } from "./protocol.js" */
 
-// The protocol's timings.
-const TICK_MS = 50;
-const SUSPECT_SILENCE_MS = 250;
-const SUSPECT_UNREACHED_MS = 2000;
-const OWNER_RETRIES = 2;
-const SEARCH_EVERY_MS = 500;
-/** When to ask another node for the route, if the new owner's word of a standby has not come. */
-const ASK_AFTER_TAKEOVER_MS = [2500, 3500, 4500];
-
-/** Shorter silences are ordinary on a mobile link, and not worth showing. */
-const NOTICEABLE_SILENCE_MS = 600;
-/** No takeover explains a silence this long: our own address has probably changed. */
-const HOPELESS_SILENCE_MS = 4000;
-/** Allows for two lost TCP segments. */
-const DIAL_TIMEOUT_MS = 5000;
+/** Browsers cache their statistics for 50 ms, and the owner sends something every 100 ms. */
+const TICK_MS = 100;
+/** A reading costs up to 2 ms of script. While the owner is heard, a takeover is unlikely, and the standbys get fewer. */
+const READ_STANDBYS_EVERY_MS = 250;
 
 /**
  * @typedef {object} RelayHooks
@@ -29,42 +18,34 @@ const DIAL_TIMEOUT_MS = 5000;
  * @property {(report: LinkReport) => void} quality
  * @property {(failure: Failure) => void} refused the stay is over
  */
+/** @typedef {{error?: Failure, ice_servers?: RTCIceServer[]}} InHand the message, or the part of one, that caused an event */
 
-/** Keeps a session with the room's owner and one with its standby, and follows the room when it moves. */
+/** Tells the failover machine what the sockets and connections do, and carries out what it decides. */
 export class Relays {
-  /** @type {Session | undefined} the session that we publish on and play from */
+  /** @type {Connection | undefined} the one that we publish on and play from */
   owner;
   /** @type {string | undefined} our own member id */
   member;
-  /** @type {unknown} why the latest session was lost */
+  /** @type {unknown} why the latest socket or connection was lost */
   lastFailure;
 
-  /** @type {Set<Session>} those still dialling too */
-  #sessions = new Set();
-  /** @type {Route | undefined} */
-  #route;
-  /** No relay has yet confirmed the route's epoch. */
-  #guessed = false;
-  /** @type {Pulse | undefined} */
-  #pulse;
-  /** @type {Suspicion | undefined} */
-  #suspicion;
+  /** @type {Map<string, Socket>} by URL */
+  #sockets = new Map();
+  /** @type {Map<string, Connection>} by relay */
+  #connections = new Map();
   /** @type {Tracks} */
   #tracks = { audio: null, video: null };
   /** @type {MediaState} */
   #state = {};
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #timer;
+  /** Offers are answered strictly in order. */
+  #answering = Promise.resolve();
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #began = Date.now();
-  #ownerlessSince = 0;
-  /** How many more times the owner is dialled afresh before it counts as unreachable. */
-  #ownerRetries = 0;
-  #dialledAt = -Infinity;
-  /** @type {number[]} */
-  #askAt = [];
-  #pings = 0;
-  #nodes;
+  #flowing = false;
+  #standbysDue = 0;
+  #machine;
   #token;
   #hooks;
   #forceTurn;
@@ -75,7 +56,7 @@ export class Relays {
    * @param {RelayHooks} hooks
    */
   constructor({ urls, token, forceTurn }, hooks) {
-    this.#nodes = new Nodes(urls);
+    this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
     this.#token = token;
     this.#hooks = hooks;
     this.#forceTurn = this.#wantsTurn = forceTurn;
@@ -83,13 +64,11 @@ export class Relays {
 
   /** Whether the owner's packets are arriving. */
   get flowing() {
-    // Not the connection's state: on a lossy link Firefox calls it disconnected while media flows.
-    return Boolean(this.#pulse?.beating && this.#pulse.silentMs < NOTICEABLE_SILENCE_MS);
+    return this.#flowing && Boolean(this.owner?.beating);
   }
 
   start() {
-    this.#ownerlessSince = performance.now();
-    this.#search(this.#ownerlessSince);
+    this.#step({ kind: "tick" });
     this.#timer = setInterval(() => this.#tick(), TICK_MS);
   }
 
@@ -101,263 +80,215 @@ export class Relays {
     this.#tracks = tracks;
     this.#state = state;
     this.owner?.publish(tracks);
-    for (const session of this.#sessions) if (session.relay) session.send({ type: "state", state });
+    for (const socket of this.#sockets.values()) if (socket.relay) socket.send({ type: "state", state });
   }
 
   leave() {
     clearInterval(this.#timer);
-    this.#timer = undefined;
-    this.owner?.connection?.close(); // `leave` promises that we have stopped publishing
-    for (const session of this.#sessions) {
-      session.send({ type: "leave" });
-      this.#drop(session);
+    for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
+    for (const socket of this.#sockets.values()) {
+      socket.send({ type: "leave" });
+      socket.close();
     }
+    this.#connections.clear();
+    this.#sockets.clear();
+    this.owner = undefined;
   }
 
   #tick() {
     const now = performance.now();
-    this.#dropStuck(now);
-    this.#retryOwner(now);
-    this.#watchOwner(now);
-    this.#reconcile();
-  }
-
-  /** Makes the sessions match the route. */
-  #reconcile() {
-    if (this.#timer === undefined) return;
-    const now = performance.now();
-    const named = [this.#route?.owner, this.#route?.standby].filter((relay) => relay !== undefined);
-    for (const session of this.#sessions) {
-      if (session.relay && !named.some(({ id }) => id === session.relay)) this.#drop(session);
-    }
-    if (!this.owner) this.#switchTo(this.#sessionWith(this.#route?.owner));
-    for (const relay of named) {
-      const wanted = this.#nodes.learn(relay.url);
-      if (!this.#sessionWith(relay)) this.#dial(now, (url) => url === wanted);
-    }
-    this.#search(now);
+    const all = now >= this.#standbysDue;
+    if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
+    for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
+    this.#step({ kind: "tick" });
     this.#hooks.changed();
   }
 
-  /** @param {Session | undefined} session */
-  #switchTo(session) {
-    if (!session?.connection) return;
-    this.owner = session;
-    this.#pulse = new Pulse(session.connection);
-    this.#suspicion = undefined;
-    session.publish(this.#tracks);
-    session.send({ type: "switched", epoch: this.#route?.epoch });
+  /**
+   * @param {Event} event
+   * @param {InHand} [inHand]
+   */
+  #step(event, inHand = {}) {
+    for (const action of this.#machine.step(performance.now(), event)) this.#do(action, inHand);
   }
 
   /**
-   * The cold path: asks any other node where the room is.
-   * @param {number} now
+   * @param {Action} action
+   * @param {InHand} inHand
    */
-  #search(now) {
-    const alone = ![...this.#sessions].some((session) => session.relay);
-    const forsaken = this.#suspicion && (!this.#sessionWith(this.#route?.standby) || this.#suspicion.standbySilent(now));
-    if (now >= this.#askAt[0]) {
-      this.#askAt.shift();
-      if (!this.#route?.standby) this.#dial(now, () => true);
+  #do(action, { error, ice_servers }) {
+    switch (action.kind) {
+      case "dial":
+        this.#dial(action);
+        break;
+      case "hangup":
+        if (action.reason) this.lastFailure = `timed out waiting for ${action.url}`;
+        this.#sockets.get(action.url)?.close();
+        this.#sockets.delete(action.url);
+        break;
+      case "open":
+        this.#open(action, ice_servers);
+        break;
+      case "close":
+        this.#close(action);
+        break;
+      case "use":
+        this.owner = this.#connections.get(action.relay);
+        this.owner?.publish(this.#tracks);
+        this.owner?.read();
+        break;
+      case "switched":
+        this.#sockets.get(action.url)?.send({ type: "switched", epoch: action.epoch });
+        break;
+      case "reopen":
+        this.#sockets.get(action.url)?.send({ type: "reopen", relay: action.relay });
+        break;
+      case "flowing":
+      case "interrupted":
+        this.#flowing = action.kind === "flowing";
+        break;
+      case "end":
+        if (error) this.#hooks.refused(error);
+        break;
     }
-    if (!alone && !forsaken) return;
-    if (this.#sessions.size === 0 || now - this.#dialledAt >= SEARCH_EVERY_MS) this.#dial(now, () => true);
   }
 
-  /**
-   * Browsers queue handshakes to one host, so a node is never dialled twice at once.
-   * @param {number} now
-   * @param {(url: string) => boolean} suits
-   */
-  #dial(now, suits) {
-    const busy = [...this.#sessions].map((session) => session.url);
-    const url = this.#nodes.take(now, (url) => suits(url) && !busy.includes(url));
-    if (!url) return;
-    this.#dialledAt = now;
-    const query = new URLSearchParams({
-      client: this.#client,
-      age: String(Math.max(0, Date.now() - this.#began)),
-      presets: "1",
-    });
-    const session = new Session(url, { token: this.#token, query }, {
-      configure: (welcome) => this.#configure(welcome),
-      message: (from, message) => this.#receive(from, message),
-      changed: (from) => {
-        if (from.connected) this.#nodes.succeeded(from.url);
-        this.#hooks.changed();
-      },
-      lost: (from, cause) => {
-        this.#fail(from, cause);
-        this.#reconcile();
-      },
-    });
-    this.#sessions.add(session);
+  /** @param {Action & {kind: "dial"}} action */
+  #dial({ url, connection, unreached }) {
+    const age = String(Math.max(0, Date.now() - this.#began));
+    const fields = Object.entries({ client: this.#client, age, standbys: "1", connection, unreached });
+    const query = new URLSearchParams(fields.filter(([, value]) => value));
+    try {
+      const socket = new Socket(url, { token: this.#token, query }, {
+        message: (message) => this.#receive(socket, message),
+        lost: (cause) => this.#report({ kind: "disconnected", url }, cause),
+      });
+      this.#sockets.set(url, socket);
+    } catch (error) {
+      // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
+      if (this.#timer === undefined) throw error;
+    }
   }
 
   /**
    * TURN waits until UDP has failed once, or each client would hold TCP connections that it never uses.
-   * @param {Welcome} welcome
-   * @returns {RTCConfiguration}
+   * @param {Action & {kind: "open"}} action
+   * @param {RTCIceServer[]} [iceServers]
    */
-  #configure(welcome) {
-    if (!this.#wantsTurn) return {};
-    return { iceServers: welcome.ice_servers ?? [], iceTransportPolicy: this.#forceTurn ? "relay" : "all" };
+  #open({ relay, connection: id }, iceServers = []) {
+    /** @type {RTCConfiguration} */
+    const config = this.#wantsTurn ? { iceServers, iceTransportPolicy: this.#forceTurn ? "relay" : "all" } : {};
+    this.#connections.set(relay, new Connection({ relay, id }, config, (kind, cause) => {
+      if (kind === "quiet") this.#standbysDue = 0;
+      this.#report({ kind, relay }, cause);
+    }));
+  }
+
+  /** @param {Action & {kind: "close"}} action */
+  #close({ relay, reason }) {
+    const connection = this.#connections.get(relay);
+    if (reason) this.lastFailure = `no media from ${relay}: check that its media address can be reached`;
+    if (reason === "stalled" && connection?.pathless) this.#wantsTurn = true;
+    if (connection === this.owner) this.owner = undefined;
+    connection?.close();
+    this.#connections.delete(relay);
   }
 
   /**
-   * @param {Session} session
+   * @param {Event} event
+   * @param {unknown} [cause]
+   */
+  #report(event, cause) {
+    this.lastFailure = cause ?? this.lastFailure;
+    this.#step(event);
+    this.#hooks.changed();
+  }
+
+  /**
+   * @param {Socket} socket
    * @param {Message} message
    */
-  #receive(session, message) {
+  #receive(socket, message) {
+    if (message.type === "error") this.lastFailure = message.error.message;
+    this.#step(eventOf(socket.url, message), /** @type {InHand} */ (message));
+    if (this.#sockets.get(socket.url) === socket) this.#take(socket, message);
+    this.#hooks.changed();
+  }
+
+  /**
+   * Does the part of a message that the machine has no say in.
+   * @param {Socket} socket
+   * @param {Message} message
+   */
+  #take(socket, message) {
+    if (message.type === "token") this.#token = message.token;
+    if (message.type === "welcome") socket.relay = message.relay;
+    const connection = this.#connections.get(socket.relay ?? "");
+    if (!connection) return;
     switch (message.type) {
-      case "route":
-        this.#follow(message.route);
-        break;
       case "welcome":
         this.member = message.member;
-        for (const other of this.#sessions) if (other !== session && other.relay === message.relay) this.#drop(other);
-        session.send({ type: "state", state: this.#state });
-        if (!this.owner) this.#giveOwnerAFreshStart(session);
+        connection.paused.clear(); // a `resumed` may have gone down with the last socket
+        socket.send({ type: "state", state: this.#state });
         break;
-      case "isolated":
-        if (!this.#sessionWith(this.#route?.standby)) this.#dial(performance.now(), () => true);
+      case "offer":
+        this.#answer(socket, connection, message);
         break;
-      case "token":
-        this.#token = message.token;
+      case "roster":
+        connection.roster = message.people ?? [];
+        connection.paused = new Set(connection.roster.map(({ member }) => member).filter((member) => connection.paused.has(member)));
         break;
-      case "pong":
-        this.#suspicion?.ponged(message.id, performance.now());
+      case "paused":
+        connection.paused.add(message.member);
+        break;
+      case "resumed":
+        connection.paused.delete(message.member);
         break;
       case "quality":
-        if (session === this.owner) this.#hooks.quality(message.quality);
+        if (connection === this.owner) this.#hooks.quality(message.quality);
         break;
-      case "error": {
-        const spared = message.error.code === "bad_token" && this.owner && this.owner !== session;
-        if (message.error.final && !spared) this.#hooks.refused(message.error);
-        break;
-      }
-    }
-    this.#reconcile();
-  }
-
-  /**
-   * The standby's welcome may mark the end of our own outage. Earlier tries at
-   * the owner then prove nothing, and sit in TCP's back-off.
-   * @param {Session} welcomed
-   */
-  #giveOwnerAFreshStart(welcomed) {
-    if (!this.#route || welcomed.relay === this.#route.owner.id) return;
-    this.#ownerRetries = OWNER_RETRIES;
-    this.#redialOwner(performance.now(), this.#route.owner);
-  }
-
-  /**
-   * On a lossy link, one connection in TCP's back-off says nothing against the relay.
-   * @param {number} now
-   */
-  #retryOwner(now) {
-    const standby = this.#sessionWith(this.#route?.standby);
-    if (!this.#route || !standby || this.owner || this.#ownerRetries === 0) return;
-    if (now - this.#ownerlessSince < Math.max(SUSPECT_UNREACHED_MS, 2 * standby.openedInMs)) return;
-    this.#ownerRetries--;
-    this.#redialOwner(now, this.#route.owner);
-  }
-
-  /**
-   * @param {number} now
-   * @param {Relay} owner
-   */
-  #redialOwner(now, owner) {
-    const url = this.#nodes.learn(owner.url);
-    this.#ownerlessSince = now;
-    this.#nodes.hurry(url);
-    for (const session of this.#sessions) {
-      if (session.url === url && !session.relay && now - session.since >= SEARCH_EVERY_MS) this.#drop(session);
     }
   }
 
-  /** @param {Route} route */
-  #follow(route) {
-    if (route.epoch >= (this.#route?.epoch ?? 0)) this.#guessed = false;
-    if (!isHigher(route, this.#route)) return;
-    if (route.epoch !== this.#route?.epoch) {
-      if (this.owner) this.#drop(this.owner);
-      this.#suspicion = undefined;
-      this.#ownerlessSince = performance.now();
-      if (this.#route) this.#askAt = ASK_AFTER_TAKEOVER_MS.map((wait) => this.#ownerlessSince + wait);
-      this.#nodes.hurry(this.#nodes.learn(route.owner.url));
-    }
-    this.#route = route;
-  }
-
-  /** @param {number} now */
-  #watchOwner(now) {
-    if (this.owner?.wasConnected) this.#pulse?.read(now);
-    const standby = this.#sessionWith(this.#route?.standby);
-    const suspect = this.owner
-      ? standby?.unheard || (this.#pulse?.silentMs ?? 0) >= SUSPECT_SILENCE_MS
-      : this.#route && !(standby && this.#ownerRetries > 0) && now - this.#ownerlessSince >= SUSPECT_UNREACHED_MS;
-    this.#suspicion = suspect ? (this.#suspicion ?? new Suspicion(now)) : undefined;
-
-    if (!this.#suspicion || !standby) return;
-    this.#suspicion.pinged(++this.#pings, now);
-    standby.send({ type: "ping", id: this.#pings });
-    if (this.#suspicion.proven) standby.send({ type: "complain", epoch: this.#route?.epoch, id: this.#suspicion.lastPong });
-    this.#noticeTakeover(standby);
-  }
-
   /**
-   * A standby that has taken over shows it by UDP, while its route may be stuck in TCP.
-   * @param {Session} standby
+   * @param {Socket} socket
+   * @param {Connection} own the connection with the relay that made the offer
+   * @param {Offer} offer
    */
-  async #noticeTakeover(standby) {
-    const route = this.#route;
-    const active = await standby.connection?.isActive().catch(() => false);
-    if (!active || route !== this.#route || !route?.standby || !this.#sessions.has(standby)) return;
-    this.#follow({ epoch: route.epoch + 1, owner: route.standby });
-    this.#guessed = true;
-    this.#reconcile();
+  #answer(socket, own, offer) {
+    const parts = (offer.standbys ?? []).flatMap((part) => {
+      this.#step({ kind: "offer", relay: part.relay, connection: part.connection }, part);
+      const connection = this.#connections.get(part.relay);
+      return connection?.id === part.connection ? [{ connection, part }] : [];
+    });
+    this.#answering = this.#answering.then(async () => {
+      const [sdp, ...standbys] = await Promise.all([
+        own.answer(offer),
+        ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
+      ]);
+      socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
+      this.#hooks.changed();
+    });
   }
+}
 
-  /** @param {number} now */
-  #dropStuck(now) {
-    if (this.owner && (this.#pulse?.silentMs ?? 0) >= HOPELESS_SILENCE_MS) {
-      const standby = this.#sessionWith(this.#route?.standby);
-      if (standby && this.#suspicion?.standbySilent(now)) this.#drop(standby);
-      this.#fail(this.owner, "the relay fell silent");
+/**
+ * @param {string} url
+ * @param {Message} message
+ * @returns {SocketEvent}
+ */
+function eventOf(url, message) {
+  switch (message.type) {
+    case "route": {
+      const { epoch, revision = 0, owner, standby, standbys = standby ? [standby] : [] } = message.route;
+      const respelt = (/** @type {Relay} */ relay) => ({ id: relay.id, url: baseURL(relay.url) });
+      return { kind: "route", url, route: { epoch, revision, owner: respelt(owner), standbys: standbys.map(respelt) } };
     }
-    for (const session of this.#sessions) {
-      const patience = session.relay ? this.#nodes.patience(session.url) : DIAL_TIMEOUT_MS;
-      if (session.wasConnected || now - session.since < patience) continue;
-      if (session.connection?.pathless) this.#wantsTurn = true;
-      this.#fail(session, `timed out connecting to ${session.url}`);
-    }
-  }
-
-  /** @param {Relay | undefined} relay */
-  #sessionWith(relay) {
-    return relay && [...this.#sessions].find((session) => session.relay === relay.id);
-  }
-
-  /**
-   * @param {Session} session
-   * @param {unknown} cause
-   */
-  #fail(session, cause) {
-    this.lastFailure = cause;
-    this.#nodes.failed(session.url, performance.now());
-    this.#drop(session);
-  }
-
-  /** @param {Session} session */
-  #drop(session) {
-    session.close();
-    this.#sessions.delete(session);
-    if (session !== this.owner) return;
-    this.owner = this.#pulse = undefined;
-    this.#ownerRetries = session.wasConnected ? 0 : OWNER_RETRIES; // an interrupted lesson has no time for them
-    if (this.#guessed && this.#route) this.#route = { ...this.#route, epoch: this.#route.epoch - 1 };
-    this.#guessed = false;
-    this.#ownerlessSince = performance.now();
+    case "welcome":
+      return { kind: "welcome", url, relay: message.relay, connection: message.connection ?? "" };
+    case "error":
+      return { kind: "error", url, code: message.error.code, final: message.error.final ?? false };
+    default:
+      return { kind: message.type === "isolated" ? "isolated" : "spoke", url };
   }
 }

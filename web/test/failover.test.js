@@ -1,4 +1,4 @@
-// How soon the picture is back is for measure.js to judge: a busy machine would upset it here.
+// How soon the picture is back is for faults.js to judge: a busy machine would upset it here.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -32,20 +32,14 @@ test("failover in Chromium on mobile15", async (t) => {
     assert.ok((await cluster.api("GET", `rooms/${id}`)).epoch > epoch);
   }
 
-  await t.test("a complaint that a change of address explains is ignored, and the picture comes back", async (t) => {
-    const ignored = async () => {
-      const pages = await Promise.all(cluster.info.nodes.map(async ({ url }) => (await fetch(`${url}/metrics`)).text()));
-      return pages.some((page) => /"complaints_of_strays"} [1-9]/.test(page));
-    };
-    const { epoch } = await cluster.api("GET", `rooms/${id}`);
-    // The browser's next check may come too soon for a complaint.
-    await until("a complaint to be ignored", async () => {
-      await members[1].rebind();
-      await sleep(1500);
-      return ignored();
-    });
+  await t.test("a change of address needs no new connection", async () => {
+    await tabs[1].isWarm();
+    const received = async () => (await tabs[1].stats("inbound-rtp", "video")).map(({ ssrc }) => ssrc);
+    const before = await received();
+    await members[1].rebind();
+    await sleep(1000); // for what was on its way
     await Promise.all(tabs.map((tab) => tab.plays(1)));
-    t.diagnostic(`the room moved ${(await cluster.api("GET", `rooms/${id}`)).epoch - epoch} times`);
+    assert.deepEqual(await received(), before);
   });
 
   await t.test("the picture comes back after the relay is paused", (t) => survives(t, "SIGSTOP"));
@@ -63,13 +57,15 @@ test("failover in Chromium on mobile15", async (t) => {
   await closeWithoutErrors(tabs);
 });
 
-test("a classmate who came later plays after a takeover, though the standby's signalling has stalled", async (t) => {
+test("a takeover needs no signalling, even for a classmate who came later", async (t) => {
   const cluster = await clusterFor(t);
   const browser = await browserFor(t, chromium());
-  const { id, members } = await cluster.room({ link: { name: "clean" } }, {});
+  const link = { name: "clean" };
+  const { id, members } = await cluster.room({ link }, { link });
   const early = await Tab.join(browser, cluster.info.api, members[0]);
   await early.isWarm();
-  await members[0].stall((await cluster.node(id, "standby")).url);
+  const { url } = await cluster.node(id, "standby");
+  for (const member of members) await member.stall(url);
   const tabs = [early, await Tab.join(browser, cluster.info.api, members[1])];
   await Promise.all(tabs.map((tab) => tab.plays(1)));
 

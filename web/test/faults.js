@@ -2,17 +2,17 @@
 // docs/browser-sdk.md describes it, and has the figures.
 //
 //   npm run faults -- [--seed 1] [--rounds 1] [--link mobile15] [--cast chromium,firefox-hidden]...
-//                     [--kind kill]... [--moment settled]... [--trace-over 3000]
+//                     [--kind kill]... [--moment settled]... [--trace-over 3000] [--released COMMIT] [--binary FILE]
 
 import { mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { Students } from "./faults/students.js";
 import { Cluster } from "./lib/cluster.js";
-import { scratch, sleep, until } from "./lib/support.js";
+import { PATIENCE_MS, scratch, sleep, until } from "./lib/support.js";
 
 /** @import { Student } from "./faults/students.js" */
-/** @typedef {{viewer: string, kind: string, moment: string, ms: number, pictureMs: number}} Resume */
+/** @typedef {{viewer: string, kind: string, moment: string, ms: number, pictureMs: number, leaves: number}} Resume */
 
 const LIMIT_MS = 3000;
 const MEDIAN_LIMIT_MS = 600;
@@ -54,8 +54,13 @@ async function allPlay(students) {
 
 /** What comes just before a fault. @type {Record<string, (cluster: Cluster, students: Student[], turn: number) => Promise<unknown>>} */
 const MOMENTS = {
-  settled: () => sleep(1000),
-  "after-join": (_, students, turn) => students[turn % students.length].join(),
+  settled: () => sleep(500),
+  async "after-join"(_, students, turn) {
+    const student = students[turn % students.length];
+    await student.leave();
+    await until("the others to notice", () => statuses(students), (all) => all.every(({ others }) => others < students.length - 1));
+    await student.join();
+  },
   async "after-takeover"(cluster, students) {
     const { relay } = await students[0].status();
     await cluster.rig("/fault", { kind: "pause", node: relay });
@@ -79,7 +84,8 @@ async function timeFault(cluster, students, kind) {
   const over = () => Date.now() > began + LONGEST_FAULT_MS;
   const all = await until("the pictures", () => statuses(students), (all) => all.every(allBack) || over());
   const since = (/** @type {number[]} */ times) => Math.max(...times.map((at) => (at ? at - began : Infinity)));
-  const times = all.map(({ resumes }) => ({
+  const times = all.map(({ resumes, leaves }) => ({
+    leaves,
     ms: since(resumes.flatMap(({ picture, sound }) => [picture, sound])),
     pictureMs: since(resumes.map(({ picture }) => picture)),
   }));
@@ -117,10 +123,11 @@ async function play(cast, seed) {
   const browsers = new Students(values.released);
   /** @type {Resume[]} */
   const resumes = [];
+  /** @type {Student[]} */
+  const students = [];
   try {
     const roles = cast.split(",");
     const { members } = await cluster.room(...roles.map(() => ({ link: { name: values.link } })));
-    const students = [];
     for (const [i, role] of roles.entries()) students.push(await browsers.seat(role, members[i]));
     await allPlay(students);
     for (const student of students) await student.requireSlowTimersIfHidden();
@@ -128,14 +135,18 @@ async function play(cast, seed) {
     const faults = values.moment.flatMap((moment) => values.kind.map((kind) => ({ moment, kind })));
     for (let turn = 0; turn < faults.length * Number(values.rounds); turn++) {
       const { moment, kind } = faults[turn % faults.length];
+      await Promise.all(students.map((student) => student.isWarm()));
       await MOMENTS[moment](cluster, students, turn);
       const { relay, began, times } = await timeFault(cluster, students, kind);
       console.log(`${cast}: ${kind} of ${relay}, ${moment}: ${times.map(({ ms }) => ms).join(" ")} ms`);
-      if (times.some(({ ms }) => ms > Number(values["trace-over"]))) await printTrace(cluster, directory, students, began);
+      if (times.some(({ ms, leaves }) => leaves > 0 || ms > Number(values["trace-over"]))) await printTrace(cluster, directory, students, began);
       resumes.push(...times.map((time, i) => ({ viewer: roles[i], kind, moment, ...time })));
       await cluster.rig("/heal", { wait: true });
       await allPlay(students);
     }
+  } catch (error) {
+    await printTrace(cluster, directory, students, Date.now() - PATIENCE_MS - LIMIT_MS);
+    throw error;
   } finally {
     await Promise.all([browsers.close(), cluster.stop()]);
   }
@@ -149,6 +160,7 @@ function figures(resumes) {
   return {
     resumes: times.length, median: times[times.length >> 1], "median picture": sorted("pictureMs")[times.length >> 1],
     p90: times[Math.floor(times.length * 0.9)], worst: times[times.length - 1], late: times.filter((ms) => ms > LIMIT_MS).length,
+    "false leaves": resumes.filter(({ leaves }) => leaves > 0).length,
   };
 }
 

@@ -3,32 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { diagnose } from "../pages/diagnosis.js";
-import { baseURL, isHigher } from "../sdk/protocol.js";
-import { Suspicion } from "../sdk/suspicion.js";
-
-test("an outage of our own blames nobody, though its pings are answered in one late rush", () => {
-  const suspicion = new Suspicion(0);
-  for (let id = 1; id <= 20; id++) suspicion.pinged(id, id * 50);
-  assert.equal(suspicion.standbySilent(1000), true);
-  for (let id = 1; id <= 20; id++) suspicion.ponged(id, 1100);
-  assert.equal(suspicion.proven, false);
-});
-
-test("a standby that answers alone for 500 ms proves the owner's fault", () => {
-  const suspicion = new Suspicion(0);
-  for (let now = 0; now <= 600; now += 50) {
-    assert.equal(suspicion.proven, false);
-    suspicion.pinged(now, now);
-    suspicion.ponged(now, now + 70);
-  }
-  assert.equal(suspicion.proven, true);
-});
-
-test("routes are ordered by epoch, then by revision", () => {
-  const route = (/** @type {number} */ epoch, /** @type {number} */ revision) => ({ epoch, revision, owner: { id: "", url: "" } });
-  assert.ok(isHigher(route(2, 1), route(1, 9)) && isHigher(route(1, 2), route(1, 1)));
-  assert.ok(!isHigher(route(1, 9), route(2, 1)) && !isHigher(route(1, 1), route(1, 1)));
-});
+import { baseURL } from "../sdk/protocol.js";
 
 test("a node's URL has one spelling", () => {
   assert.equal(baseURL("HTTPS://Relay.example:443/"), "wss://relay.example");

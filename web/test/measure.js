@@ -1,20 +1,19 @@
 // Measures real Chromium through the emulated links. docs/performance.md has the figures.
 //
-//   npm run measure -- [links] [uplink] [failover] [--seconds 60] [--seed 1] [--runs 1] [--only mobile15]
+//   npm run measure -- [links] [uplink] [--seconds 60] [--seed 1] [--runs 1] [--only mobile15]
 
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { chromium } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
-import { classOf, failOver } from "./lib/fixtures.js";
+import { classOf } from "./lib/fixtures.js";
 import { build, run, scratch, sleep } from "./lib/support.js";
 
 /** @import { Link } from "./lib/cluster.js" */
 /** @import { Stats, Tab } from "./lib/tab.js" */
 
 const WARM_UP_MS = 5000;
-const RESUME_LIMIT_MS = 3000;
 const PUBLISHER_FLOOR_KBPS = 1200;
 
 /** The rows of scenarios/lossy.yaml. @type {Record<string, Link>} */
@@ -160,23 +159,8 @@ async function uplink() {
   })));
 }
 
-async function failover() {
-  const faults = /** @type {const} */ ([["kill", "SIGKILL"], ["pause", "SIGSTOP"], ["drain", "SIGTERM"]]);
-  await Promise.all(faults.map(async ([fault, signal], i) => {
-    const times = [];
-    for (let n = 0; n < runs; n++) {
-      const back = await onFreshCluster(seed + i * runs + n, async (cluster, pair) =>
-        failOver({ cluster, ...(await pair(LINKS.mobile15_both, LINKS.mobile15_both)) }, signal));
-      times.push(...back);
-    }
-    times.sort((a, b) => a - b);
-    console.log(`picture back on mobile15 after a ${fault}: median ${times[times.length >> 1]} ms; all: ${times.join(" ")}`);
-    expect(times.every((time) => time <= RESUME_LIMIT_MS), `the picture is back within ${RESUME_LIMIT_MS} ms of a ${fault}`);
-  }));
-}
-
 /** @type {Record<string, () => Promise<void>>} */
-const measurements = { links, uplink, failover };
+const measurements = { links, uplink };
 for (const name of positionals.length > 0 ? positionals : Object.keys(measurements)) {
   if (!measurements[name]) throw new Error(`choose among ${Object.keys(measurements).join(", ")}, not ${name}`);
   await measurements[name]();

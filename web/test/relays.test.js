@@ -1,129 +1,78 @@
+// The SDK's shell around the failover machine. The machine's own rules are in scripts.test.js.
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { World } from "./lib/world.js";
+import { relay, World } from "./lib/world.js";
 
-/** A client that has a session with the owner, a, and with the standby, b. @param {import("node:test").TestContext} t */
+const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
+const WELCOME = { type: "welcome", relay: "a", member: "me", connection: "a1" };
+const part = (/** @type {string} */ id, sdp = id) => ({ relay: id, connection: `${id}1`, sdp });
+const answers = (/** @type {World} */ world) => world.socket("a").sent.filter(({ type }) => type === "answer");
+
+/** A client whose connections with the owner, a, and the standbys, b and c, are up. @param {import("node:test").TestContext} t */
 async function joined(t) {
   const world = new World(t);
-  await world.pass(1000);
-  assert.deepEqual(world.told("dial").map(({ node }) => node), ["a", "b"]);
+  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a", standbys: [part("b"), part("c")] });
+  await world.tick(10);
   assert.ok(world.relays.flowing);
+  assert.equal(world.relays.owner?.relay, "a", "bytes alone are no takeover");
   return world;
 }
 
-test("a takeover uses the warm session, and is confirmed once", async (t) => {
+test("one answer covers the owner and its standbys, and the first standby's socket attaches", async (t) => {
   const world = await joined(t);
-  world.cut.add("a");
-  world.moveTo("b");
-  world.say("b", { type: "route", route: world.route });
-  await world.pass(300);
-  assert.deepEqual(world.told("switched").map(({ node, epoch }) => [node, epoch]), [["a", 1], ["b", 2]]);
-  assert.equal(world.told("dial").length, 2);
-  assert.ok(world.relays.flowing);
+  const standbys = [{ relay: "b", sdp: "answer to b" }, { relay: "c", sdp: "answer to c" }];
+  assert.deepEqual(answers(world), [{ type: "answer", id: 1, sdp: "answer to a", standbys }]);
+  const dials = world.sockets.map(({ url }) => [url.host, url.searchParams.get("standbys"), url.searchParams.get("connection")]);
+  assert.deepEqual(dials, [["a", "1", null], ["b", "1", "b1"]]);
 });
 
-test("the new owner's media is enough to switch, and its late route changes nothing", async (t) => {
+test("an answer leaves out a standby whose SDP fails, and a relay that is no standby", async (t) => {
   const world = await joined(t);
-  world.cut.add("a");
-  world.moveTo("b", false);
-  await world.pass(600);
-  const { owner } = world.relays;
-  assert.equal(owner?.relay, "b");
-  world.say("b", { type: "route", route: world.route });
-  await world.pass(100);
-  assert.equal(world.relays.owner, owner);
-  assert.deepEqual(world.told("switched").map(({ epoch }) => epoch), [1, 2]);
+  await world.socket("a").say({ type: "offer", id: 2, standbys: [part("b", "bad"), part("c"), part("d")] });
+  assert.deepEqual(answers(world)[1], { type: "answer", id: 2, standbys: [{ relay: "c", sdp: "answer to c" }] });
 });
 
-test("an old route, from a relay that wakes, is ignored", async (t) => {
+test("answers keep their order, and a connection that closes in mid-answer holds none up", async (t) => {
   const world = await joined(t);
-  const old = world.route;
-  world.moveTo("b");
-  world.say("b", { type: "route", route: old });
-  await world.pass(1000);
-  assert.equal(world.relays.owner?.relay, "b");
+  await world.socket("a").say({ type: "offer", id: 2, standbys: [part("c", "slow")] }, { type: "offer", id: 3, sdp: "a" });
+  assert.equal(answers(world).length, 1);
+  await world.socket("a").say({ type: "route", route: { ...ROUTE.route, revision: 2, standbys: [relay("b")] } });
+  assert.deepEqual(answers(world).map(({ id }) => id), [1, 2, 3]);
 });
 
-for (const [fault, cause] of Object.entries({
-  "falls silent": (/** @type {World} */ world) => world.cut.add("a"),
-  "cannot hear us": (/** @type {World} */ world) => world.say("b", { type: "unheard" }),
-})) {
-  test(`an owner that ${fault} draws a complaint to the standby`, async (t) => {
-    const world = await joined(t);
-    cause(world);
-    await world.pass(500);
-    assert.equal(world.told("complain").length, 0);
-    await world.pass(700);
-    assert.deepEqual(new Set(world.told("complain").map(({ node, epoch }) => `${node} ${epoch}`)), new Set(["b 1"]));
-  });
-}
-
-for (const outage of [300, 900, 2500, 4500, 7000, 12_000]) {
-  test(`our own outage of ${outage} ms draws no complaint, and ends by itself`, async (t) => {
-    const world = await joined(t);
-    world.cut = new Set(["a", "b", "c"]);
-    await world.pass(outage);
-    world.cut.clear();
-    await world.pass(8000);
-    assert.deepEqual(world.told("complain"), []);
-    assert.ok(world.relays.flowing);
-  });
-}
-
-for (const [blocked, complains] of /** @type {const} */ ([[3000, false], [8000, true]])) {
-  test(`a joiner whose dials to the owner hang for ${blocked} ms ${complains ? "complains" : "gets in unaided"}`, async (t) => {
-    const world = new World(t);
-    world.route = { epoch: 1, owner: { id: "b", url: "http://b" }, standby: { id: "a", url: "http://a" } };
-    world.cut.add("b");
-    await world.pass(blocked);
-    world.cut.clear();
-    await world.pass(1500);
-    assert.equal(world.told("complain").length > 0, complains);
-    assert.ok(complains || world.relays.flowing);
-  });
-}
-
-test("when both relays are dead, a third node is found within 2 s", async (t) => {
-  const world = await joined(t);
-  world.cut = new Set(["a", "b"]);
-  world.moveTo("c");
-  await world.pass(2000);
-  assert.equal(world.relays.owner?.relay, "c");
-  assert.ok(world.relays.flowing);
-});
-
-test("a new standby is found though the owner's word of it never comes", async (t) => {
-  const world = await joined(t);
-  world.moveTo("b");
-  await world.pass(100);
-  world.route = { ...world.route, revision: 2, standby: { id: "c", url: "http://c" } };
-  await world.pass(3000);
-  assert.ok(world.sockets.some(({ node }) => node === "c"));
-});
-
-test("an isolated owner with no standby is left for the room's new owner", async (t) => {
-  const world = await joined(t);
-  world.moveTo("b");
-  await world.pass(10_000);
-  world.moveTo("c", false);
-  world.say("b", { type: "isolated" });
-  await world.pass(300);
-  assert.equal(world.relays.owner?.relay, "c");
-});
-
-test("a standby whose signalling stalls is kept, since its media needs none", async (t) => {
-  const world = await joined(t);
-  world.cut.add("b");
-  world.say("a", { type: "offer", id: 2, sdp: "a", streams: [{ member: "newcomer" }] });
-  await world.pass(5000);
-  assert.equal(world.told("dial").length, 2);
-});
-
-test("a bad token on the standby spares the lesson, but a removal does not", async (t) => {
-  const world = await joined(t);
-  for (const code of ["bad_token", "removed"]) {
-    world.say("b", { type: "error", error: { code, final: true } });
-    await world.pass(1000);
+for (const standby of ["b", "c"]) {
+  for (const sign of [{ type: "outbound-rtp", pliCount: 1 }, { type: "inbound-rtp", packetsReceived: 1 }]) {
+    test(`one tick of a hidden tab finds ${standby}'s takeover in ${sign.type}, though the old owner still sends`, async (t) => {
+      const world = await joined(t);
+      world.connection(standby).stats = [sign];
+      await world.tick(1, 1000);
+      assert.equal(world.relays.owner?.relay, standby);
+      assert.equal(world.connection("a").connectionState, "closed");
+    });
   }
+}
+
+test("a standby's first packet needs no tick, and an unmute without one moves nothing", async (t) => {
+  const world = await joined(t);
+  await world.connection("c").unmute();
+  assert.equal(world.relays.owner?.relay, "a");
+  world.connection("c").stats = [{ type: "inbound-rtp", packetsReceived: 1 }];
+  await world.connection("c").unmute();
+  assert.equal(world.relays.owner?.relay, "c");
+});
+
+test("TURN is used once UDP has found no path, for standbys too", async (t) => {
+  const world = new World(t);
+  const turn = (/** @type {string} */ id) => ({ ice_servers: [{ urls: [`turn:${id}`] }] });
+  await world.socket("a").say(ROUTE, { ...WELCOME, ...turn("a") }, { type: "offer", id: 1, sdp: "blocked" });
+  await world.tick(20);
+  await world.socket("a").say(ROUTE, { ...WELCOME, ...turn("a"), connection: "a2" }, { type: "offer", id: 1, standbys: [{ ...part("b"), ...turn("b") }] });
+  assert.deepEqual(world.connections.map(({ config }) => config.iceServers), [undefined, turn("a").ice_servers, turn("b").ice_servers]);
+});
+
+test("a final error ends the stay", async (t) => {
+  const world = await joined(t);
+  await world.socket("b").say({ type: "error", error: { code: "removed", final: true } });
   assert.deepEqual(world.refusals, ["removed"]);
 });

@@ -9,6 +9,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -42,13 +43,14 @@ type Gate struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.Mutex
-	link    scenario.Link
-	streams int               // how many others this person subscribes to
-	fronts  map[string]string // by a node's URL or a media address
-	nodes   map[string]string // URLs by relay id
-	closers []io.Closer
-	stalled string // a node's URL
+	mu       sync.Mutex
+	link     scenario.Link
+	streams  int               // how many others this person subscribes to
+	fronts   map[string]string // by a node's URL or a media address
+	nodes    map[string]string // URLs by relay id
+	closers  []io.Closer
+	stalled  string // a node's URL
+	lastHost int
 }
 
 // New returns a gate whose losses follow from the seed. A link's multiples refer
@@ -133,8 +135,8 @@ func (g *Gate) front(target string, listen func(string) (string, error)) (string
 	return g.fronts[target], err
 }
 
-// listenSignalling gives each node a port of its own: browsers queue their
-// handshakes to one port, so a paused node would hold up the others.
+// listenSignalling gives each node an address of its own, as real ones have: Firefox queues its
+// handshakes to one IP address and Chromium those to one port, so a paused node would hold up the others.
 func (g *Gate) listenSignalling(node string) (string, error) {
 	listener, err := net.Listen("tcp", anyLoopbackPort)
 	if err != nil {
@@ -146,7 +148,11 @@ func (g *Gate) listenSignalling(node string) (string, error) {
 	}
 	go func() { _ = server.Serve(listener) }() // until Close
 	g.closers = append(g.closers, server)
-	proxy, err := link.ListenTCP(anyLoopbackPort, listener.Addr().String(), g.path(node))
+	g.lastHost++
+	proxy, err := link.ListenTCP(fmt.Sprintf("127.0.0.%d:0", g.lastHost), listener.Addr().String(), g.path(node))
+	if err != nil { // macOS has only one loopback address
+		proxy, err = link.ListenTCP(anyLoopbackPort, listener.Addr().String(), g.path(node))
+	}
 	if err != nil {
 		return "", err
 	}

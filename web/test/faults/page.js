@@ -44,7 +44,11 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
     this.addEventListener("connectionstatechange", () => note(`${name} ${this.connectionState}`));
     this.addEventListener("track", ({ track, receiver }) => {
       receivers.set(track, receiver);
-      track.addEventListener("unmute", () => note(`${name} ${track.kind} unmuted`));
+      track.addEventListener("unmute", async () => {
+        note(`${name} ${track.kind} unmuted`);
+        while (track.readyState === "live" && receiver.getSynchronizationSources().length === 0) await tick();
+        note(`${name} ${track.kind} decoded`);
+      });
     });
   }
 
@@ -59,41 +63,46 @@ const clock = new Worker(URL.createObjectURL(new Blob(["setInterval(() => postMe
 const tick = () => new Promise((resolve) => clock.addEventListener("message", resolve, { once: true }));
 const trackOf = (/** @type {HTMLMediaElement} */ element) => /** @type {MediaStream | null} */ (element.srcObject)?.getTracks()[0];
 
-/**
- * Resolves when an element plays any track but the given one. A hidden tab paints nothing,
- * so there a picture counts once it is decoded and handed to the element.
- * @param {HTMLMediaElement} element
- * @param {MediaStreamTrack} [old]
- */
-async function plays(element, old) {
-  let painted = false;
-  const paints = element instanceof HTMLVideoElement && !document.hidden;
-  if (paints) {
-    element.requestVideoFrameCallback(function presented() {
-      painted = trackOf(element) !== old;
-      if (!painted) element.requestVideoFrameCallback(presented);
-    });
-  }
-  for (;; await tick()) {
-    const track = trackOf(element);
-    if (!track || track === old || element.paused) continue;
-    if (paints ? painted : receivers.get(track)?.getSynchronizationSources().length) return Date.now();
-  }
-}
-
 /** @type {Lesson | undefined} */
 let lesson;
+
+/**
+ * Resolves when someone's element plays any track but the given one. A hidden tab paints
+ * nothing, so there a picture counts once it is decoded and handed to the element.
+ * @param {string} member
+ * @param {"audio" | "video"} kind
+ * @param {MediaStreamTrack} [old]
+ */
+async function plays(member, kind, old) {
+  let paintedAt = 0;
+  for (let watched; !paintedAt; await tick()) {
+    const element = lesson?.people.find(({ id }) => id === member)?.[kind]; // another one, if they left and came back
+    const track = element && trackOf(element);
+    if (!track || track === old) continue;
+    if (element instanceof HTMLVideoElement && !document.hidden) {
+      if (element.srcObject !== watched) element.requestVideoFrameCallback(() => (paintedAt ||= Date.now()));
+      watched = element.srcObject;
+    } else if (!element.paused && receivers.get(track)?.getSynchronizationSources().length) {
+      return Date.now();
+    }
+  }
+  return paintedAt;
+}
+
+/** How often someone was said to have left since `watch`. */
+let leaves = 0;
 /** @type {{picture: number, sound: number}[]} */
 let resumes = [];
 
 export const student = {
   /** @param {{sdk: string, urls: string[], token: string}} options */
   async join({ sdk, urls, token }) {
-    lesson?.leave();
     const joining = (lesson = /** @type {Lesson} */ (new (await import(sdk)).Lesson()));
     joining.on("state", (state) => note(`${state} ${joining.relay ?? ""}`));
+    joining.on("track", ({ person, track }) => note(`${track.kind} track of ${person.id}`));
     joining.on("left", (person) => {
       note(`${person.id} left`);
+      leaves++;
       person.video.remove();
     });
     joining.on("joined", (person) => {
@@ -104,15 +113,20 @@ export const student = {
     await joining.join({ url: urls, token });
   },
 
+  leave() {
+    lesson?.leave();
+  },
+
   /**
    * Starts to time everyone else's picture and sound.
    * @param {boolean} anew only a new track counts
    */
   watch(anew) {
+    leaves = 0;
     resumes = (lesson?.people ?? []).map((person) => {
       const back = { picture: 0, sound: 0 };
-      for (const [what, element] of /** @type {const} */ ([["picture", person.video], ["sound", person.audio]])) {
-        plays(element, anew ? trackOf(element) : undefined).then((at) => {
+      for (const [what, kind] of /** @type {const} */ ([["picture", "video"], ["sound", "audio"]])) {
+        plays(person.id, kind, anew ? trackOf(person[kind]) : undefined).then((at) => {
           back[what] = at;
           if (anew) note(`${what} of ${person.id}`);
         });
@@ -124,11 +138,17 @@ export const student = {
   status() {
     const people = (lesson?.people ?? []).filter((/** @type {Person} */ { video }) => trackOf(video)?.readyState === "live");
     const connected = connections.filter(({ connectionState }) => connectionState === "connected").length;
-    return { relay: lesson?.relay, state: lesson?.state, others: people.length, connected, resumes };
+    return { connected, relay: lesson?.relay, state: lesson?.state, others: people.length, leaves, resumes };
   },
 
   /** @param {number} since */
-  trace(since) {
+  async trace(since) {
+    for (const { id, video } of lesson?.people ?? []) {
+      const track = trackOf(video);
+      note(`video of ${id}: track ${track?.readyState}, muted ${track?.muted}, paused ${video.paused}, ready ${video.readyState}`);
+    }
+    const fields = ["type", "packetsReceived", "framesDecoded", "keyFramesDecoded", "framesSent", "keyFramesEncoded", "pliCount"];
+    (await lesson?.getStats())?.forEach((stats) => stats.kind === "video" && stats.type.endsWith("bound-rtp") && note(JSON.stringify(stats, fields)));
     return trace.filter(([at]) => at >= since);
   },
 

@@ -91,8 +91,17 @@ export class Student {
     await until("the tab to hide", () => this.#page.evaluate(() => document.hidden));
   }
 
+  leave() {
+    return this.#call("leave");
+  }
+
   async requireSlowTimersIfHidden() {
     if (this.#traits.includes("hidden")) await until("slow timers", () => this.#call("timerMs"), (ms) => ms >= SLOW_TIMER_MS);
+  }
+
+  /** Waits for a connection with every relay. The released SDK has only one standby. */
+  isWarm() {
+    return until("warm standbys", () => this.status(), ({ connected }) => connected >= (this.#traits.includes("released") ? 2 : 3));
   }
 
   /** @param {boolean} anew */

@@ -121,9 +121,12 @@ export class Tab {
     return this.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.connectionState));
   }
 
-  /** Waits until the sessions with the owner and the standby are both connected. */
-  isWarm() {
-    return until("a warm standby", () => this.connections(), (all) => all.filter((state) => state === "connected").length === 2);
+  /**
+   * Waits until the connections with the owner and its standbys are up.
+   * @param {number} relays how many are alive
+   */
+  isWarm(relays = 3) {
+    return until("warm standbys", () => this.connections(), (all) => all.filter((state) => state === "connected").length === relays);
   }
 
   /**

@@ -1,31 +1,25 @@
-// A cluster and a browser's network interfaces in virtual time, for the SDK's failover rules.
+// A browser's sockets and connections, played by the test in virtual time.
 
 import { setImmediate as settle } from "node:timers/promises";
 import { Relays } from "../../sdk/relays.js";
 
 /** @import { TestContext } from "node:test" */
-/** @import { Route } from "../../sdk/protocol.js" */
 
-const STEP_MS = 10;
-const relay = (/** @type {string} */ id) => ({ id, url: `http://${id}` });
+export const relay = (/** @type {string} */ id) => ({ id, url: `http://${id}` });
 
 export class World {
   now = 0;
-  /** @type {Route} */
-  route = { epoch: 1, owner: relay("a"), standby: relay("b") };
-  /** @type {Set<string>} nodes that we cannot reach; a dial made meanwhile hangs for good */
-  cut = new Set();
-  /** @type {{at: number, node: string, type: string, epoch?: number}[]} what the nodes were told, dials included */
-  heard = [];
-  /** @type {string[]} */
-  refusals = [];
   /** @type {FakeSocket[]} */
   sockets = [];
+  /** @type {FakeConnection[]} */
+  connections = [];
+  /** @type {string[]} */
+  refusals = [];
   #timers;
 
   /** @param {TestContext} t */
   constructor(t) {
-    const world = this;
+    const { sockets, connections } = this;
     this.#timers = t.mock.timers;
     t.mock.timers.enable({ apis: ["setInterval"] });
     t.mock.method(performance, "now", () => this.now);
@@ -33,16 +27,19 @@ export class World {
       WebSocket: class extends FakeSocket {
         /** @param {string} url */
         constructor(url) {
-          super(world, new URL(url).host);
+          super(url);
+          sockets.push(this);
         }
       },
       RTCPeerConnection: class extends FakeConnection {
-        constructor() {
-          super(world);
+        /** @param {RTCConfiguration} config */
+        constructor(config) {
+          super(config);
+          connections.push(this);
         }
       },
     });
-    this.relays = new Relays({ urls: ["a", "b", "c"].map((id) => relay(id).url), token: "token", forceTurn: false }, {
+    this.relays = new Relays({ urls: [relay("a").url], token: "token", forceTurn: false }, {
       changed() {},
       quality() {},
       refused: ({ code }) => this.refusals.push(code),
@@ -50,128 +47,111 @@ export class World {
     this.relays.start();
   }
 
-  /** @param {number} ms */
-  async pass(ms) {
-    for (const end = this.now + ms; this.now < end;) {
-      this.now += STEP_MS;
-      for (const socket of [...this.sockets]) socket.step();
-      this.#timers.tick(STEP_MS);
+  /**
+   * Lets the SDK's timer fire so many times.
+   * @param {number} count
+   * @param {number} everyMs 1000 in a hidden tab
+   */
+  async tick(count, everyMs = 100) {
+    for (let i = 0; i < count; i++) {
+      this.now += everyMs;
+      this.#timers.tick(100);
       await settle();
     }
   }
 
   /**
-   * Moves the room, as a takeover does.
-   * @param {string} owner
-   * @param {boolean} [told] false if the message is stuck in TCP
+   * The latest socket to a node.
+   * @param {string} node
    */
-  moveTo(owner, told = true) {
-    this.route = { epoch: this.route.epoch + 1, revision: 1, owner: relay(owner) };
-    if (told) this.say(owner, { type: "route", route: this.route });
+  socket(node) {
+    return /** @type {FakeSocket} */ (this.sockets.findLast(({ url }) => url.host === node));
   }
 
   /**
-   * @param {string} node
-   * @param {object} message
+   * The connection that was last given this SDP.
+   * @param {string} sdp
    */
-  say(node, message) {
-    this.sockets.findLast((socket) => socket.node === node)?.inbound.push(message);
-  }
-
-  /** @param {string} type */
-  told(type) {
-    return this.heard.filter((message) => message.type === type);
+  connection(sdp) {
+    return /** @type {FakeConnection} */ (this.connections.findLast(({ offered }) => offered === sdp));
   }
 }
 
 class FakeSocket extends EventTarget {
   static OPEN = 1;
-  readyState = 0;
-  /** @type {object[]} */
-  inbound = [];
-  /** @type {any[]} */
-  #outbound = [];
-  #world;
-  #hangs;
+  readyState = 1;
+  /** @type {Record<string, unknown>[]} */
+  sent = [];
 
-  /**
-   * @param {World} world
-   * @param {string} node
-   */
-  constructor(world, node) {
+  /** @param {string} url */
+  constructor(url) {
     super();
-    this.node = node;
-    this.#world = world;
-    this.#hangs = world.cut.has(node);
-    world.sockets.push(this);
-    world.heard.push({ at: world.now, node, type: "dial" });
+    this.url = new URL(url);
   }
 
-  step() {
-    const { node } = this;
-    const { cut, heard, now } = this.#world;
-    if (this.#hangs || cut.has(node)) return;
-    if (this.readyState === 0) this.#greet();
-    for (const message of this.inbound.splice(0)) this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) }));
-    for (const message of this.#outbound.splice(0)) {
-      heard.push({ at: now, node, ...message });
-      if (message.type === "ping") this.inbound.push({ type: "pong", id: message.id });
-    }
-  }
-
-  #greet() {
-    const { route } = this.#world;
-    this.readyState = FakeSocket.OPEN;
-    this.inbound.push({ type: "route", route });
-    if (this.node === route.owner.id || this.node === route.standby?.id) {
-      this.inbound.push({ type: "welcome", relay: this.node, member: "me" }, { type: "offer", id: 1, sdp: this.node });
-    } else {
-      this.inbound.push({ type: "error", error: { code: "elsewhere" } });
-    }
+  /** @param {object[]} messages */
+  async say(...messages) {
+    for (const message of messages) this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) }));
+    await settle();
   }
 
   /** @param {string} data */
   send(data) {
-    this.#outbound.push(JSON.parse(data));
+    this.sent.push(JSON.parse(data));
   }
 
   close() {
-    this.#world.sockets = this.#world.sockets.filter((socket) => socket !== this);
+    this.readyState = 3;
   }
 }
 
-/** Connects at once, and receives whenever its node is not cut off. */
+/** It cannot apply the SDP "bad", never finishes with "slow", and finds no path for "blocked". Any other connects at once. */
 class FakeConnection extends EventTarget {
   connectionState = "new";
-  #node = "";
+  iceConnectionState = "checking";
+  offered = "";
+  localDescription = { sdp: "" };
+  /** What getStats gives, beside bytes that always grow. @type {object[]} */
+  stats = [];
   #bytes = 0;
-  #world;
 
-  /** @param {World} world */
-  constructor(world) {
+  /** @param {RTCConfiguration} config */
+  constructor(config) {
     super();
-    this.#world = world;
+    this.config = config;
   }
 
   /** @param {{sdp: string}} offer */
   async setRemoteDescription({ sdp }) {
-    this.#node = sdp;
+    this.offered = sdp;
+    if (sdp === "bad") throw new Error("bad SDP");
+    if (sdp === "slow") await new Promise(() => {});
   }
 
   async setLocalDescription() {
-    this.connectionState = "connected";
+    this.localDescription = { sdp: `answer to ${this.offered}` };
+    if (this.offered === "blocked") return;
+    this.connectionState = this.iceConnectionState = "connected";
     this.dispatchEvent(new Event("connectionstatechange"));
   }
 
   async getStats() {
-    if (!this.#world.cut.has(this.#node)) this.#bytes++;
-    const packetsReceived = this.#world.route.owner.id === this.#node ? this.#bytes : 0;
-    return [{ type: "candidate-pair", bytesReceived: this.#bytes }, { type: "inbound-rtp", packetsReceived }];
+    return [{ type: "candidate-pair", bytesReceived: ++this.#bytes }, ...this.stats];
+  }
+
+  /** Fires a received track's `unmute`. */
+  async unmute() {
+    const track = { onunmute() {} };
+    this.dispatchEvent(Object.assign(new Event("track"), { track }));
+    track.onunmute();
+    await settle();
   }
 
   getTransceivers() {
     return [];
   }
 
-  close() {}
+  close() {
+    this.connectionState = "closed";
+  }
 }

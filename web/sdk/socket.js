@@ -1,0 +1,40 @@
+import { PROTOCOL } from "./protocol.js";
+
+/** @import { Message } from "./protocol.js" */
+
+/** The WebSocket to one node. It reports nothing once it is closed. */
+export class Socket {
+  /** @type {string | undefined} known once the relay has said welcome */
+  relay;
+  #socket;
+  #closing = new AbortController();
+
+  /**
+   * @param {string} url
+   * @param {{token: string, query: URLSearchParams}} credentials
+   * @param {{message: (message: Message) => void, lost: (cause: unknown) => void}} hooks
+   */
+  constructor(url, { token, query }, { message, lost }) {
+    this.url = url;
+    this.#socket = new WebSocket(`${url}/v1/signal?${query}`, [PROTOCOL, `token.${token}`]);
+    const { signal } = this.#closing;
+    this.#socket.addEventListener("close", () => lost(`no connection to ${url}`), { signal });
+    this.#socket.addEventListener("message", ({ data }) => {
+      try {
+        message(JSON.parse(data));
+      } catch (error) {
+        if (!signal.aborted) lost(error);
+      }
+    }, { signal });
+  }
+
+  /** @param {object} message */
+  send(message) {
+    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
+  }
+
+  close() {
+    this.#closing.abort();
+    this.#socket.close();
+  }
+}
