@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -114,22 +115,34 @@ func TestWrapOfTheSubscribersClockShowsNoQueueAndHidesNone(t *testing.T) {
 	const period, perReport, standing = 64 * ms << 24, 10, 80 * ms
 	for _, wrap := range []time.Duration{period / 2, period} {
 		p := newPair(t, DefaultBudget)
-		down, offset := &p.viewer.down, wrap-p.now-2*time.Second
+		out, offset := &sendTimes{now: &p.now}, wrap-p.now-2*time.Second
+		p.viewer.config.Output = out
+		reported := 0
 		for start := p.now; p.now < start+2300*ms; {
 			p.play(perReport * TickInterval)
 			queue := min(max(0, p.now-start-1600*ms)/4, standing)
-			report := wire.ArrivalReport{Base: uint16(max(0, down.ledger.unreported-1))}
-			for n := int64(report.Base); n < down.ledger.sends.end; n++ {
-				report.Arrivals = append(report.Arrivals, down.ledger.sends.at(n).at+offset+queue)
+			report := wire.ArrivalReport{Base: uint16(max(0, reported-1))}
+			for _, sent := range out.at[report.Base:] {
+				report.Arrivals = append(report.Arrivals, sent+offset+queue)
 			}
+			reported = len(out.at)
 			packet, _ := wire.AppendArrivalReport(nil, report)
 			p.viewer.ReceiveRTCP(p.now, packet)
-			if got := down.estimator.delay.queue; (got - queue).Abs() > standing/2 {
+			if got := p.viewer.Stats().QueueDelay; (got - queue).Abs() > standing/2 {
 				t.Fatalf("%v from the wrap at %v, a queue of %v shows as %v", p.now+offset-wrap, wrap, queue, got)
 			}
 		}
 	}
 }
+
+// sendTimes is an Output that keeps the time of each packet.
+type sendTimes struct {
+	recorder
+	now *time.Duration
+	at  []time.Duration
+}
+
+func (s *sendTimes) SendRTP([]byte, []byte, uint64, time.Duration) { s.at = append(s.at, *s.now) }
 
 func TestFirstPacketHasRolloverCountZeroThoughItsStartWasPutOffAcrossTheWrap(t *testing.T) {
 	p := newPair(t, DefaultBudget)
@@ -166,10 +179,13 @@ func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	last := p.room.Join(p.now, PeerConfig{Tracks: wire.Tracks{Video: 21, VideoRTX: 22}, Output: &recorder{}})
 	p.viewer.Subscribe(p.now, last)
+	last.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeVP8, SSRC: 21}), 0x10, 0))
 	last.SetTutor(true)
 	down := &p.viewer.down
-	down.pauseOne(p.now)
-	if down.subscriptionTo(21).paused != 0 || down.subscriptionTo(videoSSRC).paused == 0 {
+	for range 5 {
+		down.allocator.Shed(p.now, allocate.Link{Usable: allocate.UsualVideo, Demand: down.allocator.Demand(), Backlog: time.Second})
+	}
+	if down.subscriptionTo(21).claim.Paused() || !down.subscriptionTo(videoSSRC).claim.Paused() {
 		t.Error("the tutor was paused before the student")
 	}
 }

@@ -3,17 +3,26 @@
 // a shard and in the simulator. Times are durations since any fixed origin that
 // lies a minute or more in the past: zero stands for "never, or long ago".
 //
-// A packet enters through its publisher's uplink, which asks again for what is
-// missing, and is kept once, in its stream. Each subscriber's downlink has a
-// subscription to the stream, which records what became of every packet. The
-// downlink sends under two limits: the pacer, at the estimator's rate, for
-// everything, and the bucket for every copy of a packet after the first.
+// This package is the rooms, the peers and the one send loop. The state that they
+// decide by belongs to the packages below it. A packet's way is:
+//
+//  1. Its publisher's uplink passes it to its stream, which keeps it once (history),
+//     and asks again for what is missing (repair, keyframe).
+//  2. Each subscription to the stream offers it to its downlink, unless the video
+//     is paused (allocate) or waits for a keyframe.
+//  3. The downlink sends it when the pacer allows, at the estimated rate (pacer, bwe).
+//  4. Reports and NACKs tell its fate (feedback), and may make it due again (repair).
+//  5. The downlink resends it only within the tokens and the age limit (budget).
 package media
 
 import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/budget"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -21,34 +30,34 @@ import (
 const TickInterval = 5 * time.Millisecond
 
 const (
-	ms    = time.Millisecond
-	never = time.Duration(1<<63 - 1)
+	ms = time.Millisecond
 
 	// maxReported is the most numbers that one feedback packet may cover: over a
 	// second of a full class.
 	maxReported = 2048
 )
 
-// Defence is a mechanism that a simulator test can take out, to show the failure
-// that it prevents.
-type Defence uint8
+// Budget limits what is resent to each person in a room.
+type Budget = budget.Budget
 
-const (
-	// OutageCare holds video through a silence, and catches up gently after it.
-	OutageCare Defence = 1 << iota
-	// SocketStamps gives the estimator the time that a packet left, not the time
-	// that it was queued.
-	SocketStamps
-)
+// RangeError is what Budget.Validate returns.
+type RangeError = budget.RangeError
+
+// DefaultBudget is in force until a room is given another.
+var DefaultBudget = budget.Default
+
+// Counter names one thing that a Core counts.
+type Counter = counter.Counter
+
+// NumCounters is the length of Core.Counters.
+const NumCounters = counter.Len
 
 // Core holds what the rooms of one thread share.
 type Core struct {
-	Counters [NumCounters]uint64
-	// Without is for tests. Nothing in a running relay sets it.
-	Without Defence
+	Counters counter.Set
 
 	random       *rand.Rand
-	pages        pagePool
+	pages        history.Pool
 	overflowedAt time.Duration
 	dayLead      time.Duration // of the time of day over the core's clock
 
@@ -57,7 +66,7 @@ type Core struct {
 	payload  []byte
 	rtcp     []byte
 	seqs     []uint16
-	repairs  []repair
+	repairs  []repair.Due
 	arrivals [maxReported]wire.Arrival
 }
 
@@ -69,8 +78,8 @@ func NewCore(seed uint64) *Core {
 		header:  make([]byte, 0, scratchSize),
 		payload: make([]byte, 0, scratchSize),
 		rtcp:    make([]byte, 0, scratchSize),
-		seqs:    make([]uint16, 0, maxNACKed),
-		repairs: make([]repair, 0, maxReported),
+		seqs:    make([]uint16, 0, repair.MaxNACKed),
+		repairs: make([]repair.Due, 0, maxReported),
 	}
 }
 
@@ -85,11 +94,6 @@ func (c *Core) SetTimeOfDay(now time.Duration, day time.Time) {
 }
 
 // HistoryBytes is the memory that holds the rooms' recent packets.
-func (c *Core) HistoryBytes() int { return c.pages.inUse * pageSize }
+func (c *Core) HistoryBytes() int { return c.pages.BytesInUse() }
 
 func (c *Core) count(what Counter) { c.Counters[what]++ }
-
-// upTo returns a random time below limit.
-func (c *Core) upTo(limit time.Duration) time.Duration {
-	return time.Duration(c.random.Int64N(int64(limit)))
-}

@@ -2,73 +2,55 @@ package media
 
 import (
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/budget"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/pacer"
+	"github.com/brightbay/brightrelay/internal/media/repair"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 const (
 	// unreportedGain is the pace, over the media rate, for a subscriber who reports no arrivals.
 	unreportedGain = 1.5
 	// leastCarefulPace keeps audio and its repair from taking all of a pace that follows thin media.
-	leastCarefulPace = 350 * kbps
-	// keyframeTime is how soon a keyframe should be through, to leave a try at repair.
-	keyframeTime = 300 * ms
+	leastCarefulPace = 350 * unit.Kbps
 	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
 	tutorLead = 100 * ms
+	// heldUntil is how long before its deadline a packet that an outage holds is sent after all.
+	heldUntil = 75 * ms
 )
 
-// downlink decides what is sent to one subscriber, and when.
+// downlink is the send loop of one subscriber, and joins the parts that it goes by.
 type downlink struct {
 	dueAt         time.Duration // nothing can be sent sooner
+	sentAt        time.Duration // the last packet of any kind
 	peer          *Peer
 	core          *Core
 	subscriptions []*subscription
 
-	pacer     pacer
-	bucket    bucket
-	ledger    ledger
-	silence   silence
-	estimator estimator
-	prober    prober
-	allocator allocator
+	pacer     pacer.Pacer
+	rush      bwe.Rush
+	bucket    budget.Bucket
+	repair    repair.Link
+	path      feedback.Path
+	estimator bwe.Estimator
+	allocator allocate.Allocator
 
-	loss       lossMeter
-	reportLoss lossMeter // the share of sends whose report was lost
-	nackTrust  nackTrust
-	suspicions suspicions
-	odds       odds
-
-	demand      rate          // of the streams that are not paused
-	peakDemand  rate          // the same, with room to send their keyframes in time
-	backlog     time.Duration // longestWait, as of the last upkeep
-	waited      time.Duration // by the last new video packet
-	sentAt      time.Duration // the last packet of any kind
-	confirmedAt time.Duration // the last report of an arrival
-	lastArrived bool          // the fate of the last packet reported
-	totals      PeerStats
-
-	opening       bool // a picture has yet to appear
-	openingTokens int  // kept for it
+	peakDemand unit.Rate     // of the streams that are not paused, with room to send their keyframes in time
+	backlog    time.Duration // longestWait, as of the last upkeep
+	opening    bool          // a picture has yet to appear
+	totals     PeerStats
 }
 
 func (d *downlink) init(p *Peer) {
 	d.peer, d.core = p, p.room.core
-	d.bucket.configure(p.room.budget)
-	d.ledger.rtt, d.ledger.reportGap = initialRTT, usualReportGap
-	d.estimator.init()
-	d.weighOdds()
-}
-
-func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
-	for _, sub := range d.subscriptions {
-		if sub.stream.ssrc == ssrc {
-			return sub
-		}
-	}
-	return nil
-}
-
-// reported says whether the subscriber's feedback covers a stream.
-func (d *downlink) reported(sub *subscription) bool {
-	return d.ledger.reportedAt != 0 && d.numbers(sub)
+	d.bucket.Configure(p.room.budget)
+	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random)
+	d.repair = repair.NewLink(&p.room.budget, &d.bucket, &d.path, &d.core.Counters)
 }
 
 // tick sends what the pacer allows, in the order of need. New audio never waits,
@@ -77,31 +59,59 @@ func (d *downlink) tick(now time.Duration) {
 	if now < d.dueAt {
 		return
 	}
-	d.dueAt = never
+	d.dueAt = unit.Never
 	d.watchSilence(now)
-	d.pacer.refill(now, d.pace(now), d.peer.room.burst)
+	pace := d.pace(now)
+	d.pacer.Refill(now, pace, d.peer.room.burst)
+	d.rush.SetPace(now, pace)
 
 	d.sendVideo(now)
 	d.sendProbe(now)
 	for _, sub := range d.subscriptions {
 		for !sub.stream.video && sub.next(now) != nil {
-			d.forward(now, sub)
+			d.sendFirst(now, sub, sub.repair.Next())
 		}
-		d.dueAt = min(d.dueAt, sub.repairAt)
+		sub.watchRepairs()
 	}
 }
 
-func (d *downlink) pace(now time.Duration) rate {
-	pace := d.estimator.pace()
+func (d *downlink) watchRepairs() {
+	for _, sub := range d.subscriptions {
+		sub.watchRepairs()
+	}
+}
+
+// watchSilence stops video while the link is dark, and starts it again from keyframes.
+func (d *downlink) watchSilence(now time.Duration) {
+	wasDark := d.path.Dark()
+	if d.path.WatchSilence(now, !d.repair.Congested && d.backlog < TickInterval) {
+		d.core.count(counter.Outages)
+	}
+	if d.path.Dark() == wasDark {
+		return
+	}
+	for _, sub := range d.subscriptions {
+		switch {
+		case !sub.stream.video:
+		case wasDark:
+			sub.AskForKeyframe(now)
+		default:
+			sub.stop(now)
+		}
+	}
+}
+
+func (d *downlink) pace(now time.Duration) unit.Rate {
+	pace := d.estimator.Pace()
 	switch {
-	case d.prober.sending(now):
-		return d.prober.target
-	case now < d.estimator.dip.until && !d.opening:
-		return min(pace, d.demand.times(dipGain))
-	case d.ledger.reportedAt == 0:
+	case d.estimator.Probing(now):
+		return d.estimator.ProbePace()
+	case d.estimator.Dipping(now) && !d.opening:
+		return min(pace, bwe.DipPace(d.repair.Demand))
+	case !d.path.Reports():
 		return min(pace, max(d.peakDemand*unreportedGain, leastCarefulPace))
-	case d.silence.gentle():
-		return min(pace, max(d.silence.gentlePace(d.peakDemand), leastCarefulPace))
+	case d.path.Gentle():
+		return min(pace, max(d.path.GentlePace(d.peakDemand), leastCarefulPace))
 	}
 	return pace
 }
@@ -111,96 +121,88 @@ func (d *downlink) sendVideo(now time.Duration) {
 	repairs := d.dueRepairs(now)
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
 		repairs = d.sendRepairs(now, repairs, born)
-		held := d.silence.outage && now < d.peer.room.playDeadline(born)-heldUntil
-		if held || !d.pacer.open() {
+		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
+		if held || !d.pacer.Open() {
 			d.dueAt = now
 			break
 		}
-		d.waited = now - born
-		d.forward(now, sub)
+		d.repair.Waited = now - born
+		d.sendFirst(now, sub, sub.repair.Next())
 	}
-	d.sendRepairs(now, repairs, never)
+	d.sendRepairs(now, repairs, unit.Never)
 }
 
 // videoAfter stays with a stream unless there is a backlog, which keeps its run whole.
 func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscription, time.Duration) {
-	if d.waited <= maxGather+TickInterval {
+	if d.repair.Waited <= maxGather+TickInterval {
 		if p := last.nextGathered(now); p != nil {
-			return last, p.born
+			return last, p.Born()
 		}
 	}
 	return d.oldestVideo(now)
 }
 
 func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born time.Duration) {
-	best := never
+	best := unit.Never
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video || d.silence.dark() {
+		if !sub.stream.video || d.path.Dark() {
 			continue
 		}
 		p := sub.nextGathered(now)
 		if p == nil {
 			continue
 		}
-		rank := p.born
-		if sub.stream.up.peer.config.Tutor && d.allocator.short {
+		rank := p.Born()
+		if d.repair.Short && sub.stream.source.Tutor() {
 			rank -= tutorLead
 		}
 		if rank < best {
-			best, oldest, born = rank, sub, p.born
+			best, oldest, born = rank, sub, p.Born()
 		}
 	}
 	return oldest, born
 }
 
-// afterReport acts on a report that brought news.
-func (d *downlink) afterReport(now time.Duration) {
-	wasCongested := d.estimator.congested
-	d.estimator.wanting, d.estimator.backlogged = d.allocator.short, d.backlog > shortAfter
-	d.estimator.dip.observe(now, now+d.core.dayLead, d.estimator.drops.scattered())
-	d.estimator.update(now, d.ledger.rtt, d.pacer.limited && d.silence.outageAt == 0, d.peakDemand)
-	if d.estimator.congested && !wasCongested {
-		d.core.count(Congestions)
-		d.allocator.onCongestion(now)
-	}
-	d.pacer.limited = false
-	d.concludeProbe(now)
-	for _, sub := range d.subscriptions {
-		if !sub.inStep() && d.reported(sub) && sub.flowing {
-			if sub.unheard++; sub.unheard > unheardReports {
-				d.peer.desync()
-			}
+// dueRepairs returns the repairs that are due, by rank, in scratch space.
+func (d *downlink) dueRepairs(now time.Duration) []repair.Due {
+	repairs := d.core.repairs[:0]
+	for i, sub := range d.subscriptions {
+		if now >= sub.repair.DueAt() {
+			repairs = sub.repair.AppendDue(now, i, repairs)
 		}
 	}
-	if d.silence.outage {
-		d.dueAt = 0
+	if len(repairs) > 1 {
+		repair.Sort(repairs)
 	}
+	return repairs
 }
 
-func (d *downlink) upkeep(now time.Duration) {
-	d.watchSilence(now)
-	d.ledger.forget(now)
-	d.loss.roll()
-	d.reportLoss.roll()
-	d.nackTrust.upkeep()
-	d.weighOdds()
-	d.watchOpenings(now)
-	for _, sub := range d.subscriptions {
-		sub.upkeep(now)
-	}
-	d.measureDemand(now)
-	d.backlog = d.longestWait(now)
-	d.allocate(now)
-	d.checkFirstGuess(now)
-}
-
-func (d *downlink) measureDemand(now time.Duration) {
-	d.demand, d.peakDemand = 0, 0
-	for _, sub := range d.subscriptions {
-		if s := sub.stream; sub.paused == 0 {
-			d.demand += sub.demand()
-			d.peakDemand += max(s.demand(), rateOf(s.recentKeyframe(now), keyframeTime))
+// sendRepairs sends from the head of repairs up to the given rank, and returns the rest.
+func (d *downlink) sendRepairs(now time.Duration, repairs []repair.Due, upTo time.Duration) []repair.Due {
+	for ; len(repairs) > 0 && repairs[0].Rank <= upTo && d.pacer.Open(); repairs = repairs[1:] {
+		sub, seq := d.subscriptions[repairs[0].Track], repairs[0].Seq
+		switch need, reserve := sub.repair.Need(seq); need {
+		case repair.Unsent:
+			d.sendFirst(now, sub, seq)
+		case repair.Lost:
+			d.resend(now, sub, seq, reserve, counter.ResentLost)
+		case repair.Insurance:
+			d.resend(now, sub, seq, reserve, counter.ResentBlind)
+		case repair.None:
 		}
 	}
-	d.estimator.expect(now, d.demand)
+	return repairs
+}
+
+// sendProbe fills what the pacer has left with padding.
+func (d *downlink) sendProbe(now time.Duration) {
+	if !d.estimator.Probing(now) {
+		return
+	}
+	d.dueAt = now
+	for _, sub := range d.subscriptions {
+		for sub.stream.video && d.pacer.HasSpare() {
+			d.sendPadding(now, sub)
+		}
+	}
 }

@@ -3,116 +3,110 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// onFeedback takes a transport-wide report. Only the first word of a send counts
-// as news; a later one can still confirm it.
-func (d *downlink) onFeedback(now time.Duration, feedback wire.RTCP) {
-	l := &d.ledger
-	base, arrivals, ok := feedback.TransportFeedback(d.core.arrivals[:], now+l.farLead)
-	first := wire.Extend(l.sends.end-1, base)
-	end := first + int64(len(arrivals))
-	if !ok || end > l.sends.end || end <= l.sends.first {
-		d.core.count(DroppedFeedback)
-		return
+// onFeedback takes a transport-wide report.
+func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
+	switch d.path.Read(now, report, d.core.arrivals[:], &d.estimator) {
+	case feedback.Invalid:
+		d.core.count(counter.DroppedFeedback)
+	case feedback.News:
+		d.path.SuspectTail(now, d.estimator.Queue())
+		d.afterNews(now)
+	case feedback.NoNews:
 	}
-	if l.reportedAt == 0 && len(arrivals) > 0 {
-		l.farLead = arrivals[0].At - now
+	d.watchRepairs()
+}
+
+func (d *downlink) afterNews(now time.Duration) {
+	d.estimator.Update(now, bwe.Sender{
+		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand,
+		Tested: d.pacer.TakeLimited() && !d.path.Recovering(),
+		Slowed: d.allocator.Short(), Backlogged: d.backlog > allocate.ShortAfter,
+	})
+	if d.estimator.Congested() && !d.repair.Congested {
+		d.core.count(counter.Congestions)
+		d.allocator.OnCongestion(now)
 	}
-	whole := first <= l.unreported
-	for n := max(l.unreported, l.sends.first); n < first; n++ {
-		d.onPassed(now, n)
+	d.repair.Congested = d.estimator.Congested()
+	if d.estimator.ConcludeProbe(now, &d.path) {
+		d.resumeOrProbe(now)
 	}
-	newest, follows := time.Duration(0), first == l.unreported && d.lastArrived
-	for n := max(first, l.sends.first); n < end; n++ {
-		arrival, s := arrivals[n-first], l.sends.at(n)
-		if n >= l.unreported {
-			d.onNews(now, n, arrival, follows)
-			if arrival.Received {
-				newest = s.at
-			}
-		}
-		if follows = arrival.Received; follows {
-			d.confirmedAt = now
-		}
-		if follows && !s.arrived {
-			s.arrived = true
-			s.confirm()
+	for _, sub := range d.subscriptions {
+		if sub.flowing && d.numbers(sub) && sub.index.lostAfterReport() {
+			d.peer.desync()
 		}
 	}
-	if end <= l.unreported {
+	if d.path.Outage() {
+		d.dueAt = 0
+	}
+}
+
+func (sub *subscription) OnArrived(s *feedback.Send) {
+	seq := sub.repair.Extend(s.Seq)
+	if s.Kind != feedback.Resend {
+		sub.index.onConfirmed(seq)
+	}
+	sub.repair.OnArrived(seq)
+}
+
+func (sub *subscription) OnLost(now time.Duration, s *feedback.Send) {
+	sub.repair.OnLost(now, sub.repair.Extend(s.Seq), repair.Copies(s.Copy))
+}
+
+func (sub *subscription) OnReportLost(now time.Duration, s *feedback.Send) {
+	if sub.index.lastConfirmed == 0 && s.Kind != feedback.Resend {
+		sub.OnLost(now, s) // No NACK can name a packet before the first to arrive.
 		return
 	}
-	l.unreported, d.lastArrived = end, follows
-	if newest != 0 {
-		l.onReport(now, newest, whole)
-		d.suspectTail(now)
-		d.afterReport(now)
-	}
+	sub.repair.OnReportLost(now, sub.repair.Extend(s.Seq), repair.Copies(s.Copy))
 }
 
-// onNews takes the first word of a send.
-func (d *downlink) onNews(now time.Duration, n int64, arrival wire.Arrival, follows bool) {
-	s := d.ledger.sends.at(n)
-	d.reportLoss.add(0, 1)
-	d.estimator.onReported(s, arrival, follows)
-	if s.suspected || now-s.at > d.ledger.patience() {
-		d.suspicions.add(!arrival.Received, suspicionMemory)
-	}
-	if s.probe {
-		d.prober.onReported(s, arrival)
-	}
-	if arrival.Received {
-		d.loss.add(0, 1)
-		return
-	}
-	if !d.silence.outage || d.silence.brief() { // A long outage says nothing of the link that comes back.
-		d.loss.add(1, 0)
-	}
-	if seq, record := s.open(); record != nil {
-		s.sub.onCopiesLost(now, seq, record, s.copy)
-	}
+func (sub *subscription) OnSuspected(now time.Duration, s *feedback.Send) bool {
+	return sub.repair.OnSuspected(now, sub.repair.Extend(s.Seq), repair.Copies(s.Copy))
 }
 
-// onPassed takes a send whose report was lost.
-func (d *downlink) onPassed(now time.Duration, n int64) {
-	s := d.ledger.sends.at(n)
-	d.reportLoss.add(1, 0)
-	switch seq, record := s.open(); {
-	case record == nil:
-	case s.sub.lastConfirmed == 0 && s.copy == firstCopy:
-		// No NACK can name a packet before the first to arrive.
-		s.sub.onCopiesLost(now, seq, record, s.copy)
-	default:
-		record.flying &^= s.copy
-		record.unknown |= s.copy
-		s.sub.needRepair(now, seq)
-	}
-}
-
-// open returns the packet's record if this copy's fate is still open.
-func (s *send) open() (int64, *delivery) {
-	if s.sub == nil {
-		return 0, nil
-	}
-	seq := wire.Extend(s.sub.deliveries.end-1, s.seq)
-	if record := s.sub.delivery(seq); record != nil && record.state == sent && record.flying&s.copy != 0 {
-		return seq, record
-	}
-	return 0, nil
-}
-
-func (s *send) confirm() {
-	sub := s.sub
+func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
+	sub := d.subscriptionTo(nack.MediaSSRC())
 	if sub == nil {
+		d.core.count(counter.DroppedUnknownStream)
 		return
 	}
-	seq := wire.Extend(sub.deliveries.end-1, s.seq)
-	if s.kind != wrappedResend {
-		sub.lastConfirmed, sub.unheard = max(sub.lastConfirmed, seq), 0
+	newest := sub.stream.packets.End() - 1
+	for seq := range nack.NACKed {
+		if reason, refused := sub.repair.OnNACK(now, wire.Extend(newest, seq)); refused {
+			d.core.count(reason)
+		}
 	}
-	if record := sub.delivery(seq); record != nil && record.last != 0 {
-		record.state = delivered
+	d.watchRepairs()
+}
+
+// onKeyframeRequest passes on a subscriber's request, unless a keyframe has just gone to it.
+func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
+	sub := d.subscriptionTo(ssrc)
+	if sub == nil || !sub.stream.video {
+		d.core.count(counter.DroppedUnknownStream)
+		return
 	}
+	newest := sub.stream.keyframes.Newest()
+	if !sub.flowing || sub.stream.packets.Has(newest) && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
+		d.core.count(counter.KeyframeRequestsLimited)
+		return
+	}
+	sub.AskForKeyframe(now)
+}
+
+func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
+	for _, sub := range d.subscriptions {
+		if sub.stream.ssrc == ssrc {
+			return sub
+		}
+	}
+	return nil
 }

@@ -1,6 +1,10 @@
 package media
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/history"
+)
 
 // The kernel takes a run of equal packets for little more than the price of one, and
 // a frame is one or two such runs. No viewer can use it before its last packet. So
@@ -32,19 +36,19 @@ func (r *openRun) add(seq int64, size int, endsFrame bool) {
 }
 
 // nextGathered is next, but for a packet that waits for the rest of its run.
-func (sub *subscription) nextGathered(now time.Duration) *packet {
+func (sub *subscription) nextGathered(now time.Duration) *history.Packet {
 	s, d, p := sub.stream, sub.down, sub.next(now)
-	if p == nil || sub.deliveries.end < s.run.first || now >= p.born+maxGather {
+	if p == nil || sub.repair.Next() < s.run.first || now >= p.Born()+maxGather {
 		return p
 	}
-	grown := int(s.packets.end-sub.deliveries.end+packetsPerTick) * s.run.size
-	if float64(grown) > d.pacer.rate.bytesIn(TickInterval) || !d.untroubled(now) {
+	grown := int(s.packets.End()-sub.repair.Next()+packetsPerTick) * s.run.size
+	if float64(grown) > d.pacer.Rate().BytesIn(TickInterval) || !d.untroubled(now) {
 		return p
 	}
-	d.dueAt = min(d.dueAt, p.born+maxGather)
+	d.dueAt = min(d.dueAt, p.Born()+maxGather)
 	return nil
 }
 
 func (d *downlink) untroubled(now time.Duration) bool {
-	return d.loss.expected() < gatherLoss && !d.silence.gentle() && !d.estimator.limitedLately(now)
+	return d.path.ExpectedLoss() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
 }

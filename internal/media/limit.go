@@ -24,18 +24,17 @@ func (l VideoLimit) withholds(tutor bool) bool { return l == NoVideo || l == Tut
 // obeyVideoLimit brings the peer's video in line with its room's limit and its own role.
 func (p *Peer) obeyVideoLimit(now time.Duration) {
 	s, withheld := p.up.video, p.room.videoLimit.withholds(p.config.Tutor)
-	if s == nil || s.withheld == withheld {
+	if s == nil || s.source.Withheld() == withheld {
 		return
 	}
-	if s.withheld = withheld; withheld {
-		p.up.keyframes.cancel()
-		s.forgetMissing()
+	if s.source.Withhold(withheld); withheld {
+		s.requests.Cancel()
+		s.brokenAt = max(s.brokenAt, s.gaps.Abandon(&s.packets)) // The publisher is not told of them as lost.
 	} else {
-		s.meter = meter{} // What it sent while it was slowed says nothing of what it will.
 		p.reports.hurry()
 	}
 	for _, sub := range s.subscriptions {
-		sub.setPaused(now, byRoom, withheld)
+		sub.claim.Follow(now)
 		sub.down.measureDemand(now)
 	}
 }

@@ -7,6 +7,9 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -19,7 +22,7 @@ func TestVideoLimitFollowsRolesAndCoversNewcomers(t *testing.T) {
 		t.Fatal("the tutor's video was paused")
 	}
 	p.publisher.SetTutor(false)
-	p.play(upkeepInterval)
+	p.play(unit.Upkeep)
 	var late recorder
 	p.room.Join(p.now, PeerConfig{Output: &late}).Subscribe(p.now, p.publisher)
 	p.publish(true)
@@ -28,7 +31,7 @@ func TestVideoLimitFollowsRolesAndCoversNewcomers(t *testing.T) {
 		t.Errorf("a newcomer was told %v, and sent %d bytes", late.pauses, late.mediaBytes)
 	}
 	p.room.LimitVideo(AllVideo)
-	p.play(upkeepInterval)
+	p.play(unit.Upkeep)
 	if want := []bool{true, false}; !slices.Equal(p.viewed.pauses, want) || !slices.Equal(late.pauses, want) {
 		t.Errorf("the viewers were told %v and %v", p.viewed.pauses, late.pauses)
 	}
@@ -40,19 +43,19 @@ func TestWithheldVideoIsNotRepairedAndItsPublisherIsSlowedUntilItResumes(t *test
 	p.seq++
 	p.play(TickInterval)
 	p.room.LimitVideo(NoVideo)
-	p.play(upkeepInterval)
+	p.play(unit.Upkeep)
 	out, sent := captured(p.publisher), p.viewed.mediaBytes
 	for range 30 {
 		p.seq += 10
 		p.play(100 * ms)
 		p.viewer.ReceiveRTCP(p.now, wire.AppendPLI(nil, 1, videoSSRC))
 	}
-	limit := func() rate {
+	limit := func() unit.Rate {
 		limits := packetsOf[*rtcp.ReceiverEstimatedMaximumBitrate](t, out)
-		return rate(limits[len(limits)-1].Bitrate)
+		return unit.Rate(limits[len(limits)-1].Bitrate)
 	}
 	requests := len(packetsOf[*rtcp.TransportLayerNack](t, out)) + len(packetsOf[*rtcp.PictureLossIndication](t, out))
-	if requests != 0 || p.viewed.mediaBytes != sent || limit() > minPublishLimit {
+	if requests != 0 || p.viewed.mediaBytes != sent || limit() > bwe.MinPublish {
 		t.Errorf("%d requests, %d bytes forwarded, a limit of %v", requests, p.viewed.mediaBytes-sent, limit())
 	}
 	for _, report := range packetsOf[*rtcp.ReceiverReport](t, out) {
@@ -62,8 +65,8 @@ func TestWithheldVideoIsNotRepairedAndItsPublisherIsSlowedUntilItResumes(t *test
 	}
 
 	p.room.LimitVideo(AllVideo)
-	p.play(upkeepInterval)
-	if asked := len(packetsOf[*rtcp.PictureLossIndication](t, out)); asked == 0 || limit() < usualVideo {
+	p.play(unit.Upkeep)
+	if asked := len(packetsOf[*rtcp.PictureLossIndication](t, out)); asked == 0 || limit() < allocate.UsualVideo {
 		t.Errorf("once lifted: %d requests for a keyframe, a limit of %v", asked, limit())
 	}
 	if p.viewed.mediaBytes != sent {

@@ -1,10 +1,13 @@
 package media
 
 import (
-	"math"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -16,42 +19,14 @@ func TestRepeatedNACKBringsOneResendARoundTrip(t *testing.T) {
 		p.nack(seq)
 		p.play(10 * ms)
 	}
-	if p.viewed.resends != 1 || p.core.Counters[RefusedDuplicate] != 4 {
-		t.Errorf("%d resends, %d duplicates refused", p.viewed.resends, p.core.Counters[RefusedDuplicate])
+	if p.viewed.resends != 1 || p.core.Counters[counter.RefusedDuplicate] != 4 {
+		t.Errorf("%d resends, %d duplicates refused", p.viewed.resends, p.core.Counters[counter.RefusedDuplicate])
 	}
-	p.play(initialRTT)
+	p.play(feedback.InitialRTT)
 	p.nack(seq)
 	p.play(10 * ms)
 	if p.viewed.resends != 2 {
 		t.Errorf("%d resends after a round trip", p.viewed.resends)
-	}
-}
-
-func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *testing.T) {
-	p := newPair(t, DefaultBudget)
-	keyframe := p.seq - 1
-	p.play(50 * ms)
-	d := &p.viewer.down
-	d.nackTrust.distrusted, d.ledger.reportedAt, d.subscriptionTo(videoSSRC).lastConfirmed = true, p.now, 1
-	refused := func(seq uint16) bool {
-		before := p.core.Counters[RefusedDistrusted]
-		p.nack(seq)
-		return p.core.Counters[RefusedDistrusted] > before
-	}
-	if !refused(keyframe) {
-		t.Error("it was believed while a report could still come")
-	}
-	d.onPassed(p.now, d.ledger.sends.first)
-	d.onPassed(p.now, d.ledger.sends.first+1)
-	if !refused(keyframe + 1) {
-		t.Error("it was believed for another frame")
-	}
-	if d.subscriptionTo(videoSSRC).opening = false; !refused(keyframe) {
-		t.Error("it was believed once the picture had appeared")
-	}
-	d.subscriptionTo(videoSSRC).opening = true
-	if refused(keyframe) || d.subscriptionTo(videoSSRC).delivery(firstCycle+int64(keyframe)).state != lost {
-		t.Error("it was not believed")
 	}
 }
 
@@ -66,8 +41,8 @@ func TestResendCarriesItsAgeLimitAndALateNACKIsCounted(t *testing.T) {
 	}
 	p.nack(p.sentAgo(2*time.Second), p.sentAgo(400*ms))
 	p.play(10 * ms)
-	if p.viewed.resends != 1 || p.core.Counters[RefusedLate] != 2 {
-		t.Errorf("%d resends, %d late NACKs", p.viewed.resends, p.core.Counters[RefusedLate])
+	if p.viewed.resends != 1 || p.core.Counters[counter.RefusedLate] != 2 {
+		t.Errorf("%d resends, %d late NACKs", p.viewed.resends, p.core.Counters[counter.RefusedLate])
 	}
 }
 
@@ -77,8 +52,8 @@ func TestLoweredBudgetBindsBankedTokensAndQueuedResends(t *testing.T) {
 	p.nack(run(p.sentAgo(200*ms), 20)...)
 	p.room.SetBudget(Budget{Ratio: 0, BurstBytes: 3000, MaxAge: 400 * ms})
 	p.play(time.Second)
-	if p.viewed.resentBytes > 3000 || p.core.Counters[RefusedBudget] == 0 {
-		t.Errorf("%d bytes resent, %d refused", p.viewed.resentBytes, p.core.Counters[RefusedBudget])
+	if p.viewed.resentBytes > 3000 || p.core.Counters[counter.RefusedBudget] == 0 {
+		t.Errorf("%d bytes resent, %d refused", p.viewed.resentBytes, p.core.Counters[counter.RefusedBudget])
 	}
 }
 
@@ -94,11 +69,11 @@ func TestBucketStartsEmptyAndUnsentMediaEarnsNothing(t *testing.T) {
 func TestUnaffordableGapCostsNoTokenAndBringsAKeyframe(t *testing.T) {
 	p := newPair(t, Budget{Ratio: 0.01, BurstBytes: 3000, MaxAge: 400 * ms})
 	p.play(3 * time.Second)
-	asked := p.core.Counters[KeyframesRequested]
+	asked := p.core.Counters[counter.KeyframesRequested]
 	p.nack(run(p.sentAgo(200*ms), 20)...)
 	p.play(20 * ms)
-	if p.viewed.resends != 0 || p.core.Counters[KeyframesRequested] != asked+1 {
-		t.Errorf("%d resends, %d keyframes asked for", p.viewed.resends, p.core.Counters[KeyframesRequested]-asked)
+	if p.viewed.resends != 0 || p.core.Counters[counter.KeyframesRequested] != asked+1 {
+		t.Errorf("%d resends, %d keyframes asked for", p.viewed.resends, p.core.Counters[counter.KeyframesRequested]-asked)
 	}
 }
 
@@ -106,7 +81,7 @@ func TestAgeOfAPacketThatTheRelayDroppedRunsFromBeforeTheDrop(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	p.play(time.Second)
 	before, dropped := p.now, p.seq
-	p.now += 300 * ms
+	p.now += 200 * ms
 	p.core.Overflowed(p.now)
 	p.seq++
 	p.publish(false)
@@ -114,8 +89,7 @@ func TestAgeOfAPacketThatTheRelayDroppedRunsFromBeforeTheDrop(t *testing.T) {
 	p.publish(false)
 	p.seq++
 	p.play(10 * ms)
-	p.now += 10 * ms
-	p.viewer.down.ledger.rtt = ms
+	p.now += feedback.InitialRTT // so that the NACK cannot have crossed the packet
 	p.nack(dropped)
 	p.play(10 * ms)
 	if p.viewed.resends != 1 || p.viewed.latestExpiry != before+DefaultBudget.MaxAge {
@@ -137,14 +111,13 @@ func TestPublisherWhoRestartsItsNumberingIsToldToReconnect(t *testing.T) {
 func TestHistoryFollowsTheAgeLimitAndIsFreedOnClose(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	p.play(10 * time.Second)
-	pages := &p.room.history.pages
-	const needed = int64(maxQueued/TickInterval) * (wire.FixedHeaderSize + payloadSize)
-	if held := (pages.end - pages.first) * pageSize; held < needed || held > needed+3*pageSize {
+	const pageSize, needed = 16 << 10, int(maxQueued/TickInterval) * (wire.FixedHeaderSize + payloadSize)
+	if held := p.core.HistoryBytes(); held < needed || held > needed+3*pageSize {
 		t.Errorf("%d bytes held for %d of media", held, needed)
 	}
 	p.room.Close()
-	if pages.first != pages.end {
-		t.Errorf("%d pages held after Close", pages.end-pages.first)
+	if held := p.core.HistoryBytes(); held != 0 {
+		t.Errorf("%d bytes held after Close", held)
 	}
 }
 
@@ -161,30 +134,6 @@ func TestForwardingAndRepairDoNotAllocate(t *testing.T) {
 	}
 	if allocations := testing.AllocsPerRun(5, second); allocations != 0 || p.viewed.resends == 0 {
 		t.Errorf("%v allocations a second, with %d resends", allocations, p.viewed.resends)
-	}
-}
-
-func TestBudgetOutOfRangeIsRefused(t *testing.T) {
-	if err := DefaultBudget.Validate(); err != nil {
-		t.Error(err)
-	}
-	for _, b := range []Budget{
-		{-0.1, 0, time.Second}, {math.NaN(), 0, time.Second}, {5, 0, time.Second},
-		{0, -1, time.Second}, {0, 1 << 30, time.Second}, {0, 0, 0}, {0, 0, time.Minute},
-	} {
-		if b.Validate() == nil {
-			t.Errorf("%+v is accepted", b)
-		}
-	}
-}
-
-func TestEveryCounterHasItsOwnName(t *testing.T) {
-	seen := map[string]bool{"": true}
-	for c := range NumCounters {
-		if seen[c.String()] {
-			t.Errorf("counter %d is named %q", c, c)
-		}
-		seen[c.String()] = true
 	}
 }
 
@@ -222,10 +171,10 @@ func BenchmarkLateNACK(b *testing.B) {
 			const numbers = 85
 			nack := wire.AppendNACK(nil, 1, videoSSRC, run(p.sentAgo(age), numbers))
 			for b.Loop() {
-				p.viewer.feedbackLimit = allowance{}
+				p.viewer.feedbackLimit = meter.Allowance{}
 				p.viewer.ReceiveRTCP(p.now, nack)
 			}
-			if refused := p.core.Counters[RefusedLate]; refused != uint64(b.N)*numbers {
+			if refused := p.core.Counters[counter.RefusedLate]; refused != uint64(b.N)*numbers {
 				b.Fatalf("%d refusals", refused)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*numbers), "ns/refusal")
@@ -259,7 +208,7 @@ func TestAgeOfADroppedPacketIsNotResetByARepeatOfAnEarlierOne(t *testing.T) {
 	}
 	p.publish(true)
 	before, dropped := p.now, p.seq+1
-	p.room.Tick(p.now + 2*quietAfter)
+	p.room.Tick(p.now + 2*repair.QuietAfter)
 	p.now += 100 * ms
 	p.core.Overflowed(p.now)
 	p.now += 10 * ms
@@ -268,7 +217,7 @@ func TestAgeOfADroppedPacketIsNotResetByARepeatOfAnEarlierOne(t *testing.T) {
 	p.seq += 100
 	p.publish(false)
 	video := p.publisher.up.video
-	if born := video.packets.at(wire.Extend(video.packets.end-1, dropped)).born; born != before {
+	if born := video.packets.At(video.packets.Place(dropped)).Born(); born != before {
 		t.Errorf("its age runs from %v after the last packet before the drop", born-before)
 	}
 }
@@ -328,18 +277,5 @@ func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
 	p.play(100 * ms)
 	if asked := late.Stats().KeyframeRequests; viewed.mediaBytes != 0 || asked != 1 {
 		t.Errorf("%d bytes forwarded, %d keyframes asked for", viewed.mediaBytes, asked)
-	}
-}
-
-func TestOnlyAFirstKeyframeMaySpendTheReserve(t *testing.T) {
-	p := newPair(t, DefaultBudget)
-	keyframe := firstCycle + int64(p.seq) - 1
-	p.play(50 * ms)
-	sub := p.viewer.down.subscriptionTo(videoSSRC)
-	for _, seq := range []int64{keyframe + 1, keyframe} {
-		sub.down.resend(p.now, sub, seq, sub.down.bucket.bytes(), ResentBlind)
-		if resent := p.viewed.resends > 0; resent != (seq == keyframe) {
-			t.Errorf("packet %d after the keyframe: resent %v", seq-keyframe, resent)
-		}
 	}
 }

@@ -6,14 +6,17 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // sendTimed publishes the usual rate with send times, losing every packet that lose picks.
 // It returns the lowest limit that the publisher was under.
-func (p *pair) sendTimed(d time.Duration, lose func(seq uint16) bool) rate {
+func (p *pair) sendTimed(d time.Duration, lose func(seq uint16) bool) unit.Rate {
 	const publisherLead = 17 * time.Second
-	lowest := maxPublishLimit
+	lowest := bwe.MaxPublish
 	for end := p.now + d; p.now < end; p.seq++ {
 		p.now += TickInterval
 		if lose == nil || !lose(p.seq) {
@@ -38,8 +41,8 @@ func TestPublisherHasItsFullRateAfterAMuteOfAnyLength(t *testing.T) {
 		p := newPair(t, DefaultBudget)
 		p.sendTimed(3*time.Second, nil)
 		p.idle(mute)
-		if lowest := p.sendTimed(2*time.Second, nil); lowest < maxPublishLimit {
-			t.Errorf("after %v: a limit of %.0f kbit/s", mute, lowest/kbps)
+		if lowest := p.sendTimed(2*time.Second, nil); lowest < bwe.MaxPublish {
+			t.Errorf("after %v: a limit of %.0f kbit/s", mute, lowest/unit.Kbps)
 		}
 	}
 }
@@ -49,8 +52,8 @@ func TestLossJustBeforeAMuteDoesNotCountAsLastingThroughIt(t *testing.T) {
 	p.sendTimed(3*time.Second, nil)
 	p.sendTimed(900*ms, func(seq uint16) bool { return seq%4 != 0 })
 	p.idle(10 * time.Second)
-	if lowest := p.sendTimed(3*time.Second, nil); lowest < maxPublishLimit {
-		t.Errorf("a limit of %.0f kbit/s", lowest/kbps)
+	if lowest := p.sendTimed(3*time.Second, nil); lowest < bwe.MaxPublish {
+		t.Errorf("a limit of %.0f kbit/s", lowest/unit.Kbps)
 	}
 }
 
@@ -59,19 +62,19 @@ func TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn(t *testing.
 	p.idle(2 * time.Second)
 	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).Subscribe(p.now, p.publisher)
 	p.idle(time.Minute)
-	if asked := p.core.Counters[KeyframesRequested]; asked < 12 || asked > 20 {
+	if asked := p.core.Counters[counter.KeyframesRequested]; asked < 12 || asked > 20 {
 		t.Errorf("asked %d times in a minute", asked)
 	}
-	for before := p.core.Counters[KeyframesRequested]; p.core.Counters[KeyframesRequested] == before; {
+	for before := p.core.Counters[counter.KeyframesRequested]; p.core.Counters[counter.KeyframesRequested] == before; {
 		p.idle(ms)
 	}
 	p.idle(time.Second)
-	out, before := captured(p.publisher), p.core.Counters[KeyframesRequested]
+	out, before := captured(p.publisher), p.core.Counters[counter.KeyframesRequested]
 	if p.play(TickInterval); len(packetsOf[*rtcp.PictureLossIndication](t, out)) == 0 {
 		t.Error("not asked when it came on")
 	}
-	if p.play(time.Second - 2*TickInterval); p.core.Counters[KeyframesRequested]-before != keyframeBurst {
-		t.Errorf("asked %d times in its first second", p.core.Counters[KeyframesRequested]-before)
+	if p.play(time.Second - 2*TickInterval); p.core.Counters[counter.KeyframesRequested]-before != 3 { // all that the limit allows in a row
+		t.Errorf("asked %d times in its first second", p.core.Counters[counter.KeyframesRequested]-before)
 	}
 }
 
@@ -85,7 +88,7 @@ func TestVideoThatComesBackIsPacedForItsFullRateAtOnce(t *testing.T) {
 				p.publish(false)
 			}
 			p.room.LimitVideo(AllVideo)
-			p.idle(upkeepInterval)
+			p.idle(unit.Upkeep)
 		},
 	} {
 		p := newPair(t, DefaultBudget)

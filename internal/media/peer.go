@@ -5,20 +5,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (
-	// upkeepInterval is how often a peer does what need not happen on every tick.
-	upkeepInterval = 100 * ms
+	// newcomerFor is the time in which a viewer's pictures must appear, if it is to resume in time.
+	newcomerFor = 3 * time.Second
 	// signOfLifeAfter keeps a quiet connection from looking like a dead relay to a
 	// client that checks every 100 ms.
 	signOfLifeAfter = 90 * ms
 
 	// What one peer may send. A browser's keyframes and resends stay well inside.
-	maxPublishRate  = 8 * mbps
-	maxFeedbackRate = 2 * mbps
+	maxPublishRate  = 8 * unit.Mbps
+	maxFeedbackRate = 2 * unit.Mbps
 )
 
 // Output is one peer's connection. The slices are valid only during the call,
@@ -60,7 +63,7 @@ type Peer struct {
 	up      uplink
 	reports reports
 
-	feedbackLimit allowance
+	feedbackLimit meter.Allowance
 }
 
 type desyncState uint8
@@ -73,7 +76,7 @@ const (
 
 func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 	config.OfferedRTX = cmp.Or(config.OfferedRTX, config.Tracks.VideoRTX)
-	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + r.core.upTo(upkeepInterval)}
+	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + time.Duration(r.core.random.Int64N(int64(unit.Upkeep)))}
 	p.up.init(p)
 	p.down.init(p)
 	p.obeyVideoLimit(now)
@@ -84,7 +87,12 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 func (p *Peer) ID() string { return p.config.ID }
 
 // SetTutor changes the PeerConfig's.
-func (p *Peer) SetTutor(tutor bool) { p.config.Tutor = tutor }
+func (p *Peer) SetTutor(tutor bool) {
+	p.config.Tutor = tutor
+	for _, s := range p.up.streams {
+		s.source.SetTutor(tutor)
+	}
+}
 
 // Leave ends the peer's streams and subscriptions. Later calls on it do nothing.
 func (p *Peer) Leave() {
@@ -135,15 +143,15 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 	if p.room == nil {
 		return
 	}
-	if !p.feedbackLimit.admit(arrival, len(compound), maxFeedbackRate) {
-		p.room.core.count(DroppedOverRate)
+	if !p.feedbackLimit.Admit(arrival, len(compound), maxFeedbackRate) {
+		p.room.core.count(counter.DroppedOverRate)
 		return
 	}
-	p.down.silence.onHeard(arrival)
+	p.down.path.Heard(arrival)
 	for len(compound) > 0 {
 		packet, rest, ok := wire.NextRTCP(compound)
 		if !ok {
-			p.room.core.count(DroppedMalformed)
+			p.room.core.count(counter.DroppedMalformed)
 			return
 		}
 		compound = rest
@@ -167,11 +175,11 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 
 // LastFeedback is the arrival time of the last transport-wide report that confirmed a
 // packet, or zero. It proves that the path works both ways. A peer that is sent no media reports nothing.
-func (p *Peer) LastFeedback() time.Duration { return p.down.confirmedAt }
+func (p *Peer) LastFeedback() time.Duration { return p.down.path.ConfirmedAt() }
 
 // Unsent takes back the tokens of a first send that never left the socket. An
 // Output may call it at any time.
-func (p *Peer) Unsent(udpBytes int) { p.down.bucket.unearn(udpBytes) }
+func (p *Peer) Unsent(udpBytes int) { p.down.bucket.Unearn(udpBytes) }
 
 func (p *Peer) tick(now time.Duration) {
 	if now >= p.upkeepAt {
@@ -187,14 +195,14 @@ func (p *Peer) tick(now time.Duration) {
 }
 
 func (p *Peer) upkeep(now time.Duration) {
-	p.upkeepAt = max(p.upkeepAt+upkeepInterval, now)
+	p.upkeepAt = max(p.upkeepAt+unit.Upkeep, now)
 	p.obeyVideoLimit(now)
 	p.up.upkeep(now)
 	p.down.upkeep(now)
 	p.sendReports(now)
 	if p.desynced == desyncFound {
 		p.desynced = desyncReported
-		p.room.core.count(Desyncs)
+		p.room.core.count(counter.Desyncs)
 		p.config.Output.Desynced()
 	}
 }
@@ -203,7 +211,8 @@ func (p *Peer) desync() { p.desynced = max(p.desynced, desyncFound) }
 
 // sendRTCP charges the pacer, but does not wait for it: requests are small and urgent.
 func (p *Peer) sendRTCP(now time.Duration, packet []byte) {
-	p.down.sentAt = now
-	p.down.pacer.charge(len(packet) + srtp.RTCPOverhead + wire.IPOverhead)
+	p.down.charge(now, len(packet)+srtp.RTCPOverhead)
 	p.config.Output.SendRTCP(packet)
 }
+
+func (p *Peer) newcomer(now time.Duration) bool { return now-p.joinedAt < newcomerFor }

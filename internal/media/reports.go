@@ -3,6 +3,8 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -21,7 +23,7 @@ const (
 // sync, echoes for its round-trip time, and the limit on what it publishes.
 type reports struct {
 	sentAt time.Duration
-	limit  rate
+	limit  unit.Rate
 	echoed bool // a report has let the peer measure its round trip
 	urgent int  // reports still to be sent early
 
@@ -75,7 +77,7 @@ func (p *Peer) sendReports(now time.Duration) {
 
 	blocks := make([]wire.Reception, 0, 2)
 	for _, s := range p.up.streams {
-		if s.packets.end != 0 {
+		if s.packets.End() != 0 {
 			blocks = append(blocks, s.report(now))
 			r.echoed = r.echoed || s.reception.senderReportAt != 0
 		}
@@ -126,7 +128,7 @@ func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
 func (s *stream) report(now time.Duration) wire.Reception {
 	r := &s.reception
 	block := wire.Reception{
-		SSRC: s.ssrc, HighestSeq: uint32(s.packets.end - 1 - firstCycle), TotalLost: r.lost,
+		SSRC: s.ssrc, HighestSeq: uint32(s.packets.End() - 1 - history.FirstCycle), TotalLost: r.lost,
 		FractionLost: wire.FractionLost(int64(r.lost-r.lostThen), int64(r.expected-r.expectedThen)),
 	}
 	r.expectedThen, r.lostThen = r.expected, r.lost

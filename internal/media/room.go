@@ -3,12 +3,12 @@ package media
 import (
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 const (
-	// ageMargin is left between the core's last resend and the age limit, for the
-	// way from a Tick to the socket.
-	ageMargin = 4 * ms
 	// maxQueued is how long a packet waits for its first send. Later, its frame is
 	// late anyway, and a keyframe is the quicker way back.
 	maxQueued = 460 * ms
@@ -21,7 +21,7 @@ const (
 type Room struct {
 	core    *Core
 	budget  Budget
-	history history
+	history history.History
 	peers   []*Peer // in the order of joining
 
 	videoLimit VideoLimit
@@ -32,14 +32,14 @@ type Room struct {
 
 // NewRoom returns an empty room.
 func (c *Core) NewRoom(b Budget) *Room {
-	return &Room{core: c, budget: b, history: history{pool: &c.pages}}
+	return &Room{core: c, budget: b, history: c.pages.NewHistory()}
 }
 
 // SetBudget binds at once, banked tokens and queued resends included.
 func (r *Room) SetBudget(b Budget) {
 	r.budget = b
 	for _, p := range r.peers {
-		p.down.bucket.configure(b)
+		p.down.bucket.Configure(b)
 	}
 }
 
@@ -49,9 +49,21 @@ func (r *Room) Tick(now time.Duration) {
 	keep := max(r.budget.MaxAge, maxQueued)
 	for _, p := range r.peers {
 		p.tick(now)
-		keep = max(keep, p.down.backlog+upkeepInterval)
+		keep = max(keep, p.down.backlog+unit.Upkeep)
 	}
-	r.history.forgetBefore(now - keep)
+	r.history.ForgetBefore(now - keep)
+}
+
+// burstAfter is the burst of a tick that came so long after the last. A busy relay's
+// ticks stretch, and each packet then costs it less, so it keeps up if the bursts
+// stretch too. Past overloadedAfter it cannot: the smallest burst then sheds load,
+// before the socket overflows and the repairs of that add more.
+func burstAfter(gap time.Duration) time.Duration {
+	const longestBurst, overloadedAfter = 12 * ms, 25 * ms
+	if gap > overloadedAfter {
+		return TickInterval
+	}
+	return min(max(gap, TickInterval), longestBurst)
 }
 
 // Close removes every peer and gives the room's memory back to the Core.
@@ -59,7 +71,7 @@ func (r *Room) Close() {
 	for len(r.peers) > 0 {
 		r.peers[0].Leave()
 	}
-	r.history.forgetBefore(never)
+	r.history.ForgetBefore(unit.Never)
 }
 
 // Join adds a peer with an empty bucket. Video needs an RTX SSRC. No present peer may have
@@ -69,18 +81,6 @@ func (r *Room) Join(now time.Duration, config PeerConfig) *Peer {
 	p := newPeer(now, r, config)
 	r.peers = append(r.peers, p)
 	return p
-}
-
-// resendDeadline is the last time at which the core resends a packet.
-func (r *Room) resendDeadline(born time.Duration) time.Duration {
-	return born + r.budget.MaxAge - ageMargin
-}
-
-// playDeadline is what repair plans for. A higher age limit allows resends after
-// it, which keep the chain whole but come too late for their own frame.
-func (r *Room) playDeadline(born time.Duration) time.Duration {
-	const usefulAge = 400 * ms
-	return born + min(r.budget.MaxAge, usefulAge) - ageMargin
 }
 
 func without[T comparable](list []T, item T) []T {

@@ -21,12 +21,12 @@ type PeerStats struct {
 func (p *Peer) Stats() PeerStats {
 	d := &p.down
 	stats := d.totals
-	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.estimate), int(p.up.steering.estimate)
-	stats.Tokens = d.bucket.bytes()
-	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.ledger.rtt, d.estimator.delay.queue, d.waited
-	stats.Loss, stats.UplinkLoss = d.loss.share, p.up.loss.share
+	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.Estimate()), int(p.up.estimator.Estimate())
+	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()
+	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited
+	stats.Loss, stats.UplinkLoss = d.path.Loss(), p.up.loss.Share()
 	for _, sub := range d.subscriptions {
-		if sub.paused != 0 {
+		if sub.claim.Paused() {
 			stats.PausedStreams++
 		}
 	}

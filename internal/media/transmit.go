@@ -4,6 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -12,87 +16,73 @@ const maxPadding = 255
 
 var paddingPayload = [maxPadding]byte{maxPadding - 1: maxPadding}
 
-// forward sends a subscription's next packet.
-func (d *downlink) forward(now time.Duration, sub *subscription) {
-	seq := sub.deliveries.end
-	sub.deliveries.push(delivery{})
-	d.sendFirst(now, sub, seq, sub.deliveries.at(seq))
-}
-
 // sendFirst sends a packet's first copy, which earns tokens.
-func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64, record *delivery) {
-	p := sub.stream.packets.at(seq)
-	record.transportSeq = uint16(d.ledger.sends.end)
-	header, payload := d.compose(sub, p, record.transportSeq)
+func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
+	transportSeq := d.path.NextNumber()
+	header, payload := d.compose(sub, sub.stream.packets.At(seq), transportSeq)
 	size := udpSize(header, payload)
-	d.bucket.earn(size)
+	d.bucket.Earn(size)
 	d.totals.MediaBytes += uint64(size)
-	d.core.count(PacketsForwarded)
-	sub.lastSent = max(sub.lastSent, seq)
+	d.core.count(counter.PacketsForwarded)
+	sub.index.onSent(seq)
 	sub.sentPackets++
 	sub.sentOctets += uint32(len(payload))
 	if d.numbers(sub) {
-		d.enter(now, send{sub: sub, seq: uint16(seq), kind: firstSend, copy: firstCopy}, size)
+		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy)}, size)
 	}
-	d.transmit(now, header, payload, uint64(seq-sub.indexBase), 0)
-	sub.onSent(now, seq, record, p.born)
+	d.transmit(now, header, payload, sub.index.of(seq), 0)
+	sub.repair.OnSentFirst(now, seq, transportSeq)
 }
 
 // resend sends a further copy if the bucket can pay for it and keep its reserve.
 // Video goes as RTX. Audio repeats its first send exactly, because other bytes
 // under the same SRTP index would give away the key.
 func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reserve int, why Counter) {
-	s, record := sub.stream, sub.deliveries.at(seq)
-	p := s.packets.at(seq)
-	if s.bytes(p) == nil { // The age limit has just been raised.
+	s := sub.stream
+	p := s.packets.At(seq)
+	if s.packets.Bytes(p) == nil { // The age limit has just been raised.
 		return
 	}
-	transportSeq, index := record.transportSeq, uint64(seq-sub.indexBase)
+	transportSeq, index := sub.repair.TransportSeq(seq), sub.index.of(seq)
 	if s.video {
-		transportSeq, index = uint16(d.ledger.sends.end), sub.rtxIndex
+		transportSeq, index = d.path.NextNumber(), sub.index.rtx
 	}
 	header, payload := d.compose(sub, p, transportSeq)
 	size := udpSize(header, payload)
 	if s.video {
 		size += 2 // RTX carries the original number
 	}
-	if !d.bucket.spend(size, sub.keptFrom(seq, reserve)) {
+	if !d.bucket.Spend(size, reserve) {
 		return
 	}
 	if s.video {
-		sub.rtxIndex++
+		sub.index.rtx++
 		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.OfferedRTX)
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
-		d.enter(now, send{sub: sub, seq: uint16(seq), kind: wrappedResend, copy: record.nextCopy()}, size)
-	} else if n := wire.Extend(d.ledger.sends.end-1, transportSeq); d.numbers(sub) && d.ledger.sends.has(n) {
-		d.ledger.sends.at(n).kind = repeated
+		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq))}, size)
+	} else if d.numbers(sub) {
+		d.path.Repeat(transportSeq)
 	}
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
-	d.transmit(now, header, payload, index, p.born+d.peer.room.budget.MaxAge)
-	sub.onSent(now, seq, record, p.born)
-}
-
-func (sub *subscription) onSent(now time.Duration, seq int64, record *delivery, born time.Duration) {
-	record.onSent(now)
-	due, _ := sub.insure(now, record, born)
-	sub.needRepair(due, seq)
+	d.transmit(now, header, payload, index, d.peer.room.budget.Expiry(p.Born()))
+	sub.repair.OnSent(now, seq)
 }
 
 // sendPadding sends a packet of nothing on a video subscription's RTX stream.
 func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	header := wire.AppendRTPHeader(d.core.header, wire.RTP{
-		PayloadType: wire.PayloadTypeRTX, Seq: uint16(sub.rtxIndex),
+		PayloadType: wire.PayloadTypeRTX, Seq: uint16(sub.index.rtx),
 		SSRC: sub.stream.up.peer.config.OfferedRTX, PaddingSize: maxPadding,
 	})
-	header = wire.AppendTransportSeq(header, uint16(d.ledger.sends.end))
-	d.enter(now, send{kind: padding}, udpSize(header, paddingPayload[:]))
-	d.core.count(ProbePackets)
-	d.transmit(now, header, paddingPayload[:], sub.rtxIndex, 0)
-	sub.rtxIndex++
+	header = wire.AppendTransportSeq(header, d.path.NextNumber())
+	d.enter(now, feedback.Send{Kind: feedback.Padding}, udpSize(header, paddingPayload[:]))
+	d.core.count(counter.ProbePackets)
+	d.transmit(now, header, paddingPayload[:], sub.index.rtx, 0)
+	sub.index.rtx++
 }
 
 // numbers says whether a stream's packets carry transport-wide numbers.
@@ -101,29 +91,39 @@ func (d *downlink) numbers(sub *subscription) bool {
 }
 
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
-func (d *downlink) compose(sub *subscription, p *packet, transportSeq uint16) (header, payload []byte) {
-	bytes := sub.stream.bytes(p)
-	header = d.core.header[:p.headerSize]
+func (d *downlink) compose(sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte) {
+	bytes := sub.stream.packets.Bytes(p)
+	header = d.core.header[:p.HeaderSize()]
 	copy(header, bytes)
 	if d.numbers(sub) {
 		header = wire.AppendTransportSeq(header, transportSeq)
 	}
-	return header, bytes[p.headerSize:]
+	return header, bytes[p.HeaderSize():]
 }
 
-// enter gives a send the next transport-wide number.
-func (d *downlink) enter(now time.Duration, s send, udpBytes int) {
-	if s.at = now; d.core.Without&SocketStamps != 0 {
-		s.at -= d.waited
+// enter gives a send the next transport-wide number. Its time is when it leaves,
+// so that the relay's own queue never looks like the network's.
+func (d *downlink) enter(now time.Duration, s feedback.Send, udpBytes int) {
+	s.At, s.Size = now, uint16(udpBytes+wire.IPOverhead)
+	if d.rush.Rushed() {
+		s.Flags |= feedback.Rushed
 	}
-	s.size, s.rushed, s.probe = uint16(udpBytes+wire.IPOverhead), d.pacer.rushed(), d.prober.sending(now)
-	d.ledger.sends.push(s)
+	if d.estimator.Probing(now) {
+		s.Flags |= feedback.Probe
+	}
+	d.path.Enter(s)
 }
 
 func (d *downlink) transmit(now time.Duration, header, payload []byte, index uint64, expires time.Duration) {
-	d.sentAt = now
-	d.pacer.charge(udpSize(header, payload) + wire.IPOverhead)
+	d.charge(now, udpSize(header, payload))
 	d.peer.config.Output.SendRTP(header, payload, index, expires)
+}
+
+// charge takes a packet of any kind that leaves now.
+func (d *downlink) charge(now time.Duration, udpBytes int) {
+	d.sentAt = now
+	d.pacer.Charge(udpBytes + wire.IPOverhead)
+	d.rush.Add(udpBytes + wire.IPOverhead)
 }
 
 // udpSize is what the budget counts.

@@ -105,3 +105,9 @@ func UnwrapRTX(packet []byte, h RTP, ssrc uint32) ([]byte, RTP, bool) {
 func Extend(reference int64, seq uint16) int64 {
 	return reference + int64(int16(seq-uint16(reference)))
 }
+
+// LinkSize is about what a published packet takes on a subscriber's link.
+func LinkSize(plain int) int {
+	const transportSeqSize = 4
+	return plain + transportSeqSize + TagSize + IPOverhead
+}

@@ -10,9 +10,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-func without(defence media.Defence) sim.Options {
-	return sim.Options{OnCore: func(c *media.Core) { c.Without = defence }}
-}
+var (
+	// outageCare holds video through a silence, and catches up gently after it.
+	outageCare = removal{"feedback/silence.go", "s.overdue = p.overdue(now)", ""}
+	// socketStamps gives the estimator the time that a packet left, not the time that it was queued.
+	socketStamps = removal{"transmit.go", "s.At, s.Size = now,", "s.At, s.Size = now-d.repair.Waited,"}
+)
 
 func TestSharedOutageMakesAStormOnlyWithoutOutageCare(t *testing.T) {
 	const file = `
@@ -22,7 +25,7 @@ shared: {campus: {down: 1.25x, up: 2x, queue: 100ms}}
 rooms: [{name: behind, count: 60, join_over: 1s, people: [{link: clean}, {link: wifi2, via: campus}]}]
 events: [{at: 1s, outage: campus, for: 300ms}]
 `
-	careless, careful := simulate(t, file, without(media.OutageCare)).Report, simulate(t, file, sim.Options{}).Report
+	careless, careful := simulateWithout(t, outageCare, file), simulate(t, file, sim.Options{}).Report
 	t.Logf("without: %+v\nwith:    %+v", careless.Shared["campus"], careful.Shared["campus"])
 	if link := careless.Shared["campus"]; link.PeakLoad < 1.5 || link.QueueDrops < 0.001 {
 		t.Error("no storm without the defence")
@@ -41,7 +44,7 @@ links: {snug: {loss: 0.01, burst: 15ms, delay: 20ms, jitter: 3ms, down: 1.45x, u
 rooms: [{name: pairs, count: 8, people: [{count: 2, link: snug}]}]
 events: [{at: 0s, set_link: snug, to: {loss: 0.15, burst: 20ms}}]
 `
-	fooled, sound := simulate(t, file, without(media.SocketStamps)).Report.Total, simulate(t, file, sim.Options{}).Report.Total
+	fooled, sound := simulateWithout(t, socketStamps, file).Total, simulate(t, file, sim.Options{}).Report.Total
 	t.Logf("without: %.0f kbit/s, %.4f late\nwith:    %.0f kbit/s, %.4f late", fooled.VideoKbps, fooled.LateFrames, sound.VideoKbps, sound.LateFrames)
 	if fooled.VideoKbps > 1350 {
 		t.Error("the rate holds without the defence")

@@ -26,14 +26,16 @@ shared: {neck: {down: <0.5x|2x>, queue: <0ms|100ms>}}
 rooms:
   - name: lesson
     <count: 1|start: 0s|stay: 3s>
-    people: [{link: a, via: neck}, {count: <1|1|3>, link: b, behaviour: <normal|slow|greedy|mute|keyframe_spam>}]
+    people:
+      - {link: a, via: neck}
+      - {count: <1|1|3>, link: b, camera: <true|true|false>, microphone: <true|true|false>, behaviour: <normal|slow|greedy|mute|keyframe_spam>}
 events: [EVENT, EVENT, EVENT]
 `
 
 const (
-	hostileLink = `{loss: <0|0|0.02|0.15|0.5|1>, burst: <0ms|20ms|500ms>, delay: <0ms|2ms|20ms|300ms>, jitter: <0ms|5ms|80ms>,
+	hostileLink = `{<|||stall: {every: 1s, for: 150ms}, >loss: <0|0|0.02|0.15|0.5|1>, burst: <0ms|20ms|500ms>, delay: <0ms|2ms|20ms|300ms>, jitter: <0ms|5ms|80ms>,
     reorder: <0|0|0.05|1>, down: <2x|2x|0.3x|10kbps|1Gbps>, up: <4Mbps|0.5x|1Gbps>, queue: <0ms|5ms|100ms|2s>}`
-	hostileEvent = `{at: <0|1|2|3>.<00|13|31|57|80>s, <outage: neck, for: 700ms|rebind: lesson|second_connection: lesson, share: 0.5|` +
+	hostileEvent = `{at: <0|1|2|3>.<00|13|31|57|80>s, <outage: neck, for: 700ms|rebind: lesson|mute: lesson, for: 2s|mute: lesson, share: 0.5|second_connection: lesson, share: 0.5|` +
 		`remove_member: lesson, share: 0.1|set_budget: lesson, to: {ratio: 0.02, max_age: 150ms}|set_budget: lesson, to: {max_age: 1s}|` +
 		`competing_flow: a|cross_traffic: neck, rate: 1x>}`
 )

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/counter"
 )
 
 // Counters are the counts of the measured time: the core's, at the index of each
@@ -68,7 +69,7 @@ func (r *Result) count(rooms string, counts *Counters) {
 		sum[i] += counts[i]
 	}
 	r.Counters[rooms] = sum
-	r.Report.Relay.LateNacks += counts[media.RefusedLate]
+	r.Report.Relay.LateNacks += counts[counter.RefusedLate]
 }
 
 // PrintCounters writes a column for each entry of rooms, and leaves out rows of zeros.

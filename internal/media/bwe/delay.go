@@ -1,0 +1,140 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// baseSpan is how long the least delay is remembered, at least. Clocks that
+	// drift by 100 parts in a million move 2 ms in that time.
+	baseSpan = 10 * time.Second
+	// queueSpan is how long every packet must have waited before it counts as a
+	// queue: longer than jitter and than the burst of one frame.
+	queueSpan = 25 * ms
+	// busyAbove is the wait that shows a packet to have queued behind the one before.
+	busyAbove = 12 * ms
+	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
+	minBusy    = 40 * ms
+	busyMemory = 190 * ms
+	// Jitter is how far packets wait beyond the least of their neighbours, averaged
+	// over jitterMemory of them. The bursts of frames make usualJitter on any link. A
+	// link that has more gets jitterGain times the excess as slack.
+	jitterMemory = 1024
+	maxJitter    = 30 * ms
+	usualJitter  = 6 * ms
+	jitterGain   = 4
+	// A longer route shows as a jump of detourJump, which stays within detourSpread for detourAfter.
+	detourJump   = 15 * ms
+	detourSpread = 15 * ms
+	detourAfter  = 400 * ms
+)
+
+// delayMeter compares the gaps between arrivals with the gaps between sends.
+// Their running sum is the queue at the bottleneck, and while there is a queue,
+// the arrivals show the bottleneck's rate.
+type delayMeter struct {
+	queue time.Duration
+
+	base, recent    minimum
+	jitter, samples time.Duration
+	lastWaited      time.Duration
+	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
+	jumpAt, jumpLow, jumpHigh time.Duration
+	lastArrival               time.Duration
+	lastSent                  time.Duration
+	// busy is the recent part of the present queue, and episode all of it. cleared is
+	// the longest episode to end since its owner last emptied it.
+	busy, episode, cleared stretch
+}
+
+// add takes a packet's send time and its arrival on the far clock. follows says
+// that no packet was lost just before it.
+func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
+	delay := arrived - sent
+	waited := delay - m.base.add(sent, delay, baseSpan)
+	least := m.recent.add(sent, waited, queueSpan)
+	m.samples = min(m.samples+1, jitterMemory)
+	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
+	slack := jitterGain * max(0, m.jitter-usualJitter)
+	waited, m.queue = max(0, waited-slack), max(0, least-slack)
+	m.watchDetour(sent, waited)
+	switch gap := arrived - m.lastArrival; {
+	case waited < busyAbove:
+		if m.episode.arriving > m.cleared.arriving {
+			m.cleared = m.episode
+		}
+		m.busy, m.episode = stretch{}, stretch{}
+	case follows && gap >= 0:
+		if m.busy.arriving > busyMemory {
+			m.busy = stretch{m.busy.bytes / 2, m.busy.sending / 2, m.busy.arriving / 2}
+		}
+		m.busy.add(size, sent-m.lastSent, gap)
+		m.episode.add(size, sent-m.lastSent, gap)
+	}
+	m.lastSent, m.lastArrival = sent, arrived
+}
+
+// stretch is some packets that queued: how long they took to leave, and to arrive.
+type stretch struct {
+	bytes             int
+	sending, arriving time.Duration
+}
+
+func (s *stretch) add(bytes int, sending, arriving time.Duration) {
+	s.bytes += bytes
+	s.sending += sending
+	s.arriving += arriving
+}
+
+// carries is the rate that the bottleneck has for a sender of this usual rate, if
+// the stretch is long enough to tell. Over so short a time, the delivered rate
+// alone would follow the sizes of a few frames.
+func (s stretch) carries(usual unit.Rate) (unit.Rate, bool) {
+	if s.arriving < minBusy {
+		return 0, false
+	}
+	return max(unit.RateOf(s.bytes, s.arriving), usual.Times(min(1, float64(s.sending)/float64(s.arriving)))), true
+}
+
+// watchDetour takes a delay that jumps between two packets and then stays level
+// for a longer route. A queue builds up, and moves with the pace.
+func (m *delayMeter) watchDetour(sent, waited time.Duration) {
+	if m.jumpAt == 0 && m.lastWaited < congestedQueue && waited > m.lastWaited+detourJump {
+		m.jumpAt, m.jumpLow, m.jumpHigh = sent, waited, 0
+	}
+	if m.lastWaited = waited; m.jumpAt == 0 {
+		return
+	}
+	m.jumpLow, m.jumpHigh = min(m.jumpLow, waited), max(m.jumpHigh, m.queue)
+	switch {
+	case m.jumpHigh > m.jumpLow+detourSpread || m.jumpLow < busyAbove:
+		m.jumpAt = 0
+	case sent-m.jumpAt > detourAfter:
+		m.base.current += m.jumpLow
+		m.base.previous += m.jumpLow
+		m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
+	}
+}
+
+func (m *delayMeter) mayBeDetour() bool { return m.jumpAt != 0 }
+
+// minimum is the least value of the last one to two spans.
+type minimum struct {
+	current, previous time.Duration
+	since             time.Duration
+	started           bool
+}
+
+func (m *minimum) add(now, value, span time.Duration) time.Duration {
+	switch {
+	case !m.started || now-m.since >= 2*span:
+		m.started, m.since, m.previous, m.current = true, now, value, value
+	case now-m.since >= span:
+		m.since, m.previous, m.current = now, m.current, value
+	default:
+		m.current = min(m.current, value)
+	}
+	return min(m.current, m.previous)
+}

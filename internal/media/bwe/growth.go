@@ -1,0 +1,62 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// A link that has shown no limit is assumed to have startGain times the media
+	// rate, and is tested up to maxGain. Publishers pace at 2.5, and more than
+	// they send only fills queues.
+	startGain = 1.6
+	maxGain   = 2.25
+	// limitMemory is how long a limit that was met is respected.
+	limitMemory = 30 * time.Second
+
+	// Growth a second: slow just after a limit was met, and fast once that is old
+	// news. With room for media and repair, it is better to stay near the limit.
+	slowGrowth = 0.03
+	fastGrowth = 1.0
+	growthRamp = 8 * time.Second
+	idleGrowth = 0.004
+	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
+	starvedGain   = 1.15
+	starvedGrowth = 0.6
+	// obeyedAfter is how long a publisher that was asked to slow down takes to show it.
+	obeyedAfter = time.Second
+	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
+	evenGrowth = 80 * unit.Kbps
+	// sharedGrowth is the same for media that was cut down to fit, which gets no slowGrowth.
+	sharedGrowth = 100 * unit.Kbps
+)
+
+// Expect makes room for new media on a link that has shown no limit lately.
+func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
+	if !e.LimitedLately(now) {
+		e.estimate = max(e.estimate, demand*startGain)
+	}
+}
+
+// LimitedLately reports whether the link has shown a limit that is still respected.
+func (e *Estimator) LimitedLately(now time.Duration) bool {
+	return e.limitedAt != 0 && now-e.limitedAt < limitMemory
+}
+
+// growth is how much the estimate rises in a second with no queue.
+func (e *Estimator) growth(now time.Duration, demand unit.Rate) unit.Rate {
+	since := now - e.limitedAt
+	if e.LimitedLately(now) && e.estimate > demand*startGain && !e.wanting {
+		return e.estimate.Times(idleGrowth)
+	}
+	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter || e.backlogged) {
+		return e.estimate * starvedGrowth
+	}
+	ripe := min(1, float64(since)/float64(growthRamp))
+	if e.wanting {
+		// Growth in proportion gives a large share back what its cut took, so it comes late.
+		return e.estimate.Times(fastGrowth*ripe*ripe*ripe*ripe) + sharedGrowth
+	}
+	return e.estimate.Times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
+}

@@ -1,0 +1,113 @@
+package bwe
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// probeLength is long against jitter. A probe far above the estimate is cut short,
+	// so that if it fails, the queue that it leaves in front of audio is probeQueue at most.
+	probeLength = 80 * ms
+	probeQueue  = 60 * ms
+	// maxProbeGain is how far above the estimate one probe goes.
+	maxProbeGain = 3
+	// minProbe puts enough packets in a probe to measure.
+	minProbe = 400 * unit.Kbps
+	// probeGap is the least rest after a failed probe. As much again is added at
+	// random, so that subscribers behind one link do not probe together.
+	probeGap = 300 * ms
+	// probePassed is the share of its rate at which a probe must arrive.
+	probePassed = 0.85
+)
+
+// prober tests a link with padding when the media cannot: while video is paused,
+// or when it is too thin ever to fill the pacer.
+type prober struct {
+	random *rand.Rand
+	nextAt time.Duration
+	ran    bool
+	probe
+}
+
+type probe struct {
+	target unit.Rate
+	length time.Duration
+	endsAt time.Duration // zero if none is under way
+
+	// What has been reported of it.
+	bytes       int
+	first, last time.Duration // arrivals
+	count       int
+}
+
+func (p *probe) onArrived(size int, at time.Duration) {
+	if p.count++; p.count == 1 {
+		p.first = at
+	} else {
+		p.bytes += size
+	}
+	p.last = at
+}
+
+// Probing reports whether the link should be filled to ProbePace, with padding if need be.
+func (e *Estimator) Probing(now time.Duration) bool { return now < e.prober.endsAt }
+
+// ProbePace is the rate of the present probe.
+func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
+
+// ProbeFor starts a probe that can raise the estimate to wanted, unless it is a bad time for one.
+func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
+	return e.startProbe(now, wanted/probePassed)
+}
+
+// Untested reports whether the media has turned out far thinner than the estimate assumed,
+// and nothing has tried the link since. The first burst of repairs would then go at an untested rate.
+func (e *Estimator) Untested(demand unit.Rate) bool {
+	return !e.prober.ran && e.limitedAt == 0 && e.estimate > 2*maxGain*demand
+}
+
+// ProbeUntested is ProbeFor at the most that this media would be sent at.
+func (e *Estimator) ProbeUntested(now time.Duration, demand unit.Rate) (started bool) {
+	return e.startProbe(now, demand*maxGain)
+}
+
+func (e *Estimator) startProbe(now time.Duration, wanted unit.Rate) bool {
+	p := &e.prober
+	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestWait
+	queued := e.delay.queue > congestedQueue/2 && !e.HasRival()
+	if underWay || queued || now < p.nextAt {
+		return false
+	}
+	target := max(min(wanted, e.estimate*maxProbeGain), minProbe)
+	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(e.estimate/max(target-e.estimate, 1))))
+	p.probe, p.ran = probe{target: target, length: length, endsAt: now + length}, true
+	return true
+}
+
+// ConcludeProbe judges a probe once reports have covered all of it, and reports whether it passed.
+func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passed bool) {
+	p := &e.prober
+	if p.endsAt == 0 || e.Probing(now) || path.ProbeUnreported() {
+		return false
+	}
+	p.endsAt = 0
+	span := p.last - p.first
+	if span < p.length/2 {
+		return false // Too much was lost to tell.
+	}
+	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Goodput())
+	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
+		e.estimate = max(e.estimate, min(p.target, arrived))
+		return true
+	}
+	if stretched := span > p.length+congestedQueue/2; stretched && arrived < e.estimate {
+		e.rival.yield(arrived)
+		e.limit(now, arrived)
+	}
+	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))
+	return false
+}

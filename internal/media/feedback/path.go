@@ -1,0 +1,184 @@
+// Package feedback reads one subscriber's transport-wide reports. Sends and reports
+// go in. Out come the fate of each send, and the path's round trip, loss and silences.
+package feedback
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/window"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	ms = time.Millisecond
+
+	// LongestWait is how long a sent packet waits for its report.
+	LongestWait = 1200 * ms
+	// reportedSpan is how long it is kept after all, for word of a late arrival.
+	reportedSpan = 400 * ms
+
+	// InitialRTT is what browsers assume before they have measured.
+	InitialRTT = 100 * ms
+	// MaxReportGap is the longest reporting interval of a browser, and usualReportGap its usual one.
+	MaxReportGap      = 250 * ms
+	usualReportGap    = 62 * ms
+	reportJitterSlack = 6 * ms
+)
+
+// Kind is what a send carried.
+type Kind uint8
+
+// The kinds.
+const (
+	First  Kind = iota
+	Resend      // as RTX, under a transport-wide number of its own
+	// Repeated marks a first send that was sent again under the same number, so
+	// that its arrival time says nothing of the delay.
+	Repeated
+	Padding
+)
+
+// Flags describe how a send left.
+type Flags uint8
+
+// The flags.
+const (
+	Rushed Flags = 1 << iota // close behind others
+	Probe                    // as part of a probe
+	suspected
+	arrived
+)
+
+// Send is one packet under a transport-wide number.
+type Send struct {
+	At     time.Duration
+	Stream Stream // nil for padding
+	Seq    uint16 // the stream's own
+	Size   uint16 // on the link
+	Kind   Kind
+	Copy   uint8 // which of the packet's, as the Stream counts them
+	Flags  Flags
+}
+
+// Is reports whether the send has a flag.
+func (s *Send) Is(flag Flags) bool { return s.Flags&flag != 0 }
+
+// Stream hears what became of its sends.
+type Stream interface {
+	// OnArrived comes once, and may follow any of the others.
+	OnArrived(s *Send)
+	OnLost(now time.Duration, s *Send)
+	// OnReportLost says that no word of the send will come.
+	OnReportLost(now time.Duration, s *Send)
+	// OnSuspected says that the send was probably lost, and reports whether that is news.
+	OnSuspected(now time.Duration, s *Send) bool
+}
+
+// Path is what is known of the way to one subscriber and back.
+type Path struct {
+	sends window.Window[Send] // by transport-wide number
+	// unreported is the first number after all that reports have covered.
+	unreported int64
+	reportedAt time.Duration // zero while the subscriber is taken to send no reports
+	reportGap  time.Duration
+	rtt        time.Duration
+	silence    silence
+
+	loss       meter.Loss
+	reportLoss meter.Loss
+	suspicions meter.Tally
+
+	farLead     time.Duration // roughly, of the subscriber's clock
+	confirmedAt time.Duration
+	lastArrived bool // the fate of the last packet reported
+}
+
+// NewPath returns the path of a subscriber who has been sent nothing.
+func NewPath() Path { return Path{rtt: InitialRTT, reportGap: usualReportGap} }
+
+// NextNumber is the transport-wide number that the next Enter takes.
+func (p *Path) NextNumber() uint16 { return uint16(p.sends.End()) }
+
+// Enter records a send.
+func (p *Path) Enter(s Send) { p.sends.Push(s) }
+
+// Repeat records that a number was sent again.
+func (p *Path) Repeat(number uint16) {
+	if n := p.extend(number); p.sends.Has(n) {
+		p.sends.At(n).Kind = Repeated
+	}
+}
+
+func (p *Path) extend(number uint16) int64 { return wire.Extend(p.sends.End()-1, number) }
+
+// Reports says whether the subscriber sends reports. One that has stopped doing so no longer counts.
+func (p *Path) Reports() bool { return p.reportedAt != 0 }
+
+// ConfirmedAt is the arrival of the last report that confirmed a packet, or zero.
+func (p *Path) ConfirmedAt() time.Duration { return p.confirmedAt }
+
+// RTT includes some of the wait for a report's timer.
+func (p *Path) RTT() time.Duration { return p.rtt }
+
+// Patience is how long word of a packet takes when no report is lost.
+func (p *Path) Patience() time.Duration { return p.rtt + p.reportGap + reportJitterSlack }
+
+// Loss is the share of packets that do not reach the subscriber.
+func (p *Path) Loss() float64 { return p.loss.Share() }
+
+// ExpectedLoss assumes a bad link until it has shown what it is.
+func (p *Path) ExpectedLoss() float64 { return p.loss.Expected() }
+
+// Goodput is the share of the link that repair leaves for media.
+func (p *Path) Goodput() float64 { return p.loss.Goodput() }
+
+// ReportLoss is the share of sends whose report was lost.
+func (p *Path) ReportLoss() float64 { return p.reportLoss.Share() }
+
+// ProbeUnreported says whether the next send to be reported is part of a probe.
+func (p *Path) ProbeUnreported() bool {
+	return p.sends.Has(p.unreported) && p.sends.At(p.unreported).Is(Probe)
+}
+
+// Upkeep forgets old sends, and rolls the meters.
+func (p *Path) Upkeep(now time.Duration) {
+	p.loss.Roll()
+	p.reportLoss.Roll()
+	for ; !p.sends.Empty(); p.sends.Pop() {
+		oldest := p.sends.At(p.sends.First())
+		if age := now - oldest.At; age < reportedSpan || age < LongestWait && p.sends.First() >= p.unreported {
+			return
+		}
+		oldest.Stream = nil
+	}
+}
+
+// overdue is how much longer than patience the oldest unreported packet has waited.
+func (p *Path) overdue(now time.Duration) time.Duration {
+	if now-p.reportedAt < p.reportGap || p.unreported >= p.sends.End() {
+		return 0
+	}
+	if p.unreported < p.sends.First() {
+		return now - p.reportedAt
+	}
+	return min(now-p.sends.At(p.unreported).At-p.rtt, now-p.reportedAt) - p.reportGap - reportJitterSlack
+}
+
+// learnTiming learns the round trip from a report whose newest packet left at sentAt.
+// whole says that no report was lost before it.
+func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
+	// A sample includes the wait for the report's timer, so low ones are believed sooner.
+	switch sample := max(now-sentAt, ms); {
+	case p.reportedAt == 0:
+		p.rtt = sample
+	case sample < p.rtt:
+		p.rtt += (sample - p.rtt) / 4
+	default:
+		p.rtt += (sample - p.rtt) / 16
+	}
+	if whole && p.reportedAt != 0 {
+		p.reportGap += (min(now-p.reportedAt, 2*p.reportGap+reportJitterSlack, MaxReportGap) - p.reportGap) / 8
+	}
+	p.reportedAt = now
+}

@@ -1,0 +1,91 @@
+package feedback
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// Observer hears the first word of every send, in order. follows says that the one before it arrived.
+type Observer interface {
+	OnReported(s *Send, arrival wire.Arrival, follows bool)
+}
+
+// Outcome is what a report brought.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Invalid Outcome = iota // it is malformed, or about numbers that are not known
+	NoNews
+	News // of an arrival
+)
+
+// Read takes a transport-wide report. Only the first word of a send counts as news; a
+// later one can still confirm it. A report of more numbers than scratch holds is Invalid.
+func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival, observer Observer) Outcome {
+	base, arrivals, ok := report.TransportFeedback(scratch, now+p.farLead)
+	first := p.extend(base)
+	end := first + int64(len(arrivals))
+	if !ok || end > p.sends.End() || end <= p.sends.First() {
+		return Invalid
+	}
+	if p.reportedAt == 0 && len(arrivals) > 0 {
+		p.farLead = arrivals[0].At - now
+	}
+	whole := first <= p.unreported
+	for n := max(p.unreported, p.sends.First()); n < first; n++ {
+		p.reportLoss.Add(1, 0)
+		if s := p.sends.At(n); s.Stream != nil {
+			s.Stream.OnReportLost(now, s)
+		}
+	}
+	newest, follows := time.Duration(0), first == p.unreported && p.lastArrived
+	for n := max(first, p.sends.First()); n < end; n++ {
+		arrival, s := arrivals[n-first], p.sends.At(n)
+		if n >= p.unreported {
+			observer.OnReported(s, arrival, follows)
+			if p.onNews(now, s, arrival.Received); arrival.Received {
+				newest = s.At
+			}
+		}
+		if follows = arrival.Received; follows {
+			p.confirm(now, s)
+		}
+	}
+	if end <= p.unreported {
+		return NoNews
+	}
+	p.unreported, p.lastArrived = end, follows
+	if newest == 0 {
+		return NoNews
+	}
+	p.learnTiming(now, newest, whole)
+	return News
+}
+
+// onNews takes the first word of a send.
+func (p *Path) onNews(now time.Duration, s *Send, received bool) {
+	p.reportLoss.Add(0, 1)
+	if s.Is(suspected) || now-s.At > p.Patience() {
+		p.suspicions.Add(!received, suspicionMemory)
+	}
+	if received {
+		p.loss.Add(0, 1)
+		return
+	}
+	if !p.silence.outage || p.silence.brief() { // A long outage says nothing of the link that comes back.
+		p.loss.Add(1, 0)
+	}
+	if s.Stream != nil {
+		s.Stream.OnLost(now, s)
+	}
+}
+
+func (p *Path) confirm(now time.Duration, s *Send) {
+	p.confirmedAt = now
+	if s.Stream != nil && !s.Is(arrived) {
+		s.Flags |= arrived
+		s.Stream.OnArrived(s)
+	}
+}

@@ -1,0 +1,69 @@
+package media
+
+import "time"
+
+const (
+	// A receiver that has had no packet of a stream takes SRTP's rollover count for
+	// zero, so a stream must not start just before its numbers wrap: if the first
+	// packets were lost, none of the rest would decrypt. Each margin is half a
+	// second of the usual media, and a slower stream waits maxWrapWait at most.
+	videoWrapMargin = 80
+	audioWrapMargin = 25
+	maxWrapWait     = time.Second
+	// keepInStep is the most numbers that a stopped stream skips. A receiver loses
+	// the rollover count after 32,768, so this gives eight tries.
+	keepInStep = 4000
+	// unheardReports is how many reports in a row may miss every packet of a stream
+	// whose rollover count is in doubt: about two seconds.
+	unheardReports = 30
+)
+
+// indexes are the SRTP indexes of one stream on one connection. Two packets under one
+// index give away the key, so they must outlive any pause in the stream's forwarding.
+type indexes struct {
+	base          int64 // the number whose index is zero
+	lastSent      int64 // zero before the first
+	lastConfirmed int64 // the newest to arrive under the stream's own SSRC
+	unheard       int
+	rtx           uint64 // the next
+}
+
+func (x *indexes) started() bool { return x.lastSent != 0 }
+
+// startAt makes seq's rollover count zero, unless a packet has been sent.
+func (x *indexes) startAt(seq int64) {
+	if !x.started() {
+		x.base = seq &^ 0xffff
+	}
+}
+
+func (x *indexes) of(seq int64) uint64 { return uint64(seq - x.base) }
+
+func (x *indexes) onSent(seq int64) { x.lastSent = max(x.lastSent, seq) }
+
+func (x *indexes) onConfirmed(seq int64) { x.lastConfirmed, x.unheard = max(x.lastConfirmed, seq), 0 }
+
+// behind reports whether a stopped stream must send its newest packet to keep the receiver in step.
+func (x *indexes) behind(newest int64) bool { return x.started() && newest-x.lastSent >= keepInStep }
+
+// lostAfterReport follows a report on a flowing stream, and reports whether the
+// receiver must be taken to have lost the rollover count.
+func (x *indexes) lostAfterReport() bool {
+	inStep := x.lastSent-x.lastConfirmed < 1<<15
+	if x.lastConfirmed == 0 {
+		inStep = x.lastSent-x.base < 1<<16
+	}
+	if inStep {
+		return false
+	}
+	x.unheard++
+	return x.unheard > unheardReports
+}
+
+func nearWrap(seq int64, video bool) bool {
+	margin := int64(audioWrapMargin)
+	if video {
+		margin = videoWrapMargin
+	}
+	return seq&0xffff >= 1<<16-margin
+}

@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// Repairs and new video leave in the order of their rank, which is the time of
+// their birth, moved by these.
+const (
+	// audioLead makes up for audio's earlier deadline.
+	audioLead = 130 * ms
+	// A copy that may not be needed takes the link from those that are. It waits
+	// blindHandicap, riskHandicap more each time that its risk falls by e, and half as
+	// long again as new video is waiting.
+	blindHandicap = 130 * ms
+	riskHandicap  = 50 * ms
+	// lastCallLead is for a packet that will have no other chance.
+	lastCallLead = 80 * ms
+)
+
+// Due is one packet that should be sent out of order.
+type Due struct {
+	Seq   int64
+	Rank  time.Duration // new video's is its time of birth
+	Track int           // as AppendDue was told
+}
+
+// Need is why a packet should be sent.
+type Need uint8
+
+// The needs.
+const (
+	None      Need = iota
+	Unsent         // the uplink repaired it, and this is its first send
+	Lost           // the subscriber lacks it
+	Insurance      // the subscriber may
+)
+
+// Need says what a packet that was due needs by now, and how many tokens its resend must leave.
+func (t *Track) Need(seq int64) (need Need, reserve int) {
+	switch record := t.delivery(seq); {
+	case record == nil:
+	case record.state == queued:
+		return Unsent, 0
+	case record.state == lost:
+		return Lost, t.keptFrom(seq, 0)
+	case record.state == sent:
+		return Insurance, t.keptFrom(seq, t.link.odds.reserve)
+	}
+	return None, 0
+}
+
+// Sort puts the due packets of a link's tracks in the order of sending.
+func Sort(due []Due) {
+	slices.SortStableFunc(due, func(a, b Due) int { return cmp.Compare(a.Rank, b.Rank) })
+}
+
+// AppendDue looks over the unsettled packets, gives up those that are hopeless, and
+// appends those that are due, as far as the list has capacity. They stay due until they are sent.
+func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
+	from := max(t.settled, t.deliveries.First(), t.stream.Packets.First())
+	t.settled, t.dueAt = t.Next(), unit.Never
+	var owed debt
+	for seq := from; seq < t.Next(); seq++ {
+		due, rank := now, t.born(seq)
+		switch record := t.deliveries.At(seq); record.state {
+		case delivered, skipped, awaited:
+			continue
+		case queued, lost:
+			if t.giveUpIfHopeless(now, seq, &owed) {
+				continue
+			}
+		case sent:
+			if due, rank = t.insurance(now, seq, record); due == unit.Never {
+				continue
+			}
+		}
+		t.lookAgain(due, seq)
+		if !t.stream.Video {
+			rank -= audioLead
+		}
+		if due <= now && len(list) < cap(list) {
+			list = append(list, Due{Seq: seq, Rank: rank, Track: track})
+		}
+	}
+	return list
+}
+
+// insurance returns when a packet that may have arrived is due again, and its rank then.
+func (t *Track) insurance(now time.Duration, seq int64, record *delivery) (due, rank time.Duration) {
+	born := t.born(seq)
+	deadline := t.link.PlayDeadline(born)
+	if now > deadline {
+		return unit.Never, 0
+	}
+	due, risk := t.insure(now, record, born)
+	if due > now {
+		return due, 0
+	}
+	t.hedge(now, seq, risk)
+	handicap := float64(blindHandicap)*min(1, (1-risk)/likelyLost) - float64(riskHandicap)*math.Log(risk)
+	rank = born + time.Duration(handicap) + t.link.Waited/2
+	if deadline-now < 2*lastCall {
+		rank -= lastCallLead
+	}
+	return due, rank
+}

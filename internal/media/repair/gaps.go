@@ -1,0 +1,161 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// upstreamRepeat is how often a lossy publisher is asked again. A browser
+	// resends once a round trip at most, so asking more often only makes up for
+	// lost NACKs.
+	upstreamRepeat = 10 * ms
+	// repeatPerMissing slows that for a large gap, whose resends take time to leave the publisher.
+	repeatPerMissing = 1 * ms
+	// QuietAfter is longer than audio's interval. An uplink that loses over quietLoss is
+	// then taken to be in a burst, and after quietUntil to be muted or down.
+	QuietAfter = 26 * ms
+	quietLoss  = 0.04
+	quietUntil = 200 * ms
+	// MaxNACKed keeps one stream's NACK within half a packet.
+	MaxNACKed = 128
+	// upstreamDoubt is the age at which a missing packet is less likely to come
+	// than a keyframe is to be needed.
+	upstreamDoubt = 300 * ms
+)
+
+// Publisher is what is known of the link of someone who is asked for packets.
+type Publisher struct {
+	MaxAge, RTT time.Duration
+	Loss        float64 // in the worse direction
+	Congested   bool
+	KnowsRTT    bool // a report has let it measure its round trip
+}
+
+// repeat is the time between two NACKs for one of so many missing packets.
+func (p Publisher) repeat(missing int) time.Duration {
+	if p.Congested {
+		return p.MaxAge // More resends would only lengthen the queue that lost them.
+	}
+	repeat := p.RTT + upstreamRepeat
+	if p.Loss > meter.Lossy {
+		repeat = min(repeat, upstreamRepeat+time.Duration(missing)*repeatPerMissing)
+	}
+	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
+		repeat = max(repeat, blindSpacing)
+	}
+	return repeat
+}
+
+// Gaps is the packets of one stream that its publisher is asked for. The zero Gaps has none.
+type Gaps struct {
+	missing    int
+	gaps       []gap // in rising order, and some may have come since
+	askedAhead int64 // numbers below this were asked for before they came
+}
+
+type gap struct {
+	seq    int64
+	askAge time.Duration // when next to ask, in whole milliseconds
+}
+
+// Add takes the numbers from first up to end, which have been found Missing.
+func (g *Gaps) Add(first, end int64) {
+	if g.missing == 0 {
+		g.gaps = g.gaps[:0]
+	}
+	for seq := first; seq < end; seq++ {
+		g.gaps = append(g.gaps, gap{seq: seq})
+	}
+	g.missing += int(end - first)
+}
+
+// Fill takes the arrival of a packet that was Missing.
+func (g *Gaps) Fill() { g.missing-- }
+
+// Clear forgets the missing packets, and returns how many there were.
+func (g *Gaps) Clear() (missing int) {
+	missing, g.missing = g.missing, 0
+	return missing
+}
+
+// Abandon stops asking for anything, and returns the newest number that it gave up, or zero.
+func (g *Gaps) Abandon(packets *history.Log) (newest int64) {
+	for _, gap := range g.gaps {
+		if g.missing > 0 && isMissing(packets, gap.seq) {
+			packets.Abandon(gap.seq)
+			newest = gap.seq
+			g.missing--
+		}
+	}
+	return newest
+}
+
+func isMissing(packets *history.Log, seq int64) bool {
+	return packets.Has(seq) && packets.At(seq).State() == history.Missing
+}
+
+// Requests is what to ask of a publisher.
+type Requests struct {
+	Seqs    []uint16
+	Doubted int64         // the newest number that is unlikely to come, or zero
+	NextAt  time.Duration // when to look again
+}
+
+// Due appends the numbers to ask for now to seqs. It passes those that are past the age limit to giveUp.
+func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs []uint16, giveUp func(now time.Duration, seq int64)) Requests {
+	r := Requests{Seqs: seqs, NextAt: unit.Never}
+	if g.missing == 0 {
+		return r
+	}
+	repeat, open := from.repeat(g.missing), g.gaps[:0]
+	for _, gap := range g.gaps {
+		if !isMissing(packets, gap.seq) {
+			continue
+		}
+		born := packets.At(gap.seq).Born()
+		age := now - born
+		if age > from.MaxAge+from.RTT {
+			giveUp(now, gap.seq)
+			continue
+		}
+		if age >= gap.askAge && age < from.MaxAge && len(r.Seqs) < MaxNACKed {
+			r.Seqs = append(r.Seqs, uint16(gap.seq))
+			gap.askAge = (age + repeat).Truncate(ms)
+		}
+		if age > min(upstreamDoubt, from.MaxAge) {
+			r.Doubted = gap.seq
+		}
+		r.NextAt = min(r.NextAt, born+gap.askAge, now+unit.Upkeep/2)
+		open = append(open, gap)
+	}
+	g.gaps, g.missing = open, len(open)
+	return r
+}
+
+// Bursty reports whether an uplink with this loss is asked for its Tail.
+func Bursty(loss float64) bool { return loss >= quietLoss }
+
+// Tail appends to seqs the numbers from end on that would have come by now, on a Bursty uplink that was
+// last heard at heardAt. Waiting for the gap would add the burst's length to the repair.
+func (g *Gaps) Tail(now, heardAt time.Duration, end int64, rate unit.Rate, seqs []uint16) Requests {
+	switch quiet := now - heardAt; {
+	case quiet > quietUntil:
+		return Requests{Seqs: seqs, NextAt: unit.Never}
+	case quiet < QuietAfter:
+		return Requests{Seqs: seqs, NextAt: heardAt + QuietAfter}
+	default:
+		const usualPacket = 1100
+		for i := range min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed) {
+			seqs = append(seqs, uint16(end+i))
+			g.askedAhead = max(g.askedAhead, end+i+1)
+		}
+		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
+	}
+}
+
+// AskedAhead reports whether Tail has asked for a number, so that its packet may be a repeat.
+func (g *Gaps) AskedAhead(seq int64) bool { return seq < g.askedAhead }

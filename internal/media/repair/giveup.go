@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+const (
+	// hedgeRisk is the chance of a failed repair at which a keyframe is asked for
+	// before the deadline. Every viewer pays for it, so the threshold rises by as
+	// much again for each hedgeViewers.
+	hedgeRisk    = 0.15
+	hedgeViewers = 3
+	// hedgeSilence is how overdue feedback is when the worst is assumed. In an outage,
+	// which many may share, it is not: their keyframes would be the next storm.
+	hedgeSilence = 180 * ms
+)
+
+// onCopiesLost takes word that these copies did not arrive, and reports whether that leaves none.
+func (t *Track) onCopiesLost(now time.Duration, seq int64, record *delivery, copies Copies) bool {
+	t.lookAgain(now, seq)
+	if !record.ruleOut(copies) {
+		return false
+	}
+	record.state = lost
+	if now > t.link.budget.Deadline(t.born(seq)) {
+		t.giveUp(now, seq)
+	} else {
+		t.hedge(now, seq, 1)
+	}
+	return true
+}
+
+// hedge asks for a keyframe when a packet that is missing with this risk is likely to stay so.
+func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
+	l := t.link
+	if !t.stream.Video || seq <= t.stream.Keyframes.Newest() {
+		return
+	}
+	if l.path.Overdue() > hedgeSilence && !l.path.Outage() {
+		risk = 1
+	}
+	left := l.PlayDeadline(t.born(seq)) - now
+	if risk*math.Exp(-float64(left)/l.odds.fading) > hedgeRisk*(1+float64(t.flow.Viewers()-1)/hedgeViewers) {
+		t.flow.AskForKeyframe(now)
+	}
+}
+
+func (t *Track) giveUp(now time.Duration, seq int64) {
+	t.deliveries.At(seq).state = skipped
+	t.link.refusals++
+	if t.stream.Video {
+		t.flow.Break(now, seq)
+	}
+}
+
+// debt is a stream's lost video so far, from the first such packet.
+type debt struct {
+	first int64
+	bytes int
+}
+
+// giveUpIfHopeless takes a packet that the subscriber lacks, and reports whether it will never be sent.
+func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool {
+	l, p, video := t.link, t.stream.Packets.At(seq), t.stream.Video
+	left, tokens := l.budget.Deadline(p.Born())-now, l.bucket.Bytes()
+	var why counter.Counter
+	switch {
+	case t.deliveries.At(seq).state == queued:
+		if t.stream.Packets.Bytes(p) != nil {
+			return false
+		}
+		why = counter.DroppedQueued
+	case left < 0 && tokens < wire.LinkSize(p.Size())+t.keptFrom(seq, 0):
+		why = counter.RefusedBudget
+	case left < 0, !video && l.Congested && now-p.Born() > audioDeadline:
+		why = counter.RefusedBandwidth // Late audio would only push out audio that need not be.
+	case !video:
+		return false
+	default:
+		// A gap is repaired whole or not at all, from the tokens held and those earned in time.
+		*owed = debt{first: cmp.Or(owed.first, seq), bytes: owed.bytes + p.Size()}
+		if float64(owed.bytes-tokens) <= l.budget.Ratio*l.Demand.BytesIn(left) {
+			return false
+		}
+		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
+	}
+	l.counts[why]++
+	t.giveUp(now, seq)
+	return true
+}

@@ -1,0 +1,158 @@
+package repair
+
+import (
+	"math"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// Insurance is the copies that are sent without word that the last was lost. On a
+// bad link, a packet needs more tries than there are round trips before its
+// deadline. journal/repair-policy.md has the measurements behind these values.
+const (
+	// blindSpacing is the time between such copies. Any much closer than a burst of
+	// loss share one fate, so only the last may come as soon as lastSpacing.
+	blindSpacing = 52 * ms
+	lastSpacing  = 17 * ms
+	// lastCall is how long before its deadline a packet's last copy is due, so that
+	// the pacer can still fit it in.
+	lastCall = 10 * ms
+	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
+	audioDeadline = 165 * ms
+
+	// The risks of losing a packet for good that are accepted while tokens are
+	// plentiful. A video packet takes half a second of picture with it.
+	acceptedVideoRisk = 0.0013
+	acceptedAudioRisk = 0.14
+	// A better link needs few copies and has room for them, so they are cheaper: down to
+	// cheapInsurance times the price.
+	cheapInsurance = 0.25
+	// plentiful is the media whose repair a bucket must hold for that. As it empties,
+	// the accepted risk rises up to scarcity times.
+	plentiful = 1000 * ms
+	scarcity  = 150
+	// blindReserve is the media whose repair insurance never touches.
+	blindReserve = 150 * ms
+	// likelyLost is the risk at which a packet is resent as if it had been NACKed.
+	likelyLost = 0.5
+
+	// burstiness is how much likelier a copy is to be lost than the average packet:
+	// it is sent when the link has just been bad.
+	burstiness = 1.27
+	// unnacked is how much less likely a packet is to be missing when its report was
+	// lost, because a NACK would have come by now.
+	unnacked = 0.008
+	// When feedback is overdue, the packets are missing with silentGain times the
+	// link's loss, up to mostSilent. Each further copy sent into the silence leaves silentRepeat of that.
+	silentGain   = 4
+	mostSilent   = 0.4
+	silentRepeat = 0.12
+	// A try takes a round trip, within these bounds: word of a lost resend waits for a
+	// report, and insurance does not wait for a long round trip.
+	shortestTry = 80 * ms
+	longestTry  = 140 * ms
+)
+
+// odds are what a link's insurance goes by, worked out at each upkeep.
+type odds struct {
+	copyLoss float64 // the chance that a copy is lost
+	suspect  float64 // that a suspected copy is
+	silent   float64 // that one is whose report is overdue
+
+	acceptedVideo, acceptedAudio float64
+	reserve                      int // tokens
+	// fading is the time, in nanoseconds, in which further tries cut a risk by e.
+	fading float64
+}
+
+func (l *Link) weighOdds(mediaBytes uint64) {
+	loss := meter.Plausible(l.path.ExpectedLoss())
+	// A new bucket is low only because it started empty, and the first keyframe is worth the most.
+	plenty := min(l.Demand.BytesIn(plentiful), float64(l.budget.BurstBytes), l.budget.Ratio*float64(mediaBytes)/2)
+	price := math.Pow(scarcity, 1-min(1, float64(max(0, l.bucket.Bytes())+1)/(plenty+1)))
+	price *= min(1, max(loss*loss/(meter.WorstChance*meter.WorstChance), cheapInsurance))
+	trust := l.path.Trust()
+	l.odds = odds{
+		copyLoss:      loss * burstiness,
+		suspect:       trust * trust * min(1, l.path.Loss()/meter.Lossy),
+		silent:        trust * min(loss*silentGain, mostSilent) * min(1, feedback.ReportLossMargin*loss/max(l.path.ReportLoss(), meter.LeastLoss)),
+		reserve:       int(min(l.Demand.BytesIn(blindReserve), plenty/2)),
+		acceptedVideo: acceptedVideoRisk * price,
+		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
+		fading:        float64(min(max(l.path.RTT(), shortestTry), longestTry)) / -math.Log(loss),
+	}
+}
+
+// risk is the chance that the subscriber lacks a packet, on the word so far.
+// silent says that feedback on it is overdue.
+func (t *Track) risk(record *delivery, silent bool) float64 {
+	o, risk := &t.link.odds, 1.0
+	for range record.unknown.count() {
+		risk *= o.copyLoss
+	}
+	if record.unknown != 0 && t.link.trustsNACKs() {
+		risk *= unnacked
+	}
+	if record.flying&record.suspected != 0 {
+		risk *= o.suspect
+	}
+	for i := range (record.flying &^ record.suspected).count() {
+		switch {
+		case !silent:
+			risk *= o.copyLoss
+		case i == 0:
+			risk *= o.silent
+		default:
+			risk *= silentRepeat
+		}
+	}
+	return risk
+}
+
+// insure says when to send a packet again if no word of it comes, or to look at it
+// again, and its risk then. Waiting for word is cheapest, so a copy is due only
+// when the time left could no longer bring the risk down to what is accepted.
+func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
+	l, video := t.link, t.stream.Video
+	if !t.reported() || l.path.Dark() || l.Short && l.Congested {
+		return unit.Never, 0
+	}
+	deadline, accepted := l.PlayDeadline(born), l.odds.acceptedVideo
+	if !video {
+		deadline, accepted = min(deadline, born+audioDeadline), l.odds.acceptedAudio
+	}
+	overdueAt := record.sentAt + l.path.Patience()
+	// Nothing speaks against a packet that was sent once, on time. Insuring it would
+	// double the stream, which only audio is small enough for.
+	untroubled := record.last == FirstCopy && record.flying&^record.suspected != 0 && !record.overtaken &&
+		(video || l.odds.copyLoss <= accepted)
+	if untroubled && now < overdueAt {
+		return overdueAt, 0
+	}
+	dueFor := func(risk float64, earliest time.Duration) time.Duration {
+		if risk <= accepted || max(earliest, now) > deadline {
+			return unit.Never
+		}
+		return max(earliest, deadline-lastCall-time.Duration(l.odds.fading*math.Log(risk/accepted)))
+	}
+	spaced := max(record.sentAt+lastSpacing, min(record.sentAt+blindSpacing, deadline-lastCall))
+	if risk = t.risk(record, false); risk > likelyLost {
+		return now, risk
+	}
+	due = dueFor(risk, spaced)
+	// A repeat of audio has no number of its own, so no report on it can be overdue.
+	if record.flying == 0 || !video && record.last != FirstCopy {
+		return due, risk
+	}
+	if record.flying.count() > 1 && l.path.Overdue() > 0 {
+		overdueAt = spaced
+	}
+	silentRisk := t.risk(record, true)
+	if silentDue := dueFor(silentRisk, overdueAt); silentDue <= max(due, now) {
+		return silentDue, silentRisk
+	}
+	return due, risk
+}

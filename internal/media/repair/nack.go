@@ -1,0 +1,75 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/counter"
+)
+
+const (
+	// A subscriber who has lately NACKed over maxFalseNACKs packets that it had already
+	// confirmed is repaired from its reports alone. Each upkeep keeps falseNACKMemory of the count.
+	maxFalseNACKs   = 4
+	falseNACKMemory = 0.98
+	// crossingSlack is the time that a receiver may take to strike a packet off its list.
+	crossingSlack = 5 * ms
+)
+
+// nackTrust is judged at each upkeep, so that one NACK does not discredit itself.
+type nackTrust struct {
+	falseNACKs float64
+	distrusted bool
+}
+
+func (t *nackTrust) upkeep() {
+	t.distrusted = t.falseNACKs > maxFalseNACKs
+	t.falseNACKs = min(t.falseNACKs, 4*maxFalseNACKs) * falseNACKMemory
+}
+
+func (l *Link) trustsNACKs() bool { return !l.nackTrust.distrusted || !l.path.Reports() }
+
+// OnNACK queues a resend, or says why not.
+func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, refused bool) {
+	if seq < t.stream.Packets.First() {
+		return counter.RefusedLate, true
+	}
+	record := t.delivery(seq)
+	if record == nil {
+		return counter.RefusedUnsent, true
+	}
+	late := now > t.link.budget.Deadline(t.born(seq))
+	switch record.state {
+	case sent:
+		// With its report lost, only a NACK can save a first keyframe. Believing a false one costs little.
+		onlyWord := t.opens(seq) && record.flying == 0 && !late
+		if !t.link.trustsNACKs() && !onlyWord {
+			reason = counter.RefusedDistrusted
+			break
+		}
+		if t.believeNACK(now, seq, record) {
+			return counter.RefusedLate, late
+		}
+		reason = counter.RefusedDuplicate
+	case lost, queued:
+		reason = counter.RefusedDuplicate
+	case awaited:
+		reason = counter.RefusedAwaited
+	case delivered:
+		reason = counter.RefusedDelivered
+		t.link.nackTrust.falseNACKs++
+	case skipped:
+		reason = counter.RefusedUnsent
+	}
+	if late {
+		reason = counter.RefusedLate
+	}
+	return reason, true
+}
+
+// believeNACK reports whether the NACK shows every copy of the packet to be lost.
+func (t *Track) believeNACK(now time.Duration, seq int64, record *delivery) bool {
+	if record.flying&FirstCopy != 0 && !record.overtaken && t.reported() {
+		t.link.path.SuspectNeighbours(now, record.transportSeq)
+	}
+	return t.onCopiesLost(now, seq, record, record.nacked(now, t.link.path.RTT()+crossingSlack))
+}

@@ -1,0 +1,76 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/keyframe"
+	"github.com/brightbay/brightrelay/internal/media/meter"
+)
+
+// smallRatio is one under which a lossy link spends each token as it is earned. A picture
+// that has yet to appear then needs some kept for it. With more, keeping any only makes
+// frames late. journal/first-keyframe.md has the measurements.
+const smallRatio = 0.4
+
+// KeepForKeyframe takes the size of the largest keyframe that would make a picture appear, or zero.
+func (l *Link) KeepForKeyframe(bytes int) {
+	l.openingTokens = 0
+	if l.budget.Ratio < smallRatio {
+		l.openingTokens = min(bytes, l.budget.BurstBytes/2)
+	}
+}
+
+// TooFewTries reports whether a link loses packets, and has time for too few tries to be sure of a keyframe.
+func TooFewTries(loss float64, rtt, maxAge time.Duration) bool {
+	const enoughTries = 3
+	return loss > meter.LeastLoss && enoughTries*rtt > maxAge
+}
+
+// StillOpening reports whether the track is a newcomer's video that has had no whole keyframe.
+// Call it at each upkeep. Once false, it stays so.
+func (t *Track) StillOpening(newcomer bool) bool {
+	t.opening = t.opening && newcomer && !t.hasWholeKeyframe()
+	return t.opening
+}
+
+// OpeningFailed reports a first keyframe that is past repair, and not known to be whole.
+func (t *Track) OpeningFailed(now time.Duration) bool {
+	return t.opening && now > t.link.budget.Deadline(t.stream.Keyframes.At())
+}
+
+// opens reports whether a packet is of a keyframe that would make the picture appear.
+func (t *Track) opens(seq int64) bool { return t.opening && t.stream.Keyframes.Has(seq) }
+
+// keptFrom returns the tokens that a resend of this packet must leave, if others must leave the reserve.
+func (t *Track) keptFrom(seq int64, reserve int) int {
+	switch {
+	case !t.stream.Video:
+		return reserve
+	case t.opens(seq):
+		return 0
+	}
+	return max(reserve, t.link.openingTokens)
+}
+
+func (t *Track) hasWholeKeyframe() bool {
+	spans := t.stream.Keyframes.Spans()
+	return slices.ContainsFunc(spans[:], t.hasWhole)
+}
+
+func (t *Track) hasWhole(span keyframe.Span) bool {
+	for seq := span.First; seq < span.End; seq++ {
+		record := t.delivery(seq)
+		if record == nil {
+			return false
+		}
+		// Its report was lost, but a NACK would have come.
+		unmissed := record.state == sent && record.flying == 0 && t.link.trustsNACKs()
+		if record.state != delivered && !unmissed {
+			return false
+		}
+	}
+	packets := t.stream.Packets
+	return packets.Has(span.End) && packets.At(span.End).State() == history.Held // or its end is still to come
+}

@@ -1,0 +1,171 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/keyframe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/media/window"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// Flow is the forwarding that a Track repairs.
+type Flow interface {
+	// Break says that the subscriber will never have a video packet. It may call Spoil and SkipTo.
+	Break(now time.Duration, seq int64)
+	AskForKeyframe(now time.Duration)
+	// Viewers is how many would pay for a keyframe.
+	Viewers() int
+}
+
+// Stream is what a Track reads of the stream that it forwards.
+type Stream struct {
+	Packets   *history.Log
+	Keyframes *keyframe.Recent
+	Video     bool
+	Numbered  bool // its packets carry transport-wide numbers
+}
+
+// Track records what became of each packet of one stream for one subscriber.
+type Track struct {
+	// deliveries ends at the next packet to be forwarded.
+	deliveries window.Window[delivery]
+	dueAt      time.Duration
+	settled    int64 // no delivery before this needs repair
+
+	link    *Link
+	stream  Stream
+	flow    Flow
+	opening bool // a newcomer's video, until a keyframe has arrived whole
+}
+
+// NewTrack returns one that has forwarded nothing.
+func (l *Link) NewTrack(stream Stream, flow Flow) Track {
+	return Track{link: l, stream: stream, flow: flow, dueAt: unit.Never, opening: stream.Video}
+}
+
+// Close forgets every packet, so that feedback still to come finds nothing.
+func (t *Track) Close() { t.deliveries = window.Window[delivery]{} }
+
+// Upkeep forgets what the stream has.
+func (t *Track) Upkeep() { t.deliveries.ForgetBefore(t.stream.Packets.First()) }
+
+// Next is the number of the next packet to forward.
+func (t *Track) Next() int64 { return t.deliveries.End() }
+
+// Extend places the number of a packet that was forwarded.
+func (t *Track) Extend(seq uint16) int64 { return wire.Extend(t.Next()-1, seq) }
+
+// DueAt is when AppendDue may next find something. Any call that takes the time may bring it forward.
+func (t *Track) DueAt() time.Duration { return t.dueAt }
+
+// Await passes over the next packet, which the uplink lacks.
+func (t *Track) Await() { t.deliveries.Push(delivery{state: awaited}) }
+
+// SkipTo makes seq the next packet, if it is later. Those passed over are never sent.
+func (t *Track) SkipTo(seq int64) {
+	if seq-t.Next() > window.MinSize {
+		t.deliveries.Restart(seq)
+	}
+	for t.Next() < seq {
+		t.deliveries.Push(delivery{state: skipped})
+	}
+}
+
+// Spoil spends nothing more on the packets from first up to end.
+func (t *Track) Spoil(first, end int64) {
+	for seq := max(first, t.deliveries.First()); seq < min(end, t.Next()); seq++ {
+		t.deliveries.At(seq).state = skipped
+	}
+}
+
+// OnLateArrival queues a packet that the uplink has repaired. It is a first send, and spends no token.
+func (t *Track) OnLateArrival(now time.Duration, seq int64) {
+	if record := t.delivery(seq); record != nil && record.state == awaited {
+		record.state, record.overtaken = queued, true
+		t.lookAgain(now, seq)
+	}
+}
+
+// OnSentFirst takes the first copy of the next packet, or of one that was queued.
+func (t *Track) OnSentFirst(now time.Duration, seq int64, transportSeq uint16) {
+	if seq == t.Next() {
+		t.deliveries.Push(delivery{})
+	}
+	t.deliveries.At(seq).transportSeq = transportSeq
+	t.OnSent(now, seq)
+}
+
+// OnSent takes a further copy.
+func (t *Track) OnSent(now time.Duration, seq int64) {
+	record := t.deliveries.At(seq)
+	record.onSent(now)
+	due, _ := t.insure(now, record, t.born(seq))
+	t.lookAgain(due, seq)
+}
+
+// NextCopy is the copy that a due packet's next send will be.
+func (t *Track) NextCopy(seq int64) Copies { return t.deliveries.At(seq).nextCopy() }
+
+// TransportSeq is that of a due packet's first copy.
+func (t *Track) TransportSeq(seq int64) uint16 { return t.deliveries.At(seq).transportSeq }
+
+// OnArrived takes word that some copy did.
+func (t *Track) OnArrived(seq int64) {
+	if record := t.delivery(seq); record != nil && record.last != 0 {
+		record.state = delivered
+	}
+}
+
+// OnLost takes word that a copy did not arrive.
+func (t *Track) OnLost(now time.Duration, seq int64, which Copies) {
+	if record := t.flying(seq, which); record != nil {
+		t.onCopiesLost(now, seq, record, which)
+	}
+}
+
+// OnReportLost takes a copy of which no report will tell.
+func (t *Track) OnReportLost(now time.Duration, seq int64, which Copies) {
+	if record := t.flying(seq, which); record != nil {
+		record.flying &^= which
+		record.unknown |= which
+		t.lookAgain(now, seq)
+	}
+}
+
+// OnSuspected takes a copy that was probably lost, and reports whether its fate was still open.
+func (t *Track) OnSuspected(now time.Duration, seq int64, which Copies) bool {
+	record := t.flying(seq, which)
+	if record != nil {
+		record.suspected |= which
+		t.lookAgain(now, seq)
+	}
+	return record != nil
+}
+
+// delivery returns the record of a packet, or nil if it is unknown or forgotten.
+func (t *Track) delivery(seq int64) *delivery {
+	if !t.deliveries.Has(seq) || !t.stream.Packets.Has(seq) {
+		return nil
+	}
+	return t.deliveries.At(seq)
+}
+
+// flying returns the packet's record if this copy's fate is still open.
+func (t *Track) flying(seq int64, which Copies) *delivery {
+	if record := t.delivery(seq); record != nil && record.state == sent && record.flying&which != 0 {
+		return record
+	}
+	return nil
+}
+
+func (t *Track) born(seq int64) time.Duration { return t.stream.Packets.At(seq).Born() }
+
+// reported says whether the subscriber's feedback covers the stream.
+func (t *Track) reported() bool { return t.stream.Numbered && t.link.path.Reports() }
+
+// lookAgain has a packet looked at again by the given time.
+func (t *Track) lookAgain(at time.Duration, seq int64) {
+	t.settled, t.dueAt = min(t.settled, seq), min(t.dueAt, at)
+}

@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/budget"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/keyframe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// rig is a newcomer's video track, on which a keyframe and one more frame have been sent, a packet each.
+type rig struct {
+	Track
+	now            time.Duration
+	keyframe, next int64
+}
+
+func (*rig) Break(time.Duration, int64)                    {}
+func (*rig) AskForKeyframe(time.Duration)                  {}
+func (*rig) Viewers() int                                  { return 1 }
+func (*rig) OnReported(*feedback.Send, wire.Arrival, bool) {}
+
+func newRig() *rig {
+	r := &rig{now: time.Minute}
+	path, rooms := feedback.NewPath(), new(history.Pool).NewHistory()
+	path.Enter(feedback.Send{At: r.now - 50*ms})
+	report, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Arrivals: []time.Duration{r.now}})
+	packet, _, _ := wire.NextRTCP(report)
+	path.Read(r.now, packet, make([]wire.Arrival, 1), r)
+
+	link := NewLink(new(budget.Default), &budget.Bucket{}, &path, &counter.Set{})
+	packets, keyframes := rooms.NewLog(), &keyframe.Recent{}
+	r.Track = link.NewTrack(Stream{Packets: &packets, Keyframes: keyframes, Video: true, Numbered: true}, r)
+	r.keyframe = packets.Place(0)
+	r.next = r.keyframe + 1
+	r.SkipTo(r.keyframe)
+	keyframes.Begin(r.now, r.keyframe, 0)
+	for seq := r.keyframe; seq <= r.next; seq++ {
+		packets.Advance(r.now, seq, history.Missing, 0, false)
+		packets.Hold(r.now, seq, make([]byte, 1000), wire.FixedHeaderSize)
+		keyframes.Add(seq, uint32(seq-r.keyframe), 1000)
+		r.OnSentFirst(r.now, seq, 0)
+	}
+	return r
+}
+
+func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *testing.T) {
+	r := newRig()
+	r.link.nackTrust.distrusted = true
+	refused := func(seq int64) bool {
+		reason, refused := r.OnNACK(r.now+50*ms, seq)
+		return refused && reason == counter.RefusedDistrusted
+	}
+	if !refused(r.keyframe) {
+		t.Error("it was believed while a report could still come")
+	}
+	r.OnReportLost(r.now, r.keyframe, FirstCopy)
+	r.OnReportLost(r.now, r.next, FirstCopy)
+	if !refused(r.next) {
+		t.Error("it was believed for another frame")
+	}
+	if r.opening = false; !refused(r.keyframe) {
+		t.Error("it was believed once the picture had appeared")
+	}
+	r.opening = true
+	if refused(r.keyframe) || r.delivery(r.keyframe).state != lost {
+		t.Error("it was not believed")
+	}
+}
+
+func TestOnlyAFirstKeyframeMaySpendTheReserve(t *testing.T) {
+	r := newRig()
+	r.link.Demand = unit.Mbps
+	r.link.Upkeep(100_000)
+	for seq, wantReserve := range map[int64]bool{r.keyframe: false, r.next: true} {
+		if need, reserve := r.Need(seq); need != Insurance || reserve > 0 != wantReserve {
+			t.Errorf("packet %d from the keyframe: need %d, with a reserve of %d", seq-r.keyframe, need, reserve)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/repair"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// sendRequests asks the publisher for missing packets and for a keyframe.
+func (u *uplink) sendRequests(now time.Duration) {
+	u.dueAt = unit.Never
+	packet := u.peer.beginRequests()
+	empty := len(packet)
+	path := &u.peer.down.path
+	publisher := repair.Publisher{
+		MaxAge: u.peer.room.budget.MaxAge, RTT: path.RTT(), Loss: max(path.ExpectedLoss(), u.loss.Share()),
+		Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
+	}
+	for _, s := range u.streams {
+		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
+		if s.video && requests.Doubted > s.keyframes.Newest() && len(s.subscriptions) > 0 {
+			s.requests.Want(now)
+			u.dueAt = min(u.dueAt, s.requests.DueAt())
+		}
+		packet = u.appendNACK(packet, s, requests)
+	}
+	if s := u.video; s != nil {
+		if repair.Bursty(u.loss.Expected()) && !publisher.Congested && !s.source.Withheld() {
+			packet = u.appendNACK(packet, s, s.gaps.Tail(now, u.heardAt, s.packets.End(), s.source.Rate(), u.core.seqs))
+		}
+		packet = u.appendPLI(now, packet, s)
+	}
+	if len(packet) > empty {
+		u.peer.sendRTCP(now, packet)
+	}
+}
+
+func (u *uplink) appendNACK(packet []byte, s *stream, requests repair.Requests) []byte {
+	if u.dueAt = min(u.dueAt, requests.NextAt); len(requests.Seqs) == 0 {
+		return packet
+	}
+	u.core.Counters[counter.UplinkNACKed] += uint64(len(requests.Seqs))
+	return wire.AppendNACK(packet, wire.RelaySSRC, s.ssrc, requests.Seqs)
+}
+
+func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
+	due, fresh := s.requests.Due(now, u.peer.down.path.ExpectedLoss(), s.source.Sending())
+	if u.dueAt = min(u.dueAt, s.requests.DueAt()); !due {
+		return packet
+	}
+	if fresh {
+		u.core.count(counter.KeyframesRequested)
+	}
+	return wire.AppendPLI(packet, wire.RelaySSRC, s.ssrc)
+}
