@@ -22,6 +22,8 @@ type socket struct {
 	relay    string // from its welcome
 	switched uint64 // the last epoch that it has reported
 
+	stale bool // its node's route is of an epoch that is over
+
 	answered           bool
 	dialledAt, spokeAt time.Duration
 }
@@ -56,6 +58,7 @@ func (m *Machine) onSocket(s *socket, event Event) {
 	s.answered, s.spokeAt = true, m.now
 	switch event.Kind {
 	case Routed:
+		s.stale = event.Route.Epoch < m.told.Epoch
 		m.routed(event.Route)
 	case Welcomed:
 		m.welcomed(s, event.Relay, event.Connection)
@@ -70,7 +73,8 @@ func (m *Machine) onSocket(s *socket, event Event) {
 }
 
 func (m *Machine) welcomed(s *socket, relay, id string) {
-	if !m.names(relay) || m.hasClosed(relay, id) {
+	// An old owner may not know that it is a standby now. Its media would pass for a takeover.
+	if !m.names(relay) || m.hasClosed(relay, id) || s.stale && !m.has(relay, id) {
 		m.lose(s, "")
 		return
 	}

@@ -33,6 +33,7 @@
  * @property {string} url
  * @property {string} relay from its welcome
  * @property {number} switched the last epoch that it has reported
+ * @property {boolean} stale its node's route is of an epoch that is over
  * @property {boolean} answered
  * @property {number} dialledAt
  * @property {number} spokeAt
@@ -439,6 +440,7 @@ export class Failover {
     socket.spokeAt = this.#now;
     switch (event.kind) {
       case "route":
+        socket.stale = event.route.epoch < this.#told.epoch;
         this.#routed(event.route);
         break;
       case "welcome":
@@ -459,7 +461,8 @@ export class Failover {
    * @param {string} id
    */
   #welcomed(socket, relay, id) {
-    if (!this.#names(relay) || this.#hasClosed(relay, id)) return this.#lose(socket);
+    // An old owner may not know that it is a standby now. Its media would pass for a takeover.
+    if (!this.#names(relay) || this.#hasClosed(relay, id) || (socket.stale && !this.#has(relay, id))) return this.#lose(socket);
     // A node may have several URLs, and it keeps only a client's latest socket.
     for (const other of this.#sockets) {
       const rival = !other.relay && (this.#relayAt(other.url) || this.#owner.id) === relay;
@@ -598,7 +601,8 @@ export class Failover {
     this.#nodes = [...without(this.#nodes, node), node];
     // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
     const connection = this.#connectionWith(this.#relayAt(url) || this.#owner.id)?.id ?? "";
-    this.#sockets = [...this.#sockets, { url, relay: "", switched: 0, answered: false, dialledAt: this.#now, spokeAt: 0 }];
+    const socket = { url, relay: "", switched: 0, stale: false, answered: false, dialledAt: this.#now, spokeAt: 0 };
+    this.#sockets = [...this.#sockets, socket];
     this.#do({ kind: "dial", url, connection, unreached: this.#unreached() && url !== this.#owner.url ? this.#owner.id : "" });
     return true;
   }

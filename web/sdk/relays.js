@@ -109,7 +109,10 @@ export class Relays {
    * @param {InHand} [inHand]
    */
   #step(event, inHand = {}) {
-    for (const action of this.#machine.step(performance.now(), event)) this.#do(action, inHand);
+    const actions = this.#machine.step(performance.now(), event);
+    // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
+    for (const action of actions) if (action.kind === "use") this.#connections.get(action.relay)?.publish(this.#tracks);
+    for (const action of actions) this.#do(action, inHand);
   }
 
   /**
