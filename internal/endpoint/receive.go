@@ -68,7 +68,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 	}
 	resent := h.SSRC != s.ssrc
 	if resent {
-		if packet, h, ok = wire.UnwrapRTX(packet, h, s.ssrc); !ok {
+		if packet, h, ok = wire.UnwrapRTX(packet, h, wire.PayloadTypeVP8, s.ssrc); !ok {
 			return // a probe
 		}
 	}

@@ -198,7 +198,7 @@ func TestSteadyTrafficDoesNotAllocate(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	f.Add(videoPacket(1, true, keyStart), videoPacket(40000, false, middle))
-	f.Add(wire.AppendNACK(nil, 1, own.Video, []uint16{0, 1}), wire.AppendREMB(nil, 1, own.Video, 1))
+	f.Add(wire.AppendNACK(nil, 1, own.Video, []uint16{0, 1}), wire.AppendREMB(nil, 1, 1, own.Video))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(t, endpoint.Config{Adapts: true, FirstSeq: new(uint16)})
 		r.WriteVideo(r.now, 0, true, keyStart)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -68,17 +69,17 @@ func TestOnlyRequestsAreOfReducedSizeAndNotBeforeACompound(t *testing.T) {
 	}
 }
 
-func TestEveryStreamOfAFullClassHasASenderReportAndItsPublishersName(t *testing.T) {
+func TestEachOfSixtyStreamsHasASenderReportAndItsPublishersName(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	out, want := captured(p.viewer), map[uint32]string{}
-	for ssrc := uint32(100); ssrc < 170; ssrc += 10 {
-		tracks := wire.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2}
+	for ssrc := uint32(100); ssrc < 400; ssrc += 10 {
+		tracks := plainTracks(ssrc)
 		peer := p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: &recorder{}})
-		p.viewer.Subscribe(p.now, peer)
-		for stream, payloadType := range map[uint32]uint8{ssrc: wire.PayloadTypeOpus, ssrc + 1: wire.PayloadTypeVP8} {
+		p.viewer.viewAll(p.now, peer)
+		for stream, payloadType := range map[uint32]uint8{ssrc: codec.Opus.PayloadType, ssrc + 1: codec.VP8.PayloadType} {
 			peer.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: payloadType, SSRC: stream}), 0x10, 0))
 			peer.ReceiveRTCP(p.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: stream, NTP: 1 << 40}))
-			want[stream] = tracks.Name().String()
+			want[stream] = wire.NameOf(tracks).String()
 		}
 	}
 	p.viewer.ReceiveRTCP(p.now, wire.AppendReferenceTime(nil, 1, 1<<40))
@@ -152,7 +153,7 @@ func TestFirstPacketHasRolloverCountZeroThoughItsStartWasPutOffAcrossTheWrap(t *
 	out := &firstIndex{}
 	joiner := p.room.Join(p.now, PeerConfig{Output: out})
 	p.publish(true)
-	joiner.Subscribe(p.now, p.publisher)
+	joiner.viewAll(p.now, p.publisher)
 	joiner.down.subscriptionTo(videoSSRC).next(p.now) // as when the pacer holds it back
 	p.now += time.Second
 	for p.seq != 10 {
@@ -177,9 +178,9 @@ func (f *firstIndex) SendRTP(_, _ []byte, index uint64, _ time.Duration) {
 
 func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {
 	p := newPair(t, DefaultBudget)
-	last := p.room.Join(p.now, PeerConfig{Tracks: wire.Tracks{Video: 21, VideoRTX: 22}, Output: &recorder{}})
-	p.viewer.Subscribe(p.now, last)
-	last.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeVP8, SSRC: 21}), 0x10, 0))
+	last := p.room.Join(p.now, PeerConfig{Tracks: plainTracks(20)[1:], Output: &recorder{}})
+	p.viewer.viewAll(p.now, last)
+	last.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.VP8.PayloadType, SSRC: 21}), 0x10, 0))
 	last.SetTutor(true)
 	down := &p.viewer.down
 	for range 5 {

@@ -30,7 +30,7 @@ type downlink struct {
 	sentAt        time.Duration // the last packet of any kind
 	peer          *Peer
 	core          *Core
-	subscriptions []*subscription
+	subscriptions []*subscription // those that are shown
 
 	pacer     pacer.Pacer
 	rush      bwe.Rush
@@ -44,6 +44,7 @@ type downlink struct {
 	backlog    time.Duration // longestWait, as of the last upkeep
 	opening    bool          // a picture has yet to appear
 	totals     PeerStats
+	unshown    []*subscription
 }
 
 func (d *downlink) init(p *Peer) {

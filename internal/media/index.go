@@ -13,13 +13,15 @@ const (
 	// keepInStep is the most numbers that a stopped stream skips. A receiver loses
 	// the rollover count after 32,768, so this gives eight tries.
 	keepInStep = 4000
+	// widestGap is the most that a receiver follows, less room to lose the first packets after it.
+	widestGap = 1<<15 - keepInStep
 	// unheardReports is how many reports in a row may miss every packet of a stream
 	// whose rollover count is in doubt: about two seconds.
 	unheardReports = 30
 )
 
 // indexes are the SRTP indexes of one stream on one connection. Two packets under one
-// index give away the key, so they must outlive any pause in the stream's forwarding.
+// index give away the key, so they must last as long as both the stream and the connection.
 type indexes struct {
 	base          int64 // the number whose index is zero
 	lastSent      int64 // zero before the first
@@ -45,6 +47,23 @@ func (x *indexes) onConfirmed(seq int64) { x.lastConfirmed, x.unheard = max(x.la
 
 // behind reports whether a stopped stream must send its newest packet to keep the receiver in step.
 func (x *indexes) behind(newest int64) bool { return x.started() && newest-x.lastSent >= keepInStep }
+
+// reach reports whether the receiver will find seq's index, which it takes to be the nearest to its last.
+// It has missed whole cycles unawares, so they are left out. Any index so reached is above all earlier ones.
+func (x *indexes) reach(seq int64) bool {
+	if !x.started() || seq-x.lastSent < widestGap {
+		return true
+	}
+	cycles := (seq - x.lastSent - 1) &^ 0xffff
+	if seq-x.lastSent-cycles >= widestGap {
+		return false
+	}
+	x.base, x.lastSent = x.base+cycles, x.lastSent+cycles
+	if x.lastConfirmed != 0 {
+		x.lastConfirmed += cycles
+	}
+	return true
+}
 
 // lostAfterReport follows a report on a flowing stream, and reports whether the
 // receiver must be taken to have lost the rollover count.

@@ -21,17 +21,21 @@ func (r *Room) VideoLimit() VideoLimit { return r.videoLimit }
 
 func (l VideoLimit) withholds(tutor bool) bool { return l == NoVideo || l == TutorVideo && !tutor }
 
-// obeyVideoLimit brings the peer's video in line with its room's limit and its own role.
+// obeyVideoLimit brings the peer's videos in line with its room's limit and its own role.
 func (p *Peer) obeyVideoLimit(now time.Duration) {
-	s, withheld := p.up.video, p.room.videoLimit.withholds(p.config.Tutor)
-	if s == nil || s.source.Withheld() == withheld {
-		return
+	for _, s := range p.up.videos {
+		if withheld := p.room.videoLimit.withholds(p.config.Tutor); s.source.Withheld() != withheld {
+			s.withhold(now, withheld)
+		}
 	}
+}
+
+func (s *stream) withhold(now time.Duration, withheld bool) {
 	if s.source.Withhold(withheld); withheld {
 		s.requests.Cancel()
 		s.brokenAt = max(s.brokenAt, s.gaps.Abandon(&s.packets)) // The publisher is not told of them as lost.
 	} else {
-		p.reports.hurry()
+		s.up.peer.reports.hurry()
 	}
 	for _, sub := range s.subscriptions {
 		sub.claim.Follow(now)

@@ -24,7 +24,7 @@ func TestVideoLimitFollowsRolesAndCoversNewcomers(t *testing.T) {
 	p.publisher.SetTutor(false)
 	p.play(unit.Upkeep)
 	var late recorder
-	p.room.Join(p.now, PeerConfig{Output: &late}).Subscribe(p.now, p.publisher)
+	p.room.Join(p.now, PeerConfig{Output: &late}).viewAll(p.now, p.publisher)
 	p.publish(true)
 	p.play(time.Second)
 	if !slices.Equal(late.pauses, []bool{true}) || late.mediaBytes != 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -141,7 +142,7 @@ func TestForwardingAndRepairDoNotAllocate(t *testing.T) {
 func FuzzNoPacketBreaksTheCoreOrItsBudget(f *testing.F) {
 	record := func(to byte, packet []byte) []byte { return append([]byte{byte(len(packet)), to, 9}, packet...) }
 	report, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Base: 90, Arrivals: []time.Duration{ms, 0, 0, 90 * ms}})
-	keyframe := append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeVP8, Seq: 1200, SSRC: videoSSRC}), 0x10, 0)
+	keyframe := append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.VP8.PayloadType, Seq: 1200, SSRC: videoSSRC}), 0x10, 0)
 	f.Add(append(record(0, report), record(0, wire.AppendNACK(nil, 1, videoSSRC, run(1080, 20)))...))
 	f.Add(append(record(1, wire.AppendAbsSendTime(keyframe[:12:12], time.Second)), record(1, keyframe)...))
 	f.Add(append(record(0, wire.AppendPLI(nil, 1, videoSSRC)), record(2, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: videoSSRC}))...))
@@ -188,7 +189,7 @@ func TestAgeOfAResendAheadOfTheStreamRunsFromBeforeTheDrop(t *testing.T) {
 	before, dropped := p.now, p.seq
 	p.now += 300 * ms
 	p.core.Overflowed(p.now)
-	rtx := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeRTX, SSRC: videoSSRC + 1})
+	rtx := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.VP8.RTXPayloadType, SSRC: videoSSRC + 1})
 	p.publisher.ReceiveRTP(p.now, append(rtx, byte(dropped>>8), byte(dropped), 0x10, 1))
 	p.seq++
 	p.play(10 * ms)
@@ -216,7 +217,7 @@ func TestAgeOfADroppedPacketIsNotResetByARepeatOfAnEarlierOne(t *testing.T) {
 	p.now += 10 * ms
 	p.seq += 100
 	p.publish(false)
-	video := p.publisher.up.video
+	video := p.publisher.up.videos[0]
 	if born := video.packets.At(video.packets.Place(dropped)).Born(); born != before {
 		t.Errorf("its age runs from %v after the last packet before the drop", born-before)
 	}
@@ -273,7 +274,7 @@ func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
 	p.publish(true)
 	p.seq++
 	p.play(250 * ms)
-	late.Subscribe(p.now, p.publisher)
+	late.viewAll(p.now, p.publisher)
 	p.play(100 * ms)
 	if asked := late.Stats().KeyframeRequests; viewed.mediaBytes != 0 || asked != 1 {
 		t.Errorf("%d bytes forwarded, %d keyframes asked for", viewed.mediaBytes, asked)

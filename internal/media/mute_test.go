@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -20,7 +21,7 @@ func (p *pair) sendTimed(d time.Duration, lose func(seq uint16) bool) unit.Rate 
 	for end := p.now + d; p.now < end; p.seq++ {
 		p.now += TickInterval
 		if lose == nil || !lose(p.seq) {
-			header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: p.seq, SSRC: videoSSRC})
+			header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq, SSRC: videoSSRC})
 			p.publisher.ReceiveRTP(p.now, append(wire.AppendAbsSendTime(header, p.now+publisherLead), 0x10, 1)[:payloadSize])
 		}
 		p.room.Tick(p.now)
@@ -60,7 +61,7 @@ func TestLossJustBeforeAMuteDoesNotCountAsLastingThroughIt(t *testing.T) {
 func TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	p.idle(2 * time.Second)
-	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).Subscribe(p.now, p.publisher)
+	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).viewAll(p.now, p.publisher)
 	p.idle(time.Minute)
 	if asked := p.core.Counters[counter.KeyframesRequested]; asked < 12 || asked > 20 {
 		t.Errorf("asked %d times in a minute", asked)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -25,9 +27,11 @@ func (r *recorder) SendRTP(header, payload []byte, _ uint64, expires time.Durati
 	r.latestExpiry = max(r.latestExpiry, expires)
 }
 
-func (*recorder) SendRTCP([]byte)                    {}
-func (r *recorder) VideoPaused(_ *Peer, paused bool) { r.pauses = append(r.pauses, paused) }
-func (r *recorder) Desynced()                        { r.desynced = true }
+func (*recorder) SendRTCP([]byte) {}
+func (r *recorder) VideoPaused(_ *Peer, _ track.Source, paused bool) {
+	r.pauses = append(r.pauses, paused)
+}
+func (r *recorder) Desynced() { r.desynced = true }
 
 const (
 	videoSSRC   = 11
@@ -48,18 +52,18 @@ type pair struct {
 func newPair(t testing.TB, budget Budget) *pair {
 	p := &pair{core: NewCore(1), now: time.Second, seq: 1000, buffer: make([]byte, 0, wire.MaxPacket)}
 	p.room = p.core.NewRoom(budget)
-	join := func(tracks wire.Tracks, out Output) *Peer {
+	join := func(tracks []track.Track, out Output) *Peer {
 		return p.room.Join(p.now, PeerConfig{Tracks: tracks, Output: out})
 	}
-	p.publisher = join(wire.Tracks{Audio: videoSSRC - 1, Video: videoSSRC, VideoRTX: videoSSRC + 1}, &p.published)
-	p.viewer = join(wire.Tracks{}, &p.viewed)
-	p.viewer.Subscribe(p.now, p.publisher)
+	p.publisher = join(plainTracks(videoSSRC-1), &p.published)
+	p.viewer = join(nil, &p.viewed)
+	p.viewer.viewAll(p.now, p.publisher)
 	p.publish(true)
 	return p
 }
 
 func (p *pair) publish(keyframe bool) {
-	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: p.seq, Timestamp: uint32(p.seq), SSRC: videoSSRC})
+	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq, Timestamp: uint32(p.seq), SSRC: videoSSRC})
 	packet = append(packet, 0x10, 1)
 	if keyframe {
 		packet[len(packet)-1] = 0
@@ -90,4 +94,18 @@ func run(first uint16, count int) []uint16 {
 		seqs[i] = first + uint16(i)
 	}
 	return seqs
+}
+
+// plainTracks are a microphone and a camera, under three SSRCs in a row.
+func plainTracks(first uint32) []track.Track {
+	return []track.Track{
+		{Source: track.Microphone, Codec: track.Opus, Encodings: []track.Encoding{{SSRC: first}}},
+		{Source: track.Camera, Codec: track.VP8, Encodings: []track.Encoding{{SSRC: first + 1, RTX: first + 2}}},
+	}
+}
+
+func (p *Peer) viewAll(now time.Duration, from *Peer) {
+	for _, id := range track.Sources {
+		p.View(now, from, id, track.Large)
+	}
 }

@@ -1,14 +1,13 @@
 package media
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -31,8 +30,9 @@ type Output interface {
 	// has a non-zero expires, after which it must not leave the socket.
 	SendRTP(header, payload []byte, index uint64, expires time.Duration)
 	SendRTCP(packet []byte)
-	// VideoPaused says that a stream stopped, or started again, for lack of bandwidth or under a VideoLimit.
-	VideoPaused(from *Peer, paused bool)
+	// VideoPaused says that a track stopped, or started again, for lack of bandwidth or under a VideoLimit.
+	// A pause also ends when the track is no longer viewed.
+	VideoPaused(from *Peer, id track.Source, paused bool)
 	// Desynced says that only a new connection can make this peer's media flow again.
 	Desynced()
 }
@@ -41,10 +41,11 @@ type Output interface {
 type PeerConfig struct {
 	ID     string
 	Tutor  bool // a tutor's video is the last to be paused
-	Tracks wire.Tracks
-	// OfferedRTX is the SSRC under which others get its video again. The default is its own for RTX.
-	OfferedRTX uint32
-	Output     Output
+	Tracks []track.Track
+	// Offered is how others' offers name the tracks, if not as Tracks does. It may have more
+	// of them, and other RTX SSRCs.
+	Offered []track.Track
+	Output  Output
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
@@ -75,7 +76,9 @@ const (
 )
 
 func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
-	config.OfferedRTX = cmp.Or(config.OfferedRTX, config.Tracks.VideoRTX)
+	if config.Offered == nil {
+		config.Offered = config.Tracks
+	}
 	p := &Peer{room: r, config: config, joinedAt: now, upkeepAt: now + time.Duration(r.core.random.Int64N(int64(unit.Upkeep)))}
 	p.up.init(p)
 	p.down.init(p)
@@ -107,27 +110,11 @@ func (p *Peer) Leave() {
 	for len(p.down.subscriptions) > 0 {
 		p.down.subscriptions[0].end()
 	}
-	p.room.peers = without(p.room.peers, p)
+	p.down.unshown, p.room.peers = nil, without(p.room.peers, p)
+	for _, other := range p.room.peers {
+		other.down.forgetStreamsOf(p)
+	}
 	p.room = nil
-}
-
-// Subscribe starts forwarding another peer's tracks to p. Repeating it does nothing.
-func (p *Peer) Subscribe(now time.Duration, from *Peer) {
-	for _, s := range from.up.streams {
-		p.SubscribeTrack(now, from, s.ssrc)
-	}
-}
-
-// SubscribeTrack is Subscribe for one of the tracks.
-func (p *Peer) SubscribeTrack(now time.Duration, from *Peer, ssrc uint32) {
-	if p.room == nil || from.room != p.room || from == p {
-		return
-	}
-	for _, s := range from.up.streams {
-		if s.ssrc == ssrc && !slices.ContainsFunc(s.subscriptions, func(sub *subscription) bool { return sub.down == &p.down }) {
-			p.down.subscribe(now, s)
-		}
-	}
 }
 
 // ReceiveRTP takes a decrypted packet, with the time that it reached the kernel.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	limitRepeats = 3
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
+	// senderReportSize is that of a report, its name and an echo.
+	senderReportSize = 28 + 20 + 24
 )
 
 // reports is the state of the periodic RTCP to one peer: sender reports for lip
@@ -47,10 +50,8 @@ type reception struct {
 }
 
 func (p *Peer) onSenderReport(now time.Duration, report wire.SenderReport) {
-	for _, s := range p.up.streams {
-		if s.ssrc == report.SSRC {
-			s.reception.senderReport, s.reception.senderReportAt = report, now
-		}
+	if s := p.up.streamOf(report.SSRC); s != nil {
+		s.reception.senderReport, s.reception.senderReportAt = report, now
 	}
 }
 
@@ -75,7 +76,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	}
 	r.sentAt, r.limit, r.urgent = now, limit, max(0, r.urgent-1)
 
-	blocks := make([]wire.Reception, 0, 2)
+	blocks := make([]wire.Reception, 0, track.MaxStreams)
 	for _, s := range p.up.streams {
 		if s.packets.End() != 0 {
 			blocks = append(blocks, s.report(now))
@@ -83,8 +84,12 @@ func (p *Peer) sendReports(now time.Duration) {
 		}
 	}
 	packet := p.beginCompound(blocks)
-	if p.up.video != nil {
-		packet = wire.AppendREMB(packet, wire.RelaySSRC, p.up.video.ssrc, int64(limit))
+	if len(p.up.videos) > 0 {
+		ssrcs := make([]uint32, 0, track.MaxStreams)
+		for _, s := range p.up.videos {
+			ssrcs = append(ssrcs, s.ssrc)
+		}
+		packet = wire.AppendREMB(packet, wire.RelaySSRC, int64(limit), ssrcs...)
 	}
 	p.sendRTCP(now, p.appendSenderReports(now, packet))
 }
@@ -92,6 +97,15 @@ func (p *Peer) sendReports(now time.Duration) {
 // beginCompound returns, in scratch space, the report and the name that a compound starts with.
 func (p *Peer) beginCompound(blocks []wire.Reception) []byte {
 	return wire.AppendName(wire.AppendReceiverReport(p.room.core.rtcp, wire.RelaySSRC, blocks), wire.RelaySSRC, wire.RelayName)
+}
+
+// makeRoom sends a compound that cannot take so many more bytes, and begins another.
+func (p *Peer) makeRoom(now time.Duration, packet []byte, size int) []byte {
+	if len(packet)+size <= wire.MaxPacket {
+		return packet
+	}
+	p.sendRTCP(now, packet)
+	return p.beginCompound(nil)
 }
 
 // beginRequests returns what must come before feedback. That is nothing once a
@@ -109,14 +123,15 @@ func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
 	r := &p.reports
 	for _, sub := range p.down.subscriptions {
 		s := sub.stream
-		if s.reception.senderReportAt == 0 || sub.sentPackets == 0 || len(packet) > wire.MaxPacket-200 {
+		if s.reception.senderReportAt == 0 || sub.sentPackets == 0 {
 			continue
 		}
+		packet = p.makeRoom(now, packet, senderReportSize)
 		report, held := s.reception.senderReport, max(0, now-s.reception.senderReportAt)
 		report.NTP += wire.NTP(held)
-		report.Timestamp += wire.Ticks(held, s.clockRate())
+		report.Timestamp += wire.Ticks(held, s.codec.ClockRate)
 		report.Packets, report.Octets = sub.sentPackets, sub.sentOctets
-		packet = wire.AppendName(wire.AppendSenderReport(packet, report), s.ssrc, s.up.peer.config.Tracks.Name())
+		packet = wire.AppendName(wire.AppendSenderReport(packet, report), s.ssrc, s.up.name)
 		// Chromium takes an echo only from an SSRC that it receives.
 		if s.video && r.referenceAt != 0 {
 			packet = wire.AppendReferenceEcho(packet, s.ssrc, r.referenceSSRC, wire.NewEcho(r.referenceNTP, max(0, now-r.referenceAt)))
@@ -136,11 +151,4 @@ func (s *stream) report(now time.Duration) wire.Reception {
 		block.Echo = wire.NewEcho(r.senderReport.NTP, max(0, now-r.senderReportAt))
 	}
 	return block
-}
-
-func (s *stream) clockRate() int64 {
-	if s.video {
-		return wire.VideoClock
-	}
-	return wire.AudioClock
 }

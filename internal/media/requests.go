@@ -9,7 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// sendRequests asks the publisher for missing packets and for a keyframe.
+// sendRequests asks the publisher for missing packets and for keyframes.
 func (u *uplink) sendRequests(now time.Duration) {
 	u.dueAt = unit.Never
 	packet := u.peer.beginRequests()
@@ -25,11 +25,11 @@ func (u *uplink) sendRequests(now time.Duration) {
 			s.requests.Want(now)
 			u.dueAt = min(u.dueAt, s.requests.DueAt())
 		}
-		packet = u.appendNACK(packet, s, requests)
+		packet = u.appendNACK(now, packet, s, requests)
 	}
-	if s := u.video; s != nil {
+	for _, s := range u.videos {
 		if repair.Bursty(u.loss.Expected()) && !publisher.Congested && !s.source.Withheld() {
-			packet = u.appendNACK(packet, s, s.gaps.Tail(now, u.heardAt, s.packets.End(), s.source.Rate(), u.core.seqs))
+			packet = u.appendNACK(now, packet, s, s.gaps.Tail(now, u.heardAt, s.packets.End(), s.source.Rate(), u.core.seqs))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}
@@ -38,11 +38,12 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 }
 
-func (u *uplink) appendNACK(packet []byte, s *stream, requests repair.Requests) []byte {
+func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, requests repair.Requests) []byte {
 	if u.dueAt = min(u.dueAt, requests.NextAt); len(requests.Seqs) == 0 {
 		return packet
 	}
 	u.core.Counters[counter.UplinkNACKed] += uint64(len(requests.Seqs))
+	packet = u.peer.makeRoom(now, packet, wire.LargestNACK(len(requests.Seqs)))
 	return wire.AppendNACK(packet, wire.RelaySSRC, s.ssrc, requests.Seqs)
 }
 
@@ -54,5 +55,5 @@ func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
 	if fresh {
 		u.core.count(counter.KeyframesRequested)
 	}
-	return wire.AppendPLI(packet, wire.RelaySSRC, s.ssrc)
+	return wire.AppendPLI(u.peer.makeRoom(now, packet, wire.PLISize), wire.RelaySSRC, s.ssrc)
 }

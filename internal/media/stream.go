@@ -3,11 +3,13 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/repair"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -31,16 +33,21 @@ const (
 	skipsPerPacket = 3
 )
 
-// stream is one published track. Its sequence numbers are extended to 64 bits.
+// stream is one encoding of a published track. Its sequence numbers are extended to 64 bits.
 type stream struct {
 	up            *uplink
 	video         bool
 	ssrc          uint32
+	codec         *codec.Codec
 	packets       history.Log
 	subscriptions []*subscription
 	source        allocate.Source
 	run           openRun
 	keyframes     keyframe.Recent
+
+	id track.Source
+	// The SSRCs of its resends, from the publisher and to the subscribers.
+	rtx, offeredRTX uint32
 
 	brokenAt int64 // the newest video packet that will never come
 	staleRun int
@@ -97,7 +104,7 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	if seq == s.packets.End()-1 {
 		s.run.add(seq, len(bytes), h.Marker)
 	}
-	if s.video && seq > s.keyframes.Newest() && wire.StartsKeyframe(h.Payload(bytes)) {
+	if s.video && seq > s.keyframes.Newest() && s.codec.StartsKeyframe(h.Payload(bytes)) {
 		s.keyframes.Begin(now, seq, h.Timestamp)
 		s.requests.Arrived(now)
 	}

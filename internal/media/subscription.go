@@ -21,6 +21,7 @@ type subscription struct {
 	stream *stream
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
+	viewing viewing
 	repair  repair.Track
 	index   indexes
 
@@ -32,9 +33,16 @@ type subscription struct {
 	quota     keyframe.Quota
 }
 
-func (d *downlink) subscribe(now time.Duration, s *stream) {
-	sub := &subscription{down: d, stream: s, brokenAt: s.brokenAt, stoppedAt: now}
+func (d *downlink) newSubscription(s *stream) *subscription {
+	sub := &subscription{down: d, stream: s}
 	sub.repair = d.repair.NewTrack(repair.Stream{Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Numbered: d.numbers(sub)}, sub)
+	return sub
+}
+
+// begin puts the subscription in the send loop.
+func (sub *subscription) begin(now time.Duration) {
+	s, d := sub.stream, sub.down
+	sub.viewing, sub.brokenAt, sub.stoppedAt = shown, max(sub.brokenAt, s.brokenAt), now
 	s.subscriptions = append(s.subscriptions, sub)
 	d.subscriptions = append(d.subscriptions, sub)
 	d.allocator.Add(&sub.claim, &s.source, sub)
@@ -46,10 +54,14 @@ func (d *downlink) subscribe(now time.Duration, s *stream) {
 	}
 }
 
-func (sub *subscription) end() {
+func (sub *subscription) detach() {
 	sub.stream.subscriptions = without(sub.stream.subscriptions, sub)
 	sub.down.subscriptions = without(sub.down.subscriptions, sub)
 	sub.down.allocator.Remove(&sub.claim)
+}
+
+func (sub *subscription) end() {
+	sub.detach()
 	sub.repair.Close()
 }
 
@@ -104,6 +116,10 @@ func (sub *subscription) start(now time.Duration) bool {
 	}
 	if sub.beforeWrap(from) && now-sub.stoppedAt < maxWrapWait {
 		sub.brokenAt = from
+		return false
+	}
+	if !sub.index.reach(from) {
+		sub.down.peer.desync()
 		return false
 	}
 	sub.flowing = true
@@ -168,7 +184,11 @@ func (sub *subscription) OnPaused(now time.Duration, paused bool) {
 	} else if !sub.hasKeyframe(now) {
 		sub.AskForKeyframe(now)
 	}
-	sub.down.peer.config.Output.VideoPaused(sub.stream.up.peer, paused)
+	sub.tellPaused(paused)
+}
+
+func (sub *subscription) tellPaused(paused bool) {
+	sub.down.peer.config.Output.VideoPaused(sub.stream.up.peer, sub.stream.id, paused)
 }
 
 func (sub *subscription) Viewers() int { return len(sub.stream.subscriptions) }
@@ -196,12 +216,21 @@ func (sub *subscription) upkeep(now time.Duration) {
 	if sub.flowing || !sub.stream.video {
 		return
 	}
-	packets := &sub.stream.packets
-	newest := packets.End() - 1
+	newest := sub.stream.packets.End() - 1
 	if !sub.hasKeyframe(now) && (!sub.beforeWrap(newest) || now-sub.stoppedAt > maxWrapWait) {
 		sub.AskForKeyframe(now)
 	}
-	if sub.index.behind(newest) && newest >= sub.repair.Next() && packets.Has(newest) && packets.Bytes(packets.At(newest)) != nil {
+	sub.keepInStep(now)
+}
+
+// keepInStep sends a stopped stream's newest packet, if the subscriber's SRTP would otherwise lose count.
+func (sub *subscription) keepInStep(now time.Duration) {
+	packets := &sub.stream.packets
+	newest := packets.End() - 1
+	if !sub.index.behind(newest) || newest < sub.repair.Next() || !packets.Has(newest) {
+		return
+	}
+	if packets.Bytes(packets.At(newest)) != nil && sub.index.reach(newest) {
 		sub.skipTo(newest)
 		sub.down.sendFirst(now, sub, newest)
 		sub.repair.Spoil(newest, newest+1)

@@ -57,7 +57,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	}
 	if s.video {
 		sub.index.rtx++
-		wire.Readdress(header, wire.PayloadTypeRTX, uint16(index), s.up.peer.config.OfferedRTX)
+		wire.Readdress(header, s.codec.RTXPayloadType, uint16(index), s.offeredRTX)
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
@@ -75,8 +75,8 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 // sendPadding sends a packet of nothing on a video subscription's RTX stream.
 func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	header := wire.AppendRTPHeader(d.core.header, wire.RTP{
-		PayloadType: wire.PayloadTypeRTX, Seq: uint16(sub.index.rtx),
-		SSRC: sub.stream.up.peer.config.OfferedRTX, PaddingSize: maxPadding,
+		PayloadType: sub.stream.codec.RTXPayloadType, Seq: uint16(sub.index.rtx),
+		SSRC: sub.stream.offeredRTX, PaddingSize: maxPadding,
 	})
 	header = wire.AppendTransportSeq(header, d.path.NextNumber())
 	d.enter(now, feedback.Send{Kind: feedback.Padding}, udpSize(header, paddingPayload[:]))

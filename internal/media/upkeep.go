@@ -21,6 +21,11 @@ func (d *downlink) upkeep(now time.Duration) {
 	for _, sub := range d.subscriptions {
 		sub.upkeep(now)
 	}
+	for _, sub := range d.unshown {
+		if sub.repair.Upkeep(); sub.viewing == hidden {
+			sub.keepInStep(now)
+		}
+	}
 	d.measureDemand(now)
 	d.backlog = d.longestWait(now)
 	d.allocate(now)

@@ -3,46 +3,70 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // uplink takes in one publisher's media and repairs it.
 type uplink struct {
-	dueAt        time.Duration // of the next NACK or keyframe request
-	heardAt      time.Duration
-	peer         *Peer
-	core         *Core
-	streams      []*stream
-	audio, video *stream // nil if not published
-	estimator    bwe.Uplink
-	loss         meter.Loss
-	rateLimit    meter.Allowance
+	dueAt     time.Duration // of the next NACK or keyframe request
+	heardAt   time.Duration
+	peer      *Peer
+	core      *Core
+	streams   []*stream
+	videos    []*stream // those of the streams
+	name      wire.Name
+	estimator bwe.Uplink
+	loss      meter.Loss
+	rateLimit meter.Allowance
 }
 
 func (u *uplink) init(p *Peer) {
 	u.peer, u.core = p, p.room.core
 	u.estimator = bwe.NewUplink()
-	if ssrc := p.config.Tracks.Audio; ssrc != 0 {
-		u.audio = u.publish(ssrc, false)
-	}
-	if ssrc := p.config.Tracks.Video; ssrc != 0 {
-		u.video = u.publish(ssrc, true)
+	u.name = wire.NameOf(p.config.Offered)
+	for _, t := range p.config.Tracks {
+		offered, _ := track.Find(p.config.Offered, t.Source)
+		for i, e := range t.Encodings {
+			s := &stream{
+				up: u, id: t.Source, video: t.Source.Video(), codec: codec.Named(t.Codec),
+				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX,
+				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, p.config.Tutor),
+			}
+			if u.streams = append(u.streams, s); s.video {
+				u.videos = append(u.videos, s)
+			}
+		}
 	}
 }
 
-func (u *uplink) publish(ssrc uint32, video bool) *stream {
-	s := &stream{
-		up: u, ssrc: ssrc, video: video,
-		packets: u.peer.room.history.NewLog(), source: allocate.NewSource(video, u.peer.config.Tutor),
+func (u *uplink) streamOf(ssrc uint32) *stream {
+	for _, s := range u.streams {
+		if s.ssrc == ssrc {
+			return s
+		}
 	}
-	u.streams = append(u.streams, s)
-	return s
+	return nil
+}
+
+// streamFor returns a packet's stream or nil, and whether the packet is RTX.
+func (u *uplink) streamFor(h wire.RTP) (_ *stream, wrapped bool) {
+	for _, s := range u.streams {
+		switch {
+		case h.SSRC == s.ssrc && h.PayloadType == s.codec.PayloadType:
+			return s, false
+		case h.SSRC == s.rtx && h.PayloadType == s.codec.RTXPayloadType && s.rtx != 0:
+			return s, true
+		}
+	}
+	return nil, false
 }
 
 func (u *uplink) receive(now time.Duration, bytes []byte) {
@@ -58,24 +82,20 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	if u.heardAt = now; repair.Bursty(u.loss.Expected()) {
 		u.dueAt = min(u.dueAt, now+repair.QuietAfter)
 	}
-	tracks := &u.peer.config.Tracks
 	size, keep := wire.LinkSize(len(bytes)), u.rateLimit.Admit(now, len(bytes), maxPublishRate)
-	switch {
-	case u.video != nil && h.SSRC == tracks.Video && h.PayloadType == wire.PayloadTypeVP8:
-		u.video.receive(now, bytes, h, keep, false)
-	case u.audio != nil && h.SSRC == tracks.Audio && h.PayloadType == wire.PayloadTypeOpus:
-		newest := u.audio.packets.End()
-		u.audio.receive(now, bytes, h, keep, false)
-		if u.audio.packets.End() == newest {
-			return // A plain resend may repeat its first send time.
-		}
-	case u.video != nil && h.SSRC == tracks.VideoRTX && h.PayloadType == wire.PayloadTypeRTX:
-		if original, h, ok := wire.UnwrapRTX(bytes, h, tracks.Video); ok {
-			u.video.receive(now, original, h, keep, true)
-		}
-	default:
+	switch s, wrapped := u.streamFor(h); {
+	case s == nil:
 		u.core.count(counter.DroppedUnknownStream)
 		return
+	case wrapped:
+		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
+			s.receive(now, original, h, keep, true)
+		}
+	default:
+		newest := s.packets.End()
+		if s.receive(now, bytes, h, keep, false); !s.video && s.packets.End() == newest {
+			return // A plain resend may repeat its first send time.
+		}
 	}
 	if extensions.HasAbsSendTime {
 		u.estimator.OnPacket(now, extensions.AbsSendTime, size)
@@ -91,13 +111,31 @@ func (u *uplink) upkeep(now time.Duration) {
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.
+// A publisher takes one limit for all its videos, so one that nobody watches counts as what it sends.
 func (u *uplink) limit() unit.Rate {
-	if u.video == nil {
-		return u.estimator.Estimate()
+	var watched, others unit.Rate
+	for _, s := range u.videos {
+		if len(s.subscriptions) > 0 && s.source.Sending() && !s.source.Withheld() {
+			watched += s.limit()
+		} else {
+			others += s.source.Demand()
+		}
 	}
+	limit := watched + others
+	if watched == 0 {
+		limit = allocate.Unlimited
+		for _, s := range u.videos {
+			limit = min(limit, s.limit())
+		}
+	}
+	return min(u.estimator.Estimate(), limit)
+}
+
+// limit is the most that a video's viewers can take.
+func (s *stream) limit() unit.Rate {
 	shares := make([]unit.Rate, 0, 8) // a full class stays on the stack
-	for _, sub := range u.video.subscriptions {
+	for _, sub := range s.subscriptions {
 		shares = append(shares, sub.claim.Share())
 	}
-	return min(u.estimator.Estimate(), u.video.source.Limit(shares))
+	return s.source.Limit(shares)
 }

@@ -41,12 +41,12 @@ func (o output) SendRTCP(packet []byte) {
 	}
 }
 
-func (o output) VideoPaused(from *media.Peer, paused bool) {
+func (o output) VideoPaused(from *media.Peer, id track.Source, paused bool) {
 	kind := VideoResumed
 	if paused {
 		kind = VideoPaused
 	}
-	o.emit(Event{Kind: kind, From: from.ID(), Track: track.Camera})
+	o.emit(Event{Kind: kind, From: from.ID(), Track: id})
 }
 
 // Desynced leaves the closing until the core has returned.

@@ -140,7 +140,7 @@ func (s *Session) join() {
 	}
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: plainTracks(s.published), OfferedRTX: plainTracks(s.offered).VideoRTX,
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)

@@ -1,24 +1,20 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-func TestStreamIsNotSentUntilAnAnswerAcceptsIt(t *testing.T) {
+func TestAStreamIsSentOnlyWhileTheLastAnswerAcceptsIt(t *testing.T) {
 	r := newRig(t, 1)
 	room := r.room(false)
 	speaker, listener := r.open(room, "speaker"), r.open(room, "listener")
-	for _, err := range []error{speaker.negotiate(), listener.negotiate()} {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	listener.answer.Declined = []uint32{speaker.answer.Sent[1].SSRC}
-	if err := listener.negotiate(speaker); err != nil {
+	if err := errors.Join(speaker.negotiate(), listener.negotiate()); err != nil {
 		t.Fatal(err)
 	}
+	listener.takeOffer(speaker)
 	speaker.connect()
 	listener.connect()
 
@@ -34,18 +30,27 @@ func TestStreamIsNotSentUntilAnAnswerAcceptsIt(t *testing.T) {
 		speaker.send(speaker.seal(h, sent, []byte{0x10, 0}))
 		r.hears(listener, speaker)
 	}
-	for range 10 {
-		showAndSpeak()
+	for range 2 {
+		listener.answer.Declined = []uint32{speaker.answer.Sent[1].SSRC}
+		if err := listener.negotiate(speaker); err != nil {
+			t.Fatal(err)
+		}
+		listener.session.Stats() // waits for the shard
+		r.hears(listener, speaker)
+		seen = 0
+		for range 10 {
+			showAndSpeak()
+		}
+		if seen > 0 {
+			t.Fatalf("%d packets of declined video came", seen)
+		}
+		listener.answer.Declined = nil
+		if err := listener.negotiate(speaker); err != nil {
+			t.Fatal(err)
+		}
+		r.until("video", func() bool {
+			showAndSpeak()
+			return seen > 0
+		})
 	}
-	if seen > 0 {
-		t.Fatalf("%d packets of declined video came", seen)
-	}
-	listener.answer.Declined = nil
-	if err := listener.negotiate(speaker); err != nil {
-		t.Fatal(err)
-	}
-	r.until("video", func() bool {
-		showAndSpeak()
-		return seen > 0
-	})
 }

@@ -20,6 +20,9 @@ const (
 // MaxEncodings is how many a video may have: one for a large tile, and one for a small one.
 const MaxEncodings = 2
 
+// MaxStreams is the most encodings of one person: a microphone, a camera and a screen.
+const MaxStreams = 1 + 2*MaxEncodings
+
 // NewLayout returns the layout with these m-lines.
 func NewLayout(sources ...Source) Layout {
 	if len(sources) == 0 {

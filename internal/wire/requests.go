@@ -25,6 +25,12 @@ func (p RTCP) NACKed(yield func(seq uint16) bool) {
 	}
 }
 
+// PLISize is what AppendPLI adds.
+const PLISize = feedbackHeaderSize
+
+// LargestNACK is the most that AppendNACK adds for so many numbers.
+func LargestNACK(seqs int) int { return feedbackHeaderSize + 4*seqs }
+
 // AppendNACK appends a NACK for seqs, which pack best in rising order.
 func AppendNACK(dst []byte, sender, media uint32, seqs []uint16) []byte {
 	start := len(dst)
@@ -65,12 +71,11 @@ func (p RTCP) REMB() int64 {
 	return int64(field&(1<<rembMantissaBits-1)) << min(field>>rembMantissaBits, maxExponent)
 }
 
-// AppendREMB appends a limit on everything that the owner of the stream sends.
-func AppendREMB(dst []byte, sender, media uint32, bitsPerSecond int64) []byte {
+// AppendREMB appends a limit on everything that the owner of the streams sends.
+func AppendREMB(dst []byte, sender uint32, bitsPerSecond int64, streams ...uint32) []byte {
 	start := len(dst)
 	exponent := max(0, bits.Len64(uint64(bitsPerSecond))-rembMantissaBits)
 	dst = append(appendWords(beginRTCP(dst, typePayloadFeedback, formatApplication, sender), 0), rembName...)
-	const oneStream = 1 << 24
-	dst = appendWords(dst, oneStream|uint32(exponent)<<rembMantissaBits|uint32(bitsPerSecond>>exponent), media)
-	return endRTCP(dst, start)
+	dst = appendWords(dst, uint32(len(streams))<<24|uint32(exponent)<<rembMantissaBits|uint32(bitsPerSecond>>exponent))
+	return endRTCP(appendWords(dst, streams...), start)
 }

@@ -89,12 +89,12 @@ func Readdress(header []byte, payloadType uint8, seq uint16, ssrc uint32) {
 
 // UnwrapRTX turns an RTX packet (RFC 4588) into the video packet that it
 // carries, in place. It fails for one that is only padding.
-func UnwrapRTX(packet []byte, h RTP, ssrc uint32) ([]byte, RTP, bool) {
+func UnwrapRTX(packet []byte, h RTP, payloadType uint8, ssrc uint32) ([]byte, RTP, bool) {
 	payload := h.Payload(packet)
 	if len(payload) < 2 {
 		return nil, h, false
 	}
-	h.PayloadType, h.Seq, h.SSRC = PayloadTypeVP8, binary.BigEndian.Uint16(payload), ssrc
+	h.PayloadType, h.Seq, h.SSRC = payloadType, binary.BigEndian.Uint16(payload), ssrc
 	copy(packet[2:], packet[:h.HeaderSize])
 	packet = packet[2:]
 	Readdress(packet, h.PayloadType, h.Seq, h.SSRC)

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // The ticks a second of RTP timestamps.
@@ -24,6 +26,11 @@ type Tracks struct{ Audio, Video, VideoRTX uint32 }
 func RandomTracks() Tracks {
 	first := 1 + rand.Uint32N(1<<32-3)
 	return Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2}
+}
+
+// List returns those that are published.
+func (t Tracks) List() []track.Track {
+	return track.Plain.Tracks([]track.Encoding{{SSRC: t.Audio}, {SSRC: t.Video, RTX: t.VideoRTX}}, []track.Codec{track.Opus, track.VP8})
 }
 
 // SSRCs lists those that are published.

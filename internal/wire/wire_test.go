@@ -64,7 +64,7 @@ func FuzzAppendedElementLeavesNoTrace(f *testing.F) {
 			return
 		}
 		StartsKeyframe(h.Payload(packet))
-		UnwrapRTX(slices.Clone(packet), h, 1)
+		UnwrapRTX(slices.Clone(packet), h, 96, 1)
 		if _, ok := ParseExtensions(packet[:h.HeaderSize]); !ok {
 			return
 		}
@@ -110,7 +110,7 @@ func sampleCompound() []byte {
 	b := AppendReceiverReport(nil, 1, []Reception{{SSRC: 2, FractionLost: 3, TotalLost: 4, HighestSeq: 5, Echo: Echo{6, 7}}})
 	b = AppendSenderReport(b, SenderReport{SSRC: 2, NTP: 1 << 40, Timestamp: 3, Packets: 4, Octets: 5})
 	b = AppendNACK(b, 1, 2, []uint16{65534, 65535, 14, 15, 300})
-	b = AppendREMB(AppendPLI(b, 1, 2), 1, 2, 1_500_000)
+	b = AppendREMB(AppendPLI(b, 1, 2), 1, 1_500_000, 2)
 	return AppendReferenceEcho(AppendReferenceTime(b, 1, 1<<40), 1, 2, Echo{6, 7})
 }
 

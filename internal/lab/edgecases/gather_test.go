@@ -22,7 +22,7 @@ func newClass(t *testing.T, publishers int) *class {
 	for i := 1; i < publishers; i++ {
 		other := c.join(uint32(20 + 10*i))
 		c.viewer.endpoint.Subscribe(other.tracks, func(time.Duration, *endpoint.Packet) {})
-		c.viewer.peer.Subscribe(c.now, other.peer)
+		c.viewer.watch(other)
 		c.others = append(c.others, other)
 	}
 	for range 600 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func newScript(t *testing.T) *script {
 	s := &script{t: t, now: time.Second, room: media.NewCore(1).NewRoom(media.DefaultBudget)}
 	s.publisher, s.viewer = s.join(10), s.join(20)
 	s.viewer.endpoint.Subscribe(s.publisher.tracks, func(time.Duration, *endpoint.Packet) {})
-	s.viewer.peer.Subscribe(s.now, s.publisher.peer)
+	s.viewer.watch(s.publisher)
 	s.wait(media.TickInterval)
 	return s
 }
@@ -54,9 +55,15 @@ func (s *script) join(ssrc uint32) *seat {
 		sealed: map[[2]uint64][]byte{}, copies: map[uint16][][]byte{},
 	}
 	seat.endpoint = endpoint.New(endpoint.Config{Tracks: seat.tracks, Output: clientOutput{seat}})
-	seat.peer = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks, Output: seat})
+	seat.peer = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks.List(), Output: seat})
 	s.seats = append(s.seats, seat)
 	return seat
+}
+
+func (s *seat) watch(other *seat) {
+	for _, id := range track.Sources {
+		s.peer.View(s.script.now, other.peer, id, track.Large)
+	}
 }
 
 func (s *script) wait(d time.Duration) {
@@ -121,7 +128,7 @@ func (s *seat) SendRTCP(packet []byte) {
 	s.inbox = append(s.inbox, func() { s.endpoint.ReceiveRTCP(s.script.now, packet) })
 }
 
-func (s *seat) VideoPaused(*media.Peer, bool) {}
+func (s *seat) VideoPaused(*media.Peer, track.Source, bool) {}
 
 func (s *seat) Desynced() {}
 
@@ -171,7 +178,7 @@ func TestNoSubscriberGetsTwoVersionsOfANumber(t *testing.T) {
 func TestAnothersSSRCCannotBeSpoofed(t *testing.T) {
 	s := newScript(t)
 	spoofer := s.join(30)
-	s.viewer.peer.Subscribe(s.now, spoofer.peer)
+	s.viewer.watch(spoofer)
 	s.publish(0, 10, true, 1)
 	spoofer.peer.ReceiveRTP(s.now, s.frame(10, true, 2))
 	s.wait(20 * ms)

@@ -7,6 +7,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -65,13 +66,15 @@ func newConnection(p *person) *connection {
 	c.endpoint = endpoint.New(config)
 	p.member.Tracks(c.tracks.Audio, c.tracks.Video, c.tracks.VideoRTX)
 
-	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks, Output: c})
+	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks.List(), Output: c})
 	return c
 }
 
 func (c *connection) subscribe(from *connection) {
 	c.endpoint.Subscribe(from.tracks, c.person.standin.Receive)
-	c.peer.Subscribe(c.person.lesson.relayNow(), from.peer)
+	for _, id := range track.Sources {
+		c.peer.View(c.person.lesson.relayNow(), from.peer, id, track.Large)
+	}
 }
 
 func (c clientOutput) SendRTP(packet []byte, index uint64) {
@@ -134,7 +137,7 @@ func (c *connection) SendRTCP(packet []byte) {
 }
 
 // VideoPaused matters only to the resume promise, which needs a cluster.
-func (c *connection) VideoPaused(*media.Peer, bool) {}
+func (c *connection) VideoPaused(*media.Peer, track.Source, bool) {}
 
 func (c *connection) Desynced() {
 	c.person.lesson.counts[desynced]++

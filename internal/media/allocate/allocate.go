@@ -101,11 +101,11 @@ func (a *Allocator) Shed(now time.Duration, l Link) (paused bool) {
 	return paused
 }
 
-// pauseOne pauses the video of the student who came last, or else a tutor's.
+// pauseOne pauses the video of the lowest priority, and of several the one that came last.
 func (a *Allocator) pauseOne(now time.Duration) bool {
 	var least *Claim
 	for _, c := range a.claims {
-		if c.source.wantsLink() && !c.Paused() && (least == nil || !c.source.tutor || least.source.tutor) {
+		if c.source.wantsLink() && !c.Paused() && (least == nil || c.priority() <= least.priority()) {
 			least = c
 		}
 	}
@@ -132,7 +132,7 @@ func (a *Allocator) Resume(now time.Duration, l Link) (resumed, waiting bool, ne
 
 func (a *Allocator) nextToResume() (next *Claim) {
 	for _, c := range a.claims {
-		if c.paused == byLink && (next == nil || c.source.tutor && !next.source.tutor) {
+		if c.paused == byLink && (next == nil || c.priority() > next.priority()) {
 			next = c
 		}
 	}

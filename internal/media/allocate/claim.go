@@ -31,6 +31,7 @@ const (
 // Claim is one stream's part of one link.
 type Claim struct {
 	paused causes
+	small  bool
 	source *Source
 	flow   Flow
 	share  unit.Rate
@@ -38,6 +39,20 @@ type Claim struct {
 
 // Paused reports whether the stream must not be sent.
 func (c *Claim) Paused() bool { return c.paused != 0 }
+
+// SetSmall says whether the viewer shows the video in a small tile.
+func (c *Claim) SetSmall(small bool) { c.small = small }
+
+// priority orders the videos that a short link keeps: a tutor's before a student's,
+// then a screen before a camera, and then a large tile before a small one.
+func (c *Claim) priority() (priority int) {
+	for _, ahead := range [...]bool{c.source.tutor, c.source.screen, !c.small} {
+		if priority *= 2; ahead {
+			priority++
+		}
+	}
+	return priority
+}
 
 // Share is the rate that this link has room for.
 func (c *Claim) Share() unit.Rate { return c.share }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -20,14 +21,16 @@ const (
 
 // Source is what one published stream asks of its viewers' links.
 type Source struct {
-	video, tutor bool
-	sending      bool
-	withheld     bool
-	meter        meter.Rate
+	video, screen, tutor bool
+	sending              bool
+	withheld             bool
+	meter                meter.Rate
 }
 
 // NewSource returns one that has sent nothing, and so asks for nothing.
-func NewSource(video, tutor bool) Source { return Source{video: video, tutor: tutor} }
+func NewSource(of track.Source, tutor bool) Source {
+	return Source{video: of.Video(), screen: of == track.Screen, tutor: tutor}
+}
 
 // Tutor reports whether the stream goes before others.
 func (s *Source) Tutor() bool { return s.tutor }
