@@ -20,9 +20,8 @@ const (
 type socket struct {
 	url      string
 	relay    string // from its welcome
+	epoch    uint64 // of the last route that it brought
 	switched uint64 // the last epoch that it has reported
-
-	stale bool // its node's route is of an epoch that is over
 
 	answered           bool
 	dialledAt, spokeAt time.Duration
@@ -58,7 +57,7 @@ func (m *Machine) onSocket(s *socket, event Event) {
 	s.answered, s.spokeAt = true, m.now
 	switch event.Kind {
 	case Routed:
-		s.stale = event.Route.Epoch < m.told.Epoch
+		s.epoch = event.Route.Epoch
 		m.routed(event.Route)
 	case Welcomed:
 		m.welcomed(s, event.Relay, event.Connection)
@@ -73,8 +72,9 @@ func (m *Machine) onSocket(s *socket, event Event) {
 }
 
 func (m *Machine) welcomed(s *socket, relay, id string) {
-	// An old owner may not know that it is a standby now. Its media would pass for a takeover.
-	if !m.names(relay) || m.hasClosed(relay, id) || s.stale && !m.has(relay, id) {
+	// Only the present owner makes connections. A former one that has not heard would send media, as if it had taken over.
+	isOwner := relay == m.route.Owner.ID && s.epoch == m.told.Epoch
+	if !m.has(relay, id) && (!isOwner || m.hasClosed(relay, id)) {
 		m.lose(s, "")
 		return
 	}

@@ -302,3 +302,28 @@ func TestAChangeStopsWaitingOnceACutOffRelayHasAbandonedARoomThatLostAClient(t *
 	}
 	eventually(t, "acknowledge", l.removeBob)
 }
+
+func TestAStandbyThatMissedARemovalDoesNotWelcomeTheMember(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 3, "--shards", "1")
+	join := joinAs(makeRoom(t, c.Nodes[0].API(), "maths", "ann")["ann"])
+	join.Standbys = true
+	owner := c.Named(placeRoom(t, c.Nodes[0].API(), "maths", join.Token).Owner)
+	var offer protocol.Message
+	eventually(t, "be offered both standbys", func(context.Context) error {
+		if offer = enter(t, owner.URL, join).expect(protocol.TypeOffer); len(offer.Standbys) < 2 {
+			time.Sleep(250 * time.Millisecond) // within the member's limit on joins
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	standby := c.Named(offer.Standbys[0].Relay)
+	join.Connection = offer.Standbys[0].Connection
+	dial(t, standby.URL, join).expect(protocol.TypeWelcome)
+
+	standby.Isolate()
+	eventually(t, "remove", func(ctx context.Context) error { return owner.API().RemoveMember(ctx, "maths", "ann") })
+	if m := dial(t, standby.URL, join).next(protocol.TypeWelcome); m.Error == nil {
+		t.Error("she was welcomed after her removal was acknowledged")
+	}
+}

@@ -5,7 +5,7 @@ type Presence struct {
 	Epoch uint64
 	// Clients are connected or being admitted. They are sorted.
 	Clients []string
-	// Ready are those of them that have a media path.
+	// Ready are those of them that have a media path and, on a standby, have answered the offer of every stream.
 	Ready []string
 	// LeftBelow gives, for a client, the epoch below which no relay holds its media any more.
 	LeftBelow map[string]uint64

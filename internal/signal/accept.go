@@ -61,8 +61,7 @@ func (h *Hub) admit(k *socket) (s *session, refusal *protocol.Error) {
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeBadToken, err.Error())
 	}
-	h.with(claims.Room, func(l *lesson) { s, refusal = l.reattach(k, claims) })
-	if s != nil || refusal != nil {
+	if s, refusal = h.reattach(k, claims); s != nil || refusal != nil {
 		return s, refusal
 	}
 	s = newSession(claims, room.ClientKey(claims.Member, k.join.Client), k.join.Age)
@@ -89,18 +88,13 @@ func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	if refusal != nil {
 		return refusal
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), admitWithin)
-	defer cancel()
-	record, route, err := h.Directory.Admit(ctx, s.claims, s.client)
+	record, route, refusal := h.ask(s.claims, s.client)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.expected, s)
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+	if refusal != nil {
 		return refusal
-	}
-	if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
 	l.noteUnreached(s.claims.Member, k.join.Unreached)
 	if !h.admits(record, s) {
@@ -116,24 +110,51 @@ func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	return l.start(s, k)
 }
 
+// ask has the store admit a client.
+func (h *Hub) ask(claims token.Claims, client string) (room.Room, protocol.Route, *protocol.Error) {
+	ctx, cancel := context.WithTimeout(context.Background(), admitWithin)
+	defer cancel()
+	record, route, err := h.Directory.Admit(ctx, claims, client)
+	refusal, ok := errors.AsType[*protocol.Error](err)
+	if err != nil && !ok {
+		refusal = protocol.NewError(protocol.CodeUnavailable, err.Error())
+	}
+	return record, route, refusal
+}
+
 // admits reports whether a client may open a session here by itself.
 func (h *Hub) admits(record room.Room, s *session) bool {
 	return record.Owner == h.config.Relay || record.Standby == h.config.Relay && !s.mirrored
 }
 
-// reattach gives a socket to the session that it names, if that is here. It needs no
-// word from the store, since the session has been following the room's record.
-func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.Error) {
-	s := l.sessionOf(claims.Member)
-	if s == nil || !s.mirrored || s.id != k.join.Connection || s.claims.Incarnation != claims.Incarnation {
-		return nil, nil
+// reattach gives a socket to the session that it names, if that is here. An owner has confirmed
+// every change. A standby may have missed a removal, so it first asks the store.
+func (h *Hub) reattach(k *socket, claims token.Claims) (s *session, refusal *protocol.Error) {
+	var owned bool
+	h.with(claims.Room, func(l *lesson) {
+		if named := l.sessionOf(claims.Member); named != nil && named.mirrored && named.id == k.join.Connection && named.claims.Incarnation == claims.Incarnation {
+			s, owned, refusal = named, l.owned(), l.limitJoins(claims)
+		}
+	})
+	if s != nil && refusal == nil && !owned {
+		_, _, refusal = h.ask(claims, s.client)
 	}
-	if refusal := l.limitJoins(claims); refusal != nil {
+	if s == nil || refusal != nil {
 		return nil, refusal
 	}
+	s.lesson.mu.Lock()
+	defer s.lesson.mu.Unlock()
+	if s.ended {
+		return nil, nil
+	}
+	s.lesson.reattach(s, k, claims)
+	return s, nil
+}
+
+func (l *lesson) reattach(s *session, k *socket, claims token.Claims) {
 	if s.socket != nil && k.join.Age < s.socket.join.Age {
 		k.hangUp(nil, 0) // it was overtaken, and an error would end the connection
-		return s, nil
+		return
 	}
 	s.claims = claims
 	l.attach(s, k)
@@ -143,10 +164,7 @@ func (l *lesson) reattach(k *socket, claims token.Claims) (*session, *protocol.E
 	}
 	if l.owned() {
 		l.after(sayWithin, func() { l.forgetUnsaid(s, k) })
-	}
-	if l.owned() {
 		l.sendOffers()
 	}
 	l.noteUnreached(claims.Member, k.join.Unreached)
-	return s, nil
 }

@@ -28,12 +28,13 @@ type departure struct {
 
 func (l *lesson) presence() room.Presence {
 	p := room.Presence{Epoch: l.record.Epoch, Deserted: l.deserted}
+	members := l.memberIDs()
 	for s := range l.expected {
 		p.Clients = append(p.Clients, s.client)
 	}
 	for _, s := range l.sessions {
 		p.Clients = append(p.Clients, s.client)
-		if s.ready() {
+		if s.ready() && (s.active || !s.party.OfferDue(members)) {
 			p.Ready = append(p.Ready, s.client)
 		}
 	}

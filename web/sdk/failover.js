@@ -32,8 +32,8 @@
  * @typedef {object} Socket
  * @property {string} url
  * @property {string} relay from its welcome
+ * @property {number} epoch of the last route that it brought
  * @property {number} switched the last epoch that it has reported
- * @property {boolean} stale its node's route is of an epoch that is over
  * @property {boolean} answered
  * @property {number} dialledAt
  * @property {number} spokeAt
@@ -440,7 +440,7 @@ export class Failover {
     socket.spokeAt = this.#now;
     switch (event.kind) {
       case "route":
-        socket.stale = event.route.epoch < this.#told.epoch;
+        socket.epoch = event.route.epoch;
         this.#routed(event.route);
         break;
       case "welcome":
@@ -461,8 +461,9 @@ export class Failover {
    * @param {string} id
    */
   #welcomed(socket, relay, id) {
-    // An old owner may not know that it is a standby now. Its media would pass for a takeover.
-    if (!this.#names(relay) || this.#hasClosed(relay, id) || (socket.stale && !this.#has(relay, id))) return this.#lose(socket);
+    // Only the present owner makes connections. A former one that has not heard would send media, as if it had taken over.
+    const isOwner = relay === this.#owner.id && socket.epoch === this.#told.epoch;
+    if (!this.#has(relay, id) && (!isOwner || this.#hasClosed(relay, id))) return this.#lose(socket);
     // A node may have several URLs, and it keeps only a client's latest socket.
     for (const other of this.#sockets) {
       const rival = !other.relay && (this.#relayAt(other.url) || this.#owner.id) === relay;
@@ -601,8 +602,7 @@ export class Failover {
     this.#nodes = [...without(this.#nodes, node), node];
     // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
     const connection = this.#connectionWith(this.#relayAt(url) || this.#owner.id)?.id ?? "";
-    const socket = { url, relay: "", switched: 0, stale: false, answered: false, dialledAt: this.#now, spokeAt: 0 };
-    this.#sockets = [...this.#sockets, socket];
+    this.#sockets = [...this.#sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, dialledAt: this.#now, spokeAt: 0 }];
     this.#do({ kind: "dial", url, connection, unreached: this.#unreached() && url !== this.#owner.url ? this.#owner.id : "" });
     return true;
   }

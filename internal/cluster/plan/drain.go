@@ -28,6 +28,8 @@ const (
 	evenSteps = spread / 2
 	// A relay evens out only once it has run for a while, and not soon after it stood still.
 	evenAfterStart, evenAfterStall = 3 * time.Second, 30 * time.Second
+	// evenAfterMove leaves alone a lesson that has just begun or moved, whose standbys are still connecting.
+	evenAfterMove = 5 * time.Second
 
 	// A shard gives rooms away while it is this busy, and this much busier than the relay's mean.
 	crowdedBusy, crowdedBeyond = 0.8, 0.2
@@ -106,7 +108,7 @@ func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
 	ready := len(keep(h.Clients, func(client string) bool { return slices.Contains(present.Ready, client) }))
 	var takes bool
 	if why == Uneven {
-		takes = d.rooms < evenPerRound && d.fits(streams, d.self.Limit) && streams > 0 && ready == len(h.Clients) && d.evens(h)
+		takes = d.rooms < evenPerRound && d.fits(streams, d.self.Limit) && streams > 0 && ready == len(h.Clients) && d.now-h.since > evenAfterMove && d.evens(h)
 	} else {
 		if h.drainingSince == 0 {
 			h.drainingSince = d.now
