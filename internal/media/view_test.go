@@ -10,6 +10,9 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -142,5 +145,21 @@ func TestRequestsForManyVideosFitTheirPackets(t *testing.T) {
 	}
 	if !asked[largeCamera] || !asked[otherScreen] || slices.ContainsFunc(p.asked.rtcp, func(b []byte) bool { return len(b) > wire.MaxPacket }) {
 		t.Errorf("asked for %v in %d packets", asked, len(p.asked.rtcp))
+	}
+}
+
+func TestAPublishersLimitIsWhatItsViewersCanTakeOfAllItsVideos(t *testing.T) {
+	p := newPresentation(t)
+	p.view(track.Camera, track.Large)
+	p.view(track.Screen, track.Large)
+	p.play()
+	const usable = unit.Mbps
+	allocator := &p.viewer.down.allocator
+	allocator.Shed(p.now, allocate.Link{Usable: usable, Demand: 2 * usable})
+	allocator.ShareOut(usable)
+	// The encodings that nobody watches neither lift the limit nor take from the others' shares.
+	unwatched := p.presenter.up.streamOf(smallCamera).source.Demand() + p.presenter.up.streamOf(otherScreen).source.Demand()
+	if got, want := p.presenter.up.limit(), usable*bwe.FillShare+unwatched; unwatched == 0 || got < 0.99*want || got > 1.01*want {
+		t.Errorf("the limit is %v, want %v", got, want)
 	}
 }

@@ -146,3 +146,14 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestAStreamThatIsExpectedAgainKeepsItsRolloverCount(t *testing.T) {
+	receiver := newReceiver()
+	for index := uint64(0); index < 200000; index += 20000 {
+		if _, err := receiver.OpenRTP(nil, sealed(index)); err != nil {
+			t.Fatalf("index %d: %v", index, err)
+		}
+		receiver.Forget(ssrc)
+		receiver.Expect(ssrc)
+	}
+}
