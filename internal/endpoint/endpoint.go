@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -98,8 +99,8 @@ type Endpoint struct {
 // New returns an Endpoint that has sent nothing yet.
 func New(config Config) *Endpoint {
 	e := &Endpoint{config: config, rand: rand.New(rand.NewPCG(config.Seed, 1))}
-	e.audio.init(config.Tracks.Audio, wire.PayloadTypeOpus, wire.AudioClock, e.firstSeq())
-	e.video.init(config.Tracks.Video, wire.PayloadTypeVP8, wire.VideoClock, e.firstSeq())
+	e.audio.init(config.Tracks.Audio, codec.Opus.PayloadType, codec.Opus.ClockRate, e.firstSeq())
+	e.video.init(config.Tracks.Video, codec.VP8.PayloadType, codec.VP8.ClockRate, e.firstSeq())
 	e.pacer.rtxIndex = e.randomSeq()
 	e.rate.init(config.VideoBps)
 	return e

@@ -3,7 +3,7 @@ package endpoint
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/codec"
 )
 
 // A history grows between these many packets.
@@ -57,7 +57,7 @@ func (o *outgoing) store(now, keep time.Duration, timestamp uint32, payload []by
 	if cap(p.payload) < len(payload) {
 		// Video payloads differ in size, so take the largest at once.
 		size := len(payload)
-		if o.payloadType == wire.PayloadTypeVP8 {
+		if o.payloadType == codec.VP8.PayloadType {
 			size = MaxPayload
 		}
 		p.payload = make([]byte, 0, size)

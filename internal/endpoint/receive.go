@@ -3,6 +3,7 @@ package endpoint
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 	}
 	resent := h.SSRC != s.ssrc
 	if resent {
-		if packet, h, ok = wire.UnwrapRTX(packet, h, wire.PayloadTypeVP8, s.ssrc); !ok {
+		if packet, h, ok = wire.UnwrapRTX(packet, h, codec.VP8.PayloadType, s.ssrc); !ok {
 			return // a probe
 		}
 	}
@@ -83,9 +84,9 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 	n := wire.Extend(s.highest, p.Seq)
 	s.lastPacketAt = now
 	if !p.Resent {
-		clockRate := int64(wire.AudioClock)
+		clockRate := int64(codec.Opus.ClockRate)
 		if s.video {
-			clockRate = wire.VideoClock
+			clockRate = codec.VP8.ClockRate
 		}
 		s.reception.jitter.add(wire.Ticks(now, clockRate), p.Timestamp)
 		s.reception.received++
@@ -125,10 +126,10 @@ func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) 
 	if p.Marker {
 		*marks |= markEndsFrame
 	}
-	if wire.StartsFrame(p.Payload) {
+	if codec.StartsVP8Frame(p.Payload) {
 		*marks |= markStartsFrame
 	}
-	if wire.StartsKeyframe(p.Payload) {
+	if codec.VP8.StartsKeyframe(p.Payload) {
 		*marks |= markStartsKeyframe
 		s.keyframeTimestamp, s.lastKeyframeAt = p.Timestamp, now
 	} else if p.Timestamp == s.keyframeTimestamp {

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -86,7 +87,7 @@ func (r *rig) wait(d time.Duration) {
 }
 
 func videoPacket(seq uint16, marker bool, payload []byte) []byte {
-	h := wire.RTP{PayloadType: wire.PayloadTypeVP8, SSRC: other.Video, Seq: seq, Timestamp: uint32(seq), Marker: marker}
+	h := wire.RTP{PayloadType: codec.VP8.PayloadType, SSRC: other.Video, Seq: seq, Timestamp: uint32(seq), Marker: marker}
 	return append(wire.AppendRTPHeader(nil, h), payload...)
 }
 
@@ -101,7 +102,7 @@ func (r *rig) frame(seq uint16, payload []byte) { r.forward(videoPacket(seq, tru
 
 func (r *rig) resend(seq uint16, payload []byte) {
 	packet := videoPacket(seq, true, append(binary.BigEndian.AppendUint16(nil, seq), payload...))
-	wire.Readdress(packet, wire.PayloadTypeRTX, r.transportSeq, other.VideoRTX)
+	wire.Readdress(packet, codec.VP8.RTXPayloadType, r.transportSeq, other.VideoRTX)
 	r.forward(packet)
 }
 

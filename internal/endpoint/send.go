@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -121,7 +122,7 @@ func (e *Endpoint) resendVideo(now time.Duration, n int64) (size int) {
 		e.sendPlain(&e.video, n)
 	} else {
 		header := e.header(&e.video, n, now)
-		wire.Readdress(header, wire.PayloadTypeRTX, uint16(e.pacer.rtxIndex), rtx)
+		wire.Readdress(header, codec.VP8.RTXPayloadType, uint16(e.pacer.rtxIndex), rtx)
 		e.config.Output.SendRTP(append(binary.BigEndian.AppendUint16(header, uint16(n)), p.payload...), uint64(e.pacer.rtxIndex))
 		e.pacer.rtxIndex++
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -68,7 +69,7 @@ func TestVideoIsResentAsRTXAtMostOnceARoundTripForASecond(t *testing.T) {
 	}
 	for i, s := range resends {
 		p := s.packet
-		if p.SSRC != own.VideoRTX || p.PayloadType != wire.PayloadTypeRTX || !p.Marker || !bytes.Equal(p.Payload, append([]byte{0, 0}, middle...)) {
+		if p.SSRC != own.VideoRTX || p.PayloadType != codec.VP8.RTXPayloadType || !p.Marker || !bytes.Equal(p.Payload, append([]byte{0, 0}, middle...)) {
 			t.Errorf("resent %v", p)
 		}
 		if i > 0 && s.at-resends[i-1].at < 100*ms {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -30,9 +31,9 @@ func (x *exchange) onRTP(h wire.RTP, packet []byte) {
 		x.report.Base = extensions.TransportSeq
 	}
 	arrival := udp.Now()
-	if h.PayloadType == wire.PayloadTypeVP8 && h.Seq%20 == 2 {
+	if h.PayloadType == codec.VP8.PayloadType && h.Seq%20 == 2 {
 		x.lost[0], arrival = h.Seq, 0
-	} else if h.PayloadType == wire.PayloadTypeRTX && h.PaddingSize == 0 {
+	} else if h.PayloadType == codec.VP8.RTXPayloadType && h.PaddingSize == 0 {
 		x.resends++
 	}
 	x.report.Arrivals = append(x.report.Arrivals, arrival)
@@ -42,7 +43,7 @@ func (x *exchange) round(s *shard) {
 	x.videoIndex++
 	x.frame[0], x.frame[1] = 0x10, byte(min(1, x.videoIndex%100)) // a whole frame, now and then a keyframe
 	video := x.from.answer.Sent[1]
-	h := wire.RTP{Marker: true, PayloadType: wire.PayloadTypeVP8, SSRC: video.SSRC, Timestamp: uint32(450 * x.videoIndex)}
+	h := wire.RTP{Marker: true, PayloadType: codec.VP8.PayloadType, SSRC: video.SSRC, Timestamp: uint32(450 * x.videoIndex)}
 	x.from.send(x.from.seal(h, x.videoIndex, x.frame[:]))
 	x.from.speak()
 	x.to.poll()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/srtp"
@@ -212,7 +213,7 @@ func (c *client) seal(h wire.RTP, index uint64, payload []byte) []byte {
 
 func (c *client) audio(payload []byte) []byte {
 	c.audioIndex++
-	h := wire.RTP{PayloadType: wire.PayloadTypeOpus, SSRC: c.answer.Sent[0].SSRC, Timestamp: uint32(960 * c.audioIndex)}
+	h := wire.RTP{PayloadType: codec.Opus.PayloadType, SSRC: c.answer.Sent[0].SSRC, Timestamp: uint32(960 * c.audioIndex)}
 	return c.seal(h, c.audioIndex, payload)
 }
 
@@ -248,7 +249,7 @@ func (c *client) receiveRTP(sealed []byte) {
 		c.rig.Fatal(err)
 	}
 	h, _ := wire.ParseRTP(packet)
-	if h.PayloadType == wire.PayloadTypeOpus {
+	if h.PayloadType == codec.Opus.PayloadType {
 		if c.audioReceived++; !bytes.Equal(packet[h.HeaderSize:], speech) {
 			c.rig.Errorf("heard %q", packet[h.HeaderSize:])
 		}

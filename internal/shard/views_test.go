@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -20,13 +21,13 @@ func TestAStreamIsSentOnlyWhileTheLastAnswerAcceptsIt(t *testing.T) {
 
 	var sent, seen uint64
 	listener.onRTP = func(h wire.RTP, _ []byte) {
-		if h.PayloadType == wire.PayloadTypeVP8 {
+		if h.PayloadType == codec.VP8.PayloadType {
 			seen++
 		}
 	}
 	showAndSpeak := func() {
 		sent++
-		h := wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, SSRC: speaker.answer.Sent[1].SSRC, Timestamp: uint32(sent)}
+		h := wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, SSRC: speaker.answer.Sent[1].SSRC, Timestamp: uint32(sent)}
 		speaker.send(speaker.seal(h, sent, []byte{0x10, 0}))
 		r.hears(listener, speaker)
 	}

@@ -9,6 +9,7 @@ import (
 
 	pion "github.com/pion/srtp/v3"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func reference() *pion.Context {
 }
 
 func plainRTP(index uint64) (header, payload []byte) {
-	header = wire.AppendRTPHeader(nil, wire.RTP{PayloadType: wire.PayloadTypeVP8, Seq: uint16(index), SSRC: ssrc})
+	header = wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.VP8.PayloadType, Seq: uint16(index), SSRC: ssrc})
 	if index%2 == 0 {
 		header = wire.AppendTransportSeq(header, 7)
 	}

@@ -8,12 +8,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// The ticks a second of RTP timestamps.
-const (
-	AudioClock = 48_000
-	VideoClock = 90_000
-)
-
 // Ticks gives a time as an RTP timestamp.
 func Ticks(t time.Duration, clockRate int64) uint32 {
 	return uint32(t.Microseconds() * (clockRate / 1000) / 1000)

@@ -5,10 +5,6 @@ package wire
 // The relay makes every SDP offer, so these are the same for everyone and no
 // packet needs rewriting.
 const (
-	PayloadTypeOpus = 111
-	PayloadTypeVP8  = 96
-	PayloadTypeRTX  = 97
-
 	ExtensionAudioLevel   = 1
 	ExtensionAbsSendTime  = 3 // publisher to relay
 	ExtensionTransportSeq = 5 // relay to subscriber

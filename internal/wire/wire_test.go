@@ -24,7 +24,7 @@ func samplePackets(t testing.TB) [][]byte {
 	var packets [][]byte
 	for _, valueSize := range []int{0, 3, 20} {
 		p := rtp.Packet{
-			Header:  rtp.Header{Version: 2, Marker: true, PayloadType: PayloadTypeVP8, SequenceNumber: 7, SSRC: 9, CSRC: []uint32{4}},
+			Header:  rtp.Header{Version: 2, Marker: true, PayloadType: 96, SequenceNumber: 7, SSRC: 9, CSRC: []uint32{4}},
 			Payload: []byte("picture"),
 		}
 		if valueSize > 0 {
@@ -63,7 +63,7 @@ func FuzzAppendedElementLeavesNoTrace(f *testing.F) {
 		if !ok {
 			return
 		}
-		StartsKeyframe(h.Payload(packet))
+		h.Payload(packet)
 		UnwrapRTX(slices.Clone(packet), h, 96, 1)
 		if _, ok := ParseExtensions(packet[:h.HeaderSize]); !ok {
 			return
@@ -77,25 +77,6 @@ func FuzzAppendedElementLeavesNoTrace(f *testing.F) {
 			t.Fatalf("%x became %x", packet, undone)
 		}
 	})
-}
-
-func TestKeyframesAreToldFromOtherPackets(t *testing.T) {
-	for name, c := range map[string]struct {
-		payload []byte
-		want    bool
-	}{
-		"plain keyframe":         {[]byte{0x10, 0}, true},
-		"plain delta frame":      {[]byte{0x10, 1}, false},
-		"middle of a frame":      {[]byte{0x00, 0}, false},
-		"second partition":       {[]byte{0x11, 0}, false},
-		"every optional field":   {[]byte{0x90, 0xf0, 0x81, 1, 1, 1, 0}, true},
-		"short picture id":       {[]byte{0x90, 0x80, 0x01, 0}, true},
-		"cut off before a frame": {[]byte{0x90, 0x80, 0x80, 0}, false},
-	} {
-		if StartsKeyframe(c.payload) != c.want {
-			t.Errorf("%s: want %v", name, c.want)
-		}
-	}
 }
 
 func TestSendTimeSurvivesItsWrap(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // startPackets is how long a stream's start is watched. It is far above any
@@ -24,7 +24,7 @@ type streamStart struct {
 
 func (s *streamStart) add(seq uint16, payload []byte) {
 	if s.packets == 0 || s.packets < startPackets && int16(seq-s.lowest) < 0 {
-		s.lowest, s.keyframe = seq, wire.StartsKeyframe(payload)
+		s.lowest, s.keyframe = seq, codec.VP8.StartsKeyframe(payload)
 	}
 	s.packets++
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -124,7 +125,7 @@ func (t *tap) inspect(at time.Duration, datagram []byte) {
 // noteStart follows where each video stream begins on this leg.
 func (t *tap) noteStart(plain []byte) {
 	h, ok := wire.ParseRTP(plain)
-	if !ok || h.PayloadType != wire.PayloadTypeVP8 {
+	if !ok || h.PayloadType != codec.VP8.PayloadType {
 		return
 	}
 	i := slices.IndexFunc(t.starts, func(s streamStart) bool { return s.ssrc == h.SSRC })

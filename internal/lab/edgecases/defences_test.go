@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -61,7 +62,7 @@ warmup: 3s
 rooms: [{name: class, people: [{count: 2, link: clean}, {count: 2, link: wifi8}]}]
 `
 	flooded := simulate(t, file, sim.Options{Tap: func(p sim.Packet) bool {
-		if h, ok := wire.ParseRTP(p.Data); ok && p.Person == student && !p.Up && !p.RTCP && p.At > 0 && h.PayloadType == wire.PayloadTypeVP8 {
+		if h, ok := wire.ParseRTP(p.Data); ok && p.Person == student && !p.Up && !p.RTCP && p.At > 0 && h.PayloadType == codec.VP8.PayloadType {
 			const aged = uint16(3 * time.Second / media.TickInterval)
 			var seqs []uint16
 			for i := range uint16(100) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -37,9 +38,9 @@ func newClass(t *testing.T, publishers int) *class {
 
 func (c *class) send(from *seat, endsFrame bool) {
 	packet := append(c.frame(c.seq, c.seq == 0, 0), make([]byte, 500)...)
-	wire.Readdress(packet, wire.PayloadTypeVP8, c.seq, from.tracks.Video)
+	wire.Readdress(packet, codec.VP8.PayloadType, c.seq, from.tracks.Video)
 	if !endsFrame {
-		packet[1] = wire.PayloadTypeVP8
+		packet[1] = codec.VP8.PayloadType
 	}
 	from.peer.ReceiveRTP(c.now, packet)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -22,7 +23,7 @@ func TestStudentWhoJumpsItsNumbersCostsNobodyElseAConnection(t *testing.T) {
 		{20_000, 2, 3 * time.Second}, {32_000, 1, time.Second}, {5000, 8, time.Second},
 		{900, 1, 0}, {900, 40, time.Second}, {1<<16 - 20_000, 1, 3 * time.Second},
 	} {
-		for _, payloadType := range []uint8{wire.PayloadTypeOpus, wire.PayloadTypeVP8} {
+		for _, payloadType := range []uint8{codec.Opus.PayloadType, codec.VP8.PayloadType} {
 			t.Run(fmt.Sprint(c, payloadType), func(t *testing.T) {
 				t.Parallel()
 				var offset uint16

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -29,9 +30,9 @@ rooms: [{name: class, people: [{count: 5, link: wifi2}]}]
 			h, _ := wire.ParseRTP(p.Data)
 			switch {
 			case p.Up || p.RTCP || p.At < -10*time.Second:
-			case h.PayloadType == wire.PayloadTypeVP8:
+			case h.PayloadType == codec.VP8.PayloadType:
 				videos[h.SSRC] = true
-			case h.PayloadType == wire.PayloadTypeOpus:
+			case h.PayloadType == codec.Opus.PayloadType:
 				audio++
 			}
 			return true

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -39,7 +40,7 @@ rooms: [{name: group, people: [{count: 4, link: clean}]}]
 			case unlucky != 0 && h.SSRC != unlucky:
 				others++
 				return others%lossEvery != 0
-			case wire.StartsKeyframe(payload):
+			case codec.VP8.StartsKeyframe(payload):
 				unlucky, sinceKeyframe = h.SSRC, 0
 				clear(missing)
 			}
@@ -66,7 +67,7 @@ func TestARequestIsPassedOnOnceAFirstKeyframeIsPastRepair(t *testing.T) {
 			return !p.Up || len(ofKind(wire.KindKeyframeRequest, p.Data, true)) > 0
 		}
 		seq, payload, resent, isVideo := video(p.Data)
-		if isVideo && !p.Up && !resent && wire.StartsKeyframe(payload) {
+		if isVideo && !p.Up && !resent && codec.VP8.StartsKeyframe(payload) {
 			if lostAt == 0 {
 				lost, lostAt = seq, p.Now
 			} else if nextAt == 0 {
@@ -94,7 +95,7 @@ func spoilKeyframes(share float64, seed uint64, onKeyframe func(sim.Packet)) fun
 		if p.Up || p.RTCP || p.Person != student {
 			return true
 		}
-		if _, payload, resent, isVideo := video(p.Data); isVideo && wire.StartsKeyframe(payload) {
+		if _, payload, resent, isVideo := video(p.Data); isVideo && codec.VP8.StartsKeyframe(payload) {
 			if !resent {
 				onKeyframe(p)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
@@ -54,10 +55,10 @@ func video(packet []byte) (seq uint16, payload []byte, resent, ok bool) {
 		return 0, nil, false, false
 	}
 	payload = h.Payload(packet)
-	if h.PayloadType == wire.PayloadTypeRTX && len(payload) >= 2 {
+	if h.PayloadType == codec.VP8.RTXPayloadType && len(payload) >= 2 {
 		return binary.BigEndian.Uint16(payload), payload[2:], true, true
 	}
-	return h.Seq, payload, false, h.PayloadType == wire.PayloadTypeVP8
+	return h.Seq, payload, false, h.PayloadType == codec.VP8.PayloadType
 }
 
 // ofKind picks packets out of a compound. It finds none in an RTP packet.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -86,7 +87,7 @@ func (s *script) frame(seq uint16, key bool, version byte) []byte {
 	if key {
 		payload[1] = 0
 	}
-	h := wire.RTP{PayloadType: wire.PayloadTypeVP8, Marker: true, Seq: seq, Timestamp: 3000 * uint32(seq), SSRC: s.publisher.tracks.Video}
+	h := wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, Timestamp: 3000 * uint32(seq), SSRC: s.publisher.tracks.Video}
 	return append(wire.AppendAbsSendTime(wire.AppendRTPHeader(nil, h), s.now), payload...)
 }
 
@@ -103,7 +104,7 @@ func (s *script) publishAsRTX(seq uint16) {
 	size, _ := wire.RTPHeaderSize(packet)
 	packet = slices.Insert(packet, size, binary.BigEndian.AppendUint16(nil, seq)...)
 	s.rtxSeq++
-	wire.Readdress(packet, wire.PayloadTypeRTX, s.rtxSeq, s.publisher.tracks.VideoRTX)
+	wire.Readdress(packet, codec.VP8.RTXPayloadType, s.rtxSeq, s.publisher.tracks.VideoRTX)
 	s.publisher.peer.ReceiveRTP(s.now, packet)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -91,7 +92,7 @@ func TestTimerAsksAgainWhenTheRequestAndThenTheKeyframeAreLost(t *testing.T) {
 		h, _ := wire.ParseRTP(p.Data)
 		_, payload, resent, isVideo := video(p.Data)
 		// The first keyframe comes unasked, and the second is the first to be asked for.
-		if isVideo && !resent && wire.StartsKeyframe(payload) {
+		if isVideo && !resent && codec.VP8.StartsKeyframe(payload) {
 			if keyframes++; keyframes <= 2 {
 				doomed = h.Timestamp
 			}
@@ -114,7 +115,7 @@ media: {first_seq: 65530}
 expect: {pair.late_frames: {max: 0}, pair.late_audio: {max: 0}}
 `, func(p sim.Packet) bool {
 				h, _ := wire.ParseRTP(p.Data)
-				if p.RTCP || p.Up != up || h.PayloadType == wire.PayloadTypeRTX {
+				if p.RTCP || p.Up != up || h.PayloadType == codec.VP8.RTXPayloadType {
 					return true
 				}
 				lost[h.SSRC]++
@@ -134,7 +135,7 @@ budget: {ratio: 0}
 `+cleanPair+`expect: {pair.join_p99_ms: {min: 1500, max: 2200}}
 `, func(p sim.Packet) bool {
 		_, payload, _, isVideo := video(p.Data)
-		if !isVideo || p.Up || p.RTCP || p.Person != student || !wire.StartsKeyframe(payload) {
+		if !isVideo || p.Up || p.RTCP || p.Person != student || !codec.VP8.StartsKeyframe(payload) {
 			return true
 		}
 		keyframes++

@@ -14,6 +14,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -137,7 +138,7 @@ func (r *tap) BindLocalStream(_ *interceptor.StreamInfo, next interceptor.RTPWri
 	return interceptor.RTPWriterFunc(func(header *rtp.Header, payload []byte, a interceptor.Attributes) (int, error) {
 		r.mu.Lock()
 		r.published[packetID{header.PayloadType, header.SequenceNumber}] = append(must(header.Marshal()), payload...)
-		if header.PayloadType == wire.PayloadTypeVP8 {
+		if header.PayloadType == codec.VP8.PayloadType {
 			r.videoSSRC = header.SSRC
 		}
 		r.mu.Unlock()
@@ -165,8 +166,8 @@ func (r *tap) compare(data []byte) {
 		return
 	}
 	r.received[p.PayloadType]++
-	if p.PayloadType == wire.PayloadTypeRTX {
-		p.PayloadType, p.SSRC = wire.PayloadTypeVP8, r.videoSSRC
+	if p.PayloadType == codec.VP8.RTXPayloadType {
+		p.PayloadType, p.SSRC = codec.VP8.PayloadType, r.videoSSRC
 		p.SequenceNumber, p.Payload = binary.BigEndian.Uint16(p.Payload), p.Payload[2:]
 	}
 	_ = p.DelExtension(wire.ExtensionTransportSeq) // audio has none unless it was negotiated
@@ -179,12 +180,12 @@ func (r *tap) compare(data []byte) {
 func (r *tap) enough() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.done = r.received[wire.PayloadTypeVP8] >= 150 && r.received[wire.PayloadTypeOpus] >= 150 && r.received[wire.PayloadTypeRTX] >= 5
+	r.done = r.received[codec.VP8.PayloadType] >= 150 && r.received[codec.Opus.PayloadType] >= 150 && r.received[codec.VP8.RTXPayloadType] >= 5
 	return r.done
 }
 
 func (r *tap) counts() [3]int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return [...]int{r.received[wire.PayloadTypeVP8], r.received[wire.PayloadTypeOpus], r.received[wire.PayloadTypeRTX]}
+	return [...]int{r.received[codec.VP8.PayloadType], r.received[codec.Opus.PayloadType], r.received[codec.VP8.RTXPayloadType]}
 }

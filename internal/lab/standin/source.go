@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -123,7 +124,7 @@ func (c *camera) nextSize(key bool, deviation float64) float64 {
 func (p *Person) sendFrame(now time.Duration) {
 	p.settle(now)
 	c := &p.camera
-	timestamp := wire.Ticks(c.due, wire.VideoClock)
+	timestamp := wire.Ticks(c.due, codec.VP8.ClockRate)
 	c.due += c.interval
 	if c.off.contains(now) {
 		return
@@ -165,7 +166,7 @@ func (m *microphone) init(media Media) {
 func (p *Person) sendAudio(now time.Duration) {
 	p.settle(now)
 	m := &p.microphone
-	timestamp := wire.Ticks(m.due, wire.AudioClock)
+	timestamp := wire.Ticks(m.due, codec.Opus.ClockRate)
 	m.due += m.interval
 	if m.off.contains(now) {
 		return

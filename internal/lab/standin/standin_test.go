@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -146,7 +147,7 @@ func TestRepeatedRequestMakesOneKeyframe(t *testing.T) {
 	l.play()
 	keyframes := 0
 	for _, frame := range l.frames {
-		if wire.StartsKeyframe(frame[0]) {
+		if codec.VP8.StartsKeyframe(frame[0]) {
 			keyframes++
 		}
 	}
