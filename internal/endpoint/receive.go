@@ -84,7 +84,7 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 	n := wire.Extend(s.highest, p.Seq)
 	s.lastPacketAt = now
 	if !p.Resent {
-		clockRate := int64(codec.Opus.ClockRate)
+		clockRate := codec.Opus.ClockRate
 		if s.video {
 			clockRate = codec.VP8.ClockRate
 		}
