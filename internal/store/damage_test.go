@@ -43,6 +43,7 @@ func flipBit(t *testing.T, dir string) (found bool) {
 func flipBitWhileRunning(t *testing.T, c *storetest.Cluster, f *front, bad room.Room) {
 	t.Helper()
 	eventually(t, "a read of the bad record", func() bool {
+		f.flush(t)
 		flipBit(t, c.Dir(0))
 		answer, err := f.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/room"), Revision: bad.Revision})
 		if strings.Contains(fmt.Sprint(err), "checksum") || strings.Contains(fmt.Sprint(answer), "relax") {
@@ -51,6 +52,11 @@ func flipBitWhileRunning(t *testing.T, c *storetest.Cluster, f *front, bad room.
 		put(t, c.Stores[0], "later", "", "")
 		return false
 	})
+}
+
+// flush has the first member commit its database now, as a side effect of hashing it.
+func (f *front) flush(t *testing.T) {
+	_, _ = pb.NewMaintenanceClient(f.member).Hash(t.Context(), &pb.HashRequest{}) // else the member's timer does it
 }
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -139,9 +145,10 @@ func TestAWatchThatMeetsABadRecordGetsASoundOne(t *testing.T) {
 
 func TestABadDiskWithTheLongestLogAndNoLeaderDoesNotKeepTheOthersOut(t *testing.T) {
 	t.Parallel()
-	c := storetest.NewCluster(t, 3)
+	c, f := storetest.NewCluster(t, 3), &front{}
+	f.serve(t, c)
 	put(t, c.Stores[0], "room", "relay", "")
-	eventually(t, "the record on the disk", func() bool { return flipBit(t, c.Dir(0)) })
+	eventually(t, "the record on the disk", func() bool { f.flush(t); return flipBit(t, c.Dir(0)) })
 	c.Stop(2)
 	put(t, c.Stores[0], "saved", "", "")
 	c.Stop(1)

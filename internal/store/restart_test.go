@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -95,7 +97,8 @@ func TestAStoreAtItsQuotaRefusesOnlyNewRoomsUntilOldOnesGo(t *testing.T) {
 	c.QuotaBytes = 1 << 20
 	c.Start(0)
 	c.AwaitReady()
-	s := c.Stores[0]
+	s, f := c.Stores[0], &front{}
+	f.serve(t, c)
 	create := func(id string) error {
 		_, err := s.Upsert(t.Context(), id, func(r *room.Room) error {
 			r.Clients = []string{strings.Repeat("x", 20_000)}
@@ -105,6 +108,7 @@ func TestAStoreAtItsQuotaRefusesOnlyNewRoomsUntilOldOnesGo(t *testing.T) {
 	}
 	var ids []string
 	eventually(t, "a refusal", func() bool {
+		f.flush(t)
 		ids = append(ids, fmt.Sprint("room", len(ids)))
 		err := create(ids[len(ids)-1])
 		return errors.Is(err, store.ErrUnavailable) && strings.Contains(err.Error(), "space")
@@ -115,5 +119,23 @@ func TestAStoreAtItsQuotaRefusesOnlyNewRoomsUntilOldOnesGo(t *testing.T) {
 	}
 	eventually(t, "room for a new one", func() bool {
 		return s.Sweep(t.Context()) == nil && s.Stats().Bytes < c.QuotaBytes && create("new") == nil
+	})
+}
+
+// Each stall is well within the election timeout, so raft alone would leave it the lead.
+func TestALeaderThatKeepsStallingResigns(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	var leader *store.Store
+	eventually(t, "a leader", func() bool {
+		leader = c.Stores[max(0, slices.IndexFunc(c.Stores, func(s *store.Store) bool { return s.Stats().Leading }))]
+		return leader.Stats().Leading
+	})
+	eventually(t, "another leader", func() bool {
+		signalMember(t, leader, syscall.SIGSTOP)
+		time.Sleep(500 * time.Millisecond)
+		signalMember(t, leader, syscall.SIGCONT)
+		time.Sleep(50 * time.Millisecond)
+		return !leader.Stats().Leading
 	})
 }

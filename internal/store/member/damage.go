@@ -40,28 +40,10 @@ func (m *server) awaitDamage(ctx context.Context, etcd *running) error {
 // othersHaveQuorum needs a read from each of a quorum. One read would not do,
 // since this member's own heartbeats may be what confirms it.
 func (m *server) othersHaveQuorum(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	results := make(chan error, len(m.config.Members))
-	for name := range m.config.Members {
-		if name == m.config.Name {
-			continue
-		}
-		go func() {
-			body, err := m.call(ctx, http.MethodGet, name, readPath)
-			if err == nil {
-				err = body.Close()
-			}
-			results <- err
-		}()
-	}
-	missing := quorumOf(len(m.config.Members))
-	for pending := len(m.config.Members) - 1; missing > 0 && pending >= missing; pending-- {
-		if <-results == nil {
-			missing--
-		}
-	}
-	return missing == 0
+	return m.quorumOfOthers(ctx, func(ctx context.Context, name string) bool {
+		body, err := m.call(ctx, http.MethodGet, name, readPath)
+		return err == nil && body.Close() == nil
+	})
 }
 
 // serveRead fails on a damaged member, or two such could each leave the quorum to the other.

@@ -23,7 +23,7 @@ const (
 	// The log is what makes a write durable. Each commit of the database syncs twice, and at
 	// etcd's ten a second they would leave a slow disk no time for the log. The limit keeps
 	// that pace at peak load, since readers copy whatever is not committed.
-	commitInterval = 2 * time.Second
+	commitInterval = 10 * time.Second
 	commitKeys     = 2000
 	// maxStreams is per connection, and so per node. A takeover and a burst of
 	// joins, each hedged, must not queue behind calls that wait for a dead leader.

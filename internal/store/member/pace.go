@@ -27,12 +27,20 @@ func (m *server) keepPace(ctx context.Context, etcd *running) {
 	for began := time.Now(); wait.Sleep(ctx, readPause); began = time.Now() {
 		led := etcd.leads()
 		_ = etcd.read(ctx) // one that fails is slow too
-		if p.note(time.Since(began)-readPause, led && etcd.leads()) {
+		if p.note(time.Since(began)-readPause, led && etcd.leads()) && m.isSpare(ctx) {
 			if m.handOver(etcd); !etcd.leads() {
 				m.log.Warn("store member gave up the lead, because it is slow: look at its disk and CPU")
 			}
 		}
 	}
+}
+
+// isSpare reports whether enough others serve to make a quorum. If not, every write waits for this member whoever leads.
+func (m *server) isSpare(ctx context.Context) bool {
+	return m.quorumOfOthers(ctx, func(ctx context.Context, name string) bool {
+		s, err := m.askStatus(ctx, name)
+		return err == nil && s.Serving
+	})
 }
 
 // read succeeds only if the member has applied all that a quorum has committed.

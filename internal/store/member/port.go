@@ -41,3 +41,22 @@ func (m *server) call(ctx context.Context, method, name, path string) (io.ReadCl
 	}
 	return response.Body, nil
 }
+
+// quorumOfOthers asks all other members at once, and reports whether a quorum says yes within readTimeout.
+func (m *server) quorumOfOthers(ctx context.Context, ask func(ctx context.Context, name string) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	answers := make(chan bool, len(m.config.Members))
+	for name := range m.config.Members {
+		if name != m.config.Name {
+			go func() { answers <- ask(ctx, name) }()
+		}
+	}
+	missing := quorumOf(len(m.config.Members))
+	for pending := len(m.config.Members) - 1; missing > 0 && pending >= missing; pending-- {
+		if <-answers {
+			missing--
+		}
+	}
+	return missing == 0
+}
