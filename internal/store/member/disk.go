@@ -111,24 +111,11 @@ func (l *raftLog) covers(db database) error {
 // would take part in the quorum for a moment after each start, and then fail again.
 func checkSpace(dir string) error {
 	const growthStep = 16 << 20 // of the database
-	file, err := namelessFile(dir)
+	file, err := os.Create(filepath.Join(dir, "probe"))
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if err := fileutil.Preallocate(file, growthStep, true); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
-	}
-	return nil
-}
-
-// namelessFile takes no space once it is closed, even by a crash.
-func namelessFile(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "scratch-")
-	if err != nil {
-		return nil, err
-	}
-	return file, os.Remove(file.Name())
+	return errors.Join(os.Remove(file.Name()), fileutil.Preallocate(file, growthStep, true), file.Close())
 }
 
 // inspectDisk counts a disk that cannot be read as one with nothing on it.

@@ -36,8 +36,8 @@ const (
 // acknowledged before it stopped, and every term in which its vote elected a leader.
 func (m *server) serveImage(w http.ResponseWriter, r *http.Request) {
 	m.disk.RLock()
+	defer m.disk.RUnlock()
 	image, err := m.openImage(r.Context(), r.URL.Query().Has("live"))
-	m.disk.RUnlock()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -56,7 +56,7 @@ type image struct {
 	}
 }
 
-// openImage needs the disk lock. The image stays as it is after that is released.
+// openImage needs the disk lock.
 func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 	etcd, dir := m.etcd.Load(), dataDir(m.config.Dir)
 	if etcd == nil {
@@ -67,7 +67,7 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 		if err != nil {
 			return image{}, err
 		}
-		data, err := namelessCopy(disk.path, m.config.Dir) // etcd may start on the file while it is being sent
+		data, err := os.Open(disk.path)
 		return image{disk.log, data}, err
 	}
 	if live {
@@ -84,29 +84,6 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 		return image{}, errors.Join(err, snapshot.Close())
 	}
 	return image{log, snapshot}, nil
-}
-
-// namelessCopy returns a copy that is open at its start.
-func namelessCopy(path, dir string) (*os.File, error) {
-	file, err := namelessFile(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := copyFile(file, path); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	_, err = file.Seek(0, io.SeekStart)
-	return file, err
-}
-
-func copyFile(to io.Writer, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = io.Copy(to, file)
-	return err
 }
 
 func (i image) send(w io.Writer) error {

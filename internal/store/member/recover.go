@@ -4,24 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (
 	surveyPause = 50 * time.Millisecond
+	// diskPause is between tries on a full disk. The member answers surveys meanwhile, since the others may need that to start.
+	diskPause = time.Second
 	// waitLogInterval repeats the reason for a wait, which may need an operator.
 	waitLogInterval = 5 * time.Second
 )
@@ -32,6 +35,14 @@ var errBadCopy = errors.New("the copy of the database")
 
 // recoverAndStart starts etcd once its directory holds every acknowledged write.
 func (m *server) recoverAndStart(ctx context.Context) error {
+	warning := rate.Sometimes{Interval: waitLogInterval}
+	for err := checkSpace(m.config.Dir); err != nil; err = checkSpace(m.config.Dir) {
+		m.waiting.Store(new("its disk: " + err.Error()))
+		warning.Do(func() { m.log.Error("store member cannot write", "dir", m.config.Dir, "error", err) })
+		if !wait.Sleep(ctx, diskPause) {
+			return ctx.Err()
+		}
+	}
 	if len(m.config.Members) == 1 {
 		return m.startAlone()
 	}
@@ -59,8 +70,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		if err == nil {
 			return m.startFrom(d)
 		}
-		// After a fault of its own disk, the parent's back-off keeps it from asking for copy after copy.
-		if errors.Is(err, errMisconfigured) || errors.As(err, new(*fs.PathError)) {
+		if errors.Is(err, errMisconfigured) {
 			return err
 		}
 		m.waiting.Store(new(err.Error()))
@@ -68,7 +78,11 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			m.log.Warn("store member is waiting", "reason", err, "unanswered", absences)
 			logged = time.Now()
 		}
-		if !wait.Sleep(ctx, surveyPause+rand.N(surveyPause)) {
+		pause := surveyPause + rand.N(surveyPause)
+		if errors.Is(err, syscall.ENOSPC) {
+			pause = diskPause
+		}
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
@@ -188,7 +202,7 @@ func (m *server) stage(ctx context.Context, d decision) (err error) {
 func (m *server) download(ctx context.Context, d decision, database string) (*raftLog, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	path, patience := imagePath, time.Minute // a stopped donor checks and copies its disk first
+	path, patience := imagePath, time.Minute // a stopped donor checks its disk first
 	if d.live {
 		path, patience = imagePath+"?live", barrierTimeout+stallTimeout
 	}

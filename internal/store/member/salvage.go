@@ -64,11 +64,17 @@ func copyCommitted(disk stoppedDisk, to string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
 		return err
 	}
+	original, err := os.Open(disk.path)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
 	file, err := os.Create(datadir.ToBackendFileName(to))
 	if err != nil {
 		return err
 	}
+	_, err = original.WriteTo(file)
 	state := disk.log.diskState()
 	disk.log.state.Term, disk.log.state.Commit = &state.Term, &state.Last.Index
-	return errors.Join(copyFile(file, disk.path), file.Close(), disk.log.write(to))
+	return errors.Join(err, file.Close(), disk.log.write(to))
 }

@@ -56,7 +56,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 		config: o, keys: keys, log: log, door: newDoor(listener.Addr()),
 		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
 	}
-	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir()), checkSpace(o.Dir)); err != nil {
+	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir())); err != nil {
 		return nil, err
 	}
 	m.stopped = sync.OnceValues(m.inspectDisk)
@@ -71,7 +71,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	security := keys.ServerTLS()
 	security.NextProtos = []string{"h2", "http/1.1"}
 	listener = connlimit.New(listener, connlimit.Descriptors()/2) // the log needs files whatever comes to the port
-	go m.port.Serve(tls.NewListener(listener, security)) //nolint:errcheck // ends with the process
+	go m.port.Serve(tls.NewListener(listener, security))          //nolint:errcheck // ends with the process
 	return m, nil
 }
 
