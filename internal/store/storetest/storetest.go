@@ -2,6 +2,7 @@
 package storetest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -78,12 +79,22 @@ func (c *Cluster) Client() *store.Store {
 func (c *Cluster) open(name string, listener net.Listener, dir string) *store.Store {
 	s, err := store.Open(store.Config{
 		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys, QuotaBytes: c.QuotaBytes,
-		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+		Log: slog.New(slog.NewTextHandler(memberLog{c.t}, nil)).With("node", name),
 	})
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	return s
+}
+
+// memberLog fails the test on a data race in a member's process, which shows only in its exit status.
+type memberLog struct{ t testing.TB }
+
+func (l memberLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("exit status 66")) {
+		l.t.Error("the race detector found a race in a member")
+	}
+	return l.t.Output().Write(line)
 }
 
 // Stop stops a member, if it runs.
