@@ -105,21 +105,7 @@ func cut(cluster, people bool, port int, last func(*saboteur)) func(*saboteur, *
 		ways := pick(s.random, "in", "out", "both", "both")
 		fmt.Printf("%10s(%s)\n", "", ways)
 		in, out := ways != "out", ways != "in"
-		var err error
-		if people {
-			s.network.CutPeople(node, in, out)
-		}
-		if people && in {
-			err = s.network.CutApplication(node)
-		}
-		for _, peer := range s.allBut(node) {
-			if cluster && in {
-				err = errors.Join(err, s.network.Cut(peer, node, port))
-			}
-			if cluster && out {
-				err = errors.Join(err, s.network.Cut(node, peer, port))
-			}
-		}
+		err := s.sever(node, ailment{cluster: cluster, people: people, in: in, out: out}, port)
 		release := func() {}
 		if people && in {
 			release = s.careless.send(node.URL, true)
@@ -128,6 +114,25 @@ func cut(cluster, people bool, port int, last func(*saboteur)) func(*saboteur, *
 		release()
 		return errors.Join(err, s.network.Heal())
 	}
+}
+
+func (s *saboteur) sever(node *lab.Node, a ailment, port int) error {
+	var err error
+	if a.people {
+		s.network.CutPeople(node, a.in, a.out)
+	}
+	if a.people && a.in {
+		err = s.network.CutApplication(node)
+	}
+	for _, peer := range s.allBut(node) {
+		if a.cluster && a.in {
+			err = errors.Join(err, s.network.Cut(peer, node, port))
+		}
+		if a.cluster && a.out {
+			err = errors.Join(err, s.network.Cut(node, peer, port))
+		}
+	}
+	return err
 }
 
 func (s *saboteur) cutPair(node *lab.Node) error {

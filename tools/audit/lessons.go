@@ -18,6 +18,7 @@ const (
 	// lingering is how long someone who was removed goes on sending and listening.
 	lingering     = 1500 * time.Millisecond
 	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
+	fullRoom      = 8
 	plainEvery    = 4 // One seat in so many does not compress its WebSocket, since no promise assumes that.
 )
 
@@ -27,29 +28,46 @@ type lesson struct {
 	guests         bool // Someone more keeps being added and removed.
 	// harsh lessons have tight, changing budgets and links past the promised loss, to press on the limits.
 	harsh bool
+	// lossy lessons have the most loss that is promised on every link, and round trips of up to 200 ms.
+	lossy bool
+	// direct is how many follow the first release's protocol. Guests do if anyone does.
+	direct int
+	muted  []peer.Muted
 }
 
 var lessons = []lesson{
 	{size: 2, videoBPS: 1_500_000, guests: true},
-	{size: 3, videoBPS: 1_500_000},
-	{size: 8, videoBPS: 200_000},
-	{size: 2, videoBPS: 1_500_000, harsh: true},
-	{size: 3, videoBPS: 600_000, guests: true},
+	{size: 3, videoBPS: 600_000, lossy: true},
+	{size: 3, videoBPS: 1_500_000, direct: 3},
+	{size: 8, videoBPS: 200_000, direct: 3},
+	{size: 2, videoBPS: 1_500_000, harsh: true, direct: 1},
+	{size: 3, videoBPS: 600_000, guests: true, direct: 1},
 	{size: 3, videoBPS: 600_000, harsh: true, guests: true},
+	{size: 3, videoBPS: 600_000, lossy: true, muted: []peer.Muted{{Audio: true, Video: true}, {Audio: true, Video: true}}},
+	{size: 2, videoBPS: 600_000, lossy: true, muted: []peer.Muted{{Audio: true}, {Video: true}}},
 }
 
 func (s *school) startLesson(ctx, wires context.Context, room string, kind lesson) {
+	if !kind.harsh && kind.size < fullRoom {
+		s.openRooms = append(s.openRooms, room)
+	}
 	for number := range kind.size {
-		client := s.seat(wires, kind)(record.Person{Room: room, Member: "m" + strconv.Itoa(number)})
+		client := s.seat(wires, kind, number < kind.direct)(record.Person{Room: room, Member: "m" + strconv.Itoa(number)})
 		client.Token = s.api.admit(ctx, client.Person)
+		if number < len(kind.muted) {
+			client.Habits.Muted = kind.muted[number]
+		}
+		if kind.lossy {
+			s.lossy = append(s.lossy, client)
+		}
 		if !kind.harsh {
-			client.Habits.OwnSSRCs = false // Resuming is promised in full only with presets.
+			client.Habits.OwnSSRCs = false // A direct client resumes in time only with presets.
 			s.regulars = append(s.regulars, client)
 		}
 		s.work.Go(func() { client.Run(ctx) })
 	}
 	if kind.guests {
-		seat, random := s.seat(wires, kind), fork(s.random)
+		seat, random := s.seat(wires, kind, kind.direct > 0), fork(s.random)
 		s.every(ctx, time.Second, func() {
 			s.hostGuest(ctx, seat(record.Person{Room: room, Member: "guest" + strconv.Itoa(random.IntN(guestsPerRoom))}), random)
 		})
@@ -65,10 +83,13 @@ func (s *school) startLesson(ctx, wires context.Context, room string, kind lesso
 }
 
 // seat draws a link and habits, and returns a maker of clients that have them.
-func (s *school) seat(wires context.Context, kind lesson) func(record.Person) *peer.Client {
+func (s *school) seat(wires context.Context, kind lesson, direct bool) func(record.Person) *peer.Client {
 	shape := link.Shape{Loss: pick(s.random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(s.random, 5, 40)}
-	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0}
+	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0, Direct: direct, Stubborn: lingering}
 	habits.OwnSSRCs = habits.Odd
+	if kind.lossy {
+		shape.Loss, shape.Delay = 0.15, between(s.random, 10, 100)
+	}
 	if kind.harsh {
 		shape.Loss, shape.DownBPS = pick(s.random, 0.05, 0.15, 0.2), pick(s.random, 0, 0, 2_000_000)
 		// The slow intervals put NACKs on both sides of the age limit.
@@ -112,7 +133,7 @@ func (s *school) hostGuest(ctx context.Context, guest *peer.Client, random *rand
 // So faults also meet rooms whose relays are only reserved, and first joins.
 func (s *school) startShortLessons(ctx, wires context.Context) {
 	kind, members := lesson{videoBPS: 200_000}, []string{"m0", "m1"}
-	seats := []func(record.Person) *peer.Client{s.seat(wires, kind), s.seat(wires, kind)}
+	seats := []func(record.Person) *peer.Client{s.seat(wires, kind, false), s.seat(wires, kind, s.random.IntN(2) == 0)}
 	random, count := fork(s.random), 0
 	s.every(ctx, time.Second, func() {
 		count++

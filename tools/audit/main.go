@@ -26,16 +26,16 @@ const (
 	exitViolation    = 1
 	exitInconclusive = 2
 	// overtime bounds the start, the last fault and its recovery.
-	overtime = 75 * time.Second
+	overtime = 150 * time.Second
 )
 
 type options struct {
 	Binary   string        `default:"bin/brightrelay" type:"path" help:"The program to audit."`
 	Seed     uint64        `default:"1" help:"Decides the links, the clients' habits and the faults."`
-	Duration time.Duration `default:"190s" help:"How long to keep starting faults."`
+	Duration time.Duration `default:"8m" help:"How long to keep starting faults."`
 	Nodes    int           `default:"3" enum:"3,4,5" help:"With 4, one is not a member of the store."`
-	Rooms    int           `default:"6" help:"Lessons with people in them."`
-	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault. May be repeated."`
+	Rooms    int           `default:"9" help:"Lessons with people in them."`
+	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault, or the family hurried or drills. May be repeated."`
 	Keep     string        `type:"path" placeholder:"DIR" help:"Keep the logs, disks and record in this new directory."`
 	Judge    string        `type:"existingfile" placeholder:"FILE" help:"Only judge a kept record."`
 
@@ -61,6 +61,9 @@ func main() {
 
 // Validate is called by kong.
 func (o *options) Validate() error {
+	if o.Rooms < 2 {
+		return errors.New("--rooms must be 2 or more")
+	}
 	if len(o.Captured) > 0 && o.Judge == "" {
 		return errors.New("--captured needs --judge")
 	}
@@ -68,9 +71,15 @@ func (o *options) Validate() error {
 	for _, f := range slices.Concat(openers, faults) {
 		names = append(names, f.name)
 	}
+	for _, p := range slices.Concat(hurried, drills) {
+		names = append(names, p.name)
+	}
 	for _, name := range o.Fault {
-		if !slices.Contains(names, name) {
-			return fmt.Errorf("--fault must be one of %q", names)
+		for _, p := range families[name] {
+			o.Fault = append(o.Fault, p.name)
+		}
+		if families[name] == nil && !slices.Contains(names, name) {
+			return fmt.Errorf("--fault must be hurried, drills or one of %q", names)
 		}
 	}
 	return nil

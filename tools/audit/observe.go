@@ -121,6 +121,14 @@ func (o *options) hold(ctx context.Context, load *school, trouble func() error) 
 		r.Measured = record.Span{From: from, To: api.recorder.Now()}
 		for _, client := range load.regulars {
 			r.Regulars = append(r.Regulars, client.Person)
+			if client.Habits.Direct {
+				r.Direct = append(r.Direct, client.Person)
+			}
+			for kind, muted := range map[record.Kind]bool{record.Audio: client.Habits.Muted.Audio, record.Video: client.Habits.Muted.Video} {
+				if muted {
+					r.Muted = append(r.Muted, record.Track{Person: client.Person, Kind: kind})
+				}
+			}
 		}
 	})
 	closeSchool()

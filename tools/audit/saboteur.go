@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
+	"github.com/brightbay/brightrelay/tools/audit/peer"
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
@@ -31,12 +32,26 @@ type saboteur struct {
 	careless *careless
 	// entry is the record of the present fault.
 	entry record.Fault
+	// name is that of the blow, which may be several faults.
+	name string
+	// An aim may leave a client to follow, a drill, and something to do once the cluster is whole.
+	watched    *peer.Client
+	drill      *drill
+	afterwards func()
 }
 
-// blow is a fault with its aim. It draws from a source of its own, so that timing cannot change the seed's later faults.
-type blow struct {
+// plan is a fault with its aim.
+type plan struct {
 	fault
-	aim    func(*saboteur) (target *lab.Node, moment string, err error)
+	aim func(*saboteur) (target *lab.Node, moment string, err error)
+}
+
+// families name several faults at once.
+var families = map[string][]plan{"hurried": hurried, "drills": drills}
+
+// blow is a plan that draws from a source of its own, so that timing cannot change the seed's later faults.
+type blow struct {
+	plan
 	random *rand.Rand
 }
 
@@ -65,21 +80,24 @@ func (s *saboteur) run(until time.Time) error {
 
 // round is the openers, and then the other faults in an order of the seed's.
 func (s *saboteur) round() []blow {
-	round := []blow{{atNewStandby, aimAtNewStandby(0), fork(s.school.random)}}
+	round := []blow{{plan{atNewStandby, aimAtNewStandby(0)}, fork(s.school.random)}}
 	if slices.Contains(s.only, atStalledStandby.name) {
-		round = append(round, blow{atStalledStandby, aimAtNewStandby(tcpStall), fork(s.school.random)})
+		round = append(round, blow{plan{atStalledStandby, aimAtNewStandby(tcpStall)}, fork(s.school.random)})
 	}
 	for _, f := range openers {
-		round = append(round, blow{f, (*saboteur).aim, fork(s.school.random)})
+		round = append(round, blow{plan{f, (*saboteur).aim}, fork(s.school.random)})
 	}
-	for _, index := range s.random.Perm(len(faults)) {
-		round = append(round, blow{faults[index], (*saboteur).aim, fork(s.random)})
+	rest := slices.Concat(hurried, drills)
+	for _, f := range faults {
+		rest = append(rest, plan{f, (*saboteur).aim})
+	}
+	for _, index := range s.random.Perm(len(rest)) {
+		round = append(round, blow{rest[index], fork(s.random)})
 	}
 	return slices.DeleteFunc(round, func(b blow) bool { return len(s.only) > 0 && !slices.Contains(s.only, b.name) })
 }
 
 func (s *saboteur) strike(b blow) (whole bool, err error) {
-	recorder := s.school.api.recorder
 	if b.double { // It would prolong a gap that the last fault must answer for.
 		sleep(s.ctx, judge.ResumeLimit)
 	}
@@ -90,16 +108,34 @@ func (s *saboteur) strike(b blow) (whole bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	entry := &one.entry
-	entry.Kind, entry.Moment, entry.Node, entry.Double, entry.From = b.name, moment, node.Name, b.double, recorder.Now()
-	fmt.Printf("%7.2fs  %s: %s, %s\n", entry.From.Seconds(), node.Name, b.name, moment)
+	one.name = b.name
+	one.begin(record.Fault{Moment: moment, Node: node.Name, Double: b.double})
 	if err := b.inject(&one, node); err != nil {
 		return false, err
 	}
 	whole = s.school.awaitWhole(s.ctx, b.name)
-	entry.To = recorder.Now()
-	recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, *entry) })
+	one.end()
+	if one.afterwards != nil {
+		one.afterwards()
+	}
 	return whole, nil
+}
+
+func (s *saboteur) begin(entry record.Fault) {
+	entry.Kind, entry.From = s.name, s.school.api.recorder.Now()
+	s.entry = entry
+	fmt.Printf("%7.2fs  %s: %s, %s\n", entry.From.Seconds(), entry.Node, entry.Kind, entry.Moment)
+}
+
+func (s *saboteur) end() {
+	s.entry.To = s.school.api.recorder.Now()
+	s.school.api.recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, s.entry) })
+}
+
+// hurryOn begins another fault without waiting for the cluster to be whole.
+func (s *saboteur) hurryOn(node *lab.Node, moment string) {
+	s.end()
+	s.begin(record.Fault{Moment: moment, Node: node.Name, Hurried: true})
 }
 
 // aim chooses a node, and returns at a bad moment for it to fail.

@@ -35,8 +35,12 @@ type school struct {
 	work   sync.WaitGroup
 
 	rooms, liveRooms []string
-	links            []*link.Link
-	regulars         []*peer.Client
+	// openRooms have regulars, and space for one more.
+	openRooms []string
+	links     []*link.Link
+	// lossy are the regulars on the worst links for which resuming is promised.
+	regulars, lossy []*peer.Client
+	names           int
 	// removals gets a room each time that a guest's removal from it is acknowledged, if anyone is listening.
 	removals chan string
 }
@@ -74,6 +78,11 @@ func (s *school) open(ctx, wires context.Context, count int) error {
 	}
 	s.watchForStalls(ctx)
 	return nil
+}
+
+func (s *school) uniqueName(stem string) string {
+	s.names++
+	return fmt.Sprint(stem, s.names)
 }
 
 func (s *school) every(ctx context.Context, interval time.Duration, do func()) {
@@ -114,7 +123,7 @@ func (s *school) watchForStalls(ctx context.Context) {
 	})
 }
 
-// settled reports whether every regular has both sessions, as the promise to resume assumes.
+// settled reports whether every regular is connected to the owner and its standbys.
 func (s *school) settled() bool {
 	for _, client := range s.regulars {
 		if !client.Standing().Settled {

@@ -52,6 +52,15 @@ func (t *trial) tokens() *Check {
 			c.fail(replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
 		}
 	}
+	for _, attach := range t.Attaches {
+		writes := possible(t.writes[register{attach.Room, attach.Member}], record.Span{From: attach.At, To: attach.At})
+		if len(writes) == 0 || writes[0].Value.Name != "" {
+			continue // The removal was not yet acknowledged.
+		}
+		if c.Checked++; attach.Welcomed {
+			c.fail(attach.At, "%s let %v attach to a connection after the removal", attach.URL, attach.Person)
+		}
+	}
 	return c
 }
 

@@ -58,7 +58,10 @@ func Judge(r *record.Record) Verdict {
 		t.keyframeFirst, t.recovery,
 	}
 	if !t.Overlap {
-		checks = append(checks, t.resume)
+		checks = append(checks, func() *Check { return t.resume("resume", false) })
+	}
+	if !t.Overlap && len(t.Direct) > 0 {
+		checks = append(checks, func() *Check { return t.resume("direct", true) })
 	}
 	// It needs to know when each fault begins and ends, and a pause or a cut among them.
 	if t.Transit == 0 && (!t.Chosen || len(t.Held) > 0) {
@@ -70,6 +73,9 @@ func Judge(r *record.Record) Verdict {
 	}
 	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Draining.To != 0 }) {
 		checks = append(checks, t.drained)
+	}
+	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Away.To != 0 }) {
+		checks = append(checks, t.pending)
 	}
 	for _, check := range checks {
 		result := check()

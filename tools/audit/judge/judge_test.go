@@ -106,6 +106,23 @@ func silence(session *record.Session, kind record.Kind, from, to record.Time) {
 	session.Played = slices.DeleteFunc(session.Played, func(p record.Play) bool { return p.Kind == kind && p.At > from && p.At < to })
 }
 
+// visit makes bob someone who began to play at a time.
+func visit(r *record.Record, from record.Time) {
+	r.Regulars, r.Visits = []record.Person{ann}, []record.Visit{{Person: bob, Relay: "old", Span: record.Span{From: from, To: r.Measured.To}}}
+}
+
+// hurry adds a second fault at 6 s.
+func hurry(r *record.Record, node string) {
+	r.Faults[0].To = 6000 * ms
+	r.Faults = append(r.Faults, record.Fault{Kind: "kill", Node: node, Hurried: true, Span: record.Span{From: 6000 * ms, To: 10000 * ms}})
+}
+
+// keepAway keeps the dead relay away, and has a change to a room wait.
+func keepAway(r *record.Record, room string, wait time.Duration) {
+	r.Faults[0].Away = record.Span{From: 5000 * ms, To: 40000 * ms}
+	r.Writes = append(r.Writes, record.Write{Room: room, Key: "other", Began: 5100 * ms, Acked: 5100*ms + wait})
+}
+
 func failed(v Verdict) (names []string) {
 	for _, check := range v.Checks {
 		if check.Violations > 0 {
@@ -227,6 +244,39 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Faults = append(r.Faults, record.Fault{Kind: "kill all", Double: true, Span: record.Span{From: 10500 * ms, To: 12000 * ms}})
 			silence(r.Sessions[bobNew], record.Audio, 7200*ms, 11500*ms)
 		}},
+		{"resume", "a late sound from someone whose camera is off", func(r *record.Record, _ *record.Session) {
+			r.Muted = []record.Track{{Person: ann, Kind: record.Video}}
+			silence(r.Sessions[bobNew], record.Audio, 0, 8000*ms)
+		}},
+		{"resume", "someone who had just joined, and never saw a picture", func(r *record.Record, _ *record.Session) {
+			visit(r, 4990*ms)
+			silence(r.Sessions[bobOld], record.Video, 0, never)
+			silence(r.Sessions[bobNew], record.Video, 0, never)
+		}},
+		{"resume", "a late picture of someone who had just joined", func(r *record.Record, _ *record.Session) {
+			visit(r, 4990*ms)
+			silence(r.Sessions[annNew], record.Video, 0, 8000*ms)
+		}},
+		{"resume", "late after a fault on the new owner", func(r *record.Record, _ *record.Session) {
+			hurry(r, "new")
+			silence(r.Sessions[bobNew], record.Video, 0, 9100*ms)
+		}},
+		{"resume", "late, with a hurried fault on another relay", func(r *record.Record, _ *record.Session) {
+			hurry(r, "third")
+			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
+		}},
+		{"direct", "a late picture", func(r *record.Record, _ *record.Session) {
+			r.Direct = []record.Person{ann}
+			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)
+		}},
+		{"pending", "a lesson that waits for a dead relay", func(r *record.Record, _ *record.Session) { keepAway(r, "r", 30001*ms) }},
+		{"pending", "a wait for someone who vanished", func(r *record.Record, _ *record.Session) {
+			r.Drills = []record.Drill{{Room: "d", Cast: "one vanishes", Deserted: true}}
+			keepAway(r, "d", 30001*ms)
+		}},
+		{"tokens", "a socket attached after the removal", func(r *record.Record, _ *record.Session) {
+			r.Attaches = []record.Replay{{Person: guest, At: 3001 * ms, Welcomed: true}}
+		}},
 		{"keyframe", "a start in mid-picture", func(r *record.Record, _ *record.Session) {
 			r.Sessions[bobNew].Received = r.Sessions[bobNew].Received[1:]
 		}},
@@ -268,6 +318,37 @@ func TestAGapIsNotChargedToTheWrongFault(t *testing.T) {
 	lossy.Faults = append(lossy.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 8200 * ms, To: 9000 * ms}})
 	silence(lossy.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
 	for name, r := range map[string]*record.Record{"just before a double fault": double, "a freeze on a sound relay": lossy} {
+		if v := Judge(r); v.Violated() {
+			t.Errorf("%s:\n%v", name, v)
+		}
+	}
+}
+
+func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
+	for name, change := range map[string]func(*record.Record){
+		"no picture from a camera that is off": func(r *record.Record) {
+			r.Muted = []record.Track{{Person: ann, Kind: record.Video}}
+			silence(r.Sessions[bobNew], record.Video, 0, never)
+		},
+		"3 s from a fault on the new owner": func(r *record.Record) {
+			hurry(r, "new")
+			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
+		},
+		"a direct client in a hurried fault": func(r *record.Record) {
+			hurry(r, "new")
+			r.Direct = []record.Person{ann}
+			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
+		},
+		"a wait for a relay that everyone stayed on": func(r *record.Record) {
+			r.Drills = []record.Drill{{Room: "d", Cast: "all stay"}}
+			keepAway(r, "d", 41*time.Second)
+		},
+		"a socket attached before the acknowledgement": func(r *record.Record) {
+			r.Attaches = []record.Replay{{Person: guest, At: 2999 * ms, Welcomed: true}}
+		},
+	} {
+		r := lesson()
+		change(r)
 		if v := Judge(r); v.Violated() {
 			t.Errorf("%s:\n%v", name, v)
 		}

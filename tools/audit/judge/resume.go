@@ -31,35 +31,68 @@ type showing struct {
 	relay string
 }
 
-// feeds gives what every regular played of every other, closed by the end of the measured time.
+func (t *trial) isDirect(f feed) bool {
+	return slices.Contains(t.Direct, f.to) || slices.Contains(t.Direct, f.from)
+}
+
+// feeds gives what each regular or visitor played of every other, between two marks for the time in which both were there.
+// What a visitor sends is timed only once it has been played, and never with a direct client.
 func (t *trial) feeds() map[feed][]showing {
+	stays := slices.Clone(t.Visits)
+	for _, regular := range t.Regulars {
+		stays = append(stays, record.Visit{Person: regular, Span: t.Measured})
+	}
 	feeds := map[feed][]showing{}
-	for _, to := range t.Regulars {
-		for _, from := range t.Regulars {
+	for _, to := range stays {
+		for _, from := range stays {
 			for _, kind := range []record.Kind{record.Audio, record.Video} {
-				if to.Room == from.Room && to != from {
-					feeds[feed{to, from, kind}] = []showing{{at: t.Measured.From}, {at: t.Measured.To}}
+				name, visiting := feed{to.Person, from.Person, kind}, cmp.Or(to.Relay, from.Relay)
+				if to.Room == from.Room && to != from && to.Overlaps(from.Span) &&
+					!slices.Contains(t.Muted, record.Track{Person: from.Person, Kind: kind}) && (visiting == "" || !t.isDirect(name)) {
+					feeds[name] = []showing{{max(to.From, from.From), visiting}, {at: min(to.To, from.To)}}
 				}
 			}
 		}
 	}
+	begun := map[feed]bool{}
 	for _, session := range t.Sessions {
 		for _, play := range session.Played {
-			if source := t.sources[play.SSRC]; source != nil && play.At > t.Measured.From && play.At < t.Measured.To {
-				if name := (feed{session.Person, source.Person, play.Kind}); feeds[name] != nil {
-					feeds[name] = append(feeds[name], showing{play.At, session.Relay})
-				}
+			source := t.sources[play.SSRC]
+			if source == nil {
+				continue
+			}
+			name := feed{session.Person, source.Person, play.Kind}
+			switch marks := feeds[name]; {
+			case marks == nil || play.At >= marks[1].at:
+			case play.At <= marks[0].at:
+				begun[name] = true
+			default:
+				feeds[name] = append(marks, showing{play.At, session.Relay})
 			}
 		}
 	}
-	for _, showings := range feeds {
+	for name, showings := range feeds {
 		slices.SortFunc(showings, func(a, b showing) int { return cmp.Compare(a.at, b.at) })
+		if !begun[name] && !slices.Contains(t.Regulars, name.from) {
+			feeds[name] = showings[1:]
+		}
 	}
 	return feeds
 }
 
+// ownerAt is the newest owner of a room that anyone had been told of.
+func (t *trial) ownerAt(room string, at record.Time) string {
+	var newest record.Route
+	for _, route := range t.Routes {
+		if route.Room == room && route.At <= at && route.Epoch > newest.Epoch {
+			newest = route
+		}
+	}
+	return newest.Owner
+}
+
 // cause finds the fault behind a gap in what a relay sent, and the time from which the 3 s count.
-func (t *trial) cause(gap record.Span, relay string) (fault record.Fault, from record.Time) {
+func (t *trial) cause(gap record.Span, room, relay string) (fault record.Fault, from record.Time) {
 	from = gap.From
 	for _, f := range t.Faults {
 		if !f.Overlaps(gap) {
@@ -68,8 +101,8 @@ func (t *trial) cause(gap record.Span, relay string) (fault record.Fault, from r
 		if fault.Double || fault.Kind != "" && f.From-from > ResumeLimit {
 			break // A later fault excuses nothing that was already late.
 		}
-		if fault.Kind != "" && fault.Node == relay && f.From-gap.From > drainTime {
-			break // Nor does it restart the clock for a feed that its own relay's fault had stopped.
+		if fault.Kind != "" && fault.Node == relay && f.From-gap.From > drainTime && (!f.Hurried || f.Node != t.ownerAt(room, f.From)) {
+			break // Nor does it restart the clock for a feed that its own relay's fault had stopped, unless it hit the next owner.
 		}
 		if fault = f; f.From > gap.From-drainTime {
 			from = f.From
@@ -105,15 +138,22 @@ func (t *trial) gaps(showings []showing) (gaps []gap) {
 }
 
 // resume looks at every gap in every feed, so it also finds those that no known fault explains.
-func (t *trial) resume() *Check {
-	c := &Check{Name: "resume", Unit: "feeds that changed relay"}
+// It takes the feeds to or from direct clients, or else the others.
+func (t *trial) resume(check string, direct bool) *Check {
+	c := &Check{Name: check, Unit: "feeds that changed relay"}
 	var times []time.Duration
 	freezes, missed := 0, map[record.Fault]bool{}
 	for name, showings := range t.feeds() {
+		if t.isDirect(name) != direct {
+			continue
+		}
 		var resuming record.Time // Until then, a freeze is part of a failover.
 		for _, g := range t.gaps(showings) {
-			fault, from := t.cause(g.span(), g.last.relay)
+			fault, from := t.cause(g.span(), name.to.Room, g.last.relay)
 			if spared := fault.Spared != "" && fault.Spared == g.last.relay; fault.Double && !spared {
+				continue
+			}
+			if direct && slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Hurried && f.Overlaps(g.span()) && f.From-from <= ResumeLimit }) {
 				continue
 			}
 			took := g.next.at - from

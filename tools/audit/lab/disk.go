@@ -43,20 +43,12 @@ func (n *Node) KeepOldDiskLive() error {
 }
 
 // memberRuns reports whether any thread of the node's store member has yet to stop, and so may still write.
-// It goes by the network namespace, since /proc has the process IDs of the outside.
 func (n *Node) memberRuns() bool {
-	host, _ := os.Stat("/run/netns/" + n.Name)
-	processes, _ := filepath.Glob("/proc/[0-9]*")
-	for _, process := range processes {
-		name, _ := os.ReadFile(process + "/comm") // It may have ended.
-		if network, _ := os.Stat(process + "/ns/net"); string(name) != "brightrelay-db\n" || !os.SameFile(network, host) {
-			continue
-		}
-		threads, _ := filepath.Glob(process + "/task/*/stat")
-		for _, thread := range threads {
-			if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) {
-				return true
-			}
+	dir, _ := n.member()
+	threads, _ := filepath.Glob(dir + "/task/*/stat")
+	for _, thread := range threads {
+		if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) {
+			return true
 		}
 	}
 	return false

@@ -30,6 +30,18 @@ func New(ctx context.Context, shape Shape, seed uint64) *Link {
 	return &Link{Up: newLane(ctx, shape, 0, seed), Down: newLane(ctx, shape, shape.DownBPS, ^seed)}
 }
 
+// Confine loses everything but what passes to and from one relay. The zero address ends that.
+func (l *Link) Confine(relay netip.Addr) {
+	for _, lane := range []*Lane{l.Up, l.Down} {
+		lane.mu.Lock()
+		lane.confinedTo = relay
+		lane.mu.Unlock()
+	}
+}
+
+// Vanish loses everything from now on.
+func (l *Link) Vanish() { l.Confine(netip.IPv4Unspecified()) }
+
 // Lane is one direction of a link.
 type Lane struct {
 	shape Shape
@@ -41,7 +53,7 @@ type Lane struct {
 	random               *rand.Rand
 	losing               bool
 	busyUntil, downUntil time.Time
-	cutFrom              netip.Addr
+	cutFrom, confinedTo  netip.Addr
 }
 
 type delivery struct {
@@ -87,7 +99,8 @@ func (l *Lane) fate(relay netip.Addr, size int) (due time.Time, lost bool) {
 		l.losing = l.random.Float64() < l.shape.Loss/(1-l.shape.Loss)/meanBurst
 	}
 	now := time.Now()
-	if l.losing || now.Before(l.downUntil) || relay == l.cutFrom || l.busyUntil.Sub(now) > queueLimit {
+	cut := relay == l.cutFrom || l.confinedTo.IsValid() && relay != l.confinedTo
+	if l.losing || now.Before(l.downUntil) || cut || l.busyUntil.Sub(now) > queueLimit {
 		return now, true
 	}
 	if l.busyUntil.Before(now) {

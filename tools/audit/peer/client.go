@@ -19,8 +19,6 @@ const (
 	mediaTimeout = 2 * time.Second
 	dialTimeout  = 2 * time.Second
 	leaveTime    = 300 * time.Millisecond // For "leave" to cross the link.
-	// A removed client goes on for this long, so that it is the relay that stops the media.
-	stubbornness = 1500 * time.Millisecond
 )
 
 // Habits are the ways in which clients differ.
@@ -30,6 +28,17 @@ type Habits struct {
 	Greedy       bool // Also asks for packets that it has.
 	Odd          bool // Sends CSRCs, padding, and packets with no extension.
 	OwnSSRCs     bool // Ignores its preset, as Firefox does.
+	// Direct opens a session with the standby itself, as the first release's clients do. Others ask for standby connections.
+	Direct bool
+	Muted  Muted
+	// Stubborn is how long it goes on after a final error, so that it is the relay that stops the media.
+	Stubborn time.Duration
+}
+
+// Muted names the tracks on which a client sends nothing.
+type Muted struct {
+	Audio bool `json:"audio_muted"`
+	Video bool `json:"video_muted"`
 }
 
 // Client is one stay of one person.
@@ -49,18 +58,18 @@ type Client struct {
 	standing atomic.Pointer[Standing]
 
 	route    route
-	guessed  bool // The route was inferred from the standby's media.
 	sessions map[string]*session
 	retryAt  map[string]time.Time
-	timeouts int // Sessions in a row whose media did not connect.
-	doubt    suspicion
-	search   search
+	refused  time.Time
+	lastDial time.Time
+	nextURL  int
 }
 
 // Standing is the relays that a client's route names.
 type Standing struct {
 	Owner, Standby string
-	Settled        bool // It is connected to both.
+	Settled        bool // It is connected to all.
+	Playing        bool // Something from the owner has been played. Direct clients do not say.
 }
 
 // Standing may be called while the client runs.
@@ -71,35 +80,84 @@ func (c *Client) Standing() Standing {
 	return Standing{}
 }
 
+// rules are what the two kinds of client do differently.
+type rules interface {
+	handle(event)
+	step()
+	// linger takes the place of step after a final error.
+	linger()
+}
+
 // Run stays in the lesson until ctx ends or a relay ends the stay.
 func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
-	c.search.ownerSince = c.began
+	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
+	if !c.Habits.Direct {
+		warm := newWarm(c)
+		defer warm.closeConnections()
+		kind = warm
+	}
 	defer c.leave()
 	ticker := time.NewTicker(step)
 	defer ticker.Stop()
-	for {
+	for c.refused.IsZero() || time.Since(c.refused) < c.Habits.Stubborn {
 		select {
 		case <-ctx.Done():
 			return
 		case e := <-c.events:
-			if c.sessions[e.from.url] == e.from && !c.handle(e) {
-				time.Sleep(stubbornness)
-				return
+			if c.sessions[e.from.url] == e.from && c.note(e) {
+				kind.handle(e)
 			}
 		case <-ticker.C:
 		}
-		c.keepSessions()
-		c.watchOwner()
+		if c.refused.IsZero() {
+			kind.step()
+		} else {
+			kind.linger()
+		}
 	}
 }
 
-func (c *Client) leave() {
-	for _, s := range c.sessions {
-		if m := s.media.Load(); m != nil {
-			_ = m.tap.Close() // "leave" must be true when it is said.
+// note records a message, and reports whether the client still heeds it.
+func (c *Client) note(e event) bool {
+	s, now := e.from, c.Recorder.Now()
+	s.opened = true
+	switch e.Type {
+	case "route":
+		seen := record.Route{At: now, Room: c.Room, Owner: e.Route.Owner.ID, Epoch: e.Route.Epoch}
+		c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
+	case "welcome":
+		s.relay = e.Relay
+		if muted := c.Habits.Muted; muted != (Muted{}) {
+			s.send(message{Type: "state", State: muted})
 		}
+	case "token":
+		c.Token = e.Token
+	case "paused", "resumed":
+		c.trace(e.Type, s.url)
+	case "error":
+		c.trace(e.Error.Code, s.url+": "+e.Error.Message)
+		if e.Error.Final && c.refused.IsZero() {
+			c.refused = time.Now()
+			refusal := record.Refusal{Person: c.Person, At: now, Code: e.Error.Code}
+			c.Recorder.Edit(func(r *record.Record) { r.Refusals = append(r.Refusals, refusal) })
+		}
+	}
+	if c.refused.IsZero() {
+		return true
+	}
+	if !c.Habits.Direct && (e.Type == "welcome" || e.Type == "error" || e.Type == ended) {
+		c.noteAttach(e)
+	}
+	return false
+}
+
+func (c *Client) leave() {
+	for socket := range c.taps.Range {
+		_ = socket.(*tap).Close() // "leave" must be true when it is said.
+	}
+	for _, s := range c.sessions {
 		s.send(message{Type: "leave"})
 	}
 	time.Sleep(leaveTime)
@@ -115,151 +173,33 @@ func (c *Client) leave() {
 	}
 }
 
-// handle reports whether the stay goes on.
-func (c *Client) handle(e event) bool {
-	s := e.from
-	s.opened = true
-	switch e.Type {
-	case "route":
-		c.follow(e.Route)
-	case "welcome":
-		c.trace("welcome", s.url)
-		s.welcomed = time.Now()
-		if s.url == c.route.Standby.URL {
-			c.retryOwner()
-		}
-	case "pong":
-		s.lastPong = e.ID
-		c.doubt.pong(e.ID)
-	case "unheard", "heard":
-		c.trace(e.Type, s.url)
-		s.unheard = e.Type == "unheard"
-	case "isolated":
-		if c.welcomedBy(c.route.Standby) == nil {
-			c.dialAnother()
-		}
-	case "token":
-		c.Token = e.Token
-	case "paused", "resumed":
-		c.trace(e.Type, s.url)
-	case "error":
-		c.trace(e.Error.Code, s.url+": "+e.Error.Message)
-		if e.Error.Final {
-			refusal := record.Refusal{Person: c.Person, At: c.Recorder.Now(), Code: e.Error.Code}
-			c.Recorder.Edit(func(r *record.Record) { r.Refusals = append(r.Refusals, refusal) })
-			return false
-		}
-		fallthrough // An error is the last message, and the socket's end may be seconds behind it.
-	case ended:
-		c.drop(s, "ended")
-		c.retryAt[s.url] = time.Now().Add(retryPause)
-	}
-	return true
-}
-
-// follow takes a route that a relay sent.
-func (c *Client) follow(next route) {
-	seen := record.Route{At: c.Recorder.Now(), Room: c.Room, Owner: next.Owner.ID, Epoch: next.Epoch}
-	c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
-	if next.above(c.route) || c.guessed && next.Epoch == c.route.Epoch {
-		c.guessed = false
-		c.adopt(next)
-	}
-}
-
-func (c *Client) adopt(next route) {
-	c.trace("route", next)
-	former := c.route
-	c.route = next
-	if next.Epoch > former.Epoch {
-		c.doubt, c.search.ownerSince, c.search.lostMedia = suspicion{}, time.Now(), false
-		delete(c.retryAt, next.Owner.URL)
-		if s := c.sessions[former.Owner.URL]; s != nil && s.switchedAt != 0 {
-			c.drop(s, "was the owner")
-		}
-	}
-	for url, s := range c.sessions {
-		if !c.named(url) {
-			c.drop(s, "not in the route")
-		}
-	}
-}
-
-func (c *Client) named(url string) bool {
-	return url == c.route.Owner.URL || url == c.route.Standby.URL
-}
-
-func (c *Client) open(url string) {
-	if url == "" || c.sessions[url] != nil || time.Now().Before(c.retryAt[url]) {
+// dialNext opens a socket at the next node that has none and is not skipped, at most once in each searchInterval.
+func (c *Client) dialNext(skip func(url string) bool, open func(url string)) {
+	if time.Since(c.lastDial) < searchInterval {
 		return
 	}
-	c.trace("dial", url)
-	s := &session{url: url, outbox: make(chan message, 256), dialled: time.Now()}
+	for range c.URLs {
+		url := c.URLs[c.nextURL%len(c.URLs)]
+		c.nextURL++
+		if c.sessions[url] == nil && !skip(url) {
+			c.lastDial = time.Now()
+			open(url)
+			return
+		}
+	}
+}
+
+// dial returns nil if there is a socket to url already, or one has just ended.
+func (c *Client) dial(url, query string) *session {
+	if url == "" || c.sessions[url] != nil || time.Now().Before(c.retryAt[url]) {
+		return nil
+	}
+	c.trace("dial", url+"?"+query)
+	s := &session{url: url, query: query, outbox: make(chan message, 256), dialled: time.Now()}
 	s.ctx, s.close = context.WithCancel(context.Background())
 	c.sessions[url] = s
 	go c.serve(s, c.Token)
-}
-
-func (c *Client) drop(s *session, why string) {
-	c.trace("close: "+why, s.url)
-	if m := s.media.Load(); m != nil {
-		_ = m.tap.Close() // "switched" must be true when it is said.
-	}
-	s.close()
-	delete(c.sessions, s.url)
-	if s.url != c.route.Owner.URL {
-		return
-	}
-	if !s.welcomed.IsZero() {
-		c.search.ownerSince, c.search.lostMedia = time.Now(), s.publishing
-	}
-	if c.guessed {
-		c.guessed = false
-		c.route.Epoch--
-	}
-}
-
-// keepSessions opens what the route names, publishes to the owner, and gives up on sessions that are stuck.
-func (c *Client) keepSessions() {
-	for url, s := range c.sessions {
-		switch {
-		case s.welcomed.IsZero():
-			if time.Since(s.dialled) > c.tryLength(url) {
-				c.drop(s, "no welcome")
-			}
-		case !c.named(url):
-			c.drop(s, "not in the route")
-		case s.connected():
-			if time.Since(s.welcomed) < mediaTimeout<<c.timeouts {
-				c.timeouts = 0
-			}
-		case time.Since(s.welcomed) > mediaTimeout<<c.timeouts:
-			c.timeouts++
-			c.drop(s, "no media path")
-		}
-	}
-	c.open(c.route.Owner.URL)
-	c.open(c.route.Standby.URL)
-
-	owner, standby := c.welcomedBy(c.route.Owner), c.welcomedBy(c.route.Standby)
-	settled := owner != nil && standby != nil && owner.connected() && standby.connected()
-	c.standing.Store(&Standing{c.route.Owner.ID, c.route.Standby.ID, settled})
-	if standby != nil && standby.media.Load().tap.gotMedia.Load() {
-		c.adopt(route{Epoch: c.route.Epoch + 1, Owner: c.route.Standby})
-		c.guessed, owner = true, standby
-	}
-	if owner == nil {
-		return
-	}
-	if owner.switchedAt != c.route.Epoch {
-		owner.switchedAt = c.route.Epoch
-		owner.send(message{Type: "switched", Epoch: c.route.Epoch})
-	}
-	if !owner.publishing && owner.connected() {
-		c.trace("publish", owner.url)
-		owner.publishing = true
-		owner.media.Load().publish(owner.ctx)
-	}
+	return s
 }
 
 func (c *Client) welcomedBy(relay place) *session {
@@ -267,6 +207,16 @@ func (c *Client) welcomedBy(relay place) *session {
 		return s
 	}
 	return nil
+}
+
+// connect makes a PeerConnection whose packets are recorded.
+func (c *Client) connect(relay string) (*media, error) {
+	socket, err := newTap(c.Dialer.Local, c.Link, c.Recorder, record.Session{Person: c.Person, Relay: relay, Opened: c.Recorder.Now()})
+	if err != nil {
+		return nil, err
+	}
+	c.taps.Store(socket, nil)
+	return newMedia(socket, c.Habits)
 }
 
 func (c *Client) trace(what string, detail any) {

@@ -36,6 +36,7 @@ type media struct {
 	connection   *webrtc.PeerConnection
 	audio, video *webrtc.RTPSender
 	connected    atomic.Bool
+	failed       atomic.Bool
 	keyWanted    atomic.Bool
 }
 
@@ -77,6 +78,9 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	m.connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		if state == webrtc.PeerConnectionStateConnected {
 			m.connected.Store(true)
+		}
+		if state == webrtc.PeerConnectionStateFailed || state == webrtc.PeerConnectionStateClosed {
+			m.failed.Store(true)
 		}
 	})
 	return m, nil
@@ -130,7 +134,7 @@ func readFeedback(read func() ([]rtcp.Packet, interceptor.Attributes, error), ha
 
 func (m *media) answer(offer message) (string, error) {
 	if m.video == nil {
-		if offer.Preset.Audio == 0 || offer.Preset.Video == 0 || offer.Preset.RTX == 0 {
+		if m.habits.Direct && (offer.Preset.Audio == 0 || offer.Preset.Video == 0 || offer.Preset.RTX == 0) {
 			return "", errors.New("the first has no whole preset")
 		}
 		if err := m.addSenders(offer.Preset); err != nil {
@@ -166,8 +170,12 @@ func (m *media) answer(offer message) (string, error) {
 }
 
 func (m *media) publish(ctx context.Context) {
-	go newSource(m.audio, m.habits.Odd).speak(ctx)
-	go newSource(m.video, m.habits.Odd).film(ctx, m.habits.VideoBPS, func() bool { return m.keyWanted.Swap(false) })
+	if !m.habits.Muted.Audio {
+		go newSource(m.audio, m.habits.Odd).speak(ctx)
+	}
+	if !m.habits.Muted.Video {
+		go newSource(m.video, m.habits.Odd).film(ctx, m.habits.VideoBPS, func() bool { return m.keyWanted.Swap(false) })
+	}
 }
 
 func (m *media) close() {

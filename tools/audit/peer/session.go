@@ -9,23 +9,22 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/pion/webrtc/v4"
-
-	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
 // ended is the type of a session's last event. No relay sends it.
 const ended = "(ended)"
 
-// session is one WebSocket and one PeerConnection.
+// session is one WebSocket. That of a direct client also has a PeerConnection.
 type session struct {
-	url    string
-	ctx    context.Context
-	close  context.CancelFunc
-	outbox chan message
-	media  atomic.Pointer[media]
+	url, query string
+	ctx        context.Context
+	close      context.CancelFunc
+	outbox     chan message
+	media      atomic.Pointer[media]
 
 	// The rest belongs to the client's loop.
 	dialled, welcomed time.Time
+	relay, connection string
 	opened            bool
 	publishing        bool
 	switchedAt        int64
@@ -51,7 +50,7 @@ func (s *session) connected() bool {
 	return m != nil && m.connected.Load()
 }
 
-// serve runs a session to its end. It answers offers, and passes the other messages to the client's loop.
+// serve runs a session to its end. It answers a direct client's offers, and passes all messages to the client's loop.
 func (c *Client) serve(s *session, token string) {
 	tell := func(m message) {
 		select {
@@ -66,7 +65,7 @@ func (c *Client) serve(s *session, token string) {
 			m.close()
 		}
 	}()
-	socket, err := c.Dialer.dial(s.ctx, s.url, token, c.id, time.Since(c.began))
+	socket, err := c.Dialer.dial(s.ctx, s.url, s.query, token, c.id, time.Since(c.began))
 	if errors.Is(err, errUncompressed) {
 		c.Recorder.Mishap("%v at %s: %v", c.Person, s.url, err)
 	}
@@ -104,14 +103,12 @@ func (s *session) write(socket *websocket.Conn) {
 }
 
 func (c *Client) negotiate(s *session, m message) error {
+	if !c.Habits.Direct {
+		return nil
+	}
 	switch m.Type {
 	case "welcome":
-		socket, err := newTap(c.Dialer.Local, c.Link, c.Recorder, record.Session{Person: c.Person, Relay: m.Relay, Opened: c.Recorder.Now()})
-		if err != nil {
-			return err
-		}
-		c.taps.Store(socket, nil)
-		created, err := newMedia(socket, c.Habits)
+		created, err := c.connect(m.Relay)
 		if err != nil {
 			return err
 		}

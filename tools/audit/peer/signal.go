@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	maxMessage = 64 << 10
+	maxMessage = 192 << 10
 	synRace    = 250 * time.Millisecond
 )
 
 // message is any message of docs/protocol.md.
 type message struct {
-	Type    string  `json:"type"`
+	Type    string  `json:"type,omitempty"`
 	ID      int     `json:"id,omitempty"`
 	Epoch   int64   `json:"epoch,omitempty"`
 	SDP     string  `json:"sdp,omitempty"`
@@ -31,7 +31,11 @@ type message struct {
 	Route   route   `json:"route,omitzero"`
 	Streams []ssrcs `json:"streams,omitempty"`
 	Preset  ssrcs   `json:"preset,omitzero"`
-	Error   struct {
+	State   Muted   `json:"state,omitzero"`
+	// An entry of Standbys has the fields of an offer or an answer, with Relay and Connection.
+	Standbys   []message `json:"standbys,omitempty"`
+	Connection string    `json:"connection,omitempty"`
+	Error      struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 		Final   bool   `json:"final"`
@@ -51,10 +55,11 @@ type place struct {
 }
 
 type route struct {
-	Epoch    int64 `json:"epoch"`
-	Revision int64 `json:"revision"`
-	Owner    place `json:"owner"`
-	Standby  place `json:"standby"`
+	Epoch    int64   `json:"epoch"`
+	Revision int64   `json:"revision"`
+	Owner    place   `json:"owner"`
+	Standby  place   `json:"standby"`
+	Standbys []place `json:"standbys"`
 }
 
 func (r route) above(o route) bool {
@@ -70,8 +75,8 @@ type Dialer struct {
 
 var errUncompressed = errors.New("the relay declined permessage-deflate")
 
-func (d Dialer) dial(ctx context.Context, url, token, client string, age time.Duration) (*websocket.Conn, error) {
-	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&presets=1", url, client, age.Milliseconds())
+func (d Dialer) dial(ctx context.Context, url, query, token, client string, age time.Duration) (*websocket.Conn, error) {
+	url = fmt.Sprintf("%s/v1/signal?client=%s&age=%d&%s", url, client, age.Milliseconds(), query)
 	transport := &http.Transport{
 		TLSClientConfig: d.TLS, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },
@@ -124,7 +129,7 @@ func (d Dialer) race(ctx context.Context, address string) (net.Conn, error) {
 
 // Knock reports whether the node at url welcomes token, and whether it answered at all.
 func (d Dialer) Knock(ctx context.Context, url, token string) (welcomed, answered bool) {
-	socket, err := d.dial(ctx, url, token, rand.Text(), 0)
+	socket, err := d.dial(ctx, url, "standbys=1", token, rand.Text(), 0)
 	if err != nil {
 		return false, false
 	}

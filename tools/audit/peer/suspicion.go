@@ -2,7 +2,7 @@ package peer
 
 import "time"
 
-// The times under "Failover" in docs/protocol.md.
+// The times under "Failover" in the first release's docs/protocol.md.
 const (
 	ownerSilence    = 250 * time.Millisecond
 	pingInterval    = 50 * time.Millisecond
@@ -33,12 +33,12 @@ func (s *suspicion) pong(id int) {
 
 // search is what outlasts a suspicion.
 type search struct {
-	ownerSince, lastDial time.Time
-	nextURL, pingID      int
-	lostMedia            bool // The owner's last session carried media.
+	ownerSince time.Time
+	pingID     int
+	lostMedia  bool // The owner's last session carried media.
 }
 
-func (c *Client) suspects(owner, standby *session) bool {
+func (c *direct) suspects(owner, standby *session) bool {
 	switch {
 	case standby != nil && standby.unheard:
 		return true
@@ -52,7 +52,7 @@ func (c *Client) suspects(owner, standby *session) bool {
 }
 
 // tryLength is how long a dial may go without a welcome.
-func (c *Client) tryLength(url string) time.Duration {
+func (c *direct) tryLength(url string) time.Duration {
 	if standby := c.welcomedBy(c.route.Standby); standby != nil && url == c.route.Owner.URL {
 		return max(dialTimeout, 2*standby.welcomed.Sub(standby.dialled))
 	}
@@ -60,7 +60,7 @@ func (c *Client) tryLength(url string) time.Duration {
 }
 
 // retryOwner starts the dial of the owner again, since an outage of our own may just have ended.
-func (c *Client) retryOwner() {
+func (c *direct) retryOwner() {
 	c.search.ownerSince = time.Now()
 	if s := c.sessions[c.route.Owner.URL]; s != nil && !s.opened && time.Since(s.dialled) > dialTimeout {
 		c.drop(s, "try again")
@@ -68,7 +68,7 @@ func (c *Client) retryOwner() {
 }
 
 // watchOwner complains to the standby of a failed owner, or else looks for any node that answers.
-func (c *Client) watchOwner() {
+func (c *direct) watchOwner() {
 	owner, standby := c.welcomedBy(c.route.Owner), c.welcomedBy(c.route.Standby)
 	if owner == nil && standby == nil || c.route.Standby.URL == "" && time.Since(c.search.ownerSince) > standbyWait {
 		c.dialAnother()
@@ -95,17 +95,4 @@ func (c *Client) watchOwner() {
 	}
 }
 
-func (c *Client) dialAnother() {
-	if time.Since(c.search.lastDial) < searchInterval {
-		return
-	}
-	for range c.URLs {
-		url := c.URLs[c.search.nextURL%len(c.URLs)]
-		c.search.nextURL++
-		if c.sessions[url] == nil && !c.named(url) {
-			c.search.lastDial = time.Now()
-			c.open(url)
-			return
-		}
-	}
-}
+func (c *direct) dialAnother() { c.dialNext(c.named, c.open) }

@@ -35,6 +35,7 @@ type tap struct {
 	relay     atomic.Pointer[net.UDPAddr]
 	lastHeard atomic.Int64 // A record.Time: any packet that crossed the link.
 	gotMedia  atomic.Bool  // SRTP or SRTCP has crossed it.
+	playing   atomic.Bool
 
 	mu            sync.Mutex
 	log           record.Session
@@ -181,6 +182,7 @@ func (t *tap) edit(change func()) {
 }
 
 func (t *tap) played(ssrc uint32, kind record.Kind) {
+	t.playing.Store(true)
 	t.edit(func() {
 		t.log.Played = append(t.log.Played, record.Play{At: t.recorder.Now(), SSRC: ssrc, Kind: kind})
 	})

@@ -18,6 +18,12 @@ type Record struct {
 	Measured Span
 	// Regulars stay throughout, with the links and budgets for which resuming is promised.
 	Regulars []Person
+	// Direct are the regulars who follow the first release's protocol.
+	Direct []Person
+	// Muted are the tracks on which regulars send nothing.
+	Muted  []Track
+	Visits []Visit
+	Drills []Drill
 	// Transit is the longest round trip on the real network. When it is zero the
 	// network is private, and what a socket sent has certainly arrived.
 	Transit time.Duration
@@ -29,6 +35,8 @@ type Record struct {
 	Routes   []Route
 	Refusals []Refusal
 	Replays  []Replay
+	// Attaches are tries to reach a connection again after a final error, whenever its cause was acknowledged.
+	Attaches []Replay
 	Writes   []Write
 	Reads    []Read
 	Held     []Held
@@ -54,6 +62,26 @@ func (s Span) Holds(o Span) bool { return s.From <= o.From && o.To <= s.To }
 type Person struct{ Room, Member string }
 
 func (p Person) String() string { return p.Room + "/" + p.Member }
+
+// Track is a person's sound or picture.
+type Track struct {
+	Person
+	Kind Kind
+}
+
+// Visit is the stay of someone who joined just before a fault, from when they were playing on Relay.
+type Visit struct {
+	Person
+	Span
+	Relay string
+}
+
+// Drill is a room whose people were made to stay behind or vanish when its owner failed.
+type Drill struct {
+	Room, Cast string
+	// Deserted says that someone followed the takeover, so that changes must not wait for the others for long.
+	Deserted bool
+}
 
 // Session is one PeerConnection to one relay.
 type Session struct {
@@ -181,6 +209,10 @@ type Fault struct {
 	Kind, Moment, Node string
 	// Double says that more than one node was out, so only safety is promised.
 	Double bool
+	// Hurried says that it did not wait for direct clients to connect to a standby, so they have no time limit.
+	Hurried bool
+	// Away is when Node was kept out for longer than a change may be pending.
+	Away Span
 	// Spared is the one node that was left running, if all others were killed. Its calls must go on.
 	Spared string
 	// NoQuorum is when most of the store was certainly down, and Draining when Node was certainly told to drain.
