@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ var drills = []plan{
 	{fault{"dead for long", false, keepAway(killed)}, aimAtDrill(casts)},
 	{fault{"paused for long", false, keepAway(paused)}, aimAtDrill(casts)},
 	{fault{"cut off for long", false, keepAway(marooned[0], marooned[0], marooned[1], marooned[2])}, aimAtDrill(casts)},
+	{fault{"partly cut off for long", false, (*saboteur).partlyAway}, aimAtDrill(casts)},
+	{fault{"away for long, and a drain", false, (*saboteur).drainWhileAway}, aimAtDrill(casts)},
 }
 
 // role is what becomes of someone when their owner fails.
@@ -44,6 +47,9 @@ const (
 	vanishes         // Loses their link for good, a little before the fault.
 	returns          // Vanishes, and joins again from another device after the fault.
 	arrives          // First joins after the fault.
+	doubles          // Stays, and also joins from another device after the fault.
+	rushes           // Joins in the last moment before the fault, and stays.
+	leaves           // Ends the stay as the fault begins.
 )
 
 // cast gives the roles in one room. The first person is the one who is removed.
@@ -62,6 +68,9 @@ var casts = []cast{
 	{"two stay, one returns", []role{stays, stays, returns}, false},
 	{"two stay, one follows late", []role{stays, stays, followsLate}, false},
 	{"all vanish", []role{vanishes, vanishes, vanishes}, false},
+	{"all stay, one doubles", []role{stays, stays, doubles}, false},
+	{"two rush in and stay", []role{rushes, rushes, follows}, true},
+	{"two stay, one leaves", []role{stays, stays, leaves}, false},
 }
 
 // drill is the rooms that were made for one fault.
@@ -77,9 +86,21 @@ type drillRoom struct {
 	people []*peer.Client
 	// spare is the other device of the last person.
 	spare *peer.Client
+	// dismiss ends the stay of the last person who is in from the start.
+	dismiss context.CancelFunc
 }
 
-// aimAtDrill starts a room for each of the casts, lets those vanish who are to, and chooses the owner of the most.
+// standing is that of the first person who knows of an owner.
+func (r *drillRoom) standing() peer.Standing {
+	for _, person := range r.people {
+		if now := person.Standing(); now.Owner != "" {
+			return now
+		}
+	}
+	return peer.Standing{}
+}
+
+// aimAtDrill starts rooms with these casts, lets those vanish or rush in who are to, and chooses the owner of the most.
 func aimAtDrill(casts []cast) func(*saboteur) (*lab.Node, string, error) {
 	return func(s *saboteur) (*lab.Node, string, error) {
 		stay, end := context.WithCancel(s.ctx)
@@ -89,18 +110,18 @@ func aimAtDrill(casts []cast) func(*saboteur) (*lab.Node, string, error) {
 			sleep(s.ctx, afterglow)
 			end()
 		}
-		for _, number := range s.random.Perm(drillRooms) {
+		for _, number := range s.random.Perm(max(drillRooms, len(casts)))[:drillRooms] {
 			if err := s.startDrillRoom(casts[number%len(casts)]); err != nil {
 				return nil, "", err
 			}
 		}
 		// Those on the worst links may not be in yet, which is a case too.
 		await(s.ctx, judge.ResumeLimit, func() bool {
-			return !slices.ContainsFunc(s.drill.rooms, func(room *drillRoom) bool { return !room.people[0].Standing().Settled })
+			return !slices.ContainsFunc(s.drill.rooms, func(room *drillRoom) bool { return !room.standing().Settled })
 		})
 		owned, target := map[string]int{}, ""
 		for _, room := range s.drill.rooms {
-			owner := room.people[0].Standing().Owner
+			owner := room.standing().Owner
 			if owned[owner]++; owned[owner] > owned[target] {
 				target = owner
 			}
@@ -111,6 +132,15 @@ func aimAtDrill(casts []cast) func(*saboteur) (*lab.Node, string, error) {
 			}
 		}
 		sleep(s.ctx, pick(s.random, 0, between(s.random, 0, 1000), between(s.random, 1000, 6000)))
+		for _, room := range s.drill.rooms {
+			for i, person := range room.people {
+				if room.roles[i] == rushes {
+					person.URLs = []string{s.named(room.standing().Owner).URL}
+					s.school.work.Go(func() { person.Run(stay) })
+				}
+			}
+		}
+		s.wait(50, 400)
 		return s.named(target), fmt.Sprintf("the owner of %d drills", owned[target]), nil
 	}
 }
@@ -129,13 +159,17 @@ func (s *saboteur) startDrillRoom(c cast) error {
 	for number, role := range c.roles {
 		who := record.Person{Room: room.id, Member: fmt.Sprint("m", number)}
 		token := api.admit(s.ctx, who)
-		if role == returns || role == arrives {
+		if role == returns || role == arrives || role == doubles {
 			room.spare = device(who, token)
 		}
 		if role != arrives {
-			person := device(who, token)
-			room.people = append(room.people, person)
-			s.school.work.Go(func() { person.Run(stay) })
+			room.people = append(room.people, device(who, token))
+		}
+		if role != arrives && role != rushes {
+			person := room.people[number]
+			own, dismiss := context.WithCancel(stay)
+			room.dismiss = dismiss
+			s.school.work.Go(func() { person.Run(own) })
 		}
 	}
 	s.drill.rooms = append(s.drill.rooms, room)
@@ -146,7 +180,7 @@ func (s *saboteur) startDrillRoom(c cast) error {
 func (s *saboteur) play(node *lab.Node, spread time.Duration) {
 	api, stay := s.school.api, s.drill.stay
 	for _, room := range s.drill.rooms {
-		owner := s.named(room.people[0].Standing().Owner)
+		owner := s.named(room.standing().Owner)
 		if owner == node {
 			fmt.Printf("%10s(%s: %s)\n", "", room.id, room.name)
 			api.recorder.Edit(func(r *record.Record) {
@@ -154,8 +188,11 @@ func (s *saboteur) play(node *lab.Node, spread time.Duration) {
 			})
 		}
 		for i, person := range room.people {
-			if owner == node && (room.roles[i] == stays || room.roles[i] == followsLate) {
+			if owner == node && slices.Contains([]role{stays, followsLate, doubles, rushes}, room.roles[i]) {
 				person.Link.Confine(node.Address)
+			}
+			if room.roles[i] == leaves {
+				time.AfterFunc(between(s.random, 0, 400), room.dismiss)
 			}
 			if room.roles[i] == followsLate {
 				time.AfterFunc(between(s.random, 1000, 8000), func() { person.Link.Confine(netip.Addr{}) })
@@ -216,11 +253,63 @@ func keepAway(choices ...ailment) func(*saboteur, *lab.Node) error {
 	}
 }
 
+// partlyAway leaves a node some signs of the cluster, so that it may not think itself cut off while the others do.
+func (s *saboteur) partlyAway(node *lab.Node) error {
+	way := pick(s.random, "TCP", "UDP and the store", "all but one peer, and the store", "all, with blips")
+	fmt.Printf("%10s(%s)\n", "", way)
+	s.entry.Kind += ": " + way
+	s.play(node, 2*time.Second)
+	var err error
+	spared := s.other(node)
+	cut := func() {
+		for _, other := range s.allBut(node) {
+			switch {
+			case way == "TCP":
+				err = errors.Join(err, s.network.PartBy(node, other, "tcp"))
+			case way == "UDP and the store":
+				err = errors.Join(err, s.network.PartBy(node, other, "udp"), s.network.Part(node, other, lab.StorePort))
+			case way == "all, with blips" || other != spared:
+				err = errors.Join(err, s.network.Part(node, other, lab.AnyPort))
+			default:
+				err = errors.Join(err, s.network.Part(node, other, lab.StorePort))
+			}
+		}
+	}
+	cut()
+	s.entry.Away = s.during(func() {
+		for until := time.Now().Add(longAbsence); time.Now().Before(until) && s.ctx.Err() == nil; {
+			sleep(s.ctx, min(between(s.random, 5000, 15000), time.Until(until)))
+			if way == "all, with blips" { // Each lets a heartbeat or two through.
+				err = errors.Join(err, s.network.Heal())
+				s.wait(50, 150)
+				cut()
+			}
+		}
+	})
+	return errors.Join(err, s.network.Heal())
+}
+
+// drainWhileAway moves rooms again while they wait for their former owner. The next owner must neither forget that wait nor begin it anew.
+func (s *saboteur) drainWhileAway(node *lab.Node) error {
+	api, next := s.school.api, pick(s.random, killed, marooned[0])
+	s.play(node, 2*time.Second)
+	err := s.afflict(next, node)
+	s.entry.Away = s.during(func() {
+		until, drain := time.Now().Add(longAbsence), "relays/"+s.other(node).Name+"/drain"
+		s.wait(4000, 18000)
+		api.insist(s.ctx, http.MethodPut, drain, nil)
+		s.wait(3500, 4000)
+		api.insist(s.ctx, http.MethodDelete, drain, nil)
+		sleep(s.ctx, time.Until(until))
+	})
+	return errors.Join(err, s.cure(next, node))
+}
+
 // staleStandby has changes acknowledged while a standby is out, and then kills the owner as that standby comes back.
 func (s *saboteur) staleStandby(owner *lab.Node) error {
 	standby := s.other(owner)
 	for _, room := range s.drill.rooms {
-		if now := room.people[0].Standing(); now.Owner == owner.Name && now.Standby != "" {
+		if now := room.standing(); now.Owner == owner.Name && now.Standby != "" {
 			standby = s.named(now.Standby)
 		}
 	}

@@ -100,8 +100,14 @@ func (s *saboteur) afterTakeover(node *lab.Node) error {
 	first := pick(s.random, slices.DeleteFunc(slices.Clone(ailments), func(a ailment) bool { return a == killed && len(s.nodes) < 5 })...)
 	err := s.afflict(first, node)
 	moved := s.soon(judge.ResumeLimit+time.Second, func() bool {
-		now := s.watched.Standing()
-		return now.Owner != node.Name && now.Playing
+		return slices.ContainsFunc(s.school.lossy, func(client *peer.Client) bool {
+			now := client.Standing()
+			if client.Room == s.watched.Room && now.Owner != node.Name && now.Playing {
+				s.watched = client
+				return true
+			}
+			return false
+		})
 	})
 	sleep(s.ctx, pick(s.random, 0, between(s.random, 0, 500)))
 	if first != killed {

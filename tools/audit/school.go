@@ -124,13 +124,15 @@ func (s *school) watchForStalls(ctx context.Context) {
 }
 
 // settled reports whether every regular is connected to the owner and its standbys.
-func (s *school) settled() bool {
+func (s *school) settled() bool { return len(s.unsettled()) == 0 }
+
+func (s *school) unsettled() (people []record.Person) {
 	for _, client := range s.regulars {
 		if !client.Standing().Settled {
-			return false
+			people = append(people, client.Person)
 		}
 	}
-	return true
+	return people
 }
 
 // awaitWhole reports whether every node became ready, and every regular settled, in time.
@@ -144,7 +146,7 @@ func (s *school) awaitWhole(ctx context.Context, after string) bool {
 		return steady()
 	})
 	if !whole && ctx.Err() == nil {
-		s.api.recorder.Mishap("not whole %v after %q: people settled %v, %s", recoveryLimit, after, s.settled(), s.api.unready(ctx))
+		s.api.recorder.Mishap("not whole %v after %q: unsettled %v, %s", recoveryLimit, after, s.unsettled(), s.api.unready(ctx))
 	}
 	return whole
 }

@@ -52,6 +52,12 @@ func (t *trial) tokens() *Check {
 			c.fail(replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
 		}
 	}
+	return c
+}
+
+// attached wants no relay to give a removed member a socket for a connection that they had before.
+func (t *trial) attached() *Check {
+	c := &Check{Name: "attached", Unit: "tries by a removed member"}
 	for _, attach := range t.Attaches {
 		writes := possible(t.writes[register{attach.Room, attach.Member}], record.Span{From: attach.At, To: attach.At})
 		if len(writes) == 0 || writes[0].Value.Name != "" {

@@ -67,6 +67,9 @@ func Judge(r *record.Record) Verdict {
 	if t.Transit == 0 && (!t.Chosen || len(t.Held) > 0) {
 		checks = append(checks, t.held)
 	}
+	if len(t.Attaches) > 0 {
+		checks = append(checks, t.attached)
+	}
 	// A short run may lack the one fault that each of these is about.
 	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.NoQuorum.To != 0 }) {
 		checks = append(checks, t.quorum)

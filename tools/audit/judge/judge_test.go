@@ -274,7 +274,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Drills = []record.Drill{{Room: "d", Cast: "one vanishes", Deserted: true}}
 			keepAway(r, "d", 30001*ms)
 		}},
-		{"tokens", "a socket attached after the removal", func(r *record.Record, _ *record.Session) {
+		{"attached", "a socket attached after the removal", func(r *record.Record, _ *record.Session) {
 			r.Attaches = []record.Replay{{Person: guest, At: 3001 * ms, Welcomed: true}}
 		}},
 		{"keyframe", "a start in mid-picture", func(r *record.Record, _ *record.Session) {

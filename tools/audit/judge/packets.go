@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -48,9 +49,13 @@ func (t *trial) indexPackets() {
 // identical wants every packet to be one that someone else in the room sent to that relay.
 func (t *trial) identical() *Check {
 	c := &Check{Name: "identical", Unit: "packets"}
+	unnamed := 0
 	for _, session := range t.Sessions {
 		for _, packet := range session.Received {
-			if packet.Kind == record.Probe {
+			if packet.Kind == record.Unnamed {
+				unnamed++
+			}
+			if packet.Kind == record.Probe || packet.Kind == record.Unnamed {
 				continue
 			}
 			c.Checked++
@@ -67,6 +72,7 @@ func (t *trial) identical() *Check {
 			}
 		}
 	}
+	c.Note = fmt.Sprintf("; %d more came as RTX or probes of a stream whose offer never did", unnamed)
 	return c
 }
 

@@ -145,6 +145,12 @@ func (n *Network) Cut(from, to *Node, port int) error {
 	return errors.Join(n.drop(fmt.Sprint(between, " sport ", port)), n.drop(fmt.Sprint(between, " dport ", port)))
 }
 
+// PartBy cuts two nodes from each other for "tcp" or "udp" alone.
+func (n *Network) PartBy(a, b *Node, protocol string) error {
+	const selector = "from %v to %v ipproto %s"
+	return errors.Join(n.drop(fmt.Sprintf(selector, a.Address, b.Address, protocol)), n.drop(fmt.Sprintf(selector, b.Address, a.Address, protocol)))
+}
+
 // Part cuts two nodes from each other, both ways.
 func (n *Network) Part(a, b *Node, port int) error {
 	return errors.Join(n.Cut(a, b, port), n.Cut(b, a, port))

@@ -153,9 +153,7 @@ func (m *media) answer(offer message) (string, error) {
 			}
 		}
 		codecs.repairs[uint32(own.RTX.SSRC)] = uint32(own.SSRC)
-		for _, stream := range offer.Streams {
-			codecs.repairs[stream.RTX] = stream.Video
-		}
+		m.tap.learn(offer.Streams)
 	})
 	// pion never receives again on an m-line that two offers in a row called inactive.
 	sdp := strings.ReplaceAll(offer.SDP, "a=inactive", "a=sendonly")

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -43,6 +44,9 @@ type tap struct {
 	ours, theirs  *srtp.Context
 	nextTransport uint16
 	numbered      bool
+	// offered has the SSRCs that an offer has named. early keeps RTX of others, by its place in the log, until one does.
+	offered map[uint32]bool
+	early   map[int][]byte
 }
 
 func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log record.Session) (*tap, error) {
@@ -64,6 +68,7 @@ func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log 
 	t := &tap{
 		PacketConn: socket, socket: socket, link: access, recorder: recorder, log: log,
 		inbox: packetio.NewBuffer(), codecs: codecs{repairs: map[uint32]uint32{}},
+		offered: map[uint32]bool{}, early: map[int][]byte{},
 	}
 	go t.receive()
 	return t, nil
@@ -89,8 +94,35 @@ func (t *tap) receive() {
 			if record.IsSecure(datagram) {
 				t.gotMedia.Store(true)
 			}
-			_, _ = t.inbox.Write(datagram, nil) // A closed session reads nothing more.
+			if !record.IsRTP(datagram) || t.wasOffered(datagram) {
+				_, _ = t.inbox.Write(datagram, nil) // A closed session reads nothing more.
+			}
 		})
+	}
+}
+
+func ssrcOf(packet []byte) uint32 { return binary.BigEndian.Uint32(packet[8:]) }
+
+// wasOffered keeps from pion what it would play under a guessed m-line, since a page could not say whose it is.
+func (t *tap) wasOffered(packet []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.offered[ssrcOf(packet)]
+}
+
+// learn takes the streams of an offer, and describes the RTX that came ahead of it. The caller holds the lock.
+func (t *tap) learn(streams []ssrcs) {
+	for _, stream := range streams {
+		t.codecs.repairs[stream.RTX] = stream.Video
+		t.offered[stream.Audio], t.offered[stream.Video], t.offered[stream.RTX] = true, true, true
+	}
+	for place, plain := range t.early {
+		if t.offered[ssrcOf(plain)] {
+			was, packet := t.log.Received[place], t.codecs.describe(plain)
+			packet.At, packet.Size, packet.Wire, packet.Unseen = was.At, was.Size, was.Wire, was.Unseen
+			t.log.Received[place] = packet
+			delete(t.early, place)
+		}
 	}
 }
 
@@ -165,7 +197,12 @@ func (t *tap) open(datagram []byte, ours bool) record.Packet {
 	if !ok {
 		return garbled
 	}
-	packet := t.codecs.describe(plain)
+	packet := record.Packet{Kind: record.Unnamed}
+	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || t.offered[ssrcOf(plain)] {
+		packet = t.codecs.describe(plain)
+	} else {
+		t.early[len(t.log.Received)] = slices.Clone(plain)
+	}
 	if !t.numbered {
 		t.numbered, t.nextTransport = true, number
 	}

@@ -19,6 +19,7 @@ type warm struct {
 	*Client
 	// told is the highest route that a relay sent. The client's route is higher while it rests on a standby's media.
 	told        route
+	guessed     bool
 	connections map[string]*connection // By relay.
 	relayAt     map[string]string      // By URL.
 	reopenAt    map[string]time.Time   // By standby: when to ask for a connection, unless one is up.
@@ -66,11 +67,16 @@ func (c *warm) follow(next route) {
 	if !next.above(c.told) {
 		return
 	}
+	// A guessed epoch may be too high or too low, since the standbys may have changed places.
+	if c.guessed && next.Owner == c.route.Owner {
+		c.route.Epoch = next.Epoch
+	}
 	c.told = next
 	for _, relay := range next.relays() {
 		c.relayAt[relay.URL] = relay.ID
 	}
 	if !c.route.above(next) {
+		c.guessed = false
 		c.adopt(next)
 	}
 }
@@ -120,9 +126,9 @@ func (c *warm) step() {
 	}
 	if socket != nil {
 		c.lastSession, c.vainTries = time.Now(), 0
-		if socket.switchedAt != c.route.Epoch {
-			socket.switchedAt = c.route.Epoch
-			socket.send(message{Type: "switched", Epoch: c.route.Epoch})
+		if epoch := min(c.route.Epoch, c.told.Epoch+1); socket.switchedAt != epoch {
+			socket.switchedAt = epoch
+			socket.send(message{Type: "switched", Epoch: epoch})
 		}
 	}
 	if c.vainTries >= ownerTries {
@@ -140,7 +146,8 @@ func (c *warm) step() {
 
 // noticeTakeover takes a standby's first media as a route, and goes back if that connection ends unconfirmed.
 func (c *warm) noticeTakeover() {
-	if c.route.above(c.told) && c.connections[c.route.Owner.ID] == nil {
+	if c.guessed && c.connections[c.route.Owner.ID] == nil {
+		c.guessed = false
 		c.adopt(c.told)
 	}
 	for i, standby := range c.route.Standbys {
@@ -149,6 +156,7 @@ func (c *warm) noticeTakeover() {
 			if len(guess.Standbys) > 0 {
 				guess.Standby = guess.Standbys[0]
 			}
+			c.guessed = true
 			c.adopt(guess)
 			return
 		}
@@ -169,7 +177,8 @@ func (c *warm) dropWhatIsStuck() {
 			c.hangUp(url, "no welcome")
 		}
 	}
-	held, socket, why := c.connections[owner.ID], c.welcomedBy(owner), ""
+	held, socket := c.connections[owner.ID], c.welcomedBy(owner)
+	var why string
 	switch {
 	case held == nil:
 		return

@@ -102,6 +102,7 @@ const (
 	Video
 	Probe
 	Garbled // It did not decrypt or parse.
+	Unnamed // It is RTX or a probe, on an SSRC that no offer to this client ever named.
 )
 
 // ID names a packet. The timestamp tells one lap of the sequence numbers from the next.
