@@ -32,9 +32,17 @@ var drills = []plan{
 	{fault{"changes that a standby misses", false, (*saboteur).staleStandby}, aimAtDrill(casts[:1])},
 	{fault{"dead for long", false, keepAway(killed)}, aimAtDrill(casts)},
 	{fault{"paused for long", false, keepAway(paused)}, aimAtDrill(casts)},
+	{fault{"paused until changes are acknowledged", false, (*saboteur).wakeLate}, aimAtDrill(casts[1:2])},
 	{fault{"cut off for long", false, keepAway(marooned[0], marooned[0], marooned[1], marooned[2])}, aimAtDrill(casts)},
-	{fault{"partly cut off for long", false, (*saboteur).partlyAway}, aimAtDrill(casts)},
 	{fault{"away for long, and a drain", false, (*saboteur).drainWhileAway}, aimAtDrill(casts)},
+}
+
+// partial are the drills with a long cut that lets something through.
+var partial = []plan{
+	{fault{"no TCP for long", false, partlyAway(partTCP)}, aimAtDrill(casts)},
+	{fault{"no UDP or store for long", false, partlyAway(partUDP)}, aimAtDrill(casts)},
+	{fault{"one peer and no store for long", false, partlyAway(partAllButOne)}, aimAtDrill(casts)},
+	{fault{"cut off for long, with blips", false, (*saboteur).awayWithBlips}, aimAtDrill(casts)},
 }
 
 // role is what becomes of someone when their owner fails.
@@ -154,6 +162,7 @@ func (s *saboteur) startDrillRoom(c cast) error {
 	device := func(who record.Person, token string) *peer.Client {
 		client := s.school.seat(s.ctx, lesson{videoBPS: 100_000}, s.random.IntN(4) == 0)(who)
 		client.Token, client.Habits.Stubborn = token, 2*longAbsence
+		client.Habits.Patient = slices.Contains(c.roles, stays) || slices.Contains(c.roles, rushes)
 		return client
 	}
 	for number, role := range c.roles {
@@ -161,6 +170,7 @@ func (s *saboteur) startDrillRoom(c cast) error {
 		token := api.admit(s.ctx, who)
 		if role == returns || role == arrives || role == doubles {
 			room.spare = device(who, token)
+			api.recorder.Edit(func(r *record.Record) { r.Doubled = append(r.Doubled, who) })
 		}
 		if role != arrives {
 			room.people = append(room.people, device(who, token))
@@ -183,8 +193,10 @@ func (s *saboteur) play(node *lab.Node, spread time.Duration) {
 		owner := s.named(room.standing().Owner)
 		if owner == node {
 			fmt.Printf("%10s(%s: %s)\n", "", room.id, room.name)
+			// The last person is the one who follows. If they are not in yet, the old owner loses nobody.
+			deserted := room.deserted && room.people[len(room.people)-1].Standing().Settled
 			api.recorder.Edit(func(r *record.Record) {
-				r.Drills = append(r.Drills, record.Drill{Room: room.id, Cast: room.name, Deserted: room.deserted})
+				r.Drills = append(r.Drills, record.Drill{Room: room.id, Cast: room.name, Deserted: deserted})
 			})
 		}
 		for i, person := range room.people {
@@ -253,40 +265,54 @@ func keepAway(choices ...ailment) func(*saboteur, *lab.Node) error {
 	}
 }
 
+// wakeLate wakes an owner just after the others have stopped waiting for it, and before it would give its people up for their silence.
+func (s *saboteur) wakeLate(node *lab.Node) error {
+	s.play(node, 0)
+	err := s.afflict(paused, node)
+	s.wait(26000, 29500)
+	return errors.Join(err, s.bringBack(paused, node))
+}
+
 // partlyAway leaves a node some signs of the cluster, so that it may not think itself cut off while the others do.
-func (s *saboteur) partlyAway(node *lab.Node) error {
-	way := pick(s.random, "TCP", "UDP and the store", "all but one peer, and the store", "all, with blips")
-	fmt.Printf("%10s(%s)\n", "", way)
-	s.entry.Kind += ": " + way
+// part cuts it from one other node. That is called with the same spared node for each.
+func partlyAway(part func(n *lab.Network, node, other, spared *lab.Node) error) func(*saboteur, *lab.Node) error {
+	return func(s *saboteur, node *lab.Node) error {
+		s.play(node, 2*time.Second)
+		var err error
+		spared := s.other(node)
+		for _, other := range s.allBut(node) {
+			err = errors.Join(err, part(s.network, node, other, spared))
+		}
+		s.entry.Away = s.during(func() { sleep(s.ctx, longAbsence) })
+		return errors.Join(err, s.network.Heal())
+	}
+}
+
+func partTCP(n *lab.Network, node, other, _ *lab.Node) error { return n.PartBy(node, other, "tcp") }
+
+func partUDP(n *lab.Network, node, other, _ *lab.Node) error {
+	return errors.Join(n.PartBy(node, other, "udp"), n.Part(node, other, lab.StorePort))
+}
+
+func partAllButOne(n *lab.Network, node, other, spared *lab.Node) error {
+	if other == spared {
+		return n.Part(node, other, lab.StorePort)
+	}
+	return n.Part(node, other, lab.AnyPort)
+}
+
+// awayWithBlips lets a heartbeat or two through now and then.
+func (s *saboteur) awayWithBlips(node *lab.Node) error {
 	s.play(node, 2*time.Second)
 	var err error
-	spared := s.other(node)
-	cut := func() {
-		for _, other := range s.allBut(node) {
-			switch {
-			case way == "TCP":
-				err = errors.Join(err, s.network.PartBy(node, other, "tcp"))
-			case way == "UDP and the store":
-				err = errors.Join(err, s.network.PartBy(node, other, "udp"), s.network.Part(node, other, lab.StorePort))
-			case way == "all, with blips" || other != spared:
-				err = errors.Join(err, s.network.Part(node, other, lab.AnyPort))
-			default:
-				err = errors.Join(err, s.network.Part(node, other, lab.StorePort))
-			}
-		}
-	}
-	cut()
 	s.entry.Away = s.during(func() {
-		for until := time.Now().Add(longAbsence); time.Now().Before(until) && s.ctx.Err() == nil; {
+		for until := time.Now().Add(longAbsence); time.Now().Before(until) && s.ctx.Err() == nil; s.wait(50, 150) {
+			err = errors.Join(err, s.sever(node, marooned[0], lab.AnyPort))
 			sleep(s.ctx, min(between(s.random, 5000, 15000), time.Until(until)))
-			if way == "all, with blips" { // Each lets a heartbeat or two through.
-				err = errors.Join(err, s.network.Heal())
-				s.wait(50, 150)
-				cut()
-			}
+			err = errors.Join(err, s.network.Heal())
 		}
 	})
-	return errors.Join(err, s.network.Heal())
+	return err
 }
 
 // drainWhileAway moves rooms again while they wait for their former owner. The next owner must neither forget that wait nor begin it anew.

@@ -35,7 +35,7 @@ type options struct {
 	Duration time.Duration `default:"8m" help:"How long to keep starting faults."`
 	Nodes    int           `default:"3" enum:"3,4,5" help:"With 4, one is not a member of the store."`
 	Rooms    int           `default:"9" help:"Lessons with people in them."`
-	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault, or the family hurried or drills. May be repeated."`
+	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault, or the family hurried, drills or partial. May be repeated."`
 	Keep     string        `type:"path" placeholder:"DIR" help:"Keep the logs, disks and record in this new directory."`
 	Judge    string        `type:"existingfile" placeholder:"FILE" help:"Only judge a kept record."`
 
@@ -71,7 +71,7 @@ func (o *options) Validate() error {
 	for _, f := range slices.Concat(openers, faults) {
 		names = append(names, f.name)
 	}
-	for _, p := range slices.Concat(hurried, drills) {
+	for _, p := range slices.Concat(hurried, drills, partial) {
 		names = append(names, p.name)
 	}
 	for _, name := range o.Fault {
@@ -79,7 +79,7 @@ func (o *options) Validate() error {
 			o.Fault = append(o.Fault, p.name)
 		}
 		if families[name] == nil && !slices.Contains(names, name) {
-			return fmt.Errorf("--fault must be hurried, drills or one of %q", names)
+			return fmt.Errorf("--fault must be hurried, drills, partial or one of %q", names)
 		}
 	}
 	return nil

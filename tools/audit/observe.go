@@ -26,7 +26,6 @@ const joinTime = 2 * time.Second
 // observeLab starts a cluster and breaks it.
 func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder, error) {
 	recorder := record.NewRecorder(0)
-	recorder.Edit(func(r *record.Record) { r.Chosen = len(o.Fault) > 0 })
 	network, err := lab.NewNetwork()
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ type plan struct {
 }
 
 // families name several faults at once.
-var families = map[string][]plan{"hurried": hurried, "drills": drills}
+var families = map[string][]plan{"hurried": hurried, "drills": drills, "partial": partial}
 
 // blow is a plan that draws from a source of its own, so that timing cannot change the seed's later faults.
 type blow struct {
@@ -87,7 +87,7 @@ func (s *saboteur) round() []blow {
 	for _, f := range openers {
 		round = append(round, blow{plan{f, (*saboteur).aim}, fork(s.school.random)})
 	}
-	rest := slices.Concat(hurried, drills)
+	rest := slices.Concat(hurried, drills, partial)
 	for _, f := range faults {
 		rest = append(rest, plan{f, (*saboteur).aim})
 	}

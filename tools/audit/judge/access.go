@@ -74,6 +74,9 @@ func (t *trial) attached() *Check {
 func (t *trial) admitted() *Check {
 	c := &Check{Name: "admitted", Unit: "sessions", Checked: len(t.Sessions)}
 	for _, refusal := range t.Refusals {
+		if refusal.Code == "replaced" && slices.Contains(t.Doubled, refusal.Person) {
+			continue
+		}
 		key := map[string]string{"removed": refusal.Member, "no_room": record.BudgetKey}[refusal.Code]
 		writes := possible(t.writes[register{refusal.Room, key}], record.Span{From: refusal.At, To: refusal.At})
 		if !slices.ContainsFunc(writes, func(w record.Write) bool { return w.Value == record.Value{} }) {

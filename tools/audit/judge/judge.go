@@ -63,8 +63,8 @@ func Judge(r *record.Record) Verdict {
 	if !t.Overlap && len(t.Direct) > 0 {
 		checks = append(checks, func() *Check { return t.resume("direct", true) })
 	}
-	// It needs to know when each fault begins and ends, and a pause or a cut among them.
-	if t.Transit == 0 && (!t.Chosen || len(t.Held) > 0) {
+	// Only some of the pauses and cuts hold changes up.
+	if len(t.Held) > 0 {
 		checks = append(checks, t.held)
 	}
 	if len(t.Attaches) > 0 {

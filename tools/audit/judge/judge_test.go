@@ -199,6 +199,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"admitted", "removed too soon", func(r *record.Record, _ *record.Session) { r.Refusals[0].At = 2000 * ms }},
 		{"admitted", "no room, though there is", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "no_room" }},
 		{"admitted", "any other final error", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "full" }},
+		{"admitted", "replaced, with no second device", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "replaced" }},
 		{"one owner", "two in an epoch", func(r *record.Record, _ *record.Session) { r.Routes[1].Epoch = 1 }},
 		{"quorum", "an acknowledgement without one", func(r *record.Record, _ *record.Session) {
 			r.Faults[0].NoQuorum = record.Span{From: 4200 * ms, To: 4500 * ms}

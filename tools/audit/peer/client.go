@@ -31,6 +31,8 @@ type Habits struct {
 	// Direct opens a session with the standby itself, as the first release's clients do. Others ask for standby connections.
 	Direct bool
 	Muted  Muted
+	// Patient never gives up a silent owner, as the smallest client does not.
+	Patient bool
 	// Stubborn is how long it goes on after a final error, so that it is the relay that stops the media.
 	Stubborn time.Duration
 }

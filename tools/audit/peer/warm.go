@@ -184,7 +184,7 @@ func (c *warm) dropWhatIsStuck() {
 		return
 	case held.media.failed.Load():
 		why = "failed"
-	case c.silence(held) > giveUpSilence:
+	case c.silence(held) > giveUpSilence && !c.Habits.Patient:
 		why = "silent"
 	case socket != nil && !held.media.connected.Load() && time.Since(socket.welcomed) > mediaTimeout<<c.timeouts:
 		c.timeouts++

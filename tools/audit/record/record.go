@@ -24,13 +24,13 @@ type Record struct {
 	Muted  []Track
 	Visits []Visit
 	Drills []Drill
+	// Doubled are the people with a second device, which may replace the first.
+	Doubled []Person
 	// Transit is the longest round trip on the real network. When it is zero the
 	// network is private, and what a socket sent has certainly arrived.
 	Transit time.Duration
 	// Overlap says that faults made by others overlapped, so only safety and recovery are promised.
-	Overlap bool
-	// Chosen says that only some kinds of fault were made.
-	Chosen   bool
+	Overlap  bool
 	Sessions []*Session
 	Routes   []Route
 	Refusals []Refusal
