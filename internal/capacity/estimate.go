@@ -18,8 +18,7 @@ const (
 	// Lessons that cost less than leastPrice send little, which says nothing of the next ones.
 	// Those that cost more than mostPrice are a flood, which must not shut the relay for good.
 	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
-	// memoryWeighs as much as this many measured streams on each shard. Ticks alone
-	// cost what 15 streams do, so a few streams would seem far too dear.
+	// memoryWeighs as much as this many measured streams on each shard, so that a few thin ones prove little.
 	memoryWeighs = 100
 	// Shards teach a price from this share of their cores on, and are believed after about learnsIn.
 	teachesFrom = 0.4
@@ -29,6 +28,8 @@ const (
 	// the worst price that has been seen. That starts as the prior, and fades in forgetsIn.
 	slowdown  = 0.75
 	forgetsIn = 10 * time.Minute
+	// From nearlyFull on, even a moment's price counts, or a full relay would let more in at each lull.
+	nearlyFull = 0.7
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
@@ -79,6 +80,9 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
 	e.at = now
 	weight := memoryWeighs * e.shards
 	price := (u.CPU + weight*e.usual) / (u.asPairs() + weight)
+	if u.CPU < teachesFrom*e.cores {
+		price = min(price, e.usual) // ticks and joins make a few streams seem dear
+	}
 	mayRise := min(max(1, e.worst/price), 1+slowdown/max(1, e.cores))
 	awaited := booked.asPairs() - u.asPairs()
 	free := (targetBusy*e.cores/mayRise-u.CPU)/price - awaited
@@ -92,5 +96,7 @@ func (e *Estimator) learn(elapsed time.Duration, u Usage) {
 	price := min(max(u.CPU/u.asPairs(), leastPrice), mostPrice)
 	approach(&e.usual, price, elapsed, learnsIn)
 	approach(&e.worst, price, elapsed, forgetsIn)
-	e.worst = max(e.worst, e.usual)
+	if e.worst = max(e.worst, e.usual); u.CPU >= nearlyFull*e.cores {
+		e.worst = max(e.worst, price)
+	}
 }

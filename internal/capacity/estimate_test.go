@@ -109,6 +109,13 @@ func TestTicksOnManyNearlyIdleShardsAreNotTakenForThePrice(t *testing.T) {
 	}
 }
 
+func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
+	classes := Lessons{Streams: 7 * 56, People: 7 * 8}
+	if got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}}, classes); got < 7*56 {
+		t.Errorf("capacity %d", got)
+	}
+}
+
 func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 	for price, want := range map[float64]float64{0.002: 0.002, 0.005: 0.005, 0.0002: leastPrice, 0.05: mostPrice} {
 		t.Run(fmt.Sprint(price), func(t *testing.T) {
@@ -136,5 +143,16 @@ func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
 	r.price = fast
 	if r.offer(3000, 2, time.Hour); r.cpu() < 0.8 {
 		t.Errorf("a core that was fast for an hour is only %.2f busy", r.cpu())
+	}
+}
+
+func TestAFullRelayLetsNobodyInAtALull(t *testing.T) {
+	r := newRelay(1, 0.0032)
+	r.offer(1000, 2, 3*time.Second)
+	r.price = 0.0036
+	r.wait(time.Second)
+	r.price = 0.003
+	if refused := r.offer(100, 2, 10*time.Second); refused < 100 {
+		t.Errorf("%d more lessons got in", 100-refused)
 	}
 }

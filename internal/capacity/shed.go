@@ -15,7 +15,7 @@ const (
 	saturated = 0.9
 	longTicks = 15 * time.Millisecond
 	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
-	shortFor, stillShortFor = 4, 3 // windows
+	shortFor, stillShortFor = 8, 5 // windows; one with veryLongTicks counts twice
 	// A cut is gentle, unless ticks are so long that the socket is about to overflow with audio in it.
 	gentleCut, deepCut = 0.15, 0.35
 	veryLongTicks      = 30 * time.Millisecond
@@ -94,12 +94,12 @@ func (s *Shedder) cutIfShort(m Measure, carried int) {
 		s.short = 0
 		return
 	}
-	if s.short++; s.short < shortFor {
-		return
-	}
 	cut := gentleCut
-	if period >= veryLongTicks {
-		cut = deepCut
+	if s.short++; period >= veryLongTicks {
+		cut, s.short = deepCut, s.short+1
+	}
+	if s.short < shortFor {
+		return
 	}
 	s.limited, s.allowance, s.short = true, int(float64(carried)*(1-cut)), shortFor-stillShortFor
 	if s.now < s.trialEnds {

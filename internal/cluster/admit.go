@@ -19,6 +19,9 @@ import (
 // judgeWithin is enough for a verdict on a relay that was not being watched.
 const judgeWithin = 2 * detect.DeadAfter
 
+// spaceWaits lets classes that come at once all in. Each one that opens shows the capacity to be higher.
+const spaceWaits = 3
+
 var errStarting = fmt.Errorf("this relay has not joined the cluster yet: %w", store.ErrUnavailable)
 
 // Admit implements signal.Directory. It always asks the store, so a relay that
@@ -73,9 +76,9 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 	}
 	r, err := c.config.Store.Update(ctx, party[0].claims.Room, admit)
 	// The wait is outside the write, where it holds up no other room's.
-	if errors.Is(err, plan.ErrSpaceSoon) && wait.Sleep(ctx, plan.ReportLag) {
-		patient = false
-		return c.config.Store.Update(ctx, party[0].claims.Room, admit)
+	for waits := 1; errors.Is(err, plan.ErrSpaceSoon) && wait.Sleep(ctx, plan.ReportLag); waits++ {
+		patient = waits < spaceWaits
+		r, err = c.config.Store.Update(ctx, party[0].claims.Room, admit)
 	}
 	return r, err
 }

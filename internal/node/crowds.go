@@ -13,7 +13,7 @@ import (
 
 // What a new connection costs, roughly, in CPU time.
 const (
-	acceptPrice = 100 * time.Microsecond
+	acceptPrice = 250 * time.Microsecond // with reading a request, and closing
 	tlsPrice    = time.Millisecond
 )
 

@@ -15,6 +15,8 @@ const (
 	amplePercent = 100
 	// scanBudget, in bytes a second, is about a twentieth of a core.
 	scanBudget = 25 << 20
+	// leastHeadroom is for a small heap, which a rush of joins would have collected twenty times a second.
+	leastHeadroom = 16 << 20
 )
 
 // paceCollector gives the collector as little headroom as keeps it within scanBudget.
@@ -40,9 +42,9 @@ func (e *Engine) paceCollector() {
 // whose live bytes each collection scans some. Where much of it is history, more
 // headroom would take hundreds of megabytes to ease a rush of joins for some seconds.
 func gcPercent(perSecond, scanned, history, live uint64) int {
-	if history > live/3 {
-		return leanPercent
+	needed := float64(leastHeadroom)
+	if history <= live/3 {
+		needed = max(needed, float64(perSecond)*float64(scanned)/scanBudget)
 	}
-	needed := 100 * float64(perSecond) * float64(scanned) / scanBudget / float64(max(live, 1))
-	return max(int(min(needed, amplePercent))/leanPercent, 1) * leanPercent
+	return max(int(min(100*needed/float64(max(live, 1)), amplePercent))/leanPercent, 1) * leanPercent
 }

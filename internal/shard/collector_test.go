@@ -2,13 +2,14 @@ package shard
 
 import "testing"
 
-func TestOnlyAHeapThatIsCostlyToCollectGetsMoreHeadroom(t *testing.T) {
+func TestOnlyAHeapThatIsSmallOrCostlyToCollectGetsMoreHeadroom(t *testing.T) {
 	const mb = 1 << 20
 	for name, c := range map[string]struct {
 		perSecond, scanned, history, live uint64
 		want                              int
 	}{
-		"before the first collection": {0, 0, 0, 0, leanPercent},
+		"before the first collection": {0, 0, 0, 0, amplePercent},
+		"a small relay in a rush":     {100 * mb, 4 * mb, 8 * mb, 15 * mb, amplePercent},
 		"a full relay":                {10 * mb, 80 * mb, 240 * mb, 450 * mb, leanPercent},
 		"a relay in a rush of joins":  {150 * mb, 80 * mb, 160 * mb, 300 * mb, leanPercent},
 		"a large, quiet store":        {2 * mb, 600 * mb, 0, 900 * mb, leanPercent},

@@ -62,7 +62,7 @@ func newEngine(config Config) (*Engine, error) {
 	}
 	// Handshakes may use a quarter of the cores at once, so that most shards keep theirs.
 	e := &Engine{identity: identity, workers: transport.NewWorkers(Cores() / 4), cores: min(cores, float64(config.Shards))}
-	e.joins, e.standbys = e.NewPacer(DialPrice), e.NewPacer(handshakePrice)
+	e.joins, e.standbys = e.NewPacer(DialPrice+SessionPrice), e.NewPacer(handshakePrice)
 	e.placement = newPlacement(config.Shards)
 	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
 	for i := range config.Shards {

@@ -55,7 +55,7 @@ func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), d)
 		defer cancel()
 		for ; r.engine.Joins().Wait(ctx) == nil && ctx.Err() == nil; passed++ {
-			if opensSession {
+			if r.engine.Joins().Charge(-SessionPrice); opensSession {
 				must(room.OpenSession(SessionConfig{}))
 			}
 		}
@@ -70,7 +70,7 @@ func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
 		if refused := passIn(window, false); float64(refused) > most/float64(DialPrice) {
 			t.Errorf("%d dials passed", refused)
 		}
-		if admitted := passIn(window, true); float64(admitted) > 1+most/float64(sessionPrice) {
+		if admitted := passIn(window, true); float64(admitted) > 1+most/float64(SessionPrice) {
 			t.Errorf("%d joins passed", admitted)
 		}
 	})

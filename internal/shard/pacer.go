@@ -12,8 +12,9 @@ import (
 // What the steps of a join cost, roughly, in CPU time.
 const (
 	// DialPrice is for the WebSocket, the token and the store: all that a refusal costs.
-	DialPrice      = 500 * time.Microsecond
-	sessionPrice   = 3 * time.Millisecond // offers, answers, ICE and DTLS
+	DialPrice = 500 * time.Microsecond
+	// SessionPrice is for offers, answers, ICE and DTLS.
+	SessionPrice   = 3 * time.Millisecond
 	handshakePrice = 1500 * time.Microsecond
 )
 
@@ -37,8 +38,8 @@ type waiter struct {
 // NewPacer returns a Pacer for work that takes about so much CPU time each.
 func (e *Engine) NewPacer(price time.Duration) *Pacer { return &Pacer{engine: e, price: price} }
 
-// Joins paces new lessons. Each session that opens is charged to it, so refusals pass
-// quickly, and whoever is let in has the time to finish.
+// Joins paces new lessons. Each session that opens is charged to it, so whoever is let in has the time to finish.
+// Each dial also leaves a SessionPrice as a deposit, which its caller gives back once it is let in or refused.
 func (e *Engine) Joins() *Pacer { return e.joins }
 
 // Wait returns when the work may begin, or with the context's error.
@@ -66,25 +67,30 @@ func (p *Pacer) enqueue(w waiter) {
 	p.line.Push(now, w)
 	if !p.serving {
 		p.serving = true
-		go func() {
-			for wait := p.serve(); wait > 0; wait = p.serve() {
-				time.Sleep(wait)
-			}
-		}()
+		go p.serveAll()
 	}
 }
 
-// serve begins all the work that is paid for. It returns the wait for more, or zero if the line is empty.
-func (p *Pacer) serve() (wait time.Duration) {
+func (p *Pacer) serveAll() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for wait := p.serve(); wait > 0; wait = p.serve() {
+		p.mu.Unlock()
+		time.Sleep(wait)
+		p.mu.Lock()
+	}
+	p.serving = false
+}
+
+// serve begins all the work that is paid for. It returns the wait for more, or zero if the line is empty.
+// It needs mu held.
+func (p *Pacer) serve() (wait time.Duration) {
 	for now, spare := udp.Now(), p.engine.spare(); ; {
 		if wait = p.purse.Wait(now, spare); wait > 0 {
 			return wait
 		}
 		w, ok := p.line.Pop(now, waiter.left)
 		if !ok {
-			p.serving = false
 			return 0
 		}
 		p.purse.Charge(p.price)
@@ -101,11 +107,13 @@ func (w waiter) left() bool {
 	}
 }
 
-// Charge pays for work that did not wait, and so holds back what does.
+// Charge pays for work that did not wait, and so holds back what does. A negative price is a refund.
 func (p *Pacer) Charge(price time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.purse.Charge(price)
+	if p.purse.Charge(price); price < 0 {
+		p.serve()
+	}
 }
 
 func (e *Engine) spare() float64 {

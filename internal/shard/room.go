@@ -114,7 +114,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })
 	r.sessions = append(r.sessions, s)
-	r.shard.engine.joins.Charge(sessionPrice)
+	r.shard.engine.joins.Charge(SessionPrice)
 	r.reweigh()
 	return s, nil
 }

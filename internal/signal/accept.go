@@ -16,12 +16,8 @@ import (
 // admitWithin spans an election in the store.
 const admitWithin = 2500 * time.Millisecond
 
-// ServeHTTP serves protocol.Path.
-func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	join, refusal := protocol.ParseJoin(r)
-	if !h.awaitDoor(r.Context(), join.Token) {
-		return
-	}
+// accept opens a WebSocket. The refusal is nil unless the request was malformed.
+func (h *Hub) accept(w http.ResponseWriter, r *http.Request, join protocol.Join, refusal *protocol.Error) {
 	// Any page may connect: the token is the authority, and no cookie is read.
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true, CompressionMode: protocol.Compression,

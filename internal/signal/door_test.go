@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/shard"
 )
 
 // turnstile lets one through for each value that it is sent.
@@ -34,13 +36,11 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		var mu sync.Mutex
 		var passed []string
 		dial := func(ctx context.Context, roomID string, isHere bool) {
-			go func() {
-				if d.pass(ctx, roomID, isHere) {
-					mu.Lock()
-					defer mu.Unlock()
-					passed = append(passed, roomID)
-				}
-			}()
+			go d.pass(ctx, roomID, isHere, func() {
+				mu.Lock()
+				defer mu.Unlock()
+				passed = append(passed, roomID)
+			})
 			synctest.Wait()
 		}
 		impatient, giveUp := context.WithCancel(t.Context())
@@ -53,8 +53,13 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		dial(t.Context(), "music", true)
 		crowd.open <- struct{}{}
 		synctest.Wait()
-		if !slices.Equal(passed, []string{"music", "maths", "maths"}) || len(crowd.charged) != 1 {
-			t.Errorf("passed %q, and %d paid afterwards", passed, len(crowd.charged))
+		close(crowd.charged)
+		paid := shard.DialPrice + shard.SessionPrice // by the one who waited
+		for price := range crowd.charged {
+			paid += price
+		}
+		if !slices.Equal(passed, []string{"music", "maths", "maths"}) || paid != 2*shard.DialPrice {
+			t.Errorf("passed %q, and paid %v", passed, paid)
 		}
 	})
 }

@@ -79,7 +79,7 @@ func NewHub(config Config) *Hub {
 	}
 	return &Hub{
 		config: config, run: rand.Uint64(), turns: make(turns, turnsPerCore*shard.Cores()),
-		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice)},
+		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
 		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
 	}
 }

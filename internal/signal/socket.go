@@ -57,6 +57,9 @@ func (k *socket) serve(s *session) {
 			s.end(protocol.NewError(protocol.CodeBadMessage, "too many messages"))
 		case err != nil:
 			s.end(protocol.NewError(protocol.CodeBadMessage, err.Error()))
+		case m.Type == protocol.TypeLeave:
+			s.lesson.hub.door.leave()
+			s.handle(k, m)
 		default:
 			s.handle(k, m)
 		}
@@ -66,6 +69,9 @@ func (k *socket) serve(s *session) {
 		}
 	}
 	if s != nil {
+		if s.uses(k) {
+			s.lesson.hub.door.leave()
+		}
 		s.lose(k)
 	}
 }
