@@ -1,5 +1,5 @@
-# Lessons start on the hour: 3,000 people join one relay within a second. Hold it to one core with
-# --relay-cores, so that this is ten times what it can take. Everyone must still get in.
+# Lessons start on the hour: 3,000 people join one relay within a second. Hold it to four cores with
+# --relay-cores, which can carry them all, but take only a third of them in a second. Everyone must get in.
 name: rush
 seed: 39
 duration: 30s

@@ -83,9 +83,10 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
 	if u.CPU < teachesFrom*e.cores {
 		price = min(price, e.usual) // ticks and joins make a few streams seem dear
 	}
-	mayRise := min(max(1, e.worst/price), 1+slowdown/max(1, e.cores))
+	atSlowest := func(cost, worst float64) float64 { return min(max(cost, worst), cost*(1+slowdown/max(1, e.cores))) }
+	spare := targetBusy*e.cores - atSlowest(u.CPU, e.worst*u.asPairs())
 	awaited := booked.asPairs() - u.asPairs()
-	free := (targetBusy*e.cores/mayRise-u.CPU)/price - awaited
+	free := spare/atSlowest(price, e.worst) - awaited
 	return max(0, int(math.Round(booked.Streams+free)))
 }
 
