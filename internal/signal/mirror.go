@@ -113,7 +113,7 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
-				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: s.views,
+				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s),
 				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -30,5 +31,14 @@ func TestWhatAClientLeavesUnsaidOnItsNewSocketIsEmpty(t *testing.T) {
 		if l.forgetUnsaid(s, k); s.state.Screen != k.saidState || (s.views != nil) != k.saidViews {
 			t.Errorf("%+v leaves %+v and %+v", k, s.state, s.views)
 		}
+	}
+}
+
+func TestStandbysAreToldOnlyTheViewsThatNameSomething(t *testing.T) {
+	l := &lesson{record: room.Room{Members: []room.Member{{ID: "ann"}}}}
+	known := protocol.View{Member: "ann", Track: track.Camera, Size: track.Off}
+	s := &session{views: []protocol.View{{Member: "nobody", Track: track.Camera}, known, {Member: "ann", Track: "whiteboard"}}}
+	if got := l.knownViews(s); len(got) != 1 || got[0] != known || len(s.views) != 3 {
+		t.Errorf("%+v of %+v", got, s.views)
 	}
 }

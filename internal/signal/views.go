@@ -26,5 +26,13 @@ func (l *lesson) setViews(s *session, views []protocol.View) {
 	}
 }
 
+// knownViews leaves out those that name nothing in the room, so that no client can swell a Mirror.
+func (l *lesson) knownViews(s *session) []protocol.View {
+	return slices.DeleteFunc(slices.Clone(s.views), func(v protocol.View) bool {
+		_, isMember := l.record.Member(v.Member)
+		return !isMember || !slices.Contains(track.Sources, v.Track)
+	})
+}
+
 // applyViews tells the packet path what to send. It must follow each offer and answer.
 func (s *session) applyViews() { s.media.SetViews(s.party.Views(s.views)) }

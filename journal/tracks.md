@@ -1,0 +1,53 @@
+# The track as the unit
+
+## The problem
+
+"One VP8 and one Opus a member" ran through 16 files in 7 packages, and SDP went by pairs of m-lines. A tutor could not show a
+camera and a screen at once. A viewer could not stop a stream: a later answer that declined it still got 50 packets of 50.
+That was deliberate, because a stream's SRTP indexes lived in its subscription, and a second one would have repeated GCM nonces.
+
+## One m-line for each encoding
+
+The relay rewrites nothing, so each encoding reaches a viewer under its publisher's SSRC, and that must be signalled. Simulcast by `rid`
+signals none. So a second encoding is a second m-line, on both legs. A screen gets its m-lines in others' offers only when it is first sent.
+
+A plain viewer has one video m-line for each member. There were two ways to move it from camera to screen:
+
+- Free the pair and take another, as for a member who connects again. The microphone's SSRC would then move between m-lines in one offer, and its sound would stop until the answer.
+- Change the video m-line's SSRCs in place. We chose this. Chromium and Firefox played the new stream on the same track with no `track` event, and pion fired `OnTrack` again.
+
+## Indexes that belong to the connection
+
+A subscription now lasts as long as its publisher and its viewer, and is shown, hidden or withdrawn. Only shown ones are in the send loop, so the others cost a packet nothing.
+
+Not repeating an index is the easy half. The receiver guesses each index as the nearest to its last, so after a gap of 32,768 numbers it guesses wrong, and sequence numbers cannot be rewritten.
+
+| Option | Verdict |
+| --- | --- |
+| Send one real packet in 4,000, as a paused video already did | Chosen for `off`, now for audio too. |
+| The same for an SSRC that is declined or not offered | Not tried. It breaks "declined means not sent", and a browser may bind an unsignalled SSRC to another m-line by its payload type. |
+| Step the receiver forward with padding under the media SSRC | Not tried. It breaks the first promise. |
+| Wait for the numbers to come round | Up to 3.6 minutes without a picture. |
+| Leave out whole cycles, and else reconnect | Chosen for a withdrawn stream. It follows any gap whose remainder by 65,536 is below 28,768. |
+
+So a plain viewer may reconnect once when a long screen share ends. A viewer with tracks never does, because the camera stays in its offer.
+
+The Go client had the mirror image of the trap: it forgot an SSRC's rollover count when an offer changed a member's entry. `srtp.Receiver` now keeps it.
+A program built on the released Go client still forgets it, and loses that member's streams at a switch if their numbers have wrapped on its connection.
+
+## What the standbys go by
+
+A client tells its state to the owner and to the first standby, and either may hear it first. If each offered the screen by what it had heard, the owner could
+offer one that the standby had not. So a standby's offers go only by the owner's word, until it takes over. Views need no offer, so there the client's own word wins once it has spoken on that socket.
+
+A client leaves out an empty state or list of views after a `welcome`. With sockets that come and go, the old value would have stayed for ever.
+Clearing it at once would send every hidden video for a round trip, so it is cleared after a second.
+
+## Evidence
+
+- The simulator's report and counters were byte-identical before and after, on 18 built-in scenarios.
+- Forwarding one packet to one viewer took 319 ns before (288 to 479, 7 runs) and 334 ns after (269 to 467), with no allocation. The runs cannot tell them apart.
+- `internal/media/index_test.go` records every key, SSRC and index, and has pion decrypt. Each of four faults put in on purpose failed it: a new
+  subscription for each view, an RTX index that starts again, no packet while off, and cycles that are not left out.
+- In a one-off trial, Chromium and Firefox each published four m-lines and watched as both kinds of client, through every switch of size and source.
+  Both decrypted audio and video again after 57 s off, at about 1,850 packets a second, which is over one and a half cycles.
