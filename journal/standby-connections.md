@@ -31,7 +31,7 @@ Only the last was built. The others fell to argument, not to measurement.
 
 Before the owner makes an offer, it gives each standby the answers so far and fetches that standby's offer. All go to the client in one message, and come back in one.
 So there is an invariant in place of a race: **whatever a viewer can play on the owner, it has been told of for the standbys.** TCP may be as slow as it likes, because it
-then delays the owner's picture too. A standby takes its later offers as accepted, since the answer comes by way of a relay that may die first.
+then delays the owner's picture too.
 Publishers keep their own SSRCs, so the SDK edits nothing, and the number of tracks does not matter.
 
 A new standby still needs TCP, so a room has two. After a takeover the second is warm already. A relay joins a room as its second standby and moves up only when every client
@@ -60,6 +60,10 @@ Chromium's next check. It now probes that address, and the reply is the consent 
 
 ## What went wrong
 
+- **I had a standby take its offers as accepted,** since the answer comes by way of a relay that may die first. That was needless: a viewer whose answer has not come is not playing that stream on the owner either.
+  And it did harm. One viewer in 13,000 was sent two streams that it did not know, so it reported them lost, and the estimate paused the one that it did know for 6 s.
+- **A paused owner woke and welcomed a dial from before the takeover.** The client made a connection for that welcome, took its media for a second takeover, and was gone for 6 s. Only the present owner's welcome makes a connection now.
+- **Evening out moved lessons that were a second old,** with offers still under way. A room must now be 5 s into its epoch, and negotiated in full on the standby.
 - **A joiner's complaint still moved sound rooms,** twice in about 1,700 joins at 15% loss. A client that has no connection yet can only go by TCP, and the owner's welcome had been lost three times in a row.
   The owner had seen each of those dials, so it now tells the standby when the last one came, and the standby ignores the complaint.
 - **A run in which 130 viewers were late** looked like a fault of the new store process. A relay had not restarted, because that machine hands out ephemeral ports in the range that the harness takes its own from.

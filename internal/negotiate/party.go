@@ -37,7 +37,6 @@ type Party struct {
 	seats    []seat
 	seen     map[uint32]bool // the SSRCs of any offer so far
 	accepted []uint32        // of the last offer
-	declined []uint32        // by the last answer
 }
 
 // Join adds a connection. The member's old one must have left.
@@ -94,12 +93,6 @@ func (p *Party) named() (ssrcs []uint32) {
 	return ssrcs
 }
 
-// PresumeAnswer takes the last offer as accepted, but for what the client has declined before.
-// A standby cannot wait for an answer that comes by way of the owner, which may die first.
-func (p *Party) PresumeAnswer() {
-	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(p.declined, ssrc) })
-}
-
 // Answer takes the answer to the last offer. It returns it if it is the first, which fixes the party's Tracks.
 func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	if !p.waiting {
@@ -117,8 +110,8 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	case !continues(p.first, answer):
 		return nil, ErrAnswerChanged
 	}
-	p.waiting, p.declined = false, answer.Declined
-	p.PresumeAnswer()
+	p.waiting = false
+	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
 	return first, nil
 }
 

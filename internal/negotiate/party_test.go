@@ -76,8 +76,6 @@ func TestASizeChoosesAmongTheEncodingsThatWereAccepted(t *testing.T) {
 	} {
 		bob.answer.Declined = []uint32{ann.answer.Sent[c.declined].SSRC}
 		bob.agree(class)
-		bob.take(class)
-		bob.PresumeAnswer()
 		view := protocol.View{Member: "ann", Track: track.Camera, Size: c.asked}
 		if bob.gets(ann, largeCamera, view) != c.large || bob.gets(ann, smallCamera, view) != c.small || bob.gets(ann, microphone, view) != track.Large {
 			t.Errorf("%+v: %v", c, bob.Views([]protocol.View{view}))

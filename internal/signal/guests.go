@@ -42,7 +42,7 @@ type Guest struct {
 // Hosted is the standby's reply to a Mirror.
 type Hosted struct {
 	Offers map[string]protocol.StandbySDP `json:"offers,omitempty"` // by client
-	// Warm says that every guest is connected.
+	// Warm says that every guest is connected, and has answered the offer of every stream.
 	Warm bool `json:"warm,omitempty"`
 }
 

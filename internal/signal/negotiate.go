@@ -60,9 +60,6 @@ func (l *lesson) nextOffer(s *session) (offer protocol.Message, due bool) {
 		return offer, false
 	}
 	offer = s.party.Offer(members)
-	if s.mirrored && !l.owned() {
-		s.party.PresumeAnswer()
-	}
 	s.applyViews()
 	return offer, true
 }

@@ -28,13 +28,12 @@ type departure struct {
 
 func (l *lesson) presence() room.Presence {
 	p := room.Presence{Epoch: l.record.Epoch, Deserted: l.deserted}
-	members := l.memberIDs()
 	for s := range l.expected {
 		p.Clients = append(p.Clients, s.client)
 	}
 	for _, s := range l.sessions {
 		p.Clients = append(p.Clients, s.client)
-		if s.ready() && (s.active || !s.party.OfferDue(members)) {
+		if s.ready() {
 			p.Ready = append(p.Ready, s.client)
 		}
 	}
@@ -66,7 +65,10 @@ func (l *lesson) presence() room.Presence {
 	return p
 }
 
-func (s *session) ready() bool { return s.connected && s.media.Silence() < readyFor }
+// ready reports whether the session has a media path and, on a standby, could play every stream.
+func (s *session) ready() bool {
+	return s.connected && s.media.Silence() < readyFor && (s.active || !s.party.OfferDue(s.lesson.memberIDs()))
+}
 
 func (l *lesson) departed(s *session, below uint64) {
 	if below <= s.switched {
