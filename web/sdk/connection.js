@@ -6,11 +6,14 @@ import { AUDIO_MID, VIDEO_MID } from "./protocol.js";
 /** @typedef {{audio?: RTCRtpReceiver, video?: RTCRtpReceiver}} Receivers */
 /** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown) => void} Report */
 
+const PUBLISHED = /** @type {const} */ ([{ kind: "audio", mid: AUDIO_MID }, { kind: "video", mid: VIDEO_MID }]);
 /** What relays are sized for. */
-const PUBLISHED = /** @type {const} */ ([
-  { kind: "audio", mid: AUDIO_MID, maxBitrate: 64_000 },
-  { kind: "video", mid: VIDEO_MID, maxBitrate: 1_500_000 },
-]);
+const [AUDIO_BPS, VIDEO_BPS] = [64_000, 1_500_000];
+/**
+ * Holds until the first frame is sent. A small keyframe is through sooner, and meets fewer bursts of loss.
+ * With less than 500 kbit/s, Chromium would start at a lower resolution.
+ */
+const OPENING_VIDEO_BPS = 550_000;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -29,6 +32,7 @@ export class Connection {
   /** @type {Tracks | undefined} only the owner's has any */
   #tracks;
   #negotiated = false;
+  #opening = true;
   #closed = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
@@ -96,6 +100,10 @@ export class Connection {
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
       return;
     }
+    if (this.#opening && stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.packetsSent > 0)) {
+      this.#opening = false;
+      this.#cap(VIDEO_MID, VIDEO_BPS).catch(() => (this.#opening = true));
+    }
     // These count RTCP too, but not ICE checks.
     const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
     const heard = bytes !== (this.#bytes ?? bytes);
@@ -122,7 +130,7 @@ export class Connection {
     }
     await this.#peer.setLocalDescription();
     if (!this.#negotiated) {
-      await this.#capBitrates();
+      await Promise.all([this.#cap(AUDIO_MID, AUDIO_BPS), this.#cap(VIDEO_MID, OPENING_VIDEO_BPS)]);
       this.#negotiated = true;
       if (this.#tracks) this.publish(this.#tracks);
     }
@@ -133,14 +141,16 @@ export class Connection {
     return this.#peer.localDescription?.sdp;
   }
 
-  async #capBitrates() {
-    for (const { mid, maxBitrate } of PUBLISHED) {
-      const sender = this.#transceiver(mid)?.sender;
-      if (!sender) continue;
-      const parameters = sender.getParameters();
-      for (const encoding of parameters.encodings) encoding.maxBitrate = maxBitrate;
-      await sender.setParameters(parameters);
-    }
+  /**
+   * @param {string} mid
+   * @param {number} bps
+   */
+  async #cap(mid, bps) {
+    const sender = this.#transceiver(mid)?.sender;
+    if (!sender) return;
+    const parameters = sender.getParameters();
+    for (const encoding of parameters.encodings) encoding.maxBitrate = bps;
+    await sender.setParameters(parameters);
   }
 
   /** @param {string | undefined} mid */

@@ -65,13 +65,16 @@ test("the packed SDK on another origin", async (t) => {
 
   await t.test("two people see and hear each other, at capped rates", async () => {
     await Promise.all([ada.plays(1), bo.plays(1), bo.shows("joined Ada"), bo.shows("quality ")]);
+    await ada.isWarm();
     const caps = await ada.page.evaluate(() => {
       /** @type {RTCPeerConnection[]} */
       const connections = Reflect.get(window, "connections");
-      const senders = connections.flatMap((connection) => connection.getSenders()).filter(({ track }) => track);
-      return senders.map((sender) => sender.getParameters().encodings[0].maxBitrate);
+      const open = connections.filter(({ connectionState }) => connectionState === "connected");
+      const describe = (/** @type {RTCRtpSender} */ sender) => `${sender.track?.kind ?? "nothing"} ${sender.getParameters().encodings[0].maxBitrate}`;
+      return open.map((connection) => connection.getSenders().slice(0, 2).map(describe).join(", ")).sort();
     });
-    assert.deepEqual(caps, [64_000, 1_500_000], "only the owner's session publishes");
+    const standby = "nothing 64000, nothing 550000"; // ready for a small first keyframe
+    assert.deepEqual(caps, ["audio 64000, video 1500000", standby, standby]);
   });
 
   await t.test("a node serves the same SDK to this origin", async () => {
