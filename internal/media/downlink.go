@@ -144,9 +144,12 @@ func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscript
 }
 
 func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born time.Duration) {
+	if d.path.Dark() {
+		return nil, 0
+	}
 	best := unit.Never
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video || d.path.Dark() {
+		if !sub.stream.video {
 			continue
 		}
 		p := sub.nextGathered(now)

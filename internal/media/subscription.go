@@ -17,12 +17,13 @@ const freshKeyframe = 300 * ms
 // subscription is one stream as one subscriber gets it. It decides where the stream
 // starts and stops. Its exported methods are what repair, allocate and feedback call back.
 type subscription struct {
-	down   *downlink
+	// Each tick reads the first 64 bytes, which are one cache line.
 	stream *stream
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
 	viewing viewing
 	repair  repair.Track
+	down    *downlink
 	index   indexes
 
 	sentPackets, sentOctets uint32

@@ -29,9 +29,9 @@ type Stream struct {
 
 // Track records what became of each packet of one stream for one subscriber.
 type Track struct {
+	dueAt time.Duration
 	// deliveries ends at the next packet to be forwarded.
 	deliveries window.Window[delivery]
-	dueAt      time.Duration
 	settled    int64 // no delivery before this needs repair
 
 	link    *Link
@@ -90,16 +90,21 @@ func (t *Track) OnLateArrival(now time.Duration, seq int64) {
 
 // OnSentFirst takes the first copy of the next packet, or of one that was queued.
 func (t *Track) OnSentFirst(now time.Duration, seq int64, transportSeq uint16) {
-	if seq == t.Next() {
-		t.deliveries.Push(delivery{})
+	if seq < t.Next() {
+		t.deliveries.At(seq).transportSeq = transportSeq
+		t.OnSent(now, seq)
+		return
 	}
-	t.deliveries.At(seq).transportSeq = transportSeq
-	t.OnSent(now, seq)
+	// The record is stored last, since reading its place would wait for memory.
+	record := delivery{transportSeq: transportSeq}
+	t.onSent(now, seq, &record)
+	t.deliveries.Push(record)
 }
 
 // OnSent takes a further copy.
-func (t *Track) OnSent(now time.Duration, seq int64) {
-	record := t.deliveries.At(seq)
+func (t *Track) OnSent(now time.Duration, seq int64) { t.onSent(now, seq, t.deliveries.At(seq)) }
+
+func (t *Track) onSent(now time.Duration, seq int64, record *delivery) {
 	record.onSent(now)
 	due, _ := t.insure(now, record, t.born(seq))
 	t.lookAgain(due, seq)
