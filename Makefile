@@ -7,7 +7,7 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build audit test test-go test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit test test-go test-scenarios test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -22,6 +22,10 @@ test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
 	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) ./...
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
+
+# test-go includes these, unless it runs under the race detector.
+test-scenarios:
+	go test -count=1 -vet=off ./scenarios
 
 # For the tests of an external store.
 bin/etcd: go.mod

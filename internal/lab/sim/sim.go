@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,7 +171,7 @@ func (r *Result) judge(s *scenario.Scenario) {
 	var judged []report.Expectation
 	for _, e := range s.Expect {
 		cost := e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "streams_per_core", "rss_mb", "imbalance", "change_p99_ms"}, e.Field)
-		if cost || e.Scope == report.ScopeHarness {
+		if cost || strings.HasPrefix(e.Field, "resume_") || e.Scope == report.ScopeHarness {
 			r.Report.Notes = append(r.Report.Notes, fmt.Sprintf("%s.%s is not judged: only bench measures it.", e.Scope, e.Field))
 		} else {
 			judged = append(judged, e)
