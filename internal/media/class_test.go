@@ -1,19 +1,20 @@
-package media_test
+package media
 
 import (
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // member publishes the usual media, and reports all that it is sent but for every lossEvery-th packet.
 type member struct {
-	peer         *media.Peer
+	peer         *Peer
 	now          *time.Duration
-	tracks       wire.Tracks
+	ssrc         uint32 // of its audio, and the next of its video
 	video, audio uint16
 	lossEvery    int
 	report       wire.ArrivalReport
@@ -28,14 +29,14 @@ func (m *member) SendRTP([]byte, []byte, uint64, time.Duration) {
 	m.report.Arrivals = append(m.report.Arrivals, arrival)
 }
 
-func (*member) SendRTCP([]byte)               {}
-func (*member) VideoPaused(*media.Peer, bool) {}
-func (*member) Desynced()                     {}
+func (*member) SendRTCP([]byte)                       {}
+func (*member) VideoPaused(*Peer, track.Source, bool) {}
+func (*member) Desynced()                             {}
 
 func (m *member) step(tick int, buffer []byte) {
 	const ticksPerFrame, ticksPerAudio, ticksPerReport, ticksPerKeyframe = 6, 4, 12, 600
 	h := wire.RTP{
-		PayloadType: wire.PayloadTypeVP8, SSRC: m.tracks.Video, Seq: m.video,
+		PayloadType: codec.VP8.PayloadType, SSRC: m.ssrc + 1, Seq: m.video,
 		Timestamp: uint32(tick / ticksPerFrame), Marker: tick%ticksPerFrame == ticksPerFrame-1,
 	}
 	packet := append(wire.AppendAbsSendTime(wire.AppendRTPHeader(buffer, h), *m.now), 0x10, 1)
@@ -44,7 +45,7 @@ func (m *member) step(tick int, buffer []byte) {
 	}
 	m.peer.ReceiveRTP(*m.now, packet[:1000])
 	if tick%ticksPerAudio == 0 {
-		h = wire.RTP{PayloadType: wire.PayloadTypeOpus, SSRC: m.tracks.Audio, Seq: m.audio}
+		h = wire.RTP{PayloadType: codec.Opus.PayloadType, SSRC: m.ssrc, Seq: m.audio}
 		m.audio++
 		m.peer.ReceiveRTP(*m.now, wire.AppendAbsSendTime(wire.AppendRTPHeader(buffer, h), *m.now)[:180])
 	}
@@ -57,8 +58,8 @@ func (m *member) step(tick int, buffer []byte) {
 
 // classes is some rooms of one size on one Core.
 type classes struct {
-	core    *media.Core
-	rooms   []*media.Room
+	core    *Core
+	rooms   []*Room
 	members []*member
 	now     time.Duration
 	ticks   int
@@ -66,17 +67,16 @@ type classes struct {
 }
 
 func newClasses(rooms, size, lossEvery int) *classes {
-	c := &classes{core: media.NewCore(1), now: time.Minute, buffer: make([]byte, 0, wire.MaxPacket)}
+	c := &classes{core: NewCore(1), now: time.Minute, buffer: make([]byte, 0, wire.MaxPacket)}
 	for range rooms {
-		room := c.core.NewRoom(media.DefaultBudget)
+		room := c.core.NewRoom(DefaultBudget)
 		c.rooms = append(c.rooms, room)
 		for i := range size {
-			ssrc := uint32(4 * (i + 1))
-			m := &member{now: &c.now, lossEvery: lossEvery, tracks: wire.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2}}
-			m.peer = room.Join(c.now, media.PeerConfig{Tracks: m.tracks, Output: m})
+			m := &member{now: &c.now, lossEvery: lossEvery, ssrc: uint32(4 * (i + 1))}
+			m.peer = room.Join(c.now, PeerConfig{Tracks: plainTracks(m.ssrc), Output: m})
 			for _, other := range c.members[len(c.members)-i:] {
-				m.peer.Subscribe(c.now, other.peer)
-				other.peer.Subscribe(c.now, m.peer)
+				m.peer.viewAll(c.now, other.peer)
+				other.peer.viewAll(c.now, m.peer)
 			}
 			c.members = append(c.members, m)
 		}
@@ -87,7 +87,7 @@ func newClasses(rooms, size, lossEvery int) *classes {
 
 func (c *classes) play(d time.Duration) {
 	for end := c.now + d; c.now < end; c.ticks++ {
-		c.now += media.TickInterval
+		c.now += TickInterval
 		for _, m := range c.members {
 			m.step(c.ticks, c.buffer)
 		}
