@@ -31,7 +31,7 @@ type class struct {
 
 func newClass(t *testing.T, nodes int) *class {
 	c := &class{T: t, cluster: harnesstest.Start(t, nodes)}
-	members := []api.Member{{ID: "tutor", Role: "tutor"}, {ID: "student"}, {ID: "plain"}}
+	members := []api.Member{{ID: "tutor", Role: "tutor"}, {ID: "student"}, {ID: "plain"}, {ID: "late"}}
 	must(c.cluster.Nodes[0].API().PutRoom(t.Context(), "maths", api.RoomChange{Members: members}))
 	c.tutor = newAttendee(t.Context(), t, c.cluster.Nodes[0].URL, c.join("tutor", tutorsTracks))
 	c.student = newAttendee(t.Context(), t, c.cluster.Nodes[0].URL, c.join("student", track.None))
@@ -64,9 +64,9 @@ func (c *class) share(screen bool) {
 	c.tutor.send(protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: screen}})
 }
 
-// view has the student say how large it shows the tutor's tracks.
+// view has the student say how large it shows the tutor's tracks. It never listens to the latecomer.
 func (c *class) view(sizes map[track.Source]track.Size) {
-	m := protocol.Message{Type: protocol.TypeView}
+	m := protocol.Message{Type: protocol.TypeView, Views: []protocol.View{{Member: "late", Track: track.Microphone, Size: track.Off}}}
 	for id, size := range sizes {
 		m.Views = append(m.Views, protocol.View{Member: "tutor", Track: id, Size: size})
 	}
@@ -118,6 +118,9 @@ func TestViewsAndASharedScreenHoldFromATakeoversFirstPacket(t *testing.T) {
 	c.awaitShown("the small camera", &c.student.screens, smallCamera)
 	c.share(true)
 	c.await("the standbys", func() bool { return c.tutor.isWarm(nodes, 0) && c.student.isWarm(nodes, 3) })
+	// The standbys' next offers show that they have the answers to the last.
+	newAttendee(t.Context(), t, c.cluster.Nodes[0].URL, c.join("late", "microphone"))
+	c.await("the next offers", func() bool { return c.student.isWarm(nodes, 4) })
 
 	c.student.mu.Lock()
 	owner := c.student.route.Owner.ID
