@@ -17,10 +17,12 @@ test: test-go test-web
 # One package at a time: several run whole clusters in real time, and on two
 # cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
 # Go's cache of results cannot see the binary that those tests build. Vet is part of lint,
-# and the race detector would sleep for a second after each package.
+# and the race detector would sleep for a second after each package. The cluster's
+# simulations skip themselves under it, so they are run again without it.
 test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
 	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) ./...
+	$(if $(filter -race,$(TESTFLAGS)),go test -count=1 -vet=off ./internal/cluster/sim)
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
 
 # test-go includes these, unless it runs under the race detector.

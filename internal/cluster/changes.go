@@ -28,6 +28,7 @@ type tell struct {
 	Stats    bool       `json:"stats,omitempty"`
 	// Unheard is the caller's signal.Hub.Unheard, for rooms that the callee stands by for.
 	Unheard map[string][]string `json:"unheard,omitempty"`
+	From    string              `json:"from,omitempty"`
 }
 
 func (c *Cluster) tell(ctx context.Context, t tell) ([]api.PersonStats, error) {
@@ -38,7 +39,8 @@ func (c *Cluster) tell(ctx context.Context, t tell) ([]api.PersonStats, error) {
 }
 
 func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
-	if c.config.Hub.TellUnheard(t.Unheard); t.Room == nil {
+	unheard := ask(c, func(p *plan.Planner, _ time.Duration) map[string][]string { return p.OwnedBy(t.From, t.Unheard) })
+	if c.config.Hub.TellUnheard(unheard); t.Room == nil {
 		return nil, nil
 	}
 	c.apply(plan.Record{Stored: *t.Room, Revision: t.Revision})

@@ -61,7 +61,7 @@ func (c *Cluster) reportUnheard(ctx context.Context) {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, reportWithin)
 				defer cancel()
-				_, _ = c.tell(ctx, tell{addressee: addressee{standby}, Unheard: share}) // the next round repeats it
+				_, _ = c.tell(ctx, tell{addressee: addressee{standby}, Unheard: share, From: c.name}) // the next round repeats it
 			}()
 		}
 	})

@@ -72,29 +72,30 @@ func (c *Cluster) claim(ctx context.Context, takeovers []plan.Takeover) {
 	for seconder, records := range bySeconder {
 		for records := range slices.Chunk(records, claimsPerCall) {
 			calls.Go(func() {
-				seconded, _ := call[[]string](ctx, c, secondPath, secondRequest{addressee{seconder}, records})
+				seconded, _ := call[[]plan.Record](ctx, c, secondPath, secondRequest{addressee{seconder}, records})
 				c.count("claims_unseconded", len(records)-len(seconded))
-				inParallel(records, func(record plan.Record) {
-					if slices.Contains(seconded, record.Stored.ID) {
-						c.apply(record)
-					}
-				})
+				inParallel(seconded, func(record plan.Record) { c.apply(record) })
 			})
 		}
 	}
 	calls.Wait()
 }
 
-// onSecond returns the rooms whose claims this relay has accepted.
-func (c *Cluster) onSecond(asked secondRequest) (seconded []string, err error) {
+// onSecond returns the records whose claims this relay has accepted.
+func (c *Cluster) onSecond(asked secondRequest) (seconded []plan.Record, err error) {
 	if !c.hasJoined() {
 		return nil, errStarting
 	}
 	inParallel(asked.Records, func(record plan.Record) {
 		defer c.applying.lock(record.Stored.ID)()
-		if ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Seconds(record) }) {
+		var agrees bool
+		c.with(func(p *plan.Planner, _ time.Duration) {
+			if record, agrees = p.Second(record); agrees {
+				seconded = append(seconded, record)
+			}
+		})
+		if agrees {
 			c.applyLocked(record)
-			c.with(func(*plan.Planner, time.Duration) { seconded = append(seconded, record.Stored.ID) })
 		}
 	})
 	return seconded, nil

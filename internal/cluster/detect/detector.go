@@ -4,8 +4,8 @@
 package detect
 
 import (
-	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -49,6 +49,7 @@ type Testimony struct {
 // Detector is one node's view of its peers.
 type Detector struct {
 	peers              map[string]*peer
+	byName             []*peer
 	lastTick, lastPing time.Duration
 	awakeSince         time.Duration
 	lastStall          time.Duration
@@ -57,6 +58,7 @@ type Detector struct {
 }
 
 type peer struct {
+	name                       string
 	watchedSince, watchedUntil time.Duration
 	judgedUntil                time.Duration // witnesses are asked until then
 	witnessUntil               time.Duration // it is asked about others until then
@@ -68,32 +70,40 @@ type peer struct {
 	report             Report
 }
 
+func (p *peer) alive(now time.Duration) bool { return now-p.heard < DeadAfter }
+
 // New returns a Detector that watches nobody.
 func New() *Detector { return &Detector{peers: map[string]*peer{}} }
 
 // Watch has a peer pinged for a while, and reports whether it was not before.
 func (d *Detector) Watch(now time.Duration, name string) (isNew bool) {
+	_, isNew = d.watch(now, name)
+	return isNew
+}
+
+func (d *Detector) watch(now time.Duration, name string) (p *peer, isNew bool) {
 	p, known := d.peers[name]
 	if !known {
-		p = &peer{watchedSince: now}
-		d.peers[name] = p
+		p = &peer{name: name, watchedSince: now}
+		place, _ := slices.BinarySearchFunc(d.byName, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
+		d.peers[name], d.byName = p, slices.Insert(d.byName, place, p)
 	}
 	p.watchedUntil = now + watchFor
-	return !known
+	return p, !known
 }
 
 // Judge is Watch for a peer whose death this node would act on.
 func (d *Detector) Judge(now time.Duration, name string) (isNew bool) {
-	isNew = d.Watch(now, name)
-	d.peers[name].judgedUntil = now + watchFor
+	p, isNew := d.watch(now, name)
+	p.judgedUntil = now + watchFor
 	return isNew
 }
 
 // Enlist is Watch for a peer that is also asked about doubtful ones. A witness pings
 // those too, so if every peer were one, the whole cluster would soon ping a relay that is slow.
 func (d *Detector) Enlist(now time.Duration, name string) {
-	d.Watch(now, name)
-	d.peers[name].witnessUntil = now + watchFor
+	p, _ := d.watch(now, name)
+	p.witnessUntil = now + watchFor
 }
 
 // Ping is one to send.
@@ -112,11 +122,9 @@ func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
 	d.lastTick = now
 	var about []string
 	interval := PingEvery
-	for name, p := range d.peers {
-		if now > p.watchedUntil {
-			delete(d.peers, name)
-		} else if silence := d.Silence(now, name); now <= p.judgedUntil && silence >= DoubtAfter {
-			if about = append(about, name); silence < aloneAfter {
+	for _, p := range d.byName {
+		if silence := d.silence(now, p); now <= p.judgedUntil && silence >= DoubtAfter {
+			if about = append(about, p.name); silence < aloneAfter {
 				interval = PingEvery / 2
 			}
 		}
@@ -125,10 +133,16 @@ func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
 		return nil
 	}
 	d.lastPing = now
-	slices.Sort(about)
-	for _, name := range d.Watched() {
-		ping := Ping{To: name}
-		if now <= d.peers[name].witnessUntil {
+	d.byName = slices.DeleteFunc(d.byName, func(p *peer) bool {
+		if now > p.watchedUntil {
+			delete(d.peers, p.name)
+		}
+		return now > p.watchedUntil
+	})
+	pings = make([]Ping, 0, len(d.byName))
+	for _, p := range d.byName {
+		ping := Ping{To: p.name}
+		if now <= p.witnessUntil {
 			ping.About = about[:min(len(about), maxAsked)]
 		}
 		pings = append(pings, ping)
@@ -137,7 +151,13 @@ func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
 }
 
 // Watched lists the peers that are being pinged, by name.
-func (d *Detector) Watched() []string { return slices.Sorted(maps.Keys(d.peers)) }
+func (d *Detector) Watched() []string {
+	names := make([]string, len(d.byName))
+	for i, p := range d.byName {
+		names[i] = p.name
+	}
+	return names
+}
 
 // Testify answers a peer's question, and starts watching those that it names.
 func (d *Detector) Testify(now time.Duration, about []string) Testimony {
@@ -203,7 +223,10 @@ func (d *Detector) LastStall() time.Duration { return d.lastStall }
 
 // Silence is how long this node has been awake and listening for a peer in vain.
 func (d *Detector) Silence(now time.Duration, name string) time.Duration {
-	p := d.peers[name]
+	return d.silence(now, d.peers[name])
+}
+
+func (d *Detector) silence(now time.Duration, p *peer) time.Duration {
 	if p == nil || now-d.lastTick > stalledAfter {
 		return 0
 	}
@@ -222,10 +245,10 @@ func (d *Detector) Verdict(now time.Duration, name string) Verdict {
 	if p == nil {
 		return Undecided
 	}
-	if now-p.heard < DeadAfter {
+	if p.alive(now) {
 		return Alive
 	}
-	silence := min(d.Silence(now, name), now-p.vouched)
+	silence := min(d.silence(now, p), now-p.vouched)
 	witnessed := now-p.confirmed < DoubtAfter
 	alone := d.storeAt-max(d.storeSince, now-silence) >= aloneAfter
 	if silence >= DeadAfter && (witnessed || alone) {
@@ -234,10 +257,18 @@ func (d *Detector) Verdict(now time.Duration, name string) Verdict {
 	return Undecided
 }
 
+// SilentWithOthers reports whether some other peer fell silent together with this one, as in a partition.
+func (d *Detector) SilentWithOthers(now time.Duration, name string) bool {
+	p := d.peers[name]
+	return p != nil && slices.ContainsFunc(d.byName, func(other *peer) bool {
+		return other != p && other.heard != 0 && d.silence(now, other) >= DoubtAfter && (other.heard-p.heard).Abs() < DeadAfter
+	})
+}
+
 // ReportOf returns a peer's latest report, if it is alive.
 func (d *Detector) ReportOf(now time.Duration, name string) (Report, bool) {
-	if d.Verdict(now, name) != Alive {
-		return Report{}, false
+	if p := d.peers[name]; p != nil && p.alive(now) {
+		return p.report, true
 	}
-	return d.peers[name].report, true
+	return Report{}, false
 }

@@ -52,7 +52,7 @@ func (p *Planner) start(now time.Duration, r *room.Room, patient bool) error {
 	if !interrupted && now-p.placer.refused[r.ID] < refusedFor {
 		return ErrFull
 	}
-	candidates := p.candidates(now, r.ID)
+	candidates := p.candidates(now)
 	if len(candidates) == 0 {
 		return errNoRelay
 	}
@@ -62,8 +62,11 @@ func (p *Planner) start(now time.Duration, r *room.Room, patient bool) error {
 	}
 	var owner string
 	var soon bool
-	if r.Owner != "" {
-		owner, _ = p.placer.choose(now, r.ID, cost(*r), self)
+	if r.Owner != "" && len(self) > 0 {
+		// More may have been sent here than fit. The first to come get the space.
+		here := self[0]
+		here.reserved -= p.rooms.awaited
+		owner, _ = p.placer.choose(now, r.ID, cost(*r), []candidate{here})
 	}
 	if owner == "" {
 		owner, soon = p.placer.choose(now, r.ID, cost(*r), candidates)
@@ -88,13 +91,10 @@ func (p *Planner) start(now time.Duration, r *room.Room, patient bool) error {
 }
 
 // candidates lists the relays in view that take new rooms, this one first.
-func (p *Planner) candidates(now time.Duration, roomID string) (list []candidate) {
+func (p *Planner) candidates(now time.Duration) (list []candidate) {
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); p.accepts(now, name) {
 			c := candidate{name: name, reserved: r.Reserved, limit: r.Limit, cores: r.Cores, shunned: r.Shunned, reached: name == p.self.Name}
-			if h := p.rooms.held[roomID]; c.reached && h != nil && h.Owner == name && h.running {
-				c.reserved -= cost(h.Room) // it is awaited, and must not count twice
-			}
 			list = append(list, c)
 		}
 	}

@@ -21,7 +21,7 @@ type fixture struct {
 func newFixture(relays int) *fixture {
 	f := &fixture{now: time.Hour, health: Health{Capacity: 4500, Cores: 8}, reports: map[string]detect.Report{}}
 	f.Planner = New(f.now, store.Relay{Name: "n0"})
-	f.ring = ringOf(relays, "")
+	f.SetRelays(ringOf(relays, "").relays)
 	for i := 1; i < relays; i++ {
 		f.reports[fmt.Sprint("n", i)] = detect.Report{Limit: 3000, Capacity: 4500, Cores: 8}
 	}

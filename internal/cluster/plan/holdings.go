@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +27,7 @@ type holdings struct {
 	owned, standbys int
 	// reserved is the cost of the owned rooms that are running, and bySize counts those by cost.
 	reserved int
+	awaited  int // the part of it with no client yet
 	bySize   map[int]int
 	// partners counts, for each peer, the rooms that we both serve.
 	partners map[string]int
@@ -40,7 +43,8 @@ type held struct {
 	taking        Cause
 	drainingSince time.Duration
 	coldSince     time.Duration            // the first standby is, and the second is not
-	unheardAt     time.Duration            // the standby was last told of lost touch
+	unheardAt     time.Duration            // it last had lost touch
+	unheard       int                      // with so many members
 	desertedSince map[uint64]time.Duration // by former epoch
 }
 
@@ -80,7 +84,7 @@ func (p *Planner) Put(now time.Duration, record Record) (taken Cause) {
 	}
 	h.Room, h.record = r, record
 	hs.tally(h.weighed(now), 1)
-	if r.Owner == hs.relay && h.running {
+	if r.Owner == hs.relay && len(r.Clients) > 0 {
 		p.placer.reported(r.ID)
 	}
 	return taken
@@ -118,6 +122,17 @@ func (p *Planner) Rooms(test func(*room.Room) bool) (ids []string) {
 	return ids
 }
 
+// longestSettled returns those of the rooms that are held, with the ones that have just moved last.
+func (hs *holdings) longestSettled(ids iter.Seq[string]) (list []*held) {
+	for id := range ids {
+		if h := hs.held[id]; h != nil {
+			list = append(list, h)
+		}
+	}
+	slices.SortFunc(list, func(a, b *held) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.ID, b.ID)) })
+	return list
+}
+
 func (h *held) weighed(now time.Duration) *held {
 	h.running = len(h.Clients) > 0 || now-h.since < awaitedFor && !h.Closed
 	return h
@@ -149,6 +164,9 @@ func (hs *holdings) tally(h *held, sign int) {
 		hs.standbys += sign
 	case h.running:
 		hs.reserved += sign * cost(h.Room)
+		if len(h.Clients) == 0 {
+			hs.awaited += sign * cost(h.Room)
+		}
 		add(hs.bySize, cost(h.Room), sign)
 		fallthrough
 	default:

@@ -7,7 +7,6 @@ package plan
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,18 +46,20 @@ type Planner struct {
 	// Peers is for reading verdicts, and for having more peers judged.
 	Peers *detect.Detector
 
-	self    store.Relay
-	ring    *ring
-	sampled int // the place on the ring that was last pinged for its load
-	rooms   *holdings
-	placer  *placer
+	self       store.Relay
+	ring       *ring
+	neighbours []string
+	sharers    int // of this relay's rooms, if it died
+	sampled    int // the place on the ring that was last pinged for its load
+	rooms      *holdings
+	placer     *placer
 
 	health         Health
 	deaf, stopping bool
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
-	overloaded, unreached, storeSeen, heirSeen time.Duration
+	overloaded, unreached, storeSeen, heirSeen, chosenAt time.Duration
 
 	takeovers takeovers
 }
@@ -72,7 +73,11 @@ func New(now time.Duration, self store.Relay) *Planner {
 }
 
 // SetRelays takes the whole registry.
-func (p *Planner) SetRelays(relays []store.Relay) { p.ring = newRing(relays) }
+func (p *Planner) SetRelays(relays []store.Relay) {
+	p.ring = newRing(relays)
+	self, _ := p.ring.relay(p.self.Name)
+	p.self.Draining, p.sharers, p.neighbours = self.Draining, p.ring.sharers(p.self.Name), p.ring.neighboursOf(p.self.Name).all()
+}
 
 // Relays returns the registry, in the order of the ring. It must not be changed.
 func (p *Planner) Relays() []store.Relay { return p.ring.relays }
@@ -101,18 +106,19 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	if p.health = health; health.Overloaded {
 		p.overloaded = now
 	}
+	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
+		p.choosePeers(now)
+	}
 	for _, ping := range p.Peers.Tick(now, health.Stall) {
 		pings = append(pings, Ping{ping, now-p.takeovers.unreached[ping.To] < unreachedFor})
-	}
-	if len(pings) > 0 || len(p.Peers.Watched()) == 0 {
-		p.choosePeers(now)
 	}
 	return pings
 }
 
 // choosePeers has the neighbours and the rooms' other relays pinged. Their number does not grow with the cluster.
 func (p *Planner) choosePeers(now time.Duration) {
-	for _, name := range p.ring.neighboursOf(p.self.Name).all() {
+	p.chosenAt = now
+	for _, name := range p.neighbours {
 		p.Peers.Enlist(now, name)
 	}
 	for name := range p.rooms.partners {
@@ -147,7 +153,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 	if bound := p.self.Capacity; bound > 0 {
 		r.Capacity, r.Cores = min(r.Capacity, bound), min(r.Cores, float64(bound)/streamsPerCore)
 	}
-	if r.Limit = admissionLimit(r.Capacity, p.ring.sharers(p.self.Name)); r.Overloaded {
+	if r.Limit = admissionLimit(r.Capacity, p.sharers); r.Overloaded {
 		r.Limit = 0
 	}
 	return r
@@ -182,6 +188,3 @@ func (p *Planner) anyPeer(now time.Duration, test func(detect.Report) bool) bool
 		return isAlive && test(r)
 	})
 }
-
-// sortedKeys keeps decisions the same from run to run.
-func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

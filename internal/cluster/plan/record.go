@@ -12,8 +12,8 @@ import (
 // room's relays seconds the claim, and both act on it at once and write it afterwards.
 //
 // That loses no acknowledged change. A change needs the word of the owner and of one standby, so
-// the claimant or its seconder has it. A relay seconds no claim made on a record older than its
-// own, and after seconding confirms no change until the store shows the takeover.
+// the claimant or its seconder has it. The seconder hands the claimant the later of their
+// records, and from then on confirms no change until the store shows the takeover.
 
 // Claim is a takeover that the store may not show yet.
 type Claim struct {
@@ -87,10 +87,18 @@ func (p *Planner) Overlay(r *room.Room) {
 	}
 }
 
-// Seconds reports whether to accept the last claim of a record. If so, Merge and Put it before saying so.
-func (p *Planner) Seconds(r Record) bool {
-	h, claimed := p.rooms.held[r.Stored.ID], r.Room()
-	return h != nil && h.Revision <= r.Revision && (h.Epoch < claimed.Epoch || h.Epoch == claimed.Epoch && h.Owner == claimed.Owner)
+// Second reports whether to accept the last claim of a record. If so, it returns the record for both
+// relays to serve, which has any change that the claimant has missed. Merge and Put it before saying so.
+func (p *Planner) Second(r Record) (Record, bool) {
+	h := p.rooms.held[r.Stored.ID]
+	if h == nil || len(r.Claims) == 0 || !h.record.Stored.Created.Equal(r.Stored.Created) {
+		return r, false
+	}
+	claim, before := r.Claims[len(r.Claims)-1], r
+	before.Claims = r.Claims[:len(r.Claims)-1]
+	served := h.record.merge(before).Room()
+	isNext, isRepeat := served.Epoch+1 == claim.Epoch && served.Standby == claim.Owner, served.Epoch == claim.Epoch && served.Owner == claim.Owner
+	return h.record.merge(r), isNext || isRepeat
 }
 
 // Confirms reports whether to say that a revision of a room is in force here.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -32,122 +33,152 @@ func (p *Planner) standbysOf(now time.Duration, owner string, usable func(string
 // standbys share its rooms evenly. A relay joins a room as its second standby, and moves up once
 // every client is connected to it, so that no change leaves a room without a warm one.
 type lineup struct {
-	p                 *Planner
-	now               time.Duration
-	usable, preferred []string
-	// The streams for which each relay is the first standby, and either.
-	first, either map[string]int
-	// tolerance is a quarter of a first standby's fair share.
-	tolerance int
+	p      *Planner
+	now    time.Duration
+	relays map[string]*standby
+	usable []*standby
+	// Shares may differ by tolerance, which is a quarter of a fair one. Those of first standbys
+	// may differ only by slack, which runs out as this relay fills up.
+	tolerance, slack int
+}
+
+// standby is what one round knows of a relay.
+type standby struct {
+	name                         string
+	verdict                      detect.Verdict
+	preferred, draining, useless bool
+	// space is what it can take, and has no bound unless this relay is giving its rooms away.
+	space int
+	// The streams for which it is the first standby, and either.
+	first, either int
 }
 
 // newStandbys returns this round's changes, by room.
 func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[string]room.Presence) map[string][]string {
-	accepts := func(name string) bool { return p.accepts(now, name) }
-	l := lineup{
-		p: p, now: now, usable: keep(p.ring.neighboursOf(p.self.Name).all(), accepts), preferred: p.standbysOf(now, p.self.Name, accepts),
-		first: map[string]int{}, either: map[string]int{},
+	l, accepts := lineup{p: p, now: now, relays: map[string]*standby{}}, func(name string) bool { return p.accepts(now, name) }
+	for _, name := range keep(p.neighbours, accepts) {
+		l.usable = append(l.usable, l.relay(name))
 	}
-	l.tolerance = p.rooms.reserved / max(len(l.preferred), 1) / 4
+	preferred := p.standbysOf(now, p.self.Name, accepts)
+	for _, name := range preferred {
+		l.relay(name).preferred = true
+	}
+	l.tolerance = p.rooms.reserved / max(len(preferred), 1) / 4
+	l.slack = min(l.tolerance, max(p.Report(now).Limit-p.rooms.reserved, 0)/max(len(preferred), 1))
 	for _, h := range owned {
-		l.count(h, h.Standbys(), 1)
+		count(h, l.of(h), 1)
 	}
 	changes := map[string][]string{}
 	for _, h := range owned {
 		if now-h.since < settleFor || len(changes) == standbysPerRound {
 			continue
 		}
-		if next := l.choose(h, presence[h.ID].Cold); !slices.Equal(next, h.Standbys()) {
-			changes[h.ID] = next
-			l.count(h, h.Standbys(), -1)
-			l.count(h, next, 1)
+		present := l.of(h)
+		if next := l.choose(h, slices.Clone(present), presence[h.ID].Cold); !slices.Equal(next, present) {
+			count(h, present, -1)
+			count(h, next, 1)
+			changes[h.ID] = nil
+			for _, s := range next {
+				changes[h.ID] = append(changes[h.ID], s.name)
+			}
 		}
 	}
 	return changes
 }
 
-func (l *lineup) count(h *held, standbys []string, sign int) {
-	for i, name := range standbys {
+func (l *lineup) relay(name string) *standby {
+	if s := l.relays[name]; s != nil {
+		return s
+	}
+	p := l.p
+	r, isAlive := p.reportOf(l.now, name)
+	s := &standby{
+		name: name, verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, space: math.MaxInt,
+		useless: p.Peers.Silence(l.now, name) > replaceStandbyAfter || isAlive && p.lacksStore(r),
+	}
+	if p.Draining() || l.now-p.overloaded < overloadLasts {
+		s.space = r.Capacity - r.Reserved
+	}
+	l.relays[name] = s
+	return s
+}
+
+func (l *lineup) of(h *held) []*standby {
+	standbys := make([]*standby, 0, room.MaxStandbys)
+	for _, name := range h.Standbys() {
+		standbys = append(standbys, l.relay(name))
+	}
+	return standbys
+}
+
+func count(h *held, standbys []*standby, sign int) {
+	for i, s := range standbys {
 		if !h.running {
 			return
 		}
-		if l.either[name] += sign * cost(h.Room); i == 0 {
-			l.first[name] += sign * cost(h.Room)
+		if s.either += sign * cost(h.Room); i == 0 {
+			s.first += sign * cost(h.Room)
 		}
 	}
 }
 
-func (l *lineup) choose(h *held, cold []string) []string {
-	p, streams := l.p, cost(h.Room)
+func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby {
+	streams, spare := cost(h.Room), l.spareFor(h)
 	// Only a draining standby is worse than none.
-	names := keep(h.Standbys(), func(name string) bool { r, _ := p.reportOf(l.now, name); return !r.Draining })
-	spare := l.spareFor(h)
-	switch useless := slices.IndexFunc(names, l.useless); {
-	case spare != "" && len(names) < p.ring.maxStandbys:
-		return append(names, spare)
-	case spare != "" && useless >= 0:
-		return append(slices.Delete(names, useless, useless+1), spare)
-	case len(names) < room.MaxStandbys:
-		if spare != "" && !l.hasSpace(names[0], streams) && l.hasSpace(spare, streams) {
-			return []string{spare}
+	standbys = slices.DeleteFunc(standbys, func(s *standby) bool { return s.draining })
+	switch useless := slices.IndexFunc(standbys, func(s *standby) bool { return s.useless }); {
+	case spare != nil && len(standbys) < l.p.ring.maxStandbys:
+		return append(standbys, spare)
+	case spare != nil && useless >= 0:
+		return append(slices.Delete(standbys, useless, useless+1), spare)
+	case len(standbys) == room.MaxStandbys && standbys[0].useless && standbys[1].useless:
+		return standbys[:1] // changes wait for one of two, and not for a single one
+	case len(standbys) < room.MaxStandbys:
+		if spare != nil && standbys[0].space < streams && spare.space >= streams {
+			return []*standby{spare}
 		}
-		return names
+		return standbys
 	}
-	first, second := names[0], names[1]
-	warm := func(name string) bool {
-		return p.Peers.Verdict(l.now, name) == detect.Alive && !slices.Contains(cold, name)
-	}
+	first, second := standbys[0], standbys[1]
+	warm := func(s *standby) bool { return s.verdict == detect.Alive && !slices.Contains(cold, s.name) }
 	if warm(first) || !warm(second) {
 		h.coldSince = l.now
 	}
 	h.coldSince = cmp.Or(h.coldSince, l.now)
-	firstFails := l.now-h.coldSince >= settleFor || p.Peers.Verdict(l.now, first) == detect.Dead || l.useless(first)
+	firstFails := l.now-h.coldSince >= settleFor || first.verdict == detect.Dead || first.useless
 	switch {
-	case warm(second) && !l.useless(second) && (firstFails || h.running && l.better(second, first, streams, l.first, l.tolerance)):
+	case warm(second) && !second.useless && (firstFails || h.running && better(second, first, streams, second.first+l.slack-first.first)):
 		h.coldSince = 0
-		return []string{second, first}
-	case spare != "" && h.running && warm(first) && l.better(spare, second, streams, l.either, 2*l.tolerance):
-		return []string{first, spare}
+		return []*standby{second, first}
+	case spare != nil && h.running && warm(first) && better(spare, second, streams, spare.either+2*l.tolerance-second.either):
+		return []*standby{first, spare}
 	}
-	return names
+	return standbys
 }
 
 // spareFor returns the best relay that is none of a room's standbys.
-func (l *lineup) spareFor(h *held) (best string) {
-	for _, name := range l.usable {
-		if !h.Serves(name) && (best == "" || cmp.Or(l.compare(name, best, cost(h.Room)), l.either[name]-l.either[best]) < 0) {
-			best = name
+func (l *lineup) spareFor(h *held) (best *standby) {
+	streams := cost(h.Room)
+	for _, s := range l.usable {
+		if (best == nil || cmp.Or(s.rank(streams)-best.rank(streams), s.either-best.either) < 0) && !h.Serves(s.name) {
+			best = s
 		}
 	}
 	return best
 }
 
-// better reports whether a relay should take another's place, given their present shares.
-func (l *lineup) better(name, other string, streams int, shares map[string]int, tolerance int) bool {
-	return cmp.Or(l.compare(name, other, streams), shares[name]+streams+tolerance-shares[other]) < 0
+// better reports whether a relay should take another's place, given by how much its share is the larger.
+func better(s, other *standby, streams, lead int) bool {
+	return cmp.Or(s.rank(streams)-other.rank(streams), lead+streams) < 0
 }
 
-// compare puts first a relay with space for a room that is being drained, and then a preferred one.
-func (l *lineup) compare(a, b string, streams int) int {
-	rank := func(name string) (rank int) {
-		if !l.hasSpace(name, streams) {
-			rank += 2
-		}
-		if !slices.Contains(l.preferred, name) {
-			rank++
-		}
-		return rank
+// rank puts first a relay with space for a room, and then a preferred one.
+func (s *standby) rank(streams int) (rank int) {
+	if s.space < streams {
+		rank += 2
 	}
-	return rank(a) - rank(b)
-}
-
-// hasSpace is always true unless this relay is giving its rooms away.
-func (l *lineup) hasSpace(name string, streams int) bool {
-	r, _ := l.p.reportOf(l.now, name)
-	return !l.p.Draining() && l.now-l.p.overloaded >= overloadLasts || r.Reserved+streams <= r.Capacity
-}
-
-func (l *lineup) useless(name string) bool {
-	r, isAlive := l.p.reportOf(l.now, name)
-	return l.p.Peers.Silence(l.now, name) > replaceStandbyAfter || isAlive && min(r.Storeless, l.p.Peers.StoreSteadyFor()) > storelessAfter
+	if !s.preferred {
+		rank++
+	}
+	return rank
 }

@@ -124,26 +124,28 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 func (p *Planner) failure(now time.Duration, owner string) Cause {
 	r, isAlive := p.reportOf(now, owner)
 	switch {
-	case p.Peers.Verdict(now, owner) == detect.Dead:
+	case !isAlive && p.Peers.Verdict(now, owner) == detect.Dead:
 		return Dead
 	case !isAlive || p.Draining():
 		return ""
 	case r.Deaf && now-p.takeovers.unreached[owner] < unreachedFor:
 		return Deaf
-	case min(r.Storeless, p.Peers.StoreSteadyFor()) > storelessAfter:
+	case p.lacksStore(r):
 		return Storeless
 	}
 	return ""
 }
 
+// lacksStore reports whether a peer is without a store that answers this relay.
+func (p *Planner) lacksStore(r detect.Report) bool {
+	return min(r.Storeless, p.Peers.StoreSteadyFor()) > storelessAfter
+}
+
 // Decide returns the takeovers to make now, and how many complaints it ignored.
 func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]Cause, presence map[string]room.Presence) (list []Takeover, ignored int) {
 	round := p.newDrainRound(now)
-	for _, id := range sortedKeys(troubled) {
-		h, why, present := p.rooms.held[id], troubled[id], presence[id]
-		if h == nil {
-			continue
-		}
+	for _, h := range p.rooms.longestSettled(maps.Keys(troubled)) {
+		why, present := troubled[h.ID], presence[h.ID]
 		place := slices.Index(h.Standbys(), p.self.Name)
 		if place < 0 || why.gradual() && !round.takes(h, why, present) {
 			continue
@@ -161,7 +163,8 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 		h.taking = why
 		t := Takeover{Cause: why, Record: h.record, owner: h.Owner, epoch: h.Epoch}
 		t.Record.Claims = append(slices.Clone(h.record.Claims), claim)
-		if why.urgent() && place == 0 && len(h.Clients) > 0 {
+		// Only the store can say on which side of a partition a room belongs.
+		if why.urgent() && place == 0 && len(h.Clients) > 0 && (why != Dead || !p.Peers.SilentWithOthers(now, h.Owner)) {
 			t.Seconder = p.firstAlive(now, h.SecondStandby, h.Owner)
 		}
 		list = append(list, t)
@@ -240,14 +243,24 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 	for id, members := range unheard {
 		silent += len(members)
 		h := p.rooms.held[id]
-		if h == nil || p.Peers.Verdict(now, h.Standby) != detect.Alive {
+		if h == nil {
+			continue
+		}
+		if h.unheard, h.unheardAt = len(members), now; p.Peers.Verdict(now, h.Standby) != detect.Alive {
 			continue
 		}
 		if byStandby[h.Standby] == nil {
 			byStandby[h.Standby] = map[string][]string{}
 		}
-		byStandby[h.Standby][id], h.unheardAt = members, now
+		byStandby[h.Standby][id] = members
 	}
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
 	return byStandby
+}
+
+// OwnedBy keeps those of a peer's Unheard rooms that it still owns. A former owner has lost touch
+// with everyone, which is no fault of its successor's.
+func (p *Planner) OwnedBy(relay string, unheard map[string][]string) map[string][]string {
+	maps.DeleteFunc(unheard, func(id string, _ []string) bool { h := p.rooms.held[id]; return h == nil || h.Owner != relay })
+	return unheard
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -50,24 +49,26 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 
 	chores := Chores{release: map[string]bool{}, epochs: map[string]uint64{}}
 	var owned, tended []*held
+	cutOff := p.Storeless(now) > abandonAfter && !p.storeDownForAll(now)
 	for _, id := range p.Rooms(func(r *room.Room) bool { return r.Owner == p.self.Name || len(r.Former) > 0 }) {
 		h := p.rooms.held[id]
-		if _, seen := presence[id]; h.Owner != p.self.Name {
+		if present, seen := presence[id]; h.Owner != p.self.Name {
 			tended = append(tended, h)
 		} else if seen || silent(h.Room) { // or else it came after Tended
-			owned, tended = append(owned, h), append(tended, h)
+			if cutOff && p.lostClient(h, present) {
+				chores.Abandon = append(chores.Abandon, id)
+			}
+			if !p.mayHaveMoved(now, h, present) {
+				owned, tended = append(owned, h), append(tended, h)
+			}
 		}
 	}
 	chores.standbys = p.newStandbys(now, owned, presence)
 	p.chooseCrowded(now, owned, presence)
-	cutOff := p.Storeless(now) > abandonAfter && !p.anyPeer(now, func(r detect.Report) bool { return r.Storeless > storelessAfter })
 	for _, h := range owned {
 		idle := unusedFor(h.Room, wall)
 		if len(h.Clients) == 0 && (idle > releaseLatest || idle > releaseAfter && !storeBusy && len(chores.release) < releasesPerRound) {
 			chores.release[h.ID] = true
-		}
-		if present := presence[h.ID]; cutOff && len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.unheardAt > p.storeSeen-unheardBefore) {
-			chores.Abandon = append(chores.Abandon, h.ID)
 		}
 	}
 	for _, h := range tended {
@@ -81,6 +82,29 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 		}
 	}
 	return chores
+}
+
+// storeDownForAll reports whether at least half of this relay's heirs answer, and lack the store too.
+// Fewer may be no more than its company behind a partition.
+func (p *Planner) storeDownForAll(now time.Duration) bool {
+	heirs := p.ring.standbys(p.self.Name, func(string) bool { return true })
+	alike := keep(heirs, func(name string) bool { r, _ := p.Peers.ReportOf(now, name); return r.Storeless > storelessAfter })
+	return 2*len(alike) >= len(heirs)
+}
+
+// lostClient reports whether a room still has sessions here, and its successor may know that it is not whole.
+func (p *Planner) lostClient(h *held, present room.Presence) bool {
+	return len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.unheardAt > p.storeSeen-unheardBefore)
+}
+
+// mayHaveMoved reports whether both standbys are out of touch, and two clients too. Those four may be
+// carrying on behind a partition, by a claim. Changes wait for one of the standbys while the record stays as it is.
+func (p *Planner) mayHaveMoved(now time.Duration, h *held, present room.Presence) bool {
+	missing := len(h.Clients) - len(present.Ready)
+	if now-h.unheardAt < unheardBefore {
+		missing = max(missing, h.unheard)
+	}
+	return missing >= 2 && h.SecondStandby != "" && p.firstAlive(now, h.Standby, h.SecondStandby) == ""
 }
 
 // Tend edits a stored room after Overlay, and reports whether it did. The presence must be newer than the record.

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// resumeWithin is the promise. A lesson whose standbys were connected must leave two seconds of it to the media.
+	resumeWithin, warmResumeWithin = 3 * time.Second, time.Second
+	// blameLasts is how long after its fault a relay may still lose rooms for it.
+	blameLasts = 2 * time.Second
+)
+
+// checks holds what a run has found.
+type checks struct {
+	violations []string
+	// promised is false while faults overlap in ways that may move any room, and for which nobody is promised to resume in time.
+	promised bool
+	// load is each relay's streams, by the store's records of running rooms.
+	load map[string]int
+
+	moves            map[plan.Cause]int
+	resumes          []time.Duration
+	pings, abandoned int
+	acknowledgements int
+	// reassignedAt is when a running room last got another owner or standby.
+	reassignedAt time.Duration
+	lineups      int // changes of standby alone
+}
+
+func newChecks() checks {
+	return checks{promised: true, load: map[string]int{}, moves: map[plan.Cause]int{}}
+}
+
+func (w *world) violate(kind, format string, args ...any) {
+	w.violations = append(w.violations, fmt.Sprintf("%s at %v: ", kind, w.now)+fmt.Sprintf(format, args...))
+	w.log("VIOLATION "+kind+": "+format, args...)
+}
+
+func streamsOf(r room.Room) int {
+	if len(r.Clients) == 0 {
+		return 0
+	}
+	return len(r.Members) * (len(r.Members) - 1)
+}
+
+func (w *world) stored(before, r room.Room, by string) {
+	w.log("%s writes %s@%d: epoch %d on %s %v, clients %v, former %v", by, r.ID, r.Revision, r.Epoch, r.Owner, r.Standbys(), r.Clients, r.Former)
+	w.load[before.Owner] -= streamsOf(before)
+	w.load[r.Owner] += streamsOf(r)
+	if len(before.Clients) > 0 && (r.Owner != before.Owner || !slices.Equal(r.Standbys(), before.Standbys())) {
+		if w.reassignedAt = w.now; r.Owner == before.Owner {
+			w.lineups++
+		}
+	}
+	if r.Epoch < before.Epoch || r.Epoch == before.Epoch && before.Owner != "" && r.Owner != before.Owner {
+		w.violate("epoch", "%s went from %s at %d to %s at %d", r.ID, before.Owner, before.Epoch, r.Owner, r.Epoch)
+	}
+}
+
+// took checks that a move has a cause.
+func (w *world) took(p *process, r room.Room, from string, why plan.Cause) {
+	w.log("%s takes %s from %s at epoch %d: %s", p.name, r.ID, from, r.Epoch, why)
+	w.moves[why]++
+	l, loser := w.byID[r.ID], w.byName[from]
+	switch {
+	case why == plan.Uneven:
+		l.evenings++
+	case !w.promised:
+	case why == plan.Overloaded && w.now-loser.overloadedAt < blameLasts+4*w.store.sync:
+	case loser.faults == 0 && w.now-loser.faultEnded > blameLasts+4*w.store.sync && len(r.Clients) > 0:
+		w.violate("needless", "%s took %s from %s as %s", p.name, r.ID, from, why)
+	}
+}
+
+func (w *world) refused(c *client) {
+	w.log("%s of %s is refused", c.key, c.lesson.id)
+	if c.playedAt > 0 {
+		w.violate("refused", "%s was playing in %s", c.key, c.lesson.id)
+	}
+}
+
+// carries reports whether a relay can pass media between two clients.
+func (h *hosted) carries() bool {
+	people := 0
+	for _, s := range h.sessions {
+		if s.works() {
+			people++
+		}
+	}
+	return h.owned() && people >= 2
+}
+
+func (w *world) checkMedia(l *lesson) {
+	for _, h := range l.hosts {
+		if !h.carries() {
+			continue
+		}
+		if h.record.Revision < l.acknowledged {
+			w.violate("durable", "%s carries %s by revision %d, and %d is acknowledged", h.p.name, l.id, h.record.Revision, l.acknowledged)
+			l.acknowledged = 0
+		}
+		if other := l.carriers[h.record.Epoch]; other != nil && other != h.p.node {
+			w.violate("epoch", "%s and %s have both carried %s at epoch %d", other.name, h.p.name, l.id, h.record.Epoch)
+		}
+		l.carriers[h.record.Epoch] = h.p.node
+	}
+	limit := w.resumeLimit(l)
+	for _, c := range l.clients {
+		w.checkResume(c, limit)
+	}
+}
+
+// resumeLimit is how long a lesson's people may be without media if its owner fails now.
+func (w *world) resumeLimit(l *lesson) time.Duration {
+	limit := warmResumeWithin
+	for _, c := range l.clients {
+		if !c.started || c.gone {
+			continue
+		}
+		for _, name := range []string{c.route.Standby, c.route.SecondStandby} {
+			if n := w.byName[name]; n == nil || n.faults > 0 || !n.running() || !n.process.joined {
+				return resumeWithin + 6*w.store.sync // nobody can second a claim, so it takes an election and a write
+			}
+			if s := c.sessionWith(name); s == nil || !s.works() {
+				limit = resumeWithin
+			}
+		}
+	}
+	return limit
+}
+
+func (w *world) checkResume(c *client, limit time.Duration) {
+	if c.playing { // the lesson may have slept until now
+		c.playedAt = w.now - clientStep
+	}
+	s, was := c.sessionWith(c.route.Owner), c.playing
+	c.playing = s != nil && s.works() && s.host.owned()
+	gap := w.now - c.playedAt
+	switch {
+	case c.offline || !w.promised && !c.playing:
+		c.playedAt = 0
+	case c.playedAt > 0 && gap > c.limit:
+		w.violate("resume", "%s of %s has had no media for %v", c.key, c.lesson.id, gap)
+		c.playedAt = 0
+	case c.playing && !was && c.playedAt > 0:
+		w.resumes = append(w.resumes, gap)
+	}
+	if c.playing {
+		c.playedAt, c.limit = w.now, limit
+	}
+}
+
+// change makes one through any node. If it is acknowledged, it calls done.
+func (w *world) change(l *lesson, done func()) {
+	p := w.apiNode()
+	w.store.update(p, []string{l.id}, writeWithin, func(r *room.Room) error { r.Budget.BurstBytes++; return nil }, func(results []result) {
+		if r := results[0].room; results[0].err == nil {
+			p.awaitApplied(r, func() {
+				w.log("%s acknowledges %s@%d", p.name, l.id, r.Revision)
+				w.acknowledgements++
+				l.acknowledged = max(l.acknowledged, r.Revision)
+				l.wake()
+				done()
+			})
+		}
+	})
+}
+
+// unevenness is the busiest running relay's load for each core, over the mean.
+func (w *world) unevenness(load map[string]int) float64 {
+	var most, streams, cores float64
+	for _, n := range w.nodes {
+		if n.running() {
+			most, streams, cores = max(most, float64(load[n.name])/n.cores), streams+float64(load[n.name]), cores+n.cores
+		}
+	}
+	return most / (streams / cores)
+}
+
+func (w *world) worstResume() time.Duration { return slices.Max(append(w.resumes, 0)) }

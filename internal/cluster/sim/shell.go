@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// This file follows package cluster, which connects the planner to the store, the peers and the hub.
+
+const (
+	writeWithin  = 3 * time.Second
+	admitWithin  = 2500 * ms
+	secondWithin = detect.DeadAfter
+)
+
+func (p *process) applyStored(r room.Room) { p.apply(plan.RecordOf(r)) }
+
+func (p *process) apply(record plan.Record) room.Room {
+	record = p.planner.Merge(record)
+	r := record.Room()
+	from := p.host(r.ID).record.Owner
+	p.host(r.ID).apply(r)
+	if why := p.planner.Put(p.now(), record); why != "" {
+		p.w.took(p, r, from, why)
+	}
+	return r
+}
+
+func (p *process) drop(id string, revision int64) {
+	p.host(id).apply(room.Room{ID: id, Revision: revision})
+	p.planner.Remove(p.now(), id, revision)
+}
+
+func (p *process) setRelays(registry []store.Relay, changed string) {
+	p.planner.SetRelays(registry)
+	for _, id := range p.planner.Rooms(func(r *room.Room) bool { return changed != p.name && r.Serves(changed) }) {
+		p.host(id).mirrorAll()
+	}
+}
+
+func (p *process) write(ids []string, change func(*room.Room), done func()) {
+	edit := func(r *room.Room) error { p.planner.Overlay(r); change(r); return nil }
+	p.w.store.update(p, ids, writeWithin, edit, func(results []result) {
+		for _, result := range results {
+			if result.err == nil {
+				p.applyStored(result.room)
+			}
+		}
+		done()
+	})
+}
+
+func (p *process) presenceOf(ids []string) map[string]room.Presence {
+	presence := make(map[string]room.Presence, len(ids))
+	for _, id := range ids {
+		presence[id] = p.host(id).presence()
+	}
+	return presence
+}
+
+func (p *process) takeOver() {
+	if !p.joined || p.claiming > 0 {
+		return
+	}
+	troubled := p.planner.Troubled(p.now())
+	if len(troubled) == 0 {
+		return
+	}
+	takeovers, _ := p.planner.Decide(p.now(), p.wall(), troubled, p.presenceOf(sortedKeys(troubled)))
+	bySeconder := map[string][]plan.Record{}
+	for _, t := range takeovers {
+		if t.Seconder != "" {
+			bySeconder[t.Seconder] = append(bySeconder[t.Seconder], t.Record)
+		}
+	}
+	p.claiming = len(bySeconder) + 1
+	claimed := func(seconded []plan.Record) {
+		for _, record := range seconded {
+			p.apply(record)
+		}
+		if p.claiming--; p.claiming == 0 {
+			ids := p.planner.BeginWrites(takeovers)
+			p.write(ids, func(r *room.Room) { p.planner.Take(p.now(), r) }, func() { p.planner.EndWrites(ids) })
+		}
+	}
+	for _, seconder := range sortedKeys(bySeconder) {
+		call(p, seconder, secondWithin, func(peer *process) []plan.Record { return peer.second(bySeconder[seconder]) }, claimed)
+	}
+	claimed(nil)
+}
+
+func (p *process) second(records []plan.Record) (seconded []plan.Record) {
+	for _, record := range records {
+		if record, agrees := p.planner.Second(record); agrees && p.joined {
+			p.apply(record)
+			seconded = append(seconded, record)
+		}
+	}
+	return seconded
+}
+
+func (p *process) upkeep(next func()) {
+	chores := p.planner.Upkeep(p.now(), p.wall(), p.presenceOf(p.planner.Tended()), false)
+	for _, id := range chores.Abandon {
+		p.w.log("%s abandons %s", p.name, id)
+		p.w.abandoned++
+		p.host(id).endAll()
+	}
+	if p.planner.Storeless(p.now()) > writeWithin {
+		next()
+		return
+	}
+	p.write(chores.Write, func(r *room.Room) { p.planner.Tend(p.now(), p.wall(), r, chores, p.host(r.ID).presence()) }, next)
+}
+
+// admit makes sure that a room has an owner, and lists the clients if that is this relay.
+func (p *process) admit(id string, clients []string, done func(room.Room, error)) {
+	if !p.joined {
+		done(room.Room{}, errUnavailable)
+		return
+	}
+	deadline, patient, orphan := p.w.now+admitWithin, true, room.Room{}
+	edit := func(r *room.Room) error {
+		plan.ReleaseOrphan(r, orphan)
+		p.planner.Overlay(r)
+		return p.planner.Admit(p.now(), p.wall(), r, clients, patient)
+	}
+	var join func()
+	join = func() {
+		p.w.store.update(p, []string{id}, deadline-p.w.now, edit, func(results []result) {
+			switch r, err := results[0].room, results[0].err; {
+			case errors.Is(err, plan.ErrSpaceSoon):
+				patient = false
+				p.after(plan.ReportLag, join)
+			case err != nil:
+				done(r, err)
+			case orphan.ID != "" || r.Serves(p.name):
+				done(p.apply(plan.RecordOf(r)), nil)
+			default:
+				p.findOrphaned(r, p.w.now+judgeWithin, func(orphaned bool) {
+					if orphan = r; orphaned {
+						join()
+					} else {
+						done(p.apply(plan.RecordOf(r)), nil)
+					}
+				})
+			}
+		})
+	}
+	join()
+}
+
+func (p *process) findOrphaned(r room.Room, deadline time.Duration, done func(bool)) {
+	p.judge(append(r.Standbys(), r.Owner))
+	if orphaned, known := p.planner.Orphaned(p.now(), r); known || p.w.now >= deadline {
+		done(orphaned)
+	} else {
+		p.after(8*ms, func() { p.findOrphaned(r, deadline, done) })
+	}
+}
+
+// awaitApplied calls done once no relay can serve a room by a record older than the given one.
+func (p *process) awaitApplied(changed room.Room, done func()) {
+	const checkAgainAfter, askFor = 100 * ms, 250 * ms
+	latest, began, confirmed, finish := changed, p.w.now, map[string]bool{}, once(func(bool) { done() })
+	waiting := func() []string { return plan.Unconfirmed(latest, func(relay string) bool { return confirmed[relay] }) }
+	var round func()
+	round = func() {
+		r, tells := latest, p.w.now-began > askFor
+		if len(waiting()) == 0 {
+			finish(true)
+			return
+		}
+		for _, relay := range waiting() {
+			call(p, relay, checkAgainAfter, func(peer *process) bool {
+				if !tells {
+					return peer.planner.Confirms(r.ID, r.Revision)
+				}
+				peer.applyStored(r)
+				return !peer.planner.Withholds(r.ID)
+			}, func(yes bool) {
+				if confirmed[relay] = confirmed[relay] || yes; len(waiting()) == 0 {
+					finish(true)
+				}
+			})
+		}
+		var stored room.Room
+		p.after(checkAgainAfter, func() {
+			p.w.store.read(p, time.Second, func() { stored = p.w.store.rooms[r.ID] }, func(ok bool) {
+				if ok {
+					latest = stored
+				}
+				round()
+			})
+		})
+	}
+	round()
+}
+
+// stop drains the relay, and ends the process once it is empty.
+func (p *process) stop() {
+	p.planner.Stop(p.now())
+	p.every(detect.TickEvery, func() {
+		if p.planner.Drained(p.now(), p.sessions) {
+			p.kill()
+		}
+	})
+}

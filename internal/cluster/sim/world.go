@@ -1,0 +1,102 @@
+// Package sim runs a cluster's decisions in virtual time, from a seed. Each relay has the real
+// plan.Planner and its own clocks. The network, the store, the signalling hub and the clients are models.
+//
+// Nothing here may depend on the order of a map, or the same seed would not give the same trace.
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// ms is also the resolution of virtual time.
+const ms = time.Millisecond
+
+// world is one run.
+type world struct {
+	now    time.Duration
+	random *rand.Rand
+	events map[time.Duration][]func()
+	spare  [][]func() // emptied lists of events
+
+	nodes   []*node
+	byName  map[string]*node
+	store   *storeModel
+	lessons []*lesson
+	byID    map[string]*lesson
+	// loss is the share of datagrams that are lost between nodes.
+	loss float64
+
+	checks
+	tracing bool
+	trace   []string
+}
+
+// newWorld starts a cluster, and returns once all of it has joined.
+func newWorld(seed uint64, relays, zones, capacity int) *world {
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, uint64(relays))), events: map[time.Duration][]func(){},
+		byName: map[string]*node{}, byID: map[string]*lesson{}, checks: newChecks(),
+	}
+	for i := range relays {
+		n := w.newNode(fmt.Sprintf("n%d-%d", i, seed), fmt.Sprint("zone", i%zones), capacity)
+		w.nodes, w.byName[n.name] = append(w.nodes, n), n
+	}
+	w.store = newStore(w)
+	for _, n := range w.nodes {
+		w.after(w.between(0, 250*ms), n.start)
+	}
+	w.run(600 * ms)
+	return w
+}
+
+func (w *world) after(delay time.Duration, do func()) {
+	at := (w.now + max(delay, ms) + ms/2).Truncate(ms)
+	list, ok := w.events[at]
+	if last := len(w.spare) - 1; !ok && last >= 0 {
+		list, w.spare = w.spare[last], w.spare[:last]
+	}
+	w.events[at] = append(list, do)
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.now += ms
+		if due, ok := w.events[w.now]; ok {
+			for _, do := range due {
+				do()
+			}
+			delete(w.events, w.now)
+			w.spare = append(w.spare, due[:0])
+		}
+	}
+}
+
+// runUntil reports whether done came true within the limit.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; !done(); w.run(50 * ms) {
+		if w.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) log(format string, args ...any) {
+	if w.tracing {
+		w.trace = append(w.trace, w.now.String()+" "+fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
