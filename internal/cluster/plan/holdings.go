@@ -29,8 +29,8 @@ type holdings struct {
 	reserved int
 	awaited  int // the part of it with no client yet
 	bySize   map[int]int
-	// partners counts, for each peer, the rooms that we both serve.
-	partners map[string]int
+	// partners counts, for each peer, the rooms that we both serve, and owners those of them that are its own.
+	partners, owners map[string]int
 }
 
 type held struct {
@@ -55,7 +55,8 @@ type goneRoom struct {
 
 func newHoldings(relay string) *holdings {
 	return &holdings{
-		relay: relay, held: map[string]*held{}, gone: map[string]goneRoom{}, bySize: map[int]int{}, partners: map[string]int{},
+		relay: relay, held: map[string]*held{}, gone: map[string]goneRoom{}, bySize: map[int]int{},
+		partners: map[string]int{}, owners: map[string]int{},
 	}
 }
 
@@ -162,6 +163,7 @@ func (hs *holdings) tally(h *held, sign int) {
 		return
 	case h.Owner != hs.relay:
 		hs.standbys += sign
+		add(hs.owners, h.Owner, sign)
 	case h.running:
 		hs.reserved += sign * cost(h.Room)
 		if len(h.Clients) == 0 {

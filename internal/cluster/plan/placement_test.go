@@ -93,6 +93,20 @@ func TestARelaysRoomsAreSharedBySixteenStandbysInOtherZones(t *testing.T) {
 	}
 }
 
+func TestEachRelayStandsByForAboutAsManyOthers(t *testing.T) {
+	for _, zones := range [][]string{{"east"}, {"east", "west"}, {"east", "west", "north"}} {
+		r, owners := ringOf(100, zones...), map[string]int{}
+		for _, relay := range r.relays {
+			for _, name := range r.standbys(relay.Name, func(string) bool { return true }) {
+				owners[name]++
+			}
+		}
+		if most := slices.Max(slices.Collect(maps.Values(owners))); most > spread+2 {
+			t.Errorf("in zones %v, one stands by for %d", zones, most)
+		}
+	}
+}
+
 func TestTheOwnersZoneServesWhenNoOtherIsUsable(t *testing.T) {
 	r := ringOf(4, "east", "west")
 	got := r.standbys("n0", func(name string) bool { relay, _ := r.relay(name); return relay.Zone == "east" })

@@ -109,7 +109,9 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)
 	}
-	for _, ping := range p.Peers.Tick(now, health.Stall) {
+	due := p.Peers.Tick(now, health.Stall)
+	pings = make([]Ping, 0, len(due))
+	for _, ping := range due {
 		pings = append(pings, Ping{ping, now-p.takeovers.unreached[ping.To] < unreachedFor})
 	}
 	return pings

@@ -14,7 +14,7 @@ import (
 // 6% more, and a relay's heartbeats do not grow with the cluster.
 const spread = 16
 
-// ring orders the registered relays by the hash of their names. It does not change.
+// ring orders the registered relays. It does not change.
 type ring struct {
 	relays     []store.Relay
 	index      map[string]int
@@ -33,15 +33,41 @@ func (n neighbours) all() []string { return slices.Concat(n.otherZone, n.sameZon
 
 func newRing(relays []store.Relay) *ring {
 	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}, maxStandbys: room.MaxStandbys}
-	r.relays = slices.SortedFunc(slices.Values(relays), func(a, b store.Relay) int {
-		return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
-	})
+	r.relays = interleave(relays)
 	for i, relay := range r.relays {
 		if r.index[relay.Name] = i; !relay.TwoStandbys {
 			r.maxStandbys = 1
 		}
 	}
 	return r
+}
+
+// interleave orders each zone by the hash of its names, and spreads it evenly round the ring.
+// By the hash alone, some relays would be a neighbour to twice as many of another zone's as others are.
+func interleave(relays []store.Relay) []store.Relay {
+	type seat struct {
+		relay *store.Relay
+		hash  uint64
+		place float64
+	}
+	seats, sizes, seated := make([]seat, len(relays)), map[string]float64{}, map[string]float64{}
+	for i, relay := range relays {
+		seats[i] = seat{relay: &relays[i], hash: xxhash.Sum64String(relay.Name)}
+		sizes[relay.Zone]++
+	}
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.hash, b.hash) })
+	for i, s := range seats {
+		seated[s.relay.Zone]++
+		seats[i].place = seated[s.relay.Zone] / sizes[s.relay.Zone]
+	}
+	slices.SortFunc(seats, func(a, b seat) int {
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.relay.Zone, b.relay.Zone))
+	})
+	ordered := make([]store.Relay, len(seats))
+	for i, s := range seats {
+		ordered[i] = *s.relay
+	}
+	return ordered
 }
 
 func (r *ring) relay(name string) (store.Relay, bool) {

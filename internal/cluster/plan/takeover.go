@@ -90,15 +90,9 @@ func (p *Planner) Complained(now time.Duration, id string) {
 // Troubled returns the rooms that this relay may have to take. Pass them to Decide, with their presence.
 // It should be called at each tick. Nothing is drained while an earlier takeover is being written.
 func (p *Planner) Troubled(now time.Duration) map[string]Cause {
-	troubled := map[string]Cause{}
-	for id := range p.takeovers.complaints {
-		troubled[id] = Complaint
-	}
-	clear(p.takeovers.complaints)
-
 	mayDrain := len(p.takeovers.writing) == 0 && p.takeovers.drains.due(now)
 	causes := map[string]Cause{}
-	for partner := range p.rooms.partners {
+	for partner := range p.rooms.owners {
 		why := p.failure(now, partner)
 		if why == "" && mayDrain {
 			why = p.reasonToDrain(now, partner)
@@ -107,12 +101,17 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 			causes[partner] = why
 		}
 	}
-	if len(causes) == 0 {
-		return troubled
+	if len(causes) == 0 && len(p.takeovers.complaints) == 0 {
+		return nil
 	}
+	troubled := map[string]Cause{}
+	for id := range p.takeovers.complaints {
+		troubled[id] = Complaint
+	}
+	clear(p.takeovers.complaints)
 	for id, h := range p.rooms.held {
 		why := causes[h.Owner]
-		isNext := h.Standby == p.self.Name || why == Dead && h.SecondStandby == p.self.Name && causes[h.Standby] == Dead
+		isNext := h.Standby == p.self.Name || why == Dead && h.SecondStandby == p.self.Name && p.Peers.Verdict(now, h.Standby) == detect.Dead
 		if why != "" && isNext && (troubled[id] == "" || !why.gradual()) {
 			troubled[id] = why
 		}

@@ -47,7 +47,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	p.placer.expire(now)
 	maps.DeleteFunc(p.placer.refused, func(_ string, at time.Duration) bool { return now-at >= refusedFor })
 
-	chores := Chores{release: map[string]bool{}, epochs: map[string]uint64{}}
+	chores := Chores{release: map[string]bool{}, epochs: make(map[string]uint64, p.rooms.owned)}
 	var owned, tended []*held
 	cutOff := p.Storeless(now) > abandonAfter && !p.storeDownForAll(now)
 	for _, id := range p.Rooms(func(r *room.Room) bool { return r.Owner == p.self.Name || len(r.Former) > 0 }) {
@@ -77,7 +77,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 		switch {
 		case h.Closed && silent(h.Room):
 			chores.Delete = append(chores.Delete, h.ID)
-		case len(h.record.Claims) > 0 || p.Tend(now, wall, new(h.Clone()), chores, presence[h.ID]):
+		case len(h.record.Claims) > 0 || p.wouldTend(now, wall, h.Room, chores, presence[h.ID]):
 			chores.Write = append(chores.Write, h.ID)
 		}
 	}
@@ -105,6 +105,13 @@ func (p *Planner) mayHaveMoved(now time.Duration, h *held, present room.Presence
 		missing = max(missing, h.unheard)
 	}
 	return missing >= 2 && h.SecondStandby != "" && p.firstAlive(now, h.Standby, h.SecondStandby) == ""
+}
+
+// wouldTend is Tend on a copy. Nearly all rooms need nothing, so it does not copy their members.
+func (p *Planner) wouldTend(now time.Duration, wall time.Time, r room.Room, chores Chores, present room.Presence) bool {
+	r.Members, r.Complained = nil, nil
+	r = r.Clone()
+	return p.Tend(now, wall, &r, chores, present)
 }
 
 // Tend edits a stored room after Overlay, and reports whether it did. The presence must be newer than the record.

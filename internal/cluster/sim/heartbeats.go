@@ -28,15 +28,15 @@ func (p *process) tick() {
 }
 
 func (p *process) ping(ping plan.Ping) {
-	sent := p.w.now
+	sent, peer := p.w.now, p.w.byName[ping.To].process
 	p.w.pings++
-	p.send(p.w.byName[ping.To], func(peer *process) {
+	p.send(peer, func() {
 		if !peer.joined {
 			return
 		}
 		report, testimony := peer.planner.Answer(peer.now(), peer.stall(), ping)
-		peer.send(p.node, func(back *process) {
-			if back != p || p.w.now-sent > stalePong {
+		peer.send(p, func() {
+			if p.w.now-sent > stalePong {
 				return
 			}
 			if p.planner.Peers.Pong(p.now(), peer.name, report, testimony); len(testimony.Silent) > 0 {

@@ -36,13 +36,14 @@ type hosted struct {
 	record   room.Room
 	sessions []*session
 	joiners  []joiner
+	keys     []string // of the sessions
 	people   int
 
 	departures map[string][]departure
 	complaints map[string]time.Duration // at this epoch
 	unheardAt  time.Duration
 	deserted   uint64
-	mirrors    map[string]*mirror
+	mirrors    []*mirror
 }
 
 type joiner struct {
@@ -148,7 +149,10 @@ func (h *hosted) changed() {
 		people = len(h.sessions)
 	}
 	h.p.people, h.p.streams = h.p.people+people-h.people, h.p.streams+people*(people-1)-h.people*(h.people-1)
-	h.people = people
+	h.people, h.keys = people, make([]string, len(h.sessions))
+	for i, s := range h.sessions {
+		h.keys[i] = s.client.key
+	}
 	h.mirrorAll()
 	h.lesson.wake()
 }
@@ -201,11 +205,16 @@ func (h *hosted) departed(s *session, below uint64) {
 
 func (h *hosted) presence() room.Presence {
 	now := h.p.w.now
-	p := room.Presence{Epoch: h.record.Epoch, Deserted: h.deserted, Clients: slices.Grow(keysOf(h.joiners), len(h.sessions))}
-	p.Ready = make([]string, 0, len(h.sessions))
-	for _, s := range h.sessions {
-		if p.Clients = append(p.Clients, s.client.key); s.ready() {
-			p.Ready = append(p.Ready, s.client.key)
+	p := room.Presence{Epoch: h.record.Epoch, Deserted: h.deserted, Clients: h.keys, Ready: h.keys}
+	if len(h.joiners) > 0 {
+		p.Clients = append(keysOf(h.joiners), h.keys...)
+	}
+	if slices.ContainsFunc(h.sessions, func(s *session) bool { return !s.ready() }) {
+		p.Ready = nil
+		for _, s := range h.sessions {
+			if s.ready() {
+				p.Ready = append(p.Ready, s.client.key)
+			}
 		}
 	}
 	for member, at := range h.complaints {
@@ -213,9 +222,9 @@ func (h *hosted) presence() room.Presence {
 			p.Complaining = append(p.Complaining, member)
 		}
 	}
-	for standby, m := range h.mirrors {
+	for _, m := range h.mirrors {
 		if !m.warm {
-			p.Cold = append(p.Cold, standby)
+			p.Cold = append(p.Cold, m.standby)
 		}
 	}
 	if len(h.record.Former) > 0 {

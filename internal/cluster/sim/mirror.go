@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 // mirror is an owner's view of one standby's sessions.
 type mirror struct {
+	standby              string
 	stale, calling, warm bool
 	pause                time.Duration
 }
@@ -19,23 +19,21 @@ func (h *hosted) mirrorAll() {
 	if !h.owned() || len(h.mirrors) == 0 && len(h.sessions) == 0 {
 		return
 	}
-	if h.mirrors == nil {
-		h.mirrors = map[string]*mirror{}
-	}
-	maps.DeleteFunc(h.mirrors, func(name string, _ *mirror) bool { return !h.record.Serves(name) })
+	h.mirrors = slices.DeleteFunc(h.mirrors, func(m *mirror) bool { return !h.record.Serves(m.standby) })
 	for _, name := range h.record.Standbys() {
-		if h.mirrors[name] == nil {
-			h.mirrors[name] = &mirror{}
+		if !slices.ContainsFunc(h.mirrors, func(m *mirror) bool { return m.standby == name }) {
+			h.mirrors = append(h.mirrors, &mirror{standby: name})
 		}
-		m := h.mirrors[name]
+	}
+	for _, m := range h.mirrors {
 		m.stale, m.pause = true, 0
-		h.p.after(ms, func() { h.callStandby(name, m) })
+		h.p.after(ms, func() { h.callStandby(m) })
 	}
 }
 
-func (h *hosted) callStandby(name string, m *mirror) {
-	p := h.p
-	if !m.stale || m.calling || !h.owned() || h.mirrors[name] != m {
+func (h *hosted) callStandby(m *mirror) {
+	p, name := h.p, m.standby
+	if !m.stale || m.calling || !h.owned() || !slices.Contains(h.mirrors, m) {
 		return
 	}
 	m.stale, m.calling = false, true
@@ -43,10 +41,10 @@ func (h *hosted) callStandby(name string, m *mirror) {
 	settle := func(warm bool) {
 		m.calling, m.warm = false, warm || len(guests) == 0
 		if m.stale {
-			h.callStandby(name, m)
+			h.callStandby(m)
 		} else if !m.warm {
 			m.pause = min(max(2*m.pause, 250*ms), time.Second)
-			p.after(p.w.between(m.pause, 2*m.pause), func() { m.stale = m.stale || !m.warm; h.callStandby(name, m) })
+			p.after(p.w.between(m.pause, 2*m.pause), func() { m.stale = m.stale || !m.warm; h.callStandby(m) })
 		}
 	}
 	record, held := p.planner.Record(h.record.ID)

@@ -13,9 +13,9 @@ func passes(from, to *node) bool {
 func (w *world) hop() time.Duration { return w.between(ms, 3*ms) }
 
 // send is a datagram. It waits in the socket of a paused process.
-func (p *process) send(to *node, deliver func(peer *process)) {
-	if w, peer := p.w, to.process; peer != nil && passes(p.node, to) && !w.chance(w.loss) {
-		peer.after(w.hop(), func() { deliver(peer) })
+func (p *process) send(peer *process, deliver func()) {
+	if peer != nil && passes(p.node, peer.node) && !p.w.chance(p.w.loss) {
+		peer.after(p.w.hop(), deliver)
 	}
 }
 

@@ -96,18 +96,7 @@ func (p *process) wall() time.Time { return dawn.Add(p.w.now + p.skew) }
 func (p *process) ended() bool { return p.process != p }
 
 // after runs do later, unless the process has ended by then. A pause holds it back.
-func (p *process) after(delay time.Duration, do func()) {
-	p.w.after(delay, func() {
-		if p.ended() {
-			return
-		}
-		if p.paused {
-			p.held = append(p.held, do)
-		} else {
-			do()
-		}
-	})
-}
+func (p *process) after(delay time.Duration, do func()) { p.w.schedule(delay, event{p, do}) }
 
 // wake runs what a pause held back, in any order, as a scheduler would.
 func (p *process) wake() {

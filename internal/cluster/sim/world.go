@@ -19,8 +19,8 @@ const ms = time.Millisecond
 type world struct {
 	now    time.Duration
 	random *rand.Rand
-	events map[time.Duration][]func()
-	spare  [][]func() // emptied lists of events
+	events map[time.Duration]*[]event
+	spare  []*[]event // emptied lists of events
 
 	nodes   []*node
 	byName  map[string]*node
@@ -38,7 +38,7 @@ type world struct {
 // newWorld starts a cluster, and returns once all of it has joined.
 func newWorld(seed uint64, relays, zones, capacity int) *world {
 	w := &world{
-		random: rand.New(rand.NewPCG(seed, uint64(relays))), events: map[time.Duration][]func(){},
+		random: rand.New(rand.NewPCG(seed, uint64(relays))), events: map[time.Duration]*[]event{},
 		byName: map[string]*node{}, byID: map[string]*lesson{}, checks: newChecks(),
 	}
 	for i := range relays {
@@ -53,25 +53,47 @@ func newWorld(seed uint64, relays, zones, capacity int) *world {
 	return w
 }
 
-func (w *world) after(delay time.Duration, do func()) {
+// event belongs to a process, or else to the world.
+type event struct {
+	p  *process
+	do func()
+}
+
+func (w *world) after(delay time.Duration, do func()) { w.schedule(delay, event{nil, do}) }
+
+func (w *world) schedule(delay time.Duration, e event) {
 	at := (w.now + max(delay, ms) + ms/2).Truncate(ms)
-	list, ok := w.events[at]
-	if last := len(w.spare) - 1; !ok && last >= 0 {
-		list, w.spare = w.spare[last], w.spare[:last]
+	list := w.events[at]
+	if list == nil {
+		if last := len(w.spare) - 1; last >= 0 {
+			list, w.spare = w.spare[last], w.spare[:last]
+		} else {
+			list = new([]event)
+		}
+		w.events[at] = list
 	}
-	w.events[at] = append(list, do)
+	*list = append(*list, e)
 }
 
 func (w *world) run(d time.Duration) {
 	for end := w.now + d; w.now < end; {
 		w.now += ms
-		if due, ok := w.events[w.now]; ok {
-			for _, do := range due {
-				do()
-			}
-			delete(w.events, w.now)
-			w.spare = append(w.spare, due[:0])
+		due := w.events[w.now]
+		if due == nil {
+			continue
 		}
+		for _, e := range *due {
+			switch {
+			case e.p != nil && e.p.ended():
+			case e.p != nil && e.p.paused:
+				e.p.held = append(e.p.held, e.do)
+			default:
+				e.do()
+			}
+		}
+		delete(w.events, w.now)
+		clear(*due)
+		*due, w.spare = (*due)[:0], append(w.spare, due)
 	}
 }
 
