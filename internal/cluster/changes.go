@@ -38,6 +38,13 @@ func (c *Cluster) tell(ctx context.Context, t tell) ([]api.PersonStats, error) {
 	return call[[]api.PersonStats](ctx, c, tellPath, t)
 }
 
+// tellOnce is for word that will be repeated, or will also come another way. It is of no use late.
+func (c *Cluster) tellOnce(t tell) {
+	ctx, cancel := context.WithTimeout(context.Background(), tellWithin)
+	defer cancel()
+	_, _ = c.tell(ctx, t)
+}
+
 func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
 	unheard := ask(c, func(p *plan.Planner, _ time.Duration) map[string][]string { return p.OwnedBy(t.From, t.Unheard) })
 	if c.config.Hub.TellUnheard(unheard); t.Room == nil {

@@ -16,8 +16,8 @@ const (
 	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
 	isolatedAfter = 2 * probeStoreEvery
 	warnEvery     = 500 * time.Millisecond
-	// reportWithin drops a report of lost touch that is too old to be compared with the standby's probes.
-	reportWithin = 3 * signal.UnheardEvery
+	// tellWithin drops a report of lost touch that is too old to be compared with the standby's probes.
+	tellWithin = 3 * signal.UnheardEvery
 )
 
 func (c *Cluster) health() plan.Health {
@@ -54,15 +54,11 @@ func (c *Cluster) warnIfIsolated(context.Context) {
 }
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
-func (c *Cluster) reportUnheard(ctx context.Context) {
+func (c *Cluster) reportUnheard(context.Context) {
 	unheard := c.config.Hub.Unheard()
 	c.with(func(p *plan.Planner, now time.Duration) {
 		for standby, share := range p.Unheard(now, unheard) {
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, reportWithin)
-				defer cancel()
-				_, _ = c.tell(ctx, tell{addressee: addressee{standby}, Unheard: share, From: c.name}) // the next round repeats it
-			}()
+			go c.tellOnce(tell{addressee: addressee{standby}, Unheard: share, From: c.name})
 		}
 	})
 }

@@ -62,11 +62,15 @@ func (c *Cluster) apply(record plan.Record) (room.Room, protocol.Route) {
 
 // applyLocked tells the planner last, so whatever that holds is in force.
 func (c *Cluster) applyLocked(record plan.Record) (r room.Room, route protocol.Route) {
+	var successor string
 	c.with(func(p *plan.Planner, _ time.Duration) {
 		record = p.Merge(record)
 		r = record.Room()
-		route = routeOf(p, r)
+		route, successor = routeOf(p, r), p.Successor(record.Stored)
 	})
+	if successor != "" {
+		go c.tellOnce(tell{addressee: addressee{successor}, Room: &record.Stored, Revision: record.Revision})
+	}
 	c.config.Hub.Apply(r, route)
 	c.with(func(p *plan.Planner, now time.Duration) {
 		if why := p.Put(now, record); why != "" {

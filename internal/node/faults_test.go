@@ -266,6 +266,7 @@ func TestALessonFailsOverWhileTheStoreIsOutOfReach(t *testing.T) {
 		_, toStore := n.Routes(0, 1, 2)
 		heal = append(heal, l.cluster.Cut(toStore...))
 	}
+	time.Sleep(time.Second) // peers that fall silent together are a partition, which only the store can judge
 	l.owner.Kill()
 	l.switchOver("ann")
 	if r := must(l.other.API().Room(t.Context(), "maths")); r.Epoch != l.epoch {

@@ -26,8 +26,8 @@ const (
 	evenedShare = 0.04
 	// evenSteps rounds take a relay's excess, which keeps its sixteen standbys from taking it sixteen times.
 	evenSteps = spread / 2
-	// A relay evens out only once it has run for a while, and not soon after it stood still.
-	evenAfterStart, evenAfterStall = 3 * time.Second, 30 * time.Second
+	// evenAfterStall keeps lessons off a relay that has lately stood still.
+	evenAfterStall = 30 * time.Second
 	// evenAfterMove leaves alone a lesson that has just begun or moved, whose standbys are still connecting.
 	evenAfterMove = 5 * time.Second
 
@@ -38,8 +38,8 @@ const (
 )
 
 type drains struct {
-	started, last time.Duration
-	evening       map[string]bool // by owner
+	last    time.Duration
+	evening map[string]bool // by owner
 }
 
 func (d *drains) due(now time.Duration) bool {
@@ -67,7 +67,7 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 
 // calm reports whether this relay can be trusted with lessons that are doing well elsewhere.
 func (p *Planner) calm(now time.Duration) bool {
-	return now-p.takeovers.drains.started > evenAfterStart && now-p.Peers.LastStall() > evenAfterStall && !p.Report(now).Shunned
+	return now-p.Peers.LastStall() > evenAfterStall && !p.Report(now).Shunned
 }
 
 // excess is the streams that would make a peer and this relay even if they moved here, or zero if they are even enough.

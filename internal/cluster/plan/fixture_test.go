@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
@@ -12,10 +13,11 @@ import (
 // fixture is the Planner of relay n0, among peers that answer each ping with a set report.
 type fixture struct {
 	*Planner
-	now      time.Duration
-	health   Health
-	reports  map[string]detect.Report // a peer without one is silent
-	revision int64
+	now       time.Duration
+	health    Health
+	reports   map[string]detect.Report // a peer without one is silent
+	storeless bool
+	revision  int64
 }
 
 func newFixture(relays int) *fixture {
@@ -32,7 +34,11 @@ func newFixture(relays int) *fixture {
 func (f *fixture) run(d time.Duration) {
 	for end := f.now + d; f.now < end; {
 		f.now += detect.TickEvery
-		f.StoreProbed(f.now, true)
+		if f.storeless {
+			f.StoreProbed(0, false)
+		} else {
+			f.StoreProbed(f.now, true)
+		}
 		for _, ping := range f.Tick(f.now, f.health) {
 			report, answers := f.reports[ping.To]
 			var word detect.Testimony
@@ -61,20 +67,23 @@ func (f *fixture) room(id string) room.Room {
 }
 
 // upkeep does a round in which every listed client is connected to every relay, and returns how many rooms it wrote.
-func (f *fixture) upkeep() int {
+func (f *fixture) upkeep() int { return len(f.upkeepWith(nil, false).Write) }
+
+func (f *fixture) upkeepWith(given map[string]room.Presence, storeBusy bool) Chores {
 	f.run(UpkeepEvery)
 	presence := map[string]room.Presence{}
 	for _, id := range f.Tended() {
 		r := f.room(id)
 		presence[id] = room.Presence{Epoch: r.Epoch, Clients: r.Clients, Ready: r.Clients}
 	}
-	chores := f.Upkeep(f.now, noon, presence, false)
+	maps.Copy(presence, given)
+	chores := f.Upkeep(f.now, noon, presence, storeBusy)
 	for _, id := range chores.Write {
 		r := f.room(id)
 		f.Tend(f.now, noon, &r, chores, presence[id])
 		f.write(r)
 	}
-	return len(chores.Write)
+	return chores
 }
 
 // running returns a room with all of its members present, on an owner and its standbys.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
@@ -91,6 +92,16 @@ func (p *Planner) Put(now time.Duration, record Record) (taken Cause) {
 	return taken
 }
 
+// Successor names the relay to which a stored room takes a lesson from this one, if it does. Ask before Put, and
+// hand that relay the record: the store may fail between telling the two, and then neither would serve.
+func (p *Planner) Successor(r room.Room) string {
+	h := p.rooms.held[r.ID]
+	if h == nil || h.Owner != p.self.Name || r.Owner == h.Owner || r.Epoch <= h.Epoch || len(h.Clients) == 0 {
+		return ""
+	}
+	return r.Owner
+}
+
 // Remove notes that a room did not name this relay at a revision.
 func (p *Planner) Remove(now time.Duration, id string, revision int64) {
 	hs := p.rooms
@@ -114,13 +125,20 @@ func (p *Planner) Record(id string) (Record, bool) {
 
 // Rooms lists the IDs of the held rooms that pass a test.
 func (p *Planner) Rooms(test func(*room.Room) bool) (ids []string) {
-	for id, h := range p.rooms.held {
-		if test(&h.Room) {
-			ids = append(ids, id)
+	for _, h := range p.rooms.where(func(h *held) bool { return test(&h.Room) }) {
+		ids = append(ids, h.ID)
+	}
+	return ids
+}
+
+func (hs *holdings) where(test func(*held) bool) (list []*held) {
+	for _, h := range hs.held {
+		if test(h) {
+			list = append(list, h)
 		}
 	}
-	slices.Sort(ids)
-	return ids
+	slices.SortFunc(list, func(a, b *held) int { return strings.Compare(a.ID, b.ID) })
+	return list
 }
 
 // longestSettled returns those of the rooms that are held, with the ones that have just moved last.

@@ -20,3 +20,14 @@ func TestHoldingsIgnoreRecordsThatArriveLate(t *testing.T) {
 		t.Errorf("a room that had gone came back: %+v", h)
 	}
 }
+
+func TestAnOwnerHandsALessonsRecordToItsSuccessor(t *testing.T) {
+	f, r := newFixture(3), running("r", 2, "n0", "n1", "n2")
+	f.write(r)
+	stays := f.Successor(r)
+	r.Promote("n1", 2)
+	moves := f.Successor(r)
+	if f.write(r); stays != "" || moves != "n1" || f.Successor(r) != "" {
+		t.Errorf("successors: %q, then %q, and then %q", stays, moves, f.Successor(r))
+	}
+}

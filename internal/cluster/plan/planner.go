@@ -68,7 +68,7 @@ type Planner struct {
 func New(now time.Duration, self store.Relay) *Planner {
 	return &Planner{
 		Peers: detect.New(), self: self, ring: newRing(nil), rooms: newHoldings(self.Name), placer: newPlacer(),
-		storeSeen: now, takeovers: newTakeovers(now),
+		storeSeen: now, takeovers: newTakeovers(),
 	}
 }
 

@@ -150,7 +150,8 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby 
 	case warm(second) && !second.useless && (firstFails || h.running && better(second, first, streams, second.first+l.slack-first.first)):
 		h.coldSince = 0
 		return []*standby{second, first}
-	case spare != nil && h.running && warm(first) && better(spare, second, streams, spare.either+2*l.tolerance-second.either):
+	case spare != nil && h.running && warm(first) && second.verdict == detect.Alive &&
+		better(spare, second, streams, spare.either+2*l.tolerance-second.either):
 		return []*standby{first, spare}
 	}
 	return standbys

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 func TestStandbysEvenOutAndThenStayPut(t *testing.T) {
@@ -55,5 +56,64 @@ func TestADrainGoesRoundAStandbyThatIsFull(t *testing.T) {
 		if got := f.room("four").Standby; got != test.want {
 			t.Errorf("%+v: got %s", test, got)
 		}
+	}
+}
+
+func TestStandbysChangeAtABoundedRateAndNotWhileEveryoneResumes(t *testing.T) {
+	f := newFixture(3)
+	for i := range 200 {
+		f.write(running(fmt.Sprint(i), 2, "n0"))
+	}
+	early := f.upkeep()
+	if f.run(time.Second); early != 0 || f.upkeep() != 50 {
+		t.Errorf("%d changes at once, or not 50 in a later round", early)
+	}
+}
+
+func TestASilentFirstStandbyStepsBackAtOnceAndIsReplacedLater(t *testing.T) {
+	f := newFixture(4)
+	f.write(running("r", 2, "n0", "n1", "n2"))
+	f.run(2 * time.Second)
+	delete(f.reports, "n1")
+	for _, want := range [][]string{{"n2", "n1"}, {"n2", "n1"}, {"n2", "n1"}, {"n2", "n3"}} {
+		f.run(200 * time.Millisecond)
+		if f.upkeep(); !slices.Equal(f.room("r").Standbys(), want) {
+			t.Fatalf("standbys = %v, want %v", f.room("r").Standbys(), want)
+		}
+	}
+}
+
+func TestTheStandbyThatClientsReachComesFirst(t *testing.T) {
+	for _, test := range []struct {
+		cold          []string
+		soon, settled string
+	}{
+		{[]string{"n1"}, "n1", "n2"},
+		{[]string{"n1", "n2"}, "n1", "n1"},
+	} {
+		f, r := newFixture(3), running("r", 2, "n0", "n1", "n2")
+		f.write(r)
+		f.run(2 * time.Second)
+		firstAfter := func(rounds int) string {
+			for range rounds {
+				f.upkeepWith(map[string]room.Presence{"r": {Clients: r.Clients, Ready: r.Clients, Cold: test.cold}}, false)
+			}
+			return f.room("r").Standby
+		}
+		if soon, settled := firstAfter(3), firstAfter(5); soon != test.soon || settled != test.settled {
+			t.Errorf("%+v: got %s, and then %s", test, soon, settled)
+		}
+	}
+}
+
+func TestSmallDifferencesBetweenStandbysAreLeftAlone(t *testing.T) {
+	f := newFixture(4)
+	for i, count := range []int{110, 100, 90} {
+		for j := range count {
+			f.write(running(fmt.Sprint(i, "-", j), 2, "n0", fmt.Sprint("n", 1+i), fmt.Sprint("n", 1+(i+1)%3)))
+		}
+	}
+	if f.run(2 * time.Second); f.upkeep() > 0 {
+		t.Error("standbys changed")
 	}
 }

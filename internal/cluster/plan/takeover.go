@@ -55,10 +55,10 @@ type takeovers struct {
 	drains  drains
 }
 
-func newTakeovers(now time.Duration) takeovers {
+func newTakeovers() takeovers {
 	return takeovers{
 		complaints: map[string]bool{}, unreached: map[string]time.Duration{}, writing: map[string]Takeover{},
-		drains: drains{started: now, evening: map[string]bool{}},
+		drains: drains{evening: map[string]bool{}},
 	}
 }
 
@@ -245,13 +245,16 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 		if h == nil {
 			continue
 		}
-		if h.unheard, h.unheardAt = len(members), now; p.Peers.Verdict(now, h.Standby) != detect.Alive {
-			continue
+		h.unheard, h.unheardAt = len(members), now
+		for _, standby := range h.Standbys() { // both, since they may change places before the first has its proof
+			if p.Peers.Verdict(now, standby) != detect.Alive {
+				continue
+			}
+			if byStandby[standby] == nil {
+				byStandby[standby] = map[string][]string{}
+			}
+			byStandby[standby][id] = members
 		}
-		if byStandby[h.Standby] == nil {
-			byStandby[h.Standby] = map[string][]string{}
-		}
-		byStandby[h.Standby][id] = members
 	}
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
 	return byStandby

@@ -50,13 +50,12 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	chores := Chores{release: map[string]bool{}, epochs: make(map[string]uint64, p.rooms.owned)}
 	var owned, tended []*held
 	cutOff := p.Storeless(now) > abandonAfter && !p.storeDownForAll(now)
-	for _, id := range p.Rooms(func(r *room.Room) bool { return r.Owner == p.self.Name || len(r.Former) > 0 }) {
-		h := p.rooms.held[id]
-		if present, seen := presence[id]; h.Owner != p.self.Name {
+	for _, h := range p.rooms.where(func(h *held) bool { return h.Owner == p.self.Name || len(h.Former)+len(h.record.Claims) > 0 }) {
+		if present, seen := presence[h.ID]; h.Owner != p.self.Name {
 			tended = append(tended, h)
 		} else if seen || silent(h.Room) { // or else it came after Tended
 			if cutOff && p.lostClient(h, present) {
-				chores.Abandon = append(chores.Abandon, id)
+				chores.Abandon = append(chores.Abandon, h.ID)
 			}
 			if !p.mayHaveMoved(now, h, present) {
 				owned, tended = append(owned, h), append(tended, h)
@@ -102,7 +101,7 @@ func (p *Planner) lostClient(h *held, present room.Presence) bool {
 func (p *Planner) mayHaveMoved(now time.Duration, h *held, present room.Presence) bool {
 	missing := len(h.Clients) - len(present.Ready)
 	if now-h.unheardAt < unheardBefore {
-		missing = max(missing, h.unheard)
+		missing += h.unheard
 	}
 	return missing >= 2 && h.SecondStandby != "" && p.firstAlive(now, h.Standby, h.SecondStandby) == ""
 }

@@ -124,10 +124,12 @@ func (w *world) resumeLimit(l *lesson) time.Duration {
 			continue
 		}
 		for _, name := range []string{c.route.Standby, c.route.SecondStandby} {
-			if n := w.byName[name]; n == nil || n.faults > 0 || !n.running() || !n.process.joined {
-				return resumeWithin + 6*w.store.sync // nobody can second a claim, so it takes an election and a write
+			n, s := w.byName[name], c.sessionWith(name)
+			// Without a seconder, or before a client has its offer, it takes an election and a write.
+			if s == nil || n.faults > 0 || !n.running() || !n.process.joined {
+				return resumeWithin + 6*w.store.sync
 			}
-			if s := c.sessionWith(name); s == nil || !s.works() {
+			if !s.works() {
 				limit = resumeWithin
 			}
 		}

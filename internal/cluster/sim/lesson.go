@@ -42,7 +42,7 @@ type client struct {
 
 	started, gone, refused, offline bool
 	dialAt, ownerDialAt             time.Duration
-	tries                           int // at the owner, in a row
+	tries                           int // in a row, that did not reach the owner
 	nextURL                         int
 
 	// playedAt is when it last had media, or zero if it has no claim to any. It must resume within limit of that.
@@ -214,6 +214,9 @@ func (c *client) dial(relay string) {
 	if p == nil || !c.reaches(p) || w.now < c.dialling[relay] {
 		return
 	}
+	if relay == c.route.Owner {
+		c.tries = 0
+	}
 	until := w.now + ownerDialWithin
 	c.dialling[relay] = until
 	answered := func() (wanted bool) {
@@ -234,7 +237,7 @@ func (c *client) dial(relay string) {
 				return
 			}
 			if relay == c.route.Owner {
-				c.tries, c.ownerDialAt = 1, w.now+dialEvery/2
+				c.ownerDialAt = w.now + dialEvery/2
 			}
 			if errors.Is(err, plan.ErrFull) {
 				w.refused(c)

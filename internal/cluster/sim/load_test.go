@@ -102,7 +102,7 @@ func TestARushFillsNoRelayPastItsLimitAndLeavesSlackForADeath(t *testing.T) {
 		}
 		w.inflict(crash, pick(w, w.nodes))
 		w.run(3 * time.Second)
-		if n := fullest(); w.load[n.name] > n.capacity+2 { // a pair cannot be split
+		if n := fullest(); w.load[n.name] > n.capacity*102/100 { // lessons do not split, and the largest is 9% here
 			w.violate("slack", "%s has %d streams, and can carry %d", n.name, w.load[n.name], n.capacity)
 		}
 		w.expectAllPlaying()

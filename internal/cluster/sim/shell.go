@@ -24,6 +24,10 @@ func (p *process) apply(record plan.Record) room.Room {
 	record = p.planner.Merge(record)
 	r := record.Room()
 	from := p.host(r.ID).record.Owner
+	if successor := p.w.byName[p.planner.Successor(record.Stored)]; successor != nil && successor.process != nil {
+		peer := successor.process
+		p.stream(peer, 0, func() { peer.applyStored(record.Stored) })
+	}
 	p.host(r.ID).apply(r)
 	if why := p.planner.Put(p.now(), record); why != "" {
 		p.w.took(p, r, from, why)

@@ -1,0 +1,154 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+func (f *fixture) admit(r room.Room) (room.Room, error) {
+	err := f.Admit(f.now, noon, &r, []string{"client0"}, true)
+	return r, err
+}
+
+// full is a lone relay with space for one pair, which it has.
+func full() *fixture {
+	f := newFixture(1)
+	f.health.Capacity = 2
+	f.write(running("first", 2, "n0"))
+	f.run(time.Second)
+	return f
+}
+
+func TestARefusalHoldsForTheRoomsOtherMembers(t *testing.T) {
+	f := full()
+	_, first := f.admit(room.Room{ID: "r"})
+	f.Remove(f.now, "first", 9)
+	f.run(10 * time.Second)
+	_, second := f.admit(room.Room{ID: "r"})
+	f.run(10 * time.Second)
+	if _, later := f.admit(room.Room{ID: "r"}); !errors.Is(first, ErrFull) || !errors.Is(second, ErrFull) || later != nil {
+		t.Errorf("got %v, then %v, and later %v", first, second, later)
+	}
+}
+
+func TestALessonThatLostItsRelaysIsNeverRefused(t *testing.T) {
+	f, r := full(), running("r", 2, "dead")
+	ReleaseOrphan(&r, r)
+	if r, err := f.admit(r); err != nil || r.Owner != "n0" {
+		t.Errorf("got %v, on %q", err, r.Owner)
+	}
+}
+
+func TestSpaceThatIsOnlyPromisedIsWaitedFor(t *testing.T) {
+	f := full()
+	f.Remove(f.now, "first", 9)
+	_, _ = f.admit(room.Room{ID: "slow"})
+	f.run(time.Second) // its write has not landed
+	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrSpaceSoon) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARoomThatWasSentHereHoldsItsSpaceForAWhile(t *testing.T) {
+	f := newFixture(3)
+	f.write(room.Room{ID: "r", Owner: "n0", Created: noon})
+	f.upkeep()
+	early := f.Report(f.now).Reserved
+	f.run(5 * time.Second)
+	if f.upkeep(); early != 2 || f.Report(f.now).Reserved != 0 {
+		t.Errorf("it reserved %d, and later %d", early, f.Report(f.now).Reserved)
+	}
+}
+
+func TestUnfitRelaysGetNoNewDuties(t *testing.T) {
+	for name, unfit := range map[string]func(*detect.Report){
+		"draining":  draining,
+		"storeless": func(r *detect.Report) { r.Storeless = time.Minute },
+		"shunned":   func(r *detect.Report) { r.Shunned = true },
+	} {
+		f := newFixture(5)
+		f.report("n1", unfit)
+		for i := range 100 {
+			if r, err := f.admit(room.Room{ID: fmt.Sprint(i)}); err != nil || r.Serves("n1") || len(r.Standbys()) != 2 {
+				t.Fatalf("n1 is %s: %v, %+v", name, err, r)
+			}
+		}
+	}
+}
+
+func TestOneNodeFillsTheWholeCluster(t *testing.T) {
+	f, owners := newFixture(60), map[string]bool{}
+	for i := range 2000 {
+		f.run(detect.TickEvery)
+		if r, _ := f.admit(room.Room{ID: fmt.Sprint(i)}); r.Owner != "n0" {
+			owners[r.Owner] = true
+			report := f.reports[r.Owner]
+			report.Reserved += 2
+			f.reports[r.Owner] = report
+		}
+	}
+	if len(owners) != 59 {
+		t.Errorf("it used %d other relays", len(owners))
+	}
+}
+
+func TestRoomsHaveOneStandbyWhileAnyNodeWouldDropASecond(t *testing.T) {
+	f := newFixture(3)
+	f.SetRelays([]store.Relay{{Name: "n0", TwoStandbys: true}, {Name: "n1", TwoStandbys: true}, {Name: "n2"}})
+	if r, _ := f.admit(room.Room{ID: "r"}); len(r.Standbys()) != 1 {
+		t.Errorf("standbys = %v", r.Standbys())
+	}
+}
+
+func TestAnOperatorsBoundIsAlsoARelaysShare(t *testing.T) {
+	p := New(time.Hour, store.Relay{Name: "n0", Capacity: 1000})
+	p.Tick(time.Hour, Health{Capacity: 4000, Cores: 8})
+	if r := p.Report(time.Hour); r.Capacity != 1000 || r.Cores != 2 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestAllNodesSendARoomsMembersToTheSameLiveRelay(t *testing.T) {
+	f, firsts := newFixture(6), map[string]bool{}
+	delete(f.reports, "n1")
+	f.run(time.Second)
+	for i := range 100 {
+		urls := f.JoinURLs(f.now, room.Room{ID: fmt.Sprint(i)})
+		if firsts[urls[0]] = true; len(urls) != 4 || slices.Contains(urls, "https://n1") {
+			t.Fatalf("urls = %v", urls)
+		}
+	}
+	if urls := f.JoinURLs(f.now, running("r", 2, "n3", "n4")); len(firsts) != 5 || urls[0] != "https://n3" || urls[1] != "https://n4" {
+		t.Errorf("first choices %v, and for a running room %v", firsts, urls)
+	}
+}
+
+func TestARoomIsOrphanedOnlyWhenAllItsRelaysAreDead(t *testing.T) {
+	f, r := newFixture(4), running("r", 2, "n1", "n2")
+	orphaned := func() bool {
+		for range 10 {
+			f.Peers.Judge(f.now, "n1")
+			f.Peers.Judge(f.now, "n2")
+			f.run(detect.PingEvery)
+		}
+		is, known := f.Orphaned(f.now, r)
+		return is && known
+	}
+	if delete(f.reports, "n1"); orphaned() {
+		t.Error("orphaned with a live standby")
+	}
+	if delete(f.reports, "n2"); !orphaned() {
+		t.Error("not orphaned")
+	}
+	moved := running("r", 2, "n1", "n3")
+	if ReleaseOrphan(&moved, r); moved.Owner == "" {
+		t.Error("released though it has another standby by now")
+	}
+}

@@ -1,0 +1,165 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+func draining(r *detect.Report)   { r.Draining = true }
+func overloaded(r *detect.Report) { r.Overloaded = true }
+
+func TestADrainIsPacedAndStopsAtTheStandbysCapacity(t *testing.T) {
+	f := newFixture(3)
+	f.health.Capacity = 700
+	f.standBy(400)
+	f.report("n1", draining)
+	if first, rest := f.takeFor(150*time.Millisecond, nil), f.takeFor(5*time.Second, nil); first != 100 || first+rest != 350 {
+		t.Errorf("took %d at once, and then %d", first, rest)
+	}
+	if r := f.room("0"); r.Serves("n1") {
+		t.Errorf("the draining relay is still a standby: %+v", r)
+	}
+}
+
+func TestNothingMoreIsDrainedUntilTheLastRoundIsStored(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.report("n1", draining)
+	list := f.decide(nil)
+	f.BeginWrites(list)
+	if f.run(time.Second); len(list) != 1 || len(f.decide(nil)) > 0 || len(f.BeginWrites(list)) > 0 {
+		t.Error("the room is written twice")
+	}
+}
+
+func TestADrainWaitsForClientsToConnect(t *testing.T) {
+	for name, test := range map[string]struct {
+		why          func(*detect.Report)
+		ready        int
+		soon, atLast int
+	}{
+		"draining":               {draining, 2, 0, 1},
+		"overloaded, with two":   {overloaded, 2, 1, 0},
+		"overloaded, with one":   {overloaded, 1, 0, 1},
+		"uneven, with one short": {func(r *detect.Report) { r.Reserved = 1000 }, 2, 0, 0},
+	} {
+		f, r := newFixture(3), running("r", 3, "n1", "n0", "n2")
+		f.write(r)
+		f.run(time.Minute)
+		f.report("n1", test.why)
+		presence := map[string]room.Presence{"r": {Ready: r.Clients[:test.ready]}}
+		if soon, atLast := f.takeFor(2*time.Second, presence), f.takeFor(2*time.Second, presence); soon != test.soon || atLast != test.atLast {
+			t.Errorf("%s: took %d soon, and %d at last", name, soon, atLast)
+		}
+	}
+}
+
+func TestOverloadIsNotPassedInACircle(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.health.Overloaded = true
+	f.report("n1", overloaded)
+	f.health.Overloaded = false
+	if r := f.Report(f.now + 500*time.Millisecond); !r.Overloaded || r.Limit != 0 || f.takeFor(500*time.Millisecond, nil) > 0 {
+		t.Errorf("a moment's relief ended its own overload: %+v", r)
+	}
+}
+
+// evenOut plays n1, which starts with some pairs, and returns how many it loses in each second.
+func (f *fixture) evenOut(pairs, seconds int) (taken []int) {
+	f.standBy(pairs)
+	for range seconds {
+		taken = append(taken, 0)
+		for range 10 {
+			r := f.reports["n1"]
+			r.Reserved = 2 * pairs
+			f.reports["n1"] = r
+			n := f.takeFor(detect.PingEvery, nil)
+			pairs, taken[len(taken)-1] = pairs-n, taken[len(taken)-1]+n
+		}
+	}
+	return taken
+}
+
+func TestEveningOutIsPacedAndGoesWellPastWhereItStarts(t *testing.T) {
+	f := newFixture(3)
+	f.run(5 * time.Second)
+	taken := f.evenOut(1000, 20)
+	if got := f.Report(f.now).Reserved; slices.Max(taken) > 72 || taken[19] > 0 || got < 940 || got > 980 {
+		t.Errorf("took %d of 2,000 streams, in rooms a second: %v", got, taken)
+	}
+}
+
+func TestSmallDifferencesAreLeftAlone(t *testing.T) {
+	for name, test := range map[string]struct{ ours, theirs, largest int }{
+		"a small share": {800, 1000, 2},
+		"a few streams": {0, 14, 2},
+		"one big class": {0, 100, 56},
+	} {
+		f := newFixture(3)
+		for i := range test.ours / 2 {
+			f.write(running(fmt.Sprint("own", i), 2, "n0"))
+		}
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Reserved, r.Largest = test.theirs, test.largest })
+		if f.takeFor(10*time.Second, nil) > 0 {
+			t.Errorf("rooms moved for %s", name)
+		}
+	}
+}
+
+func TestOnlyARelayThatHasBeenSoundEvensOut(t *testing.T) {
+	for name, test := range map[string]struct {
+		trouble func(*fixture)
+		waits   int // seconds
+	}{
+		"took the rooms on": {func(*fixture) {}, 4},
+		"stalled":           {func(f *fixture) { f.now += time.Second }, 29},
+		"overloaded":        {func(f *fixture) { f.Tick(f.now, Health{Overloaded: true}) }, 59},
+	} {
+		f := newFixture(3)
+		test.trouble(f)
+		f.standBy(10)
+		f.report("n1", func(r *detect.Report) { r.Reserved = 1000 })
+		if early := f.takeFor(time.Duration(test.waits)*time.Second, nil); early > 0 || f.takeFor(3*time.Second, nil) == 0 {
+			t.Errorf("just %s: took %d early, or none later", name, early)
+		}
+	}
+}
+
+func TestACrowdedShardGivesAwayOneRoomAtATime(t *testing.T) {
+	for _, test := range []struct {
+		busy    []float64
+		rooms   int
+		crowded bool
+	}{
+		{[]float64{0.3, 0.9}, 2, true},
+		{[]float64{0.3, 0.9}, 1, false},
+		{[]float64{0.1, 0.7}, 2, false},
+		{[]float64{0.8, 0.9}, 2, false},
+	} {
+		f, presence := newFixture(3), map[string]room.Presence{}
+		for i := range test.rooms + 3 {
+			r := running(fmt.Sprint(i), 2, "n0", "n1", "n2")
+			f.write(r)
+			presence[r.ID] = room.Presence{Clients: r.Clients, Ready: r.Clients, Shard: min(max(i-2, 0), 1)}
+		}
+		f.health.Busy = test.busy
+		f.run(time.Second)
+		f.Upkeep(f.now, noon, presence, false)
+		if got := f.Report(f.now).Crowded; (got != "") != test.crowded || got != "" && presence[got].Shard != 1 {
+			t.Errorf("%+v: it offers %q", test, got)
+		}
+	}
+	f := newFixture(3)
+	f.standBy(5)
+	f.report("n1", func(r *detect.Report) { r.Crowded = "3" })
+	if f.takeFor(10*time.Second, nil) != 1 || f.room("3").Owner != "n0" {
+		t.Error("the standby must take just the room that is offered")
+	}
+}

@@ -1,0 +1,224 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// decide returns this tick's takeovers. Each room's clients are connected, unless presence says otherwise.
+func (f *fixture) decide(presence map[string]room.Presence) []Takeover {
+	troubled, all := f.Troubled(f.now), map[string]room.Presence{}
+	for id := range troubled {
+		present, given := presence[id]
+		if !given {
+			present = room.Presence{Epoch: f.room(id).Epoch, Ready: f.room(id).Clients}
+		}
+		all[id] = present
+	}
+	list, _ := f.Decide(f.now, noon, troubled, all)
+	return list
+}
+
+// take writes takeovers, and returns how many took effect.
+func (f *fixture) take(list []Takeover) (taken int) {
+	ids := f.BeginWrites(list)
+	defer f.EndWrites(ids)
+	for _, id := range ids {
+		r := f.room(id)
+		if f.Take(f.now, &r); r.Owner == "n0" {
+			taken++
+			f.write(r)
+		}
+	}
+	return taken
+}
+
+// takeFor runs for a while, and returns how many rooms were taken.
+func (f *fixture) takeFor(d time.Duration, presence map[string]room.Presence) (taken int) {
+	for range d / detect.TickEvery {
+		f.run(detect.TickEvery)
+		taken += f.take(f.decide(presence))
+	}
+	return taken
+}
+
+func (f *fixture) report(name string, edit func(*detect.Report)) {
+	r := f.reports[name]
+	edit(&r)
+	f.reports[name] = r
+	f.run(detect.PingEvery)
+}
+
+// standBy makes n0 the first standby for some pairs on n1.
+func (f *fixture) standBy(rooms int) {
+	for i := range rooms {
+		f.write(running(fmt.Sprint(i), 2, "n1", "n0", "n2"))
+	}
+}
+
+func claimed(r room.Room, revision int64, owner string, epoch uint64) Record {
+	return Record{Stored: r, Revision: revision, Claims: []Claim{{Owner: owner, Epoch: epoch, Clients: r.Clients}}}
+}
+
+func TestASeconderHandsOnTheChangeThatAClaimantMissed(t *testing.T) {
+	f, old := newFixture(3), running("r", 3, "n1", "n2", "n0")
+	changed := old.Clone()
+	changed.Members, changed.Clients = changed.Members[:2], nil
+	f.write(old)
+	f.write(changed)
+	record, agrees := f.Second(claimed(old, 1, "n2", 2))
+	if r := record.Room(); !agrees || r.Owner != "n2" || len(r.Members) != 2 || len(r.Clients) != 3 {
+		t.Fatalf("agrees = %v, to serve %+v", agrees, r)
+	}
+	if !f.Confirms("r", 2) || f.Confirms("r", 3) {
+		t.Error("it must confirm just the revisions that it has")
+	}
+	f.Put(f.now, f.Merge(record))
+	if f.write(changed); f.Confirms("r", 3) {
+		t.Error("it confirms a change that the claimant may lack")
+	}
+	if _, again := f.Second(claimed(old, 1, "n2", 2)); !again {
+		t.Error("a claimant that lost the reply is refused")
+	}
+	if f.upkeep() != 1 || !f.Confirms("r", 3) || f.room("r").Owner != "n2" {
+		t.Errorf("it must store the claim itself, and then confirm: %+v", f.room("r"))
+	}
+}
+
+func TestNoClaimIsSecondedOnceTheClaimantIsNotNext(t *testing.T) {
+	old := running("r", 2, "n1", "n2", "n0")
+	for name, change := range map[string]func(*room.Room){
+		"the standbys have changed places": func(r *room.Room) { r.SetStandbys([]string{"n0", "n2"}) },
+		"the room has moved":               func(r *room.Room) { r.Epoch = 3 },
+		"the room was made again":          func(r *room.Room) { r.Created = noon.Add(time.Second) },
+	} {
+		f, r := newFixture(3), old.Clone()
+		change(&r)
+		f.write(old)
+		f.write(r)
+		if _, agrees := f.Second(claimed(old, 1, "n2", 2)); agrees {
+			t.Errorf("seconded, though %s", name)
+		}
+	}
+}
+
+func TestAClaimDoesNotOutliveItsRoom(t *testing.T) {
+	f, r := newFixture(3), running("r", 2, "n1", "n2", "n0")
+	f.Put(f.now, claimed(r, 1, "n2", 2))
+	r.Created, r.Revision = noon.Add(time.Second), 2
+	if f.Overlay(&r); r.Owner != "n1" || f.Merge(RecordOf(r)).Room().Owner != "n1" {
+		t.Error("a room that was made again under the same name has the old one's claim")
+	}
+}
+
+func TestAChangeNeedsOneOfTwoStandbys(t *testing.T) {
+	r := running("r", 2, "owner", "first", "second")
+	for confirmed, want := range map[[2]string]int{{"owner"}: 2, {"first", "second"}: 1, {"owner", "first"}: 0, {"owner", "second"}: 0} {
+		if got := Unconfirmed(r, func(relay string) bool { return slices.Contains(confirmed[:], relay) }); len(got) != want {
+			t.Errorf("with %v, it waits for %v", confirmed, got)
+		}
+	}
+}
+
+func TestTheSecondStandbyTakesOverOnlyFromTwoDeadRelaysAndThroughTheStore(t *testing.T) {
+	f := newFixture(4)
+	f.write(running("r", 2, "n1", "n2", "n0"))
+	if delete(f.reports, "n1"); f.takeFor(time.Second, nil) > 0 {
+		t.Fatal("it went before the first")
+	}
+	delete(f.reports, "n2")
+	f.run(time.Second)
+	list := f.decide(nil)
+	if f.take(list) != 1 || list[0].Seconder != "" {
+		t.Fatalf("takeovers = %+v", list)
+	}
+	if r := f.room("r"); r.Epoch != 3 || len(r.Former) != 2 || r.Serves("n2") {
+		t.Errorf("the first standby may have served epoch 2, so it must be a former owner and no standby: %+v", r)
+	}
+}
+
+func TestATakeoverThatWaitedForTheStoreIsJudgedAgain(t *testing.T) {
+	for name, meanwhile := range map[string]func(*fixture){
+		"the owner is back":  func(f *fixture) { f.report("n1", func(*detect.Report) {}) },
+		"it is second now":   func(f *fixture) { f.write(running("0", 2, "n1", "n2", "n0")) },
+		"the room has moved": func(f *fixture) { f.write(running("0", 2, "n3", "n0")); delete(f.reports, "n3"); f.run(time.Second) },
+	} {
+		f := newFixture(4)
+		f.standBy(1)
+		delete(f.reports, "n1")
+		f.run(time.Second)
+		list := f.decide(nil)
+		if meanwhile(f); len(list) != 1 || f.take(list) > 0 {
+			t.Errorf("%d takeovers, or taken though %s", len(list), name)
+		}
+	}
+}
+
+func TestOneComplaintTakesAllRoomsOnlyFromADeafOwner(t *testing.T) {
+	for deaf, want := range map[bool]int{false: 1, true: 5} {
+		f := newFixture(3)
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Deaf, r.People = deaf, 10 })
+		if f.takeFor(time.Second, nil) > 0 {
+			t.Fatal("rooms moved though everyone's own links may be down")
+		}
+		f.Complained(f.now, "0")
+		if got := f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}})); got != want {
+			t.Errorf("deaf = %v: %d rooms were taken", deaf, got)
+		}
+	}
+}
+
+func TestARelayThatNobodyReachesIsToldSoAndShunnedForAMinute(t *testing.T) {
+	standby, owner := newFixture(3), newFixture(3)
+	standby.standBy(1)
+	standby.Complained(standby.now, "0")
+	standby.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}})
+	for _, ping := range standby.Tick(standby.now+detect.PingEvery, standby.health) {
+		if ping.To == "n1" {
+			owner.Answer(owner.now, 0, ping)
+		}
+	}
+	if !owner.Report(owner.now+59*time.Second).Shunned || owner.Report(owner.now+61*time.Second).Shunned {
+		t.Error("an owner with no people, and so no sign of deafness, must be shunned for a minute")
+	}
+}
+
+func TestOnlyTheOwnersWordOnItsClientsCounts(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.write(running("moved", 2, "n2", "n0"))
+	if got := f.OwnedBy("n1", map[string][]string{"0": {"tutor"}, "moved": {"tutor"}, "unknown": {"tutor"}}); len(got) != 1 || got["0"] == nil {
+		t.Errorf("kept %v", got)
+	}
+	f.Complained(f.now, "moved")
+	if f.take(f.decide(map[string]room.Presence{"moved": {Epoch: 0, Complaining: []string{"tutor"}}})) > 0 {
+		t.Error("a complaint of an earlier owner moved the room")
+	}
+}
+
+func TestARelayWithoutTheStoreLosesItsRoomsOnlyToOneThatHasLongHadIt(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.StoreProbed(0, false)
+	f.report("n1", func(r *detect.Report) { r.Storeless = time.Minute })
+	if early, later := f.takeFor(2*time.Second, nil), f.takeFor(2*time.Second, nil); early != 0 || later != 1 {
+		t.Errorf("took %d just after the store came back, and %d later", early, later)
+	}
+}
+
+func TestADrainingRelayTakesRoomsOnlyFromTheDead(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.Stop(f.now)
+	f.report("n1", func(r *detect.Report) { r.Storeless, r.Draining = time.Minute, true })
+	early := f.takeFor(5*time.Second, nil)
+	if delete(f.reports, "n1"); early != 0 || f.takeFor(time.Second, nil) != 1 {
+		t.Errorf("took %d from a live one", early)
+	}
+}
