@@ -39,10 +39,13 @@ Changes to such a room stayed pending until an operator forgot the relay. From o
 | Take a refused connection as proof that the peers are dead | A firewall refuses too. |
 | **Stop only the rooms that have lost a client** | |
 
-The new owner waits 24 s once it knows that the old one has lost a client: one has said that it switched or left, or the old owner had just reported one silent. A relay that has been cut off for 20 s ends exactly those rooms.
+The new owner waits 21 s once it knows that the old one has lost a client: one has said that it switched or left, or the old owner had just reported one silent. A relay that has been cut off for 18 s ends exactly those rooms.
 A room that is whole goes on, and its changes stay pending, which is the right answer in the one case that cannot be told apart.
 
-What remains: a member who falsely claims to have switched, while another member can reach only the cut-off relay for over 20 s, watches that member after the acknowledgement. It takes a liar, a cut of the relay from the cluster, and a cut
+The audit found two faults in this. With 24 s, a caller that repeats its call at each node in turn needed up to 30.8 s, and evening out started the wait afresh on a relay that was new to the room, which made it 35 s.
+And an owner that was cut from the store and from its first standby alone kept its room, since the second standby vouched for it, and then ended the call with nobody to take it. A witness no longer vouches for a relay that lacks the store.
+
+What remains: a member who falsely claims to have switched, while another member can reach only the cut-off relay for over 18 s, watches that member after the acknowledgement. It takes a liar, a cut of the relay from the cluster, and a cut
 of a client from every other node at once. Only the second option closes it, and we judged ending sound lessons in a double fault to be worse.
 
 ## Reservations are gone

@@ -108,7 +108,9 @@ func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
 	ready := len(keep(h.Clients, func(client string) bool { return slices.Contains(present.Ready, client) }))
 	var takes bool
 	if why == Uneven {
-		takes = d.rooms < evenPerRound && d.fits(streams, d.self.Limit) && streams > 0 && ready == len(h.Clients) && d.now-h.since > evenAfterMove && d.evens(h)
+		// A relay that is new to a room would start the wait for its former owners afresh.
+		settled := streams > 0 && ready == len(h.Clients) && d.now-h.since > evenAfterMove && len(h.Former) == 0
+		takes = settled && d.rooms < evenPerRound && d.fits(streams, d.self.Limit) && d.evens(h)
 	} else {
 		if h.drainingSince == 0 {
 			h.drainingSince = d.now

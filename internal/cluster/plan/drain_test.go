@@ -163,3 +163,16 @@ func TestACrowdedShardGivesAwayOneRoomAtATime(t *testing.T) {
 		t.Error("the standby must take just the room that is offered")
 	}
 }
+
+func TestARoomThatWaitsForAFormerOwnerIsNotEvenedOut(t *testing.T) {
+	f := newFixture(3)
+	r := running("maths", 2, "n1", "n0")
+	r.Former = []room.Former{{Relay: "n2", Clients: []string{"vanished"}}}
+	f.write(r)
+	f.report("n1", func(r *detect.Report) { r.Reserved = 1000 })
+	early := f.takeFor(10*time.Second, nil)
+	r.Former = nil
+	if f.write(r); early > 0 || f.takeFor(time.Second, nil) != 1 {
+		t.Errorf("took %d early, or none later", early)
+	}
+}

@@ -44,6 +44,7 @@ type held struct {
 	taking        Cause
 	drainingSince time.Duration
 	coldSince     time.Duration            // the first standby is, and the second is not
+	reportedAt    time.Duration            // it last told a standby of lost touch
 	unheardAt     time.Duration            // it last had lost touch
 	unheard       int                      // with so many members
 	desertedSince map[uint64]time.Duration // by former epoch

@@ -141,7 +141,15 @@ func (p *Planner) Answer(now, stall time.Duration, ping Ping) (detect.Report, de
 		p.unreached = now
 	}
 	about := slices.DeleteFunc(slices.Clone(ping.About), func(name string) bool { return name == p.self.Name })
-	return p.Report(now), p.Peers.Testify(now, about)
+	word := p.Peers.Testify(now, about)
+	// A standby that cannot hear its owner cannot learn that it has lost the store, so nobody vouches for such a one.
+	for _, name := range about {
+		if r, _ := p.Peers.ReportOf(now, name); p.lacksStore(r) {
+			delete(word.HeardAgo, name)
+			word.Silent = append(word.Silent, name)
+		}
+	}
+	return p.Report(now), word
 }
 
 // Report describes this relay.

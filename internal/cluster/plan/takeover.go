@@ -253,7 +253,7 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 			if byStandby[standby] == nil {
 				byStandby[standby] = map[string][]string{}
 			}
-			byStandby[standby][id] = members
+			byStandby[standby][id], h.reportedAt = members, now
 		}
 	}
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign

@@ -222,3 +222,16 @@ func TestADrainingRelayTakesRoomsOnlyFromTheDead(t *testing.T) {
 		t.Errorf("took %d from a live one", early)
 	}
 }
+
+func TestNobodyVouchesForARelayThatAloneLacksTheStore(t *testing.T) {
+	f := newFixture(3)
+	f.run(5 * time.Second)
+	for _, storeless := range []time.Duration{0, 2 * time.Second, 4 * time.Second} {
+		f.report("n1", func(r *detect.Report) { r.Storeless = storeless })
+		f.run(time.Second)
+		_, word := f.Answer(f.now, 0, Ping{Ping: detect.Ping{About: []string{"n1"}}})
+		if vouches := len(word.HeardAgo) > 0 && len(word.Silent) == 0; vouches != (storeless < 3*time.Second) {
+			t.Errorf("after %v without the store: %+v", storeless, word)
+		}
+	}
+}

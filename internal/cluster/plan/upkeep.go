@@ -21,7 +21,7 @@ const (
 	// A relay that has been cut off for abandonAfter stops carrying each room that has lost a client, since that room
 	// may have moved. So its successor waits only lapseAfter for it, which leaves room for slow clocks and the last packets.
 	// A room that is still whole goes on: the other nodes may be the ones that are down.
-	abandonAfter, lapseAfter = 20 * time.Second, 24 * time.Second
+	abandonAfter, lapseAfter = 18 * time.Second, 21 * time.Second
 	// unheardBefore its last word from the store, a report of lost touch may have been the last that its standby got.
 	unheardBefore = 2 * time.Second
 )
@@ -93,7 +93,7 @@ func (p *Planner) storeDownForAll(now time.Duration) bool {
 
 // lostClient reports whether a room still has sessions here, and its successor may know that it is not whole.
 func (p *Planner) lostClient(h *held, present room.Presence) bool {
-	return len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.unheardAt > p.storeSeen-unheardBefore)
+	return len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.reportedAt > p.storeSeen-unheardBefore)
 }
 
 // mayHaveMoved reports whether both standbys are out of touch, and two clients too. Those four may be

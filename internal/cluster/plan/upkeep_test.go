@@ -62,6 +62,9 @@ func TestARelayThatIsCutOffAbandonsOnlyRoomsThatHaveLostAClient(t *testing.T) {
 			f.write(r)
 			presence[id] = room.Presence{Clients: r.Clients, Ready: r.Clients}
 		}
+		hiccup := running("whole, and no standby to tell", 2, "n0", "n4")
+		f.write(hiccup)
+		presence[hiccup.ID] = room.Presence{Clients: hiccup.Clients, Ready: hiccup.Clients}
 		presence["short"] = room.Presence{Clients: presence["short"].Clients}
 		f.Unheard(f.now, map[string][]string{"was unheard": {"client0"}})
 		f.run(time.Second)
@@ -70,7 +73,9 @@ func TestARelayThatIsCutOffAbandonsOnlyRoomsThatHaveLostAClient(t *testing.T) {
 		for i := range storelessPeers {
 			f.reports[fmt.Sprint("n", i+1)] = detect.Report{Storeless: time.Minute}
 		}
-		f.run(19 * time.Second)
+		f.run(9 * time.Second)
+		f.Unheard(f.now, map[string][]string{"whole, and no standby to tell": {"client0"}})
+		f.run(8 * time.Second)
 		early := f.Upkeep(f.now, noon, presence, false).Abandon
 		f.run(2 * time.Second)
 		if got := f.Upkeep(f.now, noon, presence, false).Abandon; len(early) > 0 || len(got) != want {
