@@ -13,6 +13,8 @@ import (
 const (
 	// Checks go out at a browser's pace: quickly until the first reply, and then to keep consent.
 	connectingCheck, consentCheck = 50 * time.Millisecond, 2500 * time.Millisecond
+	// retryCheck follows one that got no reply. At 15% loss each way, six at the usual pace are all lost too often.
+	retryCheck = 900 * time.Millisecond
 	// deadAfter spans enough checks that loss alone never ends a connection.
 	deadAfter = 15 * time.Second
 )
@@ -112,7 +114,7 @@ func (c *connection) keepAlive(now time.Duration) {
 		return
 	}
 	c.sendCheck(now)
-	c.checkDue = now + consentCheck
+	c.checkDue = now + retryCheck
 	if !c.secured() {
 		// Slow down as a browser does, in case the relay is the one who is busy.
 		c.checkDue = now + min(consentCheck, max(connectingCheck, (now-c.lastHeard)/10))

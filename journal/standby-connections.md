@@ -63,6 +63,9 @@ Chromium's next check. It now probes that address, and the reply is the consent 
 - **I had a standby take its offers as accepted,** since the answer comes by way of a relay that may die first. That was needless: a viewer whose answer has not come is not playing that stream on the owner either.
   And it did harm. One viewer in 13,000 was sent two streams that it did not know, so it reported them lost, and the estimate paused the one that it did know for 6 s.
 - **A paused owner woke and welcomed a dial from before the takeover.** The client made a connection for that welcome, took its media for a second takeover, and was gone for 6 s. Only the present owner's welcome makes a connection now.
+- **An answer sat in TCP's back-off for 16 s while the other direction flowed,** so the client saw nothing wrong, and its requests for new standby connections waited behind it. The owner now closes such a socket.
+  The Go client had also lost a sound standby: six consent checks in a row, 2.5 s apart, are all lost once in 2,000 times on that link. It now repeats an unanswered one after 0.9 s.
+- **An owner that was cut from its clients went on balancing its standbys,** and swapped them under the takeover, because the first rooms to leave had made the rest uneven.
 - **Evening out moved lessons that were a second old,** with offers still under way. A room must now be 5 s into its epoch, and negotiated in full on the standby.
 - **A joiner's complaint still moved sound rooms,** twice in about 1,700 joins at 15% loss. A client that has no connection yet can only go by TCP, and the owner's welcome had been lost three times in a row.
   The owner had seen each of those dials, so it now tells the standby when the last one came, and the standby ignores the complaint.

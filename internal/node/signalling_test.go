@@ -236,3 +236,25 @@ func TestHTTPSUsesTheKeyDirectorysCertificate(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASocketThatBringsNoAnswerIsClosedAndItsConnectionKept(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+	join.Standbys = true
+	stalled := dial(t, n.url, join)
+	join.Connection = stalled.expect(protocol.TypeWelcome).Connection
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // a connection that never comes up lasts 30 s
+	defer cancel()
+	var err error
+	for err == nil {
+		_, _, err = stalled.conn.Read(ctx)
+	}
+	if websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		t.Fatalf("it ended with %v", err)
+	}
+	next := dial(t, n.url, join)
+	if id := next.expect(protocol.TypeWelcome).Connection; id != join.Connection || next.expect(protocol.TypeOffer).SDP == "" {
+		t.Errorf("the connection was replaced by %s, or not offered again", id)
+	}
+}

@@ -3,16 +3,22 @@ package signal
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
+// A client cannot see that its own half of a socket is deep in TCP's back-off. So a socket whose offer has no
+// answer after answerWithin is closed, and the client attaches another. That doubles, in case it is only slow.
+const answerWithin, mostStalls = 3 * time.Second, 3
+
 // negotiation is a session's offers and answers on its present socket.
 type negotiation struct {
 	id      uint64 // of the last offer
 	waiting bool   // for its answer
+	stalls  int    // offers in a row that got no answer
 	hasSDP  bool   // it was not only the standbys'
 	// For each standby, what has yet to be passed on to it.
 	answers map[string]string
@@ -51,6 +57,16 @@ func (s *session) offer(m protocol.Message) {
 	n.id, n.waiting, n.hasSDP = n.id+1, true, m.SDP != ""
 	m.Type, m.ID = protocol.TypeOffer, n.id
 	s.send(m)
+	if id, k := n.id, s.socket; s.mirrored {
+		s.lesson.after(answerWithin<<n.stalls, func() {
+			if s.socket == k && n.id == id && n.waiting && !s.ended {
+				n.stalls = min(n.stalls+1, mostStalls)
+				s.lesson.hub.count("sockets_stalled")
+				k.hangUp(nil, 0)
+				s.socket, s.socketless = nil, time.Now()
+			}
+		})
+	}
 }
 
 // nextOffer returns the session's next offer, and whether one is due.
@@ -69,7 +85,7 @@ func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
 	if !n.waiting || m.ID != n.id {
 		return protocol.NewError(protocol.CodeBadMessage, "no offer with this id awaits an answer")
 	}
-	n.waiting = false
+	n.waiting, n.stalls = false, 0
 	if n.hasSDP {
 		if refusal := s.takeAnswer(m.SDP); refusal != nil {
 			return refusal

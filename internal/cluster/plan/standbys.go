@@ -146,11 +146,13 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby 
 	}
 	h.coldSince = cmp.Or(h.coldSince, l.now)
 	firstFails := l.now-h.coldSince >= settleFor || first.verdict == detect.Dead || first.useless
+	// While a client is unheard, the first standby may be about to take the room.
+	mayBalance := h.running && l.now-h.unheardAt > settleFor
 	switch {
-	case warm(second) && !second.useless && (firstFails || h.running && better(second, first, streams, second.first+l.slack-first.first)):
+	case warm(second) && !second.useless && (firstFails || mayBalance && better(second, first, streams, second.first+l.slack-first.first)):
 		h.coldSince = 0
 		return []*standby{second, first}
-	case spare != nil && h.running && warm(first) && second.verdict == detect.Alive &&
+	case spare != nil && mayBalance && warm(first) && second.verdict == detect.Alive &&
 		better(spare, second, streams, spare.either+2*l.tolerance-second.either):
 		return []*standby{first, spare}
 	}

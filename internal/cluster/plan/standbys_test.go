@@ -117,3 +117,19 @@ func TestSmallDifferencesBetweenStandbysAreLeftAlone(t *testing.T) {
 		t.Error("standbys changed")
 	}
 }
+
+func TestStandbysKeepTheirPlacesWhileATakeoverMayBeNear(t *testing.T) {
+	f, unheard := newFixture(3), map[string][]string{}
+	for i := range 20 {
+		f.write(running(fmt.Sprint(i), 2, "n0", "n1", "n2"))
+		unheard[fmt.Sprint(i)] = []string{"client0"}
+	}
+	for range 10 {
+		if f.Unheard(f.now, unheard); f.upkeep() > 0 {
+			t.Fatal("they changed places")
+		}
+	}
+	if f.run(2 * time.Second); f.upkeep() == 0 {
+		t.Error("they are not evened out afterwards")
+	}
+}
