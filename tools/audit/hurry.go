@@ -24,6 +24,10 @@ var hurried = []plan{
 	{fault{"one-way cut of a lossy lesson", false, func(s *saboteur, node *lab.Node) error {
 		return s.suffer(pick(s.random, deaf, dumb), node)
 	}}, (*saboteur).aimAtLossy},
+	{fault{"cut from people and the first standby", false, func(s *saboteur, node *lab.Node) error {
+		err := s.network.Part(node, s.named(s.watched.Standing().Standby), lab.AnyPort)
+		return errors.Join(err, s.suffer(pick(s.random, deaf, dumb), node))
+	}}, (*saboteur).aimAtLossy},
 	{fault{"slow store", false, withStore(slowStore)}, (*saboteur).aimAtLossy},
 	{fault{"stuck store", false, withStore(stuckStore)}, (*saboteur).aimAtLossy},
 	{fault{"full disks", false, withStore(fullDisks)}, (*saboteur).aimAtLossy},
