@@ -19,7 +19,7 @@ const (
 	lingering     = 1500 * time.Millisecond
 	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
 	fullRoom      = 8
-	plainEvery    = 4 // One seat in so many does not compress its WebSocket, since no promise assumes that.
+	plainEvery    = 4 // One seat in so many does not compress its WebSocket, and another names no tracks.
 )
 
 // lesson is a kind of room.
@@ -86,7 +86,7 @@ func (s *school) startLesson(ctx, wires context.Context, room string, kind lesso
 func (s *school) seat(wires context.Context, kind lesson, direct bool) func(record.Person) *peer.Client {
 	shape := link.Shape{Loss: pick(s.random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(s.random, 5, 40)}
 	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0, Direct: direct, Stubborn: lingering}
-	habits.OwnSSRCs = habits.Odd
+	habits.OwnSSRCs, habits.Plain = habits.Odd, len(s.links)%plainEvery == 1
 	if kind.lossy {
 		shape.Loss, shape.Delay = 0.15, between(s.random, 10, 100)
 	}

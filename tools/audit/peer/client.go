@@ -30,6 +30,7 @@ type Habits struct {
 	OwnSSRCs     bool // Ignores its preset, as Firefox does.
 	// Direct opens a session with the standby itself, as the first release's clients do. Others ask for standby connections.
 	Direct bool
+	Plain  bool // Leaves out the tracks parameter, as all direct clients do.
 	Muted  Muted
 	// Patient never gives up a silent owner, as the smallest client does not.
 	Patient bool

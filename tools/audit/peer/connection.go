@@ -76,7 +76,7 @@ func (c *warm) negotiateOn(held *connection, offer message) string {
 	if held == nil {
 		return ""
 	}
-	c.trace("offer", []any{held.relay, len(offer.Streams), "streams"})
+	c.trace("offer", []any{held.relay, len(offer.offered()), "streams"})
 	sdp, err := held.media.answer(offer)
 	if err == nil {
 		return sdp

@@ -156,7 +156,7 @@ func (m *media) answer(offer message) (string, error) {
 			}
 		}
 		codecs.repairs[uint32(own.RTX.SSRC)] = uint32(own.SSRC)
-		m.tap.learn(offer.Streams)
+		m.tap.learn(offer.offered())
 	})
 	// pion never receives again on an m-line that two offers in a row called inactive.
 	sdp := strings.ReplaceAll(offer.SDP, "a=inactive", "a=sendonly")

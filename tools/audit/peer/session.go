@@ -26,6 +26,7 @@ type session struct {
 	dialled, welcomed time.Time
 	relay, connection string
 	opened            bool
+	epoch             int64 // Of the last route that it brought.
 	publishing        bool
 	switchedAt        int64
 	unheard           bool

@@ -30,6 +30,7 @@ type message struct {
 	Token   string  `json:"token,omitempty"`
 	Route   route   `json:"route,omitzero"`
 	Streams []ssrcs `json:"streams,omitempty"`
+	Tracks  []track `json:"tracks,omitempty"`
 	Preset  ssrcs   `json:"preset,omitzero"`
 	State   Muted   `json:"state,omitzero"`
 	// An entry of Standbys has the fields of an offer or an answer, with Relay and Connection.
@@ -40,6 +41,25 @@ type message struct {
 		Message string `json:"message"`
 		Final   bool   `json:"final"`
 	} `json:"error,omitzero"`
+}
+
+// track is what an offer says of one source of another member.
+type track struct {
+	Encodings []struct {
+		SSRC uint32 `json:"ssrc"`
+		RTX  uint32 `json:"rtx_ssrc"`
+	} `json:"encodings"`
+}
+
+// offered gives the SSRCs of an offer in either form. Each encoding of a track stands for a stream's video.
+func (m message) offered() []ssrcs {
+	streams := m.Streams
+	for _, t := range m.Tracks {
+		for _, encoding := range t.Encodings {
+			streams = append(streams, ssrcs{Video: encoding.SSRC, RTX: encoding.RTX})
+		}
+	}
+	return streams
 }
 
 // ssrcs are those of one publisher.

@@ -40,8 +40,14 @@ func (c *warm) handle(e event) {
 	}
 	switch e.Type {
 	case "route":
+		s.epoch = e.Route.Epoch
 		c.follow(e.Route)
 	case "welcome":
+		if held := c.connections[e.Relay]; s.epoch < c.told.Epoch && (held == nil || held.id != e.Connection) {
+			c.hangUp(s.url, "has an old route")
+			c.retryAt[s.url] = time.Now().Add(retryPause)
+			return
+		}
 		c.trace("welcome", s.url+" "+e.Connection)
 		s.welcomed, s.connection = time.Now(), e.Connection
 		c.connectionWith(e.Relay, e.Connection)
@@ -126,9 +132,9 @@ func (c *warm) step() {
 	}
 	if socket != nil {
 		c.lastSession, c.vainTries = time.Now(), 0
-		if epoch := min(c.route.Epoch, c.told.Epoch+1); socket.switchedAt != epoch {
-			socket.switchedAt = epoch
-			socket.send(message{Type: "switched", Epoch: epoch})
+		if !c.guessed && socket.switchedAt != c.route.Epoch {
+			socket.switchedAt = c.route.Epoch
+			socket.send(message{Type: "switched", Epoch: c.route.Epoch})
 		}
 	}
 	if c.vainTries >= ownerTries {
@@ -152,7 +158,7 @@ func (c *warm) noticeTakeover() {
 	}
 	for i, standby := range c.route.Standbys {
 		if held := c.connections[standby.ID]; held != nil && held.media.tap.gotMedia.Load() {
-			guess := route{Epoch: c.route.Epoch + int64(i) + 1, Owner: standby, Standbys: c.route.Standbys[i+1:]}
+			guess := route{Epoch: c.route.Epoch + int64(i) + 1, Owner: standby, Standbys: slices.Delete(slices.Clone(c.route.Standbys), i, i+1)}
 			if len(guess.Standbys) > 0 {
 				guess.Standby = guess.Standbys[0]
 			}
@@ -225,6 +231,9 @@ func (c *warm) keepStandbys(owner *session) bool {
 
 func (c *warm) open(url string) {
 	query, id := "standbys=1", ""
+	if !c.Habits.Plain {
+		query += "&tracks=microphone,camera"
+	}
 	if held := c.connections[c.relayAt[url]]; held != nil {
 		id = held.id
 		query += "&connection=" + id
