@@ -9,6 +9,8 @@ const (
 	leastSpare = 0.03
 	// mostBusy leaves a shard the time to catch up after a collection.
 	mostBusy = 0.95
+	// halvesAt is a wait for the processor that is still far below the silence that means a relay's death.
+	halvesAt = 10 * time.Millisecond
 	// saved is how much spare time may be spent at once: a few ticks' worth.
 	saved = 20 * time.Millisecond
 	// owed bounds the debt, so that a dead neighbour's standby sessions do not shut the door for seconds.
@@ -28,11 +30,12 @@ func (p Pressure) After(awake, asleep time.Duration) Pressure {
 	return p
 }
 
-// Spare is what the process's cores have left, given the shards' summed Pressure and CPU.
-func Spare(cores float64, shards int, pressure, cpu float64) float64 {
-	// Shards that share a core are also awake while they wait for each other.
-	used := max(cpu, pressure*min(1, cores/float64(shards)))
-	return max(mostBusy*cores-used, leastSpare*cores)
+// Spare is how many cores are left, given those that the shards can use, their summed Pressure and CPU, and how long
+// other work now waits for a processor. Further cores do not count, since they may well be another process's.
+func Spare(cores float64, shards int, pressure, cpu float64, queueing time.Duration) float64 {
+	busy := max(pressure/float64(shards), cpu/cores)
+	crowding := float64(queueing) / float64(halvesAt)
+	return cores * max((mostBusy-busy)/(1+crowding*crowding), leastSpare)
 }
 
 // Purse saves up spare time, and spends it on work other than media. Prices need only be

@@ -34,6 +34,7 @@ type Engine struct {
 
 	cores      float64
 	estimating sync.Mutex
+	queueing   queueing
 	estimator  *capacity.Estimator
 }
 

@@ -64,9 +64,9 @@ func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
 	s := r.engine.shards[0]
 	s.call(func() {
 		const window = 200 * time.Millisecond
-		s.shared.cpu.Store(cores)
+		s.shared.cpu.Store(r.engine.cores)
 		// A slow machine only makes these fewer.
-		most := 2 * float64(window) * capacity.Spare(cores, 1, 0, cores)
+		most := 2 * float64(window) * capacity.Spare(r.engine.cores, 1, 0, r.engine.cores, 0)
 		if refused := passIn(window, false); float64(refused) > most/float64(DialPrice) {
 			t.Errorf("%d dials passed", refused)
 		}
@@ -76,5 +76,18 @@ func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
 	})
 	if err := r.engine.Joins().Wait(t.Context()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAProbeThatHasNotRunYetCountsAsQueueing(t *testing.T) {
+	var q queueing
+	now := udp.Now()
+	q.due = now - time.Second
+	if got := q.delay(now); got != time.Second {
+		t.Errorf("while it waits: %v", got)
+	}
+	q.finish()
+	if got := q.delay(now); got < time.Second {
+		t.Errorf("once it has run: %v", got)
 	}
 }

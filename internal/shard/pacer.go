@@ -122,5 +122,5 @@ func (e *Engine) spare() float64 {
 		pressure += s.shared.pressure.Load()
 		cpu += s.shared.cpu.Load()
 	}
-	return capacity.Spare(cores, len(e.shards), pressure, cpu)
+	return capacity.Spare(e.cores, len(e.shards), pressure, cpu, e.queueing.delay(udp.Now()))
 }
