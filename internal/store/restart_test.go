@@ -11,6 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -138,4 +142,25 @@ func TestALeaderThatKeepsStallingResigns(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		return !leader.Stats().Leading
 	})
+}
+
+// Its first entries, which name the members, are then only in the logs.
+func TestANewStoreThatCrashesBeforeItsFirstCommitStartsAgain(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	saved := put(t, c.Stores[0], "room", "relay", "")
+	for i := range 3 {
+		c.Stop(i)
+		must(t, os.Remove(databaseIn(c.Dir(i))))
+		blank := backend.NewDefaultBackend(zap.NewNop(), databaseIn(c.Dir(i)))
+		schema.CreateMetaBucket(blank.BatchTx())
+		must(t, blank.Close())
+	}
+	for i := range 3 {
+		c.Start(i)
+	}
+	c.AwaitReady()
+	if got := get(t, c.Stores[0], "room"); got.Revision != saved.Revision {
+		t.Errorf("got %+v, want %+v", got, saved)
+	}
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -107,6 +109,20 @@ func (l *raftLog) covers(db database) error {
 	return nil
 }
 
+// members adds those that a new store has in its log, and not yet in its database.
+func (l *raftLog) members(db database) []membership.Member {
+	members := slices.Clone(db.Members)
+	for _, entry := range l.entries {
+		var change raftpb.ConfChange
+		var added membership.Member
+		if entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, &change) == nil && json.Unmarshal(change.Context, &added) == nil &&
+			entry.GetIndex() > db.Applied && !slices.ContainsFunc(members, func(m membership.Member) bool { return m.ID == added.ID }) {
+			members = append(members, added)
+		}
+	}
+	return members
+}
+
 // checkSpace keeps a member off a full disk. Its log is allocated ahead, so etcd
 // would take part in the quorum for a moment after each start, and then fail again.
 func checkSpace(dir string) error {
@@ -132,6 +148,6 @@ func (m *server) inspectDisk() (diskState, error) {
 		return diskState{Damaged: true}, nil
 	}
 	state := disk.log.diskState()
-	state.members = len(disk.db.Members)
+	state.members = len(disk.log.members(disk.db))
 	return state, nil
 }

@@ -181,7 +181,7 @@ func (m *server) stage(ctx context.Context, d decision) (err error) {
 	if err := log.covers(db); err != nil {
 		return err
 	}
-	id, err := m.ownID(db)
+	id, err := m.ownID(log, db)
 	if err != nil {
 		return err
 	}
@@ -221,15 +221,16 @@ func (m *server) download(ctx context.Context, d decision, database string) (*ra
 	return log, errors.Join(err, file.Sync(), file.Close())
 }
 
-// ownID finds this member among a database's, and checks that they are those configured.
-func (m *server) ownID(db database) (uint64, error) {
-	if len(db.Members) < len(m.config.Members) && db.Applied <= uint64(len(db.Members)) {
+// ownID finds this member among a store's, and checks that they are those configured.
+func (m *server) ownID(log *raftLog, db database) (uint64, error) {
+	members := log.members(db)
+	if len(members) < len(m.config.Members) && log.diskState().Last.Index <= uint64(len(members)) {
 		return 0, errors.New("the new store is still adding its members")
 	}
 	var found []string
 	var id uint64
-	matches := len(db.Members) == len(m.config.Members)
-	for _, member := range db.Members {
+	matches := len(members) == len(m.config.Members)
+	for _, member := range members {
 		found = append(found, fmt.Sprintf("%s=%s", member.Name, member.PeerURLs))
 		matches = matches && m.isConfigured(member)
 		if member.Name == m.config.Name {

@@ -89,6 +89,7 @@ func (m *server) run(ctx context.Context) error {
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:
+			go etcd.KV().Commit() // until its first, a new store logs errors about its version
 			go clearAlarms(ctx, etcd.EtcdServer)
 			go newClientServer(etcd, m.config.QuotaBytes).Serve(m.door) //nolint:errcheck // ends with the process
 			m.waiting.Store(new(""))
