@@ -33,10 +33,11 @@ func (r *Room) AddClients(clients []string) {
 
 // Promote makes a relay the owner at a higher epoch. The old owner becomes the last
 // standby, so that it is warm again as soon as it returns. The clients come along.
-// A standby that is passed over is dropped, or they would keep connections on which it could still serve its own epoch.
+// A standby whose epoch is passed over is dropped, or they would keep connections on which it could still serve it.
 func (r *Room) Promote(owner string, epoch uint64) {
 	standbys := r.Standbys()
-	successors := slices.DeleteFunc(append(standbys[slices.Index(standbys, owner)+1:], r.Owner), func(name string) bool { return name == owner || name == "" })
+	passedOver := min(epoch-r.Epoch-1, uint64(len(standbys)))
+	successors := slices.DeleteFunc(append(standbys[passedOver:], r.Owner), func(name string) bool { return name == owner || name == "" })
 	r.retire(epoch)
 	r.Owner = owner
 	r.SetStandbys(successors)

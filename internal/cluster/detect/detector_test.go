@@ -233,3 +233,74 @@ func TestARelayInDoubtIsNotPingedByTheWholeCluster(t *testing.T) {
 		t.Errorf("%d relays ping it", pinging)
 	}
 }
+
+func TestAHiccupCondemnsNobody(t *testing.T) {
+	w := newWorld(5)
+	for range 8 { // at each phase of the pings
+		w.stopped["n1"] = true
+		w.run(125 * time.Millisecond)
+		w.stopped["n1"] = false
+		w.run(time.Second)
+	}
+	w.expectCondemned(t, "", 0)
+}
+
+func TestPingsAreBriskOnlyWhileADoubtIsNew(t *testing.T) {
+	w := newWorld(3)
+	w.stopped["n1"] = true
+	pingsIn := func(d time.Duration) int { w.pings = 0; w.run(d); return w.pings }
+	if early, _, late := pingsIn(time.Second), pingsIn(time.Second), pingsIn(time.Second); late != 40 || early < 70 {
+		t.Errorf("%d pings in the first second, and %d in the third", early, late)
+	}
+}
+
+// judging returns a detector that has heard some peers until a second ago, and is judging them.
+func judging(names ...string) (*Detector, time.Duration) {
+	d, now := New(), time.Hour
+	for ; now < time.Hour+2*time.Second; now += TickEvery {
+		for _, name := range names {
+			d.Judge(now, name)
+			if d.Enlist(now, name); now <= time.Hour+time.Second {
+				d.Pong(now, name, Report{}, Testimony{})
+			}
+		}
+		d.Tick(now, 0)
+	}
+	return d, now
+}
+
+func TestAWitnessThatWasJustSilentItselfIsNotBelieved(t *testing.T) {
+	d, now := judging("witness", "peer")
+	if d.Pong(now, "witness", Report{}, Testimony{Silent: []string{"peer"}}); d.Verdict(now, "peer") == Dead {
+		t.Error("the peer is dead")
+	}
+}
+
+func TestANodeThatStandsStillCountsNoSilence(t *testing.T) {
+	d, now := judging("peer")
+	if d.Silence(now, "peer") == 0 || d.Silence(now+time.Second, "peer") > 0 {
+		t.Error("it counts a time without ticks")
+	}
+	if d.Tick(now, time.Second); d.Silence(now, "peer") > 0 {
+		t.Error("it counts a time in which its own shard was stuck")
+	}
+}
+
+func TestAPingAsksAboutNoMoreThanFitADatagram(t *testing.T) {
+	d, now := judging(newWorld(60).names...)
+	if pings := d.Tick(now+PingEvery, 0); len(pings[0].About) != 16 {
+		t.Errorf("it asks about %d", len(pings[0].About))
+	}
+}
+
+func TestOnlyPeersThatFallSilentTogetherLookLikeAPartition(t *testing.T) {
+	for gap, together := range map[time.Duration]bool{50 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		w := newWorld(5)
+		w.stopped["n1"] = true
+		w.run(gap)
+		w.stopped["n2"] = true
+		if w.run(time.Second); w.detectors["n0"].SilentWithOthers(w.now, "n2") != together {
+			t.Errorf("%v apart: want %v", gap, together)
+		}
+	}
+}

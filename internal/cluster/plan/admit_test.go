@@ -152,3 +152,35 @@ func TestARoomIsOrphanedOnlyWhenAllItsRelaysAreDead(t *testing.T) {
 		t.Error("released though it has another standby by now")
 	}
 }
+
+func TestAJoinIsWrittenEvenForAClientThatIsListed(t *testing.T) {
+	if r, _ := newFixture(3).admit(running("r", 2, "n0")); !r.Used.Equal(noon) {
+		t.Error("a write in flight could still take the client off the list")
+	}
+}
+
+func TestNoSlackIsKeptForARelayThatIsDraining(t *testing.T) {
+	f := newFixture(2)
+	before := f.Report(f.now).Limit
+	f.SetRelays([]store.Relay{{Name: "n0"}, {Name: "n1", Draining: true}})
+	if after := f.Report(f.now).Limit; before != 2250 || after != 4500 {
+		t.Errorf("the limit went from %d to %d", before, after)
+	}
+}
+
+func TestAReleasedNodesReportCountsAsThatOfALikeRelay(t *testing.T) {
+	f := newFixture(2)
+	f.report("n1", func(r *detect.Report) { *r = detect.Report{Reserved: 2, Limit: 3000} })
+	if r, _ := f.reportOf(f.now, "n1"); r.Cores != 8 || r.Capacity != 3000 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestARelayGetsNoRoomOnceTheRegistrySaysThatItDrains(t *testing.T) {
+	f := newFixture(2)
+	f.write(running("busy", 8, "n0"))
+	f.SetRelays([]store.Relay{{Name: "n0"}, {Name: "n1", Draining: true}}) // its own report lags
+	if r, err := f.admit(room.Room{ID: "r"}); err != nil || r.Serves("n1") {
+		t.Errorf("got %v, %+v", err, r)
+	}
+}

@@ -132,7 +132,7 @@ func (d *drainRound) fits(streams, limit int) bool {
 
 func (d *drainRound) evens(h *held) bool {
 	owner, _ := d.p.reportOf(d.now, h.Owner)
-	excess, taken := d.p.excess(d.now, h.Owner, owner)-float64(d.streams)/2, d.from[h.Owner]
+	excess, taken := d.p.excess(d.now, h.Owner, owner), d.from[h.Owner]
 	return h.ID == owner.Crowded || float64(cost(h.Room)) <= excess && (taken == 0 || taken+float64(cost(h.Room)) <= excess/evenSteps)
 }
 

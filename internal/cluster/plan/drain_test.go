@@ -95,6 +95,15 @@ func TestEveningOutIsPacedAndGoesWellPastWhereItStarts(t *testing.T) {
 	}
 }
 
+func TestARelayWithMoreCoresIsDueMoreOfTheLoad(t *testing.T) {
+	f := newFixture(3)
+	f.health.Cores = 24 // against 8
+	f.evenOut(200, 15)
+	if got := f.Report(f.now).Reserved; got < 280 || got > 300 {
+		t.Errorf("took %d of 400 streams", got)
+	}
+}
+
 func TestSmallDifferencesAreLeftAlone(t *testing.T) {
 	for name, test := range map[string]struct{ ours, theirs, largest int }{
 		"a small share": {800, 1000, 2},
@@ -155,6 +164,10 @@ func TestACrowdedShardGivesAwayOneRoomAtATime(t *testing.T) {
 		if got := f.Report(f.now).Crowded; (got != "") != test.crowded || got != "" && presence[got].Shard != 1 {
 			t.Errorf("%+v: it offers %q", test, got)
 		}
+		f.health.Busy = []float64{0, 0}
+		if f.upkeepWith(presence, false); (f.Report(f.now).Crowded != "") != test.crowded {
+			t.Errorf("%+v: the offer did not last until a standby's next round", test)
+		}
 	}
 	f := newFixture(3)
 	f.standBy(5)
@@ -174,5 +187,28 @@ func TestARoomThatWaitsForAFormerOwnerIsNotEvenedOut(t *testing.T) {
 	r.Former = nil
 	if f.write(r); early > 0 || f.takeFor(time.Second, nil) != 1 {
 		t.Errorf("took %d early, or none later", early)
+	}
+}
+
+func TestEveningOutTakesTheLongestSettledFirstAndStopsAtTheLimit(t *testing.T) {
+	f := newFixture(3)
+	f.health.Capacity = 4 // and so a limit of one pair
+	f.write(running("settled", 2, "n1", "n0"))
+	f.run(time.Second)
+	f.standBy(5)
+	f.run(10 * time.Second)
+	f.report("n1", func(r *detect.Report) { r.Reserved = 1000 })
+	if taken := f.takeFor(time.Second, nil); taken != 1 || f.room("settled").Owner != "n0" {
+		t.Errorf("took %d, and the longest settled is on %s", taken, f.room("settled").Owner)
+	}
+}
+
+func TestOneOfManyStandbysTakesASmallStepTowardsEven(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(50)
+	f.run(10 * time.Second)
+	f.report("n1", func(r *detect.Report) { r.Reserved = 100 })
+	if taken := f.take(f.decide(nil)); taken != 3 {
+		t.Errorf("took %d pairs of an excess of 25 in one round", taken)
 	}
 }

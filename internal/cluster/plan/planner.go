@@ -125,7 +125,6 @@ func (p *Planner) choosePeers(now time.Duration) {
 	}
 	for name := range p.rooms.partners {
 		p.Peers.Judge(now, name)
-		p.Peers.Enlist(now, name)
 	}
 	for range min(samplesPerRound, len(p.ring.relays)) {
 		p.sampled++

@@ -145,7 +145,7 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby 
 		h.coldSince = l.now
 	}
 	h.coldSince = cmp.Or(h.coldSince, l.now)
-	firstFails := l.now-h.coldSince >= settleFor || first.verdict == detect.Dead || first.useless
+	firstFails := l.now-h.coldSince >= settleFor
 	// While a client is unheard, the first standby may be about to take the room.
 	mayBalance := h.running && l.now-h.unheardAt > settleFor
 	switch {

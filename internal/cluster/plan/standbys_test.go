@@ -133,3 +133,55 @@ func TestStandbysKeepTheirPlacesWhileATakeoverMayBeNear(t *testing.T) {
 		t.Error("they are not evened out afterwards")
 	}
 }
+
+func TestAStandbyThatCannotServeIsReplacedInAnEmptyRoomToo(t *testing.T) {
+	for name, unfit := range map[string]func(*detect.Report){
+		"draining":  draining,
+		"storeless": func(r *detect.Report) { r.Storeless = time.Minute },
+	} {
+		f := newFixture(4)
+		f.write(room.Room{ID: "r", Created: noon, Owner: "n0", Standby: "n1", SecondStandby: "n2"})
+		f.report("n1", unfit)
+		f.run(10 * time.Second)
+		if f.upkeep(); f.room("r").Serves("n1") {
+			t.Errorf("n1 is %s, and stays", name)
+		}
+	}
+}
+
+func TestADrainGoesRoundAFullStandbyAmongNodesThatKeepOnlyOne(t *testing.T) {
+	f := newFixture(3)
+	f.ring.maxStandbys = 1
+	f.write(running("r", 2, "n0", "n1"))
+	f.report("n1", func(r *detect.Report) { r.Reserved = r.Capacity })
+	f.Stop(f.now)
+	f.run(time.Second)
+	if f.upkeep(); !slices.Equal(f.room("r").Standbys(), []string{"n2"}) {
+		t.Errorf("standbys = %v", f.room("r").Standbys())
+	}
+}
+
+func TestNoStandbyMovesUpBeforeClientsAreConnectedToIt(t *testing.T) {
+	f, presence := newFixture(3), map[string]room.Presence{}
+	for i := range 10 {
+		r := running(fmt.Sprint(i), 2, "n0", "n1", "n2")
+		f.write(r)
+		presence[r.ID] = room.Presence{Clients: r.Clients, Ready: r.Clients, Cold: []string{"n2"}}
+	}
+	f.run(time.Second)
+	if cold, warm := len(f.upkeepWith(presence, false).Write), f.upkeep(); cold > 0 || warm == 0 {
+		t.Errorf("%d moved up cold, and %d warm", cold, warm)
+	}
+}
+
+func TestStandbysReturnToOtherZones(t *testing.T) {
+	f := newFixture(4)
+	f.SetRelays(ringOf(4, "east", "west").relays)
+	f.write(running("r", 2, "n0", "n2", "n1"))
+	for range 10 {
+		f.upkeep()
+	}
+	if got := f.room("r").Standbys(); !slices.Equal(got, []string{"n1", "n3"}) {
+		t.Errorf("standbys = %v", got)
+	}
+}

@@ -215,7 +215,6 @@ func (p *Planner) Take(now time.Duration, r *room.Room) {
 	if t.Cause != Complaint && t.Cause != Uneven && (present == "" || present == Uneven) {
 		return
 	}
-	claim.Clients = nil // this relay has not begun to serve them
 	if claim.apply(r); t.Cause == Draining {
 		r.SetStandbys(keep(r.Standbys(), func(name string) bool { return name != t.owner }))
 	}

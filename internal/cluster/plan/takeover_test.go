@@ -90,6 +90,15 @@ func TestASeconderHandsOnTheChangeThatAClaimantMissed(t *testing.T) {
 	}
 }
 
+func TestASeconderKeepsItsWordWhenALateWriteMakesItTheFirstStandby(t *testing.T) {
+	f := newFixture(3)
+	f.Put(f.now, claimed(running("r", 2, "n1", "n2", "n0"), 1, "n2", 2))
+	f.revision++
+	if f.write(running("r", 2, "n1", "n0", "n2")); !f.Withholds("r") || f.room("r").Standby != "n0" {
+		t.Errorf("it serves %+v", f.room("r"))
+	}
+}
+
 func TestNoClaimIsSecondedOnceTheClaimantIsNotNext(t *testing.T) {
 	old := running("r", 2, "n1", "n2", "n0")
 	for name, change := range map[string]func(*room.Room){
@@ -233,5 +242,50 @@ func TestNobodyVouchesForARelayThatAloneLacksTheStore(t *testing.T) {
 		if vouches := len(word.HeardAgo) > 0 && len(word.Silent) == 0; vouches != (storeless < 3*time.Second) {
 			t.Errorf("after %v without the store: %+v", storeless, word)
 		}
+	}
+}
+
+func TestWhoSecondsAClaim(t *testing.T) {
+	complain := func(f *fixture) { f.Complained(f.now, "0") }
+	for name, test := range map[string]struct {
+		silent   []string
+		cause    func(*fixture)
+		seconder string
+	}{
+		"a death":                 {[]string{"n1"}, func(*fixture) {}, "n2"},
+		"a partition":             {[]string{"n1", "n3"}, func(*fixture) {}, ""},
+		"a complaint":             {nil, complain, "n2"},
+		"the same, with no third": {[]string{"n2"}, complain, "n1"},
+		"a drain, which can wait": {nil, func(f *fixture) { f.report("n1", draining) }, ""},
+	} {
+		f := newFixture(5)
+		f.standBy(1)
+		for _, name := range test.silent {
+			delete(f.reports, name)
+		}
+		f.run(time.Second)
+		test.cause(f)
+		list := f.decide(map[string]room.Presence{"0": {Epoch: 1, Ready: f.room("0").Clients, Complaining: []string{"tutor"}}})
+		if len(list) != 1 || list[0].Seconder != test.seconder {
+			t.Errorf("%s: takeovers = %+v", name, list)
+		}
+	}
+}
+
+func TestAMembersComplaintGoesAlongWithTheRoom(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.Complained(f.now, "0")
+	f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"liar"}}}))
+	if r := f.room("0"); r.Complained["liar"].IsZero() {
+		t.Errorf("the next standby would believe it again: %+v", r)
+	}
+}
+
+func TestBothStandbysHearOfLostTouch(t *testing.T) {
+	f := newFixture(4)
+	f.write(running("r", 2, "n0", "n1", "n2"))
+	if got := f.Unheard(f.now, map[string][]string{"r": {"tutor"}}); len(got) != 2 || got["n2"]["r"] == nil {
+		t.Errorf("it tells %v", got)
 	}
 }

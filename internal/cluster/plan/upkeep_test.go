@@ -125,3 +125,18 @@ func TestAStoppingRelayWaitsOnlyWhileThatCanHelp(t *testing.T) {
 		t.Error("it must give up soon after its last heir is gone, and not at once")
 	}
 }
+
+func TestAFormerOwnersLapseDoesNotStartAgainWhenTheRoomMovesOn(t *testing.T) {
+	f, r := newFixture(3), running("r", 2, "n1", "n0")
+	r.Epoch, r.Former = 2, []room.Former{{Relay: "gone", Epoch: 1, Clients: []string{"c"}, Deserted: true}}
+	f.write(r)
+	for round := range 26 * time.Second / UpkeepEvery {
+		if f.upkeep(); round == 50 {
+			r.Owner, r.Standby, r.Epoch = "n0", "n1", 3
+			f.write(r)
+		}
+	}
+	if got := f.room("r").Former; len(got) > 0 {
+		t.Errorf("former owners = %v", got)
+	}
+}

@@ -145,7 +145,7 @@ func (w *world) checkResume(c *client, limit time.Duration) {
 	c.playing = s != nil && s.works() && s.host.owned()
 	gap := w.now - c.playedAt
 	switch {
-	case c.offline || !w.promised && !c.playing:
+	case c.offline || c.confinedTo != nil || !w.promised && !c.playing:
 		c.playedAt = 0
 	case c.playedAt > 0 && gap > c.limit:
 		w.violate("resume", "%s of %s has had no media for %v", c.key, c.lesson.id, gap)

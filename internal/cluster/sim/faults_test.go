@@ -174,12 +174,19 @@ func TestAPendingChangeEndsByItselfWhenAClientAndItsRelayAreGone(t *testing.T) {
 				lessons = append(lessons, l)
 			}
 		}
+		notice := w.between(400*ms, 10*time.Second)
 		for i, l := range lessons {
-			if l.clients[0].vanish(); i%3 == 0 {
+			switch {
+			case len(l.clients) > 2: // two go on with the old relay for as long as it lets them
+				l.clients[1].confinedTo, l.clients[2].confinedTo = victim, victim
+			case i%2 == 0:
+				l.clients[0].vanish()
 				l.clients[1].vanish()
+			default: // too late for the relay to say so
+				w.after(notice, l.clients[0].vanish)
 			}
 		}
-		w.run(w.between(400*ms, 10*time.Second))
+		w.run(notice)
 		// It may only be cut off, and then it must stop by itself.
 		w.inflict(pick(w, []fault{crash, cutFromCluster}), victim)
 		var change func(l *lesson)

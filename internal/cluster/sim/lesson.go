@@ -42,7 +42,8 @@ type client struct {
 
 	started, gone, refused, offline bool
 	dialAt, ownerDialAt             time.Duration
-	tries                           int // in a row, that did not reach the owner
+	tries                           int   // in a row, that did not reach the owner
+	confinedTo                      *node // it reaches no other
 	nextURL                         int
 
 	// playedAt is when it last had media, or zero if it has no claim to any. It must resume within limit of that.
@@ -125,7 +126,7 @@ func (h *hosted) listen() (calm bool) {
 }
 
 func (c *client) reaches(p *process) bool {
-	return !c.offline && !p.ended() && !p.paused && !p.shutAway
+	return !c.offline && !p.ended() && !p.paused && !p.shutAway && (c.confinedTo == nil || c.confinedTo == p.node)
 }
 
 func (c *client) sessionWith(relay string) *session {
