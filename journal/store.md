@@ -1,5 +1,7 @@
 # The store: etcd, and a guard that trusts no disk
 
+The member has since moved to [a process of its own](store-process.md), which replaced the page parser and the restart of a stuck member.
+
 ## Why etcd
 
 Rooms need compare-and-swap, watches and a quorum, inside one binary or run separately. Before any
