@@ -20,6 +20,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/mailbox"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -35,10 +36,12 @@ func Now() time.Duration { return udp.Now() }
 // Client is one stay in a lesson. Its methods may be called from any goroutine,
 // and from its callbacks, unless they say otherwise.
 type Client struct {
-	config  Config
-	network Network
-	id      string
-	began   time.Duration
+	config    Config
+	network   Network
+	conduct   clienthooks.Conduct
+	published []Source // one for each encoding
+	id        string
+	began     time.Duration
 
 	// Other goroutines reach the client through these.
 	mail     mailbox.Mailbox
@@ -56,8 +59,9 @@ type Client struct {
 	token       string
 	state       *TrackState // nil until it is set
 	people      []Person
-	paused      []string // members
-	made        uint64   // endpoints so far
+	paused      []pausedVideo
+	views       []protocol.View // all that are not Large; a sent message may share them
+	made        uint64          // endpoints so far
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine
@@ -78,6 +82,11 @@ func Join(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	network.client = c
+	return c.start(ctx)
+}
+
+// start polls on a goroutine of its own, and waits for the first Connected.
+func (c *Client) start(ctx context.Context) (*Client, error) {
 	go c.pollUntilDone()
 	select {
 	case <-c.joined:
@@ -108,12 +117,21 @@ func New(config Config, network Network) (*Client, error) {
 		}
 		urls = append(urls, baseURL(base))
 	}
+	published, err := config.published()
+	if err != nil {
+		return nil, err
+	}
+	var conduct clienthooks.Conduct
+	if director, ok := network.(clienthooks.Director); ok {
+		conduct = director.Conduct()
+	}
 	work := make(chan struct{}, 1)
 	return &Client{
-		config: config, network: network, id: rand.Text(), began: Now(), token: config.Token,
+		config: config, network: network, conduct: conduct, published: published,
+		id: rand.Text(), began: Now(), token: config.Token,
 		machine: failover.New(Now(), urls, mathrand.Float64), sockets: map[string]*socket{},
 		mail: mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
-		outgoing: outgoing{payloader: codecs.VP8Payloader{EnablePictureID: true}},
+		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil
 }
@@ -151,18 +169,23 @@ func (c *Client) pollUntilDone() {
 	}
 }
 
-// SetTrackState tells the others what is muted, and whether the video is a
-// screen. Media that is written to a muted track is not sent.
+// SetTrackState tells the others what is muted, and whether a screen is shared: on the
+// Screen track if one is published, and else as the video. Media that is written to a muted track is not sent.
 func (c *Client) SetTrackState(state TrackState) {
 	c.outgoing.setState(state)
 	c.mail.Post(func() {
-		unmuted := c.state != nil && c.state.VideoMuted && !state.VideoMuted
+		var old TrackState
+		if c.state != nil {
+			old = *c.state
+		}
 		c.state = &state
 		for _, s := range c.sockets {
 			c.sendState(s)
 		}
-		if unmuted {
-			c.wantKeyframe()
+		for _, video := range []Source{Camera, Screen} {
+			if !sends(old, video) && sends(state, video) {
+				c.wantKeyframes(video)
+			}
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
@@ -64,10 +65,10 @@ type guest struct {
 
 func join(t *testing.T, cluster *harness.Cluster, member string, publishes bool) *guest {
 	t.Helper()
-	return joinAs(t, cluster, member, publishes, client.Testing{})
+	return joinAs(t, cluster, member, publishes, clienthooks.Conduct{})
 }
 
-func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes bool, quirks client.Testing) *guest {
+func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes bool, conduct clienthooks.Conduct) *guest {
 	t.Helper()
 	var token api.Token
 	must(t, func(ctx context.Context) (err error) {
@@ -81,13 +82,13 @@ func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes boo
 		change()
 	}
 	must(t, func(ctx context.Context) (err error) {
-		g.Client, err = client.Join(ctx, client.Config{
-			URLs: cluster.URLs(), Token: token.Token, Audio: publishes, Video: publishes, Testing: quirks,
+		g.Client, err = client.JoinAs(ctx, client.Config{
+			URLs: cluster.URLs(), Token: token.Token, Audio: publishes, Video: publishes,
 			OnPeople: func(people []client.Person) { locked(func() { g.people = people }) },
 			OnStatus: func(status client.Status) { locked(func() { g.statuses = append(g.statuses, status) }) },
 			OnRelay:  func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
 			OnPacket: func(p *client.Packet) { locked(func() { g.take(p) }) },
-		})
+		}, conduct)
 		return err
 	})
 	t.Cleanup(g.Close)
@@ -202,7 +203,7 @@ func TestAStandbyHeedsAConnectedClientThatCannotReachTheOwner(t *testing.T) {
 	a := join(t, cluster, "a", true)
 	var first string
 	a.await(t, "a relay", func() bool { first = a.relay; return true })
-	b := joinAs(t, cluster, "b", false, client.Testing{Lies: true})
+	b := joinAs(t, cluster, "b", false, clienthooks.Conduct{Lies: true})
 	b.await(t, "video from another relay", func() bool { return b.relay != first && b.frames > 0 })
 }
 

@@ -4,11 +4,10 @@ import (
 	"crypto/tls"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
-// DefaultVideoBitrate is that of a Config which names none, in bits a second.
+// DefaultVideoBitrate is that of a camera or a screen for which a Config names none, in bits a second.
 const DefaultVideoBitrate = 1_500_000
 
 // Config says which lesson to join, and what to do with what arrives.
@@ -23,24 +22,38 @@ type Config struct {
 	// TLS is for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
 
-	// Audio and Video say what is published. With neither, the client only watches.
+	// Audio and Video publish a microphone and a camera. With neither, the client only watches.
 	Audio, Video bool
-	// VideoBitrate is the encoder's full rate in bits a second, which sets the pace of sending.
-	VideoBitrate int
+	// Publish lists what is published, in place of Audio and Video. Repeat a Camera or
+	// a Screen to give it a second, smaller encoding. It implies AllTracks.
+	Publish []Source
+	// AllTracks receives each member's camera and screen at once. Without it, a member
+	// has one video: the screen while they share one, and else the camera.
+	AllTracks bool
+	// VideoBitrate is the camera's full rate in bits a second, over all its encodings,
+	// and ScreenBitrate the screen's. They set the pace of sending.
+	VideoBitrate, ScreenBitrate int
 
 	// OnPacket gets each packet of the others' once, as it arrives: a repaired
 	// packet comes after later ones.
 	OnPacket func(*Packet)
-	// OnKeyframeNeeded asks for the next video frame to be a keyframe.
+	// OnKeyframeNeeded asks for the next frame given to WriteVideo to be a keyframe.
 	OnKeyframeNeeded func()
-	// OnBitrate gives the video rate that the links allow. Set it only if the
+	// OnStreamKeyframeNeeded asks the same of any published video, that one included.
+	OnStreamKeyframeNeeded func(Stream)
+	// OnBitrate gives the camera's rate that the links allow. Set it only if the
 	// encoder follows: the client then paces at that rate too.
 	OnBitrate func(bps int)
+	// OnTrackBitrate does the same for the camera and the screen.
+	OnTrackBitrate func(video Source, bps int)
 	// OnPeople gets everyone who is connected, this client included, on each change.
 	OnPeople func([]Person)
 	// OnVideoPaused says that a member's video stopped, or started again, for
 	// lack of bandwidth on this client's link.
+	// With AllTracks it is about their camera.
 	OnVideoPaused func(member string, paused bool)
+	// OnTrackPaused says the same of any video.
+	OnTrackPaused func(member string, video Source, paused bool)
 	// OnQuality describes this client's link every two seconds.
 	OnQuality func(Quality)
 	// OnStatus follows Client.Status.
@@ -49,23 +62,6 @@ type Config struct {
 	// on a new connection. Streams have new SSRCs and numbers from then on. If the
 	// media outran the news of a takeover, the true epoch may be higher than this one.
 	OnRelay func(relay string, epoch uint64)
-
-	// Testing is for load tests.
-	Testing Testing
-}
-
-// Testing makes a client repeatable, or worse than a browser.
-type Testing struct {
-	// Seed, unless zero, fixes the timers' phases and the first sequence numbers.
-	Seed uint64
-	// FirstSeq, if set, starts the numbering of each stream.
-	FirstSeq *uint16
-	// Quirks change how the client asks for repair. Only this module can name them.
-	Quirks endpoint.Quirks
-	// NoStandby keeps no connections with standbys, so that every failover is cold.
-	NoStandby bool
-	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.
-	Lies bool
 }
 
 // Packet is an RTP packet exactly as its publisher sent it. It is valid only
@@ -73,6 +69,8 @@ type Testing struct {
 type Packet struct {
 	Member string
 	Video  bool // VP8; otherwise Opus
+	// Stream is the track and its encoding. Without AllTracks, the one video is always the Camera.
+	Stream Stream
 
 	SSRC      uint32
 	Seq       uint16
@@ -104,7 +102,7 @@ func (s Status) String() string {
 }
 
 type (
-	// Person is a connected member: Member, Name, Role and State.
+	// Person is a connected member: Member, Name, Role, State and Tracks.
 	Person = protocol.Person
 	// TrackState has the fields AudioMuted, VideoMuted and Screen.
 	TrackState = protocol.State

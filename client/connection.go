@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -41,7 +43,8 @@ type connection struct {
 	closed    bool
 
 	local    transport.Answer
-	tracks   wire.Tracks
+	tracks   []track.Track
+	plain    bool // its offers are a plain client's, perhaps because the relay knows no others
 	relayICE transport.Credentials
 
 	flows                          []*Flow
@@ -49,12 +52,11 @@ type connection struct {
 	lastRead                       time.Duration // lastHeard, when the machine was last told
 
 	handshake *transport.Handshake
-	keys      transport.Keys
 	sender    *srtp.Sender
 	receiver  *srtp.Receiver
 	early     []heldDatagram // that came before the keys
 
-	streams []protocol.Stream
+	offered []offeredTrack
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
 	packet   Packet
@@ -68,36 +70,52 @@ type heldDatagram struct {
 func newConnection(client *Client, relay, id string) *connection {
 	c := &connection{client: client, relay: relay, id: id, lastHeard: client.now}
 	c.local.ICE = transport.NewCredentials()
-	tracks := wire.RandomTracks() // the relay refuses the rare clash, and the client tries again
-	if client.config.Audio {
-		c.tracks.Audio = tracks.Audio
-	}
-	if client.config.Video {
-		c.tracks.Video, c.tracks.VideoRTX = tracks.Video, tracks.VideoRTX
-	}
-	c.local.Sent = []track.Encoding{{SSRC: c.tracks.Audio}, {SSRC: c.tracks.Video, RTX: c.tracks.VideoRTX}}
 	return c
 }
 
 // answer accepts an offer. The first one starts the connection.
-func (c *connection) answer(sdp string, streams []protocol.Stream) (string, error) {
-	offer, err := transport.ParseOffer(sdp)
+func (c *connection) answer(message protocol.StandbySDP) (string, error) {
+	offer, err := transport.ParseOffer(message.SDP)
 	if err != nil {
 		return "", err
 	}
 	if c.local.Fingerprint == "" {
+		c.plain = len(offer.Publish) > 0 && len(message.Publish) == 0
+		c.chooseTracks()
 		if err := c.connect(offer); err != nil {
 			return "", err
 		}
 	}
-	for _, stream := range c.streams {
-		if !slices.Contains(streams, stream) {
-			c.unsubscribe(stream)
+	offered := offeredTracks(message)
+	for _, t := range c.offered {
+		if !slices.ContainsFunc(offered, t.equal) {
+			c.unsubscribe(t.Track)
 		}
 	}
-	c.streams = streams
+	c.offered = offered
 	c.subscribe()
 	return c.local.Marshal(offer), nil
+}
+
+// chooseTracks gives SSRCs to those of the offer's m-lines that the client has something for.
+func (c *connection) chooseTracks() {
+	mLines := c.client.published
+	if c.plain {
+		mLines = c.client.plainLayout()
+	}
+	sent := slices.DeleteFunc(slices.Clone(mLines), func(source Source) bool { return c.client.encodings(source) == 0 })
+	// The relay refuses the rare clash, and the client tries again.
+	first := wire.RelaySSRC + 1 + rand.Uint32N(math.MaxUint32-wire.RelaySSRC-2*track.MaxStreams)
+	c.tracks = endpoint.NewTracks(track.NewLayout(sent...), first)
+	taken := map[Source]int{}
+	for _, source := range mLines {
+		var encoding track.Encoding
+		if t, ok := track.Find(c.tracks, source); ok {
+			encoding = t.Encodings[taken[source]]
+		}
+		taken[source]++
+		c.local.Sent = append(c.local.Sent, encoding)
+	}
 }
 
 func (c *connection) connect(offer *transport.Offer) error {
@@ -123,7 +141,12 @@ func (c *connection) secure(keys transport.Keys, err error) {
 		c.fail(err)
 		return
 	}
-	c.keys, c.sender, c.receiver = keys, srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
+	c.sender, c.receiver = srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
+	for _, flow := range c.flows {
+		if inspector, ok := flow.path.(clienthooks.Inspector); ok {
+			inspector.Secured(keys)
+		}
+	}
 	c.lastHeard = c.client.now
 	c.report(failover.Up)
 	for _, datagram := range c.early {
@@ -147,45 +170,19 @@ func (c *connection) fail(err error) {
 
 func (c *connection) secured() bool { return c.sender != nil }
 
-func tracksOf(s protocol.Stream) wire.Tracks { return wire.Tracks(s.SSRCs) }
-
-// subscribe admits the offered streams.
-func (c *connection) subscribe() {
-	if c.endpoint == nil {
-		return
-	}
-	for _, stream := range c.streams {
-		for _, ssrc := range tracksOf(stream).SSRCs() {
-			c.receiver.Expect(ssrc)
-		}
-		c.endpoint.Subscribe(tracksOf(stream), func(now time.Duration, p *endpoint.Packet) { c.deliver(now, stream.Member, p) })
-	}
-}
-
-func (c *connection) unsubscribe(stream protocol.Stream) {
-	if c.endpoint == nil {
-		return
-	}
-	for _, ssrc := range tracksOf(stream).SSRCs() {
-		c.receiver.Forget(ssrc)
-	}
-	c.endpoint.Unsubscribe(tracksOf(stream))
-}
-
-func (c *Client) videoBitrate() int { return cmp.Or(c.config.VideoBitrate, DefaultVideoBitrate) }
-
 // startMedia makes the endpoint, if there is none yet.
 func (c *connection) startMedia() {
 	if c.endpoint != nil {
 		return
 	}
 	client := c.client
-	testing := client.config.Testing
+	conduct := client.conduct
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
 		Tracks: c.tracks, Output: c, Encoder: encoder{c},
-		VideoBps: client.videoBitrate(), Adapts: client.config.OnBitrate != nil,
-		FirstSeq: testing.FirstSeq, Quirks: testing.Quirks, Seed: cmp.Or(testing.Seed, rand.Uint64()) + client.made,
+		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
+		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser,
+		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,
 	})
 	c.subscribe()
 }
@@ -234,7 +231,7 @@ func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packe
 		return
 	}
 	c.packet = Packet{
-		Member: member, Video: p.Video, SSRC: p.SSRC, Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker,
+		Member: member, Video: p.Stream.Track.Video(), Stream: p.Stream, SSRC: p.SSRC, Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker,
 		Payload: p.Payload, RTP: p.Bytes, Arrival: now, MissedAt: p.MissedAt, Resent: p.Resent,
 	}
 	client.config.OnPacket(&c.packet)

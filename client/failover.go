@@ -125,10 +125,12 @@ func (c *Client) goLive() {
 	if c.config.OnRelay != nil {
 		c.config.OnRelay(media.relay, c.epoch)
 	}
-	if c.config.OnBitrate != nil {
-		c.config.OnBitrate(c.videoBitrate())
+	for _, video := range []Source{Camera, Screen} {
+		if bps := c.fullBitrate(video); bps > 0 {
+			c.setBitrate(video, bps)
+		}
+		c.wantKeyframes(video)
 	}
-	c.wantKeyframe()
 }
 
 // tick gives the machine a reading of the owner's connection, and runs its timers.
@@ -147,7 +149,7 @@ func (c *Client) tick() {
 			}
 		}
 	}
-	if c.config.Testing.Lies {
+	if c.conduct.Lies {
 		c.redialStandby()
 	}
 	c.step(failover.Event{Kind: failover.Tick})
@@ -167,7 +169,7 @@ func (c *Client) routeToFollow(route protocol.Route) protocol.Route {
 	if len(route.Standbys) == 0 && route.Standby != nil {
 		route.Standbys = []protocol.Relay{*route.Standby}
 	}
-	if c.config.Testing.NoStandby {
+	if c.conduct.NoStandby {
 		route.Standbys = nil
 	}
 	route.Owner.URL = baseURL(route.Owner.URL)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -58,15 +59,6 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 // Relay is the name of the node at the other end.
 func (f *Flow) Relay() string { return f.connection.relay }
 
-// Keys returns the SRTP keys once there are any, so that a Network can inspect the traffic.
-func (f *Flow) Keys() (transport.Keys, bool) { return f.connection.keys, f.connection.secured() }
-
-// Tracks returns the SSRCs that the client publishes on this Flow. Zero means none.
-func (f *Flow) Tracks() (audio, video, videoRTX uint32) {
-	tracks := f.connection.tracks
-	return tracks.Audio, tracks.Video, tracks.VideoRTX
-}
-
 func (f *Flow) close() {
 	f.path.Close()
 	f.path = nil
@@ -81,6 +73,9 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 		if err != nil {
 			failures = fmt.Errorf("%w; %w", failures, err)
 			continue
+		}
+		if inspector, ok := path.(clienthooks.Inspector); ok {
+			inspector.Publishes(c.tracks)
 		}
 		flow.path = path
 		c.flows = append(c.flows, flow)

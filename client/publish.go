@@ -18,29 +18,60 @@ const (
 	framePayload = 1178
 )
 
-// WriteVideo publishes one encoded VP8 frame. Its timestamp counts at 90 kHz.
+// WriteVideo publishes one encoded VP8 frame of the camera. Its timestamp counts at 90 kHz.
 // Like all media, it is dropped while there is no connection.
 func (c *Client) WriteVideo(timestamp uint32, frame []byte) {
-	o := &c.outgoing
-	o.mu.Lock()
-	payloads := o.payloader.Payload(framePayload, frame)
-	for i, payload := range payloads {
-		o.add(queued{video: true, timestamp: timestamp, marker: i == len(payloads)-1}, payload)
-	}
-	o.mu.Unlock()
-	c.mail.Wake()
+	c.writeFrame(Stream{Track: Camera}, timestamp, frame)
 }
 
 // WriteVideoPacket publishes one VP8 RTP payload (RFC 7741), for callers that
 // split frames themselves. The marker is set on a frame's last packet.
 func (c *Client) WriteVideoPacket(timestamp uint32, marker bool, payload []byte) error {
-	return c.write(queued{video: true, timestamp: timestamp, marker: marker}, payload)
+	return c.write(queued{stream: Stream{Track: Camera}, timestamp: timestamp, marker: marker}, payload)
+}
+
+// WriteStream is WriteVideo for any encoding of the camera or the screen.
+func (c *Client) WriteStream(stream Stream, timestamp uint32, frame []byte) error {
+	if err := c.checkVideo(stream); err != nil {
+		return err
+	}
+	c.writeFrame(stream, timestamp, frame)
+	return nil
+}
+
+// WriteStreamPacket is WriteVideoPacket for any encoding of the camera or the screen.
+func (c *Client) WriteStreamPacket(stream Stream, timestamp uint32, marker bool, payload []byte) error {
+	if err := c.checkVideo(stream); err != nil {
+		return err
+	}
+	return c.write(queued{stream: stream, timestamp: timestamp, marker: marker}, payload)
+}
+
+func (c *Client) checkVideo(stream Stream) error {
+	if !stream.Track.Video() || stream.Encoding < 0 || stream.Encoding >= c.encodings(stream.Track) {
+		return fmt.Errorf("encoding %d of the %s is not a video that this client publishes", stream.Encoding, stream.Track)
+	}
+	return nil
+}
+
+func (c *Client) writeFrame(stream Stream, timestamp uint32, frame []byte) {
+	o := &c.outgoing
+	o.mu.Lock()
+	if o.payloaders[stream] == nil {
+		o.payloaders[stream] = &codecs.VP8Payloader{EnablePictureID: true}
+	}
+	payloads := o.payloaders[stream].Payload(framePayload, frame)
+	for i, payload := range payloads {
+		o.add(queued{stream: stream, timestamp: timestamp, marker: i == len(payloads)-1}, payload)
+	}
+	o.mu.Unlock()
+	c.mail.Wake()
 }
 
 // WriteAudio publishes one Opus packet. Its timestamp counts at 48 kHz, and its
 // level is in -dBov: 0 is the loudest, and 127 is silence.
 func (c *Client) WriteAudio(timestamp uint32, level uint8, packet []byte) error {
-	return c.write(queued{timestamp: timestamp, level: level}, packet)
+	return c.write(queued{stream: Stream{Track: Microphone}, timestamp: timestamp, level: level}, packet)
 }
 
 func (c *Client) write(packet queued, payload []byte) error {
@@ -58,19 +89,32 @@ func (c *Client) write(packet queued, payload []byte) error {
 type outgoing struct {
 	waiting atomic.Bool
 
-	mu        sync.Mutex
-	open      bool // there is a connection to send on
-	state     TrackState
-	payloader codecs.VP8Payloader
-	packets   []queued
-	payloads  []byte
+	mu         sync.Mutex
+	open       bool // there is a connection to send on
+	state      TrackState
+	payloaders map[Stream]*codecs.VP8Payloader // each numbers its own pictures
+	packets    []queued
+	payloads   []byte
 }
 
 type queued struct {
-	timestamp     uint32
-	size          int
-	level         uint8
-	video, marker bool
+	timestamp uint32
+	size      int
+	level     uint8
+	marker    bool
+	stream    Stream
+}
+
+// sends says whether a state lets a track through.
+func sends(state TrackState, source Source) bool {
+	switch source {
+	case Microphone:
+		return !state.AudioMuted
+	case Screen:
+		return state.Screen
+	default:
+		return !state.VideoMuted
+	}
 }
 
 func (o *outgoing) setState(state TrackState) {
@@ -88,7 +132,7 @@ func (o *outgoing) setOpen(open bool) {
 }
 
 func (o *outgoing) add(packet queued, payload []byte) {
-	if !o.open || packet.video && o.state.VideoMuted || !packet.video && o.state.AudioMuted {
+	if !o.open || !sends(o.state, packet.stream.Track) {
 		return
 	}
 	packet.size = len(payload)
@@ -105,8 +149,8 @@ func (o *outgoing) drain(now time.Duration, to *endpoint.Endpoint) bool {
 	defer o.mu.Unlock()
 	rest := o.payloads
 	for _, packet := range o.packets {
-		if packet.video {
-			to.WriteVideo(now, packet.timestamp, packet.marker, rest[:packet.size])
+		if packet.stream.Track.Video() {
+			to.WriteVideo(now, packet.stream, packet.timestamp, packet.marker, rest[:packet.size])
 		} else {
 			to.WriteAudio(now, packet.timestamp, packet.level, rest[:packet.size])
 		}
@@ -124,23 +168,42 @@ func (c *Client) sink() *endpoint.Endpoint {
 	return c.live.endpoint
 }
 
-func (c *Client) wantKeyframe() {
-	if c.config.Video && c.config.OnKeyframeNeeded != nil {
+// wantKeyframes asks for one in each encoding of a video.
+func (c *Client) wantKeyframes(video Source) {
+	for encoding := range c.encodings(video) {
+		c.wantKeyframe(Stream{Track: video, Encoding: encoding})
+	}
+}
+
+func (c *Client) wantKeyframe(stream Stream) {
+	if stream == (Stream{Track: Camera}) && c.config.OnKeyframeNeeded != nil {
 		c.config.OnKeyframeNeeded()
+	}
+	if c.config.OnStreamKeyframeNeeded != nil {
+		c.config.OnStreamKeyframeNeeded(stream)
+	}
+}
+
+func (c *Client) setBitrate(video Source, bps int) {
+	if video == Camera && c.config.OnBitrate != nil {
+		c.config.OnBitrate(bps)
+	}
+	if c.encodings(video) > 0 && c.config.OnTrackBitrate != nil {
+		c.config.OnTrackBitrate(video, bps)
 	}
 }
 
 // encoder passes a connection's wishes on to the caller, while it is the live one.
 type encoder struct{ connection *connection }
 
-func (e encoder) RequestKeyframe(time.Duration) {
+func (e encoder) RequestKeyframe(_ time.Duration, stream Stream) {
 	if c := e.connection.client; c.live == e.connection {
-		c.wantKeyframe()
+		c.wantKeyframe(stream)
 	}
 }
 
-func (e encoder) SetTarget(bps int) {
-	if c := e.connection.client; c.live == e.connection && c.config.OnBitrate != nil {
-		c.config.OnBitrate(bps)
+func (e encoder) SetTarget(video Source, bps int) {
+	if c := e.connection.client; c.live == e.connection {
+		c.setBitrate(video, bps)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func (c *Client) dial(dial failover.Action) {
@@ -13,9 +14,9 @@ func (c *Client) dial(dial failover.Action) {
 	c.sockets[s.url] = s
 	join := protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
-		Standbys: true, Connection: dial.Connection, Unreached: dial.Unreached,
+		Tracks: c.layout(), Standbys: true, Connection: dial.Connection, Unreached: dial.Unreached,
 	}
-	if owner := c.machine.Route().Owner; c.config.Testing.Lies && s.url != owner.URL {
+	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
 	}
 	c.running.Go(func() {
@@ -57,6 +58,9 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.relay = m.Relay
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		c.sendState(s)
+		if len(c.views) > 0 {
+			c.sendViews(s)
+		}
 		if s == c.ownerSocket() {
 			c.keepPauses(nil) // it repeats those that still hold
 		}
@@ -89,7 +93,7 @@ func (c *Client) take(s *socket, m protocol.Message) {
 		c.showPeople()
 	case protocol.TypePaused, protocol.TypeResumed:
 		if fromOwner {
-			c.setPaused(m.Member, m.Type == protocol.TypePaused)
+			c.setPaused(c.pausedVideo(m), m.Type == protocol.TypePaused)
 		}
 	case protocol.TypeQuality:
 		if fromOwner && c.config.OnQuality != nil {
@@ -104,14 +108,15 @@ func (c *Client) take(s *socket, m protocol.Message) {
 func (c *Client) answer(s *socket, offer protocol.Message) {
 	answer := protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID}
 	if media := c.connectionWith(s.relay); media != nil && offer.SDP != "" {
-		if answer.SDP = c.negotiate(media, offer.SDP, offer.Streams); answer.SDP == "" {
+		own := protocol.StandbySDP{SDP: offer.SDP, Publish: offer.Publish, Tracks: offer.Tracks, Streams: offer.Streams}
+		if answer.SDP = c.negotiate(media, own); answer.SDP == "" {
 			return
 		}
 	}
 	for _, standby := range offer.Standbys {
 		c.step(failover.Event{Kind: failover.Offered, Relay: standby.Relay, Connection: standby.Connection})
 		if media := c.connectionWith(standby.Relay); media != nil && media.id == standby.Connection {
-			if sdp := c.negotiate(media, standby.SDP, standby.Streams); sdp != "" {
+			if sdp := c.negotiate(media, standby); sdp != "" {
 				answer.Standbys = append(answer.Standbys, protocol.StandbySDP{Relay: standby.Relay, SDP: sdp})
 			}
 		}
@@ -120,18 +125,26 @@ func (c *Client) answer(s *socket, offer protocol.Message) {
 }
 
 // negotiate returns a connection's answer, or fails the connection and returns "".
-func (c *Client) negotiate(media *connection, offer string, streams []protocol.Stream) string {
-	sdp, err := media.answer(offer, streams)
+func (c *Client) negotiate(media *connection, offer protocol.StandbySDP) string {
+	wasPlain := media.plain
+	sdp, err := media.answer(offer)
 	if err != nil {
 		media.fail(fmt.Errorf("answer an offer: %w", err))
+	} else if s := c.socketWith(media.relay); s != nil && media.plain && !wasPlain && c.encodings(Screen) > 0 {
+		c.sendState(s) // that relay took the last one in another sense
 	}
 	return sdp
 }
 
 func (c *Client) sendState(s *socket) {
-	if c.state != nil && s.relay != "" {
-		s.send(protocol.Message{Type: protocol.TypeState, State: c.state})
+	if c.state == nil || s.relay == "" {
+		return
 	}
+	state := *c.state
+	if media := c.connectionWith(s.relay); media != nil && media.plain {
+		state = c.plainState(state)
+	}
+	s.send(protocol.Message{Type: protocol.TypeState, State: &state})
 }
 
 func (c *Client) showPeople() {
@@ -145,23 +158,39 @@ func (c *Client) showPeople() {
 	}
 }
 
+type pausedVideo struct {
+	member string
+	video  Source
+}
+
+// pausedVideo names the video of a message as its packets do.
+func (c *Client) pausedVideo(m protocol.Message) pausedVideo {
+	if m.Track == "" || c.layout() == track.Plain {
+		return pausedVideo{m.Member, Camera}
+	}
+	return pausedVideo{m.Member, m.Track}
+}
+
 // keepPauses ends the pauses of everyone but these people.
 func (c *Client) keepPauses(people []Person) {
-	for _, member := range slices.Clone(c.paused) {
-		c.setPaused(member, slices.ContainsFunc(people, func(p Person) bool { return p.Member == member }))
+	for _, v := range slices.Clone(c.paused) {
+		c.setPaused(v, slices.ContainsFunc(people, func(p Person) bool { return p.Member == v.member }))
 	}
 }
 
-func (c *Client) setPaused(member string, paused bool) {
-	if slices.Contains(c.paused, member) == paused {
+func (c *Client) setPaused(v pausedVideo, paused bool) {
+	if slices.Contains(c.paused, v) == paused {
 		return
 	}
 	if paused {
-		c.paused = append(c.paused, member)
+		c.paused = append(c.paused, v)
 	} else {
-		c.paused = slices.DeleteFunc(c.paused, func(m string) bool { return m == member })
+		c.paused = slices.DeleteFunc(c.paused, func(other pausedVideo) bool { return other == v })
 	}
-	if c.config.OnVideoPaused != nil {
-		c.config.OnVideoPaused(member, paused)
+	if v.video == Camera && c.config.OnVideoPaused != nil {
+		c.config.OnVideoPaused(v.member, paused)
+	}
+	if c.config.OnTrackPaused != nil {
+		c.config.OnTrackPaused(v.member, v.video, paused)
 	}
 }

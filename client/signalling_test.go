@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // offline is a Network whose dials hang.
@@ -83,7 +84,7 @@ func TestTheEpochOfATakeoverIsNeverOverstated(t *testing.T) {
 	c.config.OnRelay = func(_ string, epoch uint64) { told = append(told, epoch) }
 	c.step(failover.Event{Kind: failover.Offered, Relay: "second", Connection: "2"})
 	media := c.connectionWith("second")
-	media.secure(media.keys, nil)
+	media.secure(transport.Keys{}, nil)
 	media.report(failover.Media)
 	if want := []uint64{2}; !slices.Equal(told, want) {
 		t.Errorf("told %v, want %v", told, want)

@@ -9,10 +9,9 @@ package endpoint
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -26,23 +25,26 @@ type Output interface {
 	SendRTCP(packet []byte)
 }
 
-// Encoder is the source of the published video.
+// Encoder is the source of the published videos.
 type Encoder interface {
-	RequestKeyframe(now time.Duration)
-	// SetTarget gives the rate of payload to aim for, in bits a second.
-	SetTarget(bps int)
+	RequestKeyframe(now time.Duration, stream Stream)
+	// SetTarget gives the rate of payload for all of a video's encodings, in bits a second.
+	SetTarget(video track.Source, bps int)
 }
 
 // Config describes an Endpoint.
 type Config struct {
-	Tracks  wire.Tracks
+	Tracks  []track.Track
 	Output  Output
 	Encoder Encoder // may be nil if no video is published
-	// VideoBps is the full rate of the video's payload, which sets the pace.
-	VideoBps int
+	// The full rates of the videos' payloads, which set the pace.
+	CameraBps, ScreenBps int
+	// Browser follows Chromium in what a stock client need not: it sends most frames
+	// as one burst, and reports on a muted video only once a second.
+	Browser bool
 	// Adapts lowers the rate on REMB and on reported loss.
 	Adapts bool
-	// FirstSeq, if set, starts the numbering of audio and video.
+	// FirstSeq, if set, starts the numbering of each stream.
 	FirstSeq *uint16
 	Quirks   Quirks
 	Seed     uint64
@@ -53,7 +55,7 @@ type Packet struct {
 	wire.RTP
 	Bytes   []byte // the whole packet, valid only during the call
 	Payload []byte // part of Bytes
-	Video   bool
+	Stream  Stream
 	Resent  bool // it came as RTX
 	// MissedAt is when a later packet showed this one to be missing, or zero.
 	MissedAt time.Duration
@@ -62,8 +64,7 @@ type Packet struct {
 
 // Stats counts from the start of the connection.
 type Stats struct {
-	RTT       time.Duration
-	TargetBps int
+	RTT time.Duration
 
 	PacketsResent               uint64
 	NACKedTooOld, NACKedTooSoon uint64 // numbers that were asked for and not resent
@@ -81,9 +82,11 @@ type Endpoint struct {
 	stats  Stats
 	rttAt  time.Duration
 
-	audio, video outgoing
-	pacer        pacer
-	rate         rateControl
+	name      wire.Name
+	published []*outgoing
+	videos    []*outgoing // those of them that are paced
+	pacer     pacer
+	rate      rateControl
 
 	streams  []*incoming
 	arrivals arrivals
@@ -98,11 +101,11 @@ type Endpoint struct {
 
 // New returns an Endpoint that has sent nothing yet.
 func New(config Config) *Endpoint {
-	e := &Endpoint{config: config, rand: rand.New(rand.NewPCG(config.Seed, 1))}
-	e.audio.init(config.Tracks.Audio, codec.Opus.PayloadType, codec.Opus.ClockRate, e.firstSeq())
-	e.video.init(config.Tracks.Video, codec.VP8.PayloadType, codec.VP8.ClockRate, e.firstSeq())
-	e.pacer.rtxIndex = e.randomSeq()
-	e.rate.init(config.VideoBps)
+	e := &Endpoint{config: config, rand: rand.New(rand.NewPCG(config.Seed, 1)), name: wire.NameOf(config.Tracks)}
+	for _, t := range config.Tracks {
+		e.publish(t)
+	}
+	e.rate.init(config.CameraBps, config.ScreenBps)
 	return e
 }
 
@@ -114,32 +117,6 @@ func (e *Endpoint) firstSeq() int64 {
 		return int64(*e.config.FirstSeq)
 	}
 	return e.randomSeq()
-}
-
-// Subscribe starts delivering another publisher's packets. Repeating it does nothing.
-func (e *Endpoint) Subscribe(tracks wire.Tracks, deliver func(now time.Duration, packet *Packet)) {
-	if tracks.Audio != 0 && e.stream(tracks.Audio) == nil {
-		e.streams = append(e.streams, &incoming{ssrc: tracks.Audio, deliver: deliver})
-	}
-	if tracks.Video != 0 && e.stream(tracks.Video) == nil {
-		e.streams = append(e.streams, &incoming{ssrc: tracks.Video, rtx: tracks.VideoRTX, video: true, deliver: deliver})
-	}
-}
-
-// Unsubscribe forgets a publisher's streams.
-func (e *Endpoint) Unsubscribe(tracks wire.Tracks) {
-	e.streams = slices.DeleteFunc(e.streams, func(s *incoming) bool {
-		return s.ssrc == tracks.Audio || s.ssrc == tracks.Video
-	})
-}
-
-func (e *Endpoint) stream(ssrc uint32) *incoming {
-	for _, s := range e.streams {
-		if s.ssrc == ssrc || s.rtx == ssrc && ssrc != 0 {
-			return s
-		}
-	}
-	return nil
 }
 
 // Tick sends what is due, and returns when more will be. Any other call may bring
@@ -160,8 +137,9 @@ func (e *Endpoint) runTimers(now time.Duration) {
 	if now >= e.nackDue {
 		e.nackDue = following(e.nackDue, now, nackInterval)
 		e.repeatRequests(now)
-		e.sendSenderReport(now, &e.audio, audioReportInterval)
-		e.sendSenderReport(now, &e.video, e.rate.reportInterval())
+		for _, o := range e.published {
+			e.sendSenderReport(now, o)
+		}
 		e.adapt(now)
 	}
 	if now >= e.feedbackDue {
@@ -203,8 +181,8 @@ func (e *Endpoint) ReceiveRTCP(now time.Duration, compound []byte) {
 			e.onNACK(now, p)
 		case wire.KindKeyframeRequest:
 			for ssrc := range p.KeyframeSSRCs {
-				if ssrc == e.video.ssrc && e.config.Encoder != nil {
-					e.config.Encoder.RequestKeyframe(now)
+				if o := e.outgoingUnder(ssrc); o != nil && o.video() && e.config.Encoder != nil {
+					e.config.Encoder.RequestKeyframe(now, o.stream)
 				}
 			}
 		case wire.KindREMB:
@@ -223,15 +201,14 @@ func (e *Endpoint) ReceiveRTCP(now time.Duration, compound []byte) {
 
 // ssrc is the sender of this endpoint's requests and reports.
 func (e *Endpoint) ssrc() uint32 {
-	if e.video.ssrc == 0 {
-		return max(e.audio.ssrc, 1)
+	switch {
+	case len(e.videos) > 0:
+		return e.videos[0].SSRC
+	case len(e.published) > 0:
+		return e.published[0].SSRC
 	}
-	return e.video.ssrc
+	return 1
 }
 
 // Stats returns the counts so far.
-func (e *Endpoint) Stats() Stats {
-	stats := e.stats
-	stats.TargetBps = e.rate.target
-	return stats
-}
+func (e *Endpoint) Stats() Stats { return e.stats }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // A history grows between these many packets.
@@ -11,9 +12,10 @@ const leastHistory, mostHistory = 16, 8192
 
 // outgoing is one published stream. Packets from unsent up to next wait for the pacer.
 type outgoing struct {
-	ssrc        uint32
-	payloadType uint8
-	clockRate   int64
+	track.Encoding
+	stream   Stream
+	codec    *codec.Codec
+	rtxIndex int64
 
 	history              []sentPacket // its length is a power of two
 	oldest, unsent, next int64
@@ -33,9 +35,7 @@ type sentPacket struct {
 	marker, queued bool
 }
 
-func (o *outgoing) init(ssrc uint32, payloadType uint8, clockRate, first int64) {
-	*o = outgoing{ssrc: ssrc, payloadType: payloadType, clockRate: clockRate, oldest: first, unsent: first, next: first}
-}
+func (o *outgoing) video() bool { return o.stream.Track.Video() }
 
 func (o *outgoing) packet(n int64) *sentPacket { return &o.history[n&int64(len(o.history)-1)] }
 
@@ -57,7 +57,7 @@ func (o *outgoing) store(now, keep time.Duration, timestamp uint32, payload []by
 	if cap(p.payload) < len(payload) {
 		// Video payloads differ in size, so take the largest at once.
 		size := len(payload)
-		if o.payloadType == codec.VP8.PayloadType {
+		if o.video() {
 			size = MaxPayload
 		}
 		p.payload = make([]byte, 0, size)

@@ -1,6 +1,10 @@
 package endpoint
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 // Chromium's rate control on a connection without transport-wide feedback.
 const (
@@ -15,9 +19,11 @@ const (
 
 	// videoShare is how much of a limit goes to the video's payload. Resends come on top.
 	videoShare = 0.89
+	// encoderTimeout is how long a video keeps its share of the rate without a frame.
+	encoderTimeout = 2 * time.Second
 )
 
-// rateControl finds the encoder's target. REMB caps the estimate without
+// rateControl finds the encoders' targets. REMB caps the estimate without
 // lowering it, so the rate follows REMB at once, down and up.
 type rateControl struct {
 	full     float64
@@ -25,15 +31,23 @@ type rateControl struct {
 	remb     float64 // zero for no limit
 	loss     float64
 
-	allowed float64 // which sets the pace
-	target  int
+	limit   float64 // the lower of the estimate and the REMB
+	allowed float64 // that, up to the full rate
+	payload float64 // for all the videos together
+	videos  [2]videoRate
 
 	updated, decreased time.Duration
 }
 
-func (r *rateControl) init(bps int) {
-	r.full = float64(max(bps, leastBps))
-	r.estimate, r.allowed, r.target = estimateHeadroom*r.full, r.full, bps
+type videoRate struct {
+	source       track.Source
+	full, target int
+}
+
+func (r *rateControl) init(cameraBps, screenBps int) {
+	r.videos = [...]videoRate{{track.Camera, cameraBps, cameraBps}, {track.Screen, screenBps, screenBps}}
+	r.full = float64(max(cameraBps+screenBps, leastBps))
+	r.estimate, r.limit, r.allowed = estimateHeadroom*r.full, estimateHeadroom*r.full, r.full
 }
 
 func (r *rateControl) onLoss(now, rtt time.Duration, loss float64) {
@@ -48,12 +62,12 @@ func (r *rateControl) update(now time.Duration) {
 		r.estimate = min(estimateHeadroom*r.full, r.estimate*(1+growthPerSecond*(now-r.updated).Seconds()))
 	}
 	r.updated = now
-	limit := r.estimate
+	r.limit = r.estimate
 	if r.remb > 0 {
-		limit = max(leastBps, min(limit, r.remb))
+		r.limit = max(leastBps, min(r.limit, r.remb))
 	}
-	r.allowed = min(limit, r.full)
-	r.target = int(min(limit*videoShare, r.full))
+	r.allowed = min(r.limit, r.full)
+	r.payload = r.limit * videoShare
 }
 
 // reportInterval is how often a video sender reports.
@@ -66,9 +80,16 @@ func (e *Endpoint) adapt(now time.Duration) {
 	if !e.config.Adapts {
 		return
 	}
-	before := e.rate.target
 	e.rate.update(now)
-	if e.rate.target != before && e.config.Encoder != nil {
-		e.config.Encoder.SetTarget(e.rate.target)
+	for i := range e.rate.videos {
+		// Two videos share evenly, up to their full rates, however little one of them uses.
+		v, other, share := &e.rate.videos[i], e.rate.videos[1-i], e.rate.payload
+		if o := e.outgoingOf(Stream{Track: other.source}); o != nil && o.lastWritten != 0 && now-o.lastWritten < encoderTimeout {
+			share = max(share/2, share-float64(other.full))
+		}
+		if target := min(int(share), v.full); target != v.target && e.config.Encoder != nil {
+			v.target = target
+			e.config.Encoder.SetTarget(v.source, target)
+		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 
 // incoming is one subscribed stream. Numbers are extended; zero means none yet.
 type incoming struct {
+	name      Stream
 	ssrc, rtx uint32
 	video     bool
 	deliver   func(time.Duration, *Packet)
@@ -73,7 +74,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 			return // a probe
 		}
 	}
-	e.packet = Packet{RTP: h, Bytes: packet, Payload: h.Payload(packet), Video: s.video, Resent: resent, RTT: e.stats.RTT}
+	e.packet = Packet{RTP: h, Bytes: packet, Payload: h.Payload(packet), Stream: s.name, Resent: resent, RTT: e.stats.RTT}
 	e.accept(now, s, &e.packet)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -169,15 +170,15 @@ func (discard) SendRTP([]byte, uint64) {}
 func (discard) SendRTCP([]byte)        {}
 
 func TestSteadyTrafficDoesNotAllocate(t *testing.T) {
-	e := endpoint.New(endpoint.Config{Tracks: own, Output: discard{}, VideoBps: 1_500_000, Adapts: true, FirstSeq: new(uint16)})
-	e.Subscribe(other, func(time.Duration, *endpoint.Packet) {})
+	e := endpoint.New(endpoint.Config{Tracks: own.tracks(), Output: discard{}, CameraBps: 1_500_000, Adapts: true, FirstSeq: new(uint16)})
+	e.View(other.tracks()[1], track.Large, func(time.Duration, *endpoint.Packet) {})
 	now, seq := time.Second, uint16(0)
 	payload, buffer := make([]byte, 1000), make([]byte, 0, wire.MaxPacket)
 	second := func() {
 		for range 200 {
 			now += 5 * ms
 			seq++
-			e.WriteVideo(now, 0, true, payload)
+			e.WriteVideo(now, camera, 0, true, payload)
 			e.WriteAudio(now, 0, 0, payload[:160])
 			header := wire.AppendRTPHeader(buffer, wire.RTP{SSRC: other.Video, Seq: seq, Marker: true})
 			if seq%10 == 0 {
@@ -201,7 +202,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(wire.AppendNACK(nil, 1, own.Video, []uint16{0, 1}), wire.AppendREMB(nil, 1, 1, own.Video))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(t, endpoint.Config{Adapts: true, FirstSeq: new(uint16)})
-		r.WriteVideo(r.now, 0, true, keyStart)
+		r.WriteVideo(r.now, camera, 0, true, keyStart)
 		for _, packet := range [][]byte{first, second, first} {
 			r.ReceiveRTCP(r.now, packet)
 			r.ReceiveRTP(r.now, bytes.Clone(packet))

@@ -66,33 +66,43 @@ func (e *Endpoint) sendReceiverReport(now time.Duration) {
 			blocks = append(blocks, s.reception.report(now, s.ssrc, s.highest))
 		}
 	}
-	report := wire.AppendName(wire.AppendReceiverReport(e.scratch[:0], e.ssrc(), blocks), e.ssrc(), e.config.Tracks.Name())
+	report := wire.AppendName(wire.AppendReceiverReport(e.scratch[:0], e.ssrc(), blocks), e.ssrc(), e.name)
 	e.config.Output.SendRTCP(wire.AppendReferenceTime(report, e.ssrc(), wire.NTP(now)))
 }
 
-func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing, interval time.Duration) {
+func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 	if o.packets == 0 || now < o.reportDue {
 		return
 	}
+	interval := audioReportInterval
+	if o.video() && e.config.Browser && now-o.lastWritten > reportInterval {
+		interval = reportInterval
+	} else if o.video() {
+		interval = e.rate.reportInterval()
+	}
 	o.reportDue = now + e.around(interval)
 	report := wire.AppendSenderReport(e.scratch[:0], wire.SenderReport{
-		SSRC: o.ssrc, NTP: wire.NTP(now), Timestamp: o.lastTimestamp + wire.Ticks(now-o.lastWritten, o.clockRate),
+		SSRC: o.SSRC, NTP: wire.NTP(now), Timestamp: o.lastTimestamp + wire.Ticks(now-o.lastWritten, o.codec.ClockRate),
 		Packets: o.packets, Octets: o.octets,
 	})
-	e.config.Output.SendRTCP(wire.AppendName(report, o.ssrc, e.config.Tracks.Name()))
+	e.config.Output.SendRTCP(wire.AppendName(report, o.SSRC, e.name))
 }
 
 func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 	if s := e.stream(p.Sender()); s != nil && p.Kind == wire.KindSenderReport {
 		s.reception.senderNTP, s.reception.senderReportAt = p.SenderReport().NTP, now
 	}
+	var worstLoss float64
 	for block := range p.Receptions {
-		if block.SSRC == e.video.ssrc {
-			e.rate.onLoss(now, e.stats.RTT, float64(block.FractionLost)/256)
+		o := e.outgoingUnder(block.SSRC)
+		if o == nil {
+			continue
 		}
-		if block.SSRC == e.video.ssrc || block.SSRC == e.audio.ssrc {
-			e.onEcho(now, block.Echo)
+		if o.video() {
+			worstLoss = max(worstLoss, float64(block.FractionLost)/256)
+			e.rate.onLoss(now, e.stats.RTT, worstLoss)
 		}
+		e.onEcho(now, block.Echo)
 	}
 }
 

@@ -11,19 +11,25 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const ms = time.Millisecond
 
 var (
-	own   = wire.Tracks{Audio: 11, Video: 12, VideoRTX: 13}
-	other = wire.Tracks{Audio: 21, Video: 22, VideoRTX: 23}
+	own    = plainSSRCs{Audio: 11, Video: 12, VideoRTX: 13}
+	other  = plainSSRCs{Audio: 21, Video: 22, VideoRTX: 23}
+	camera = endpoint.Stream{Track: track.Camera}
 
 	keyStart   = []byte{0x10, 0x00, 0, 0}
 	deltaStart = []byte{0x10, 0x01, 0, 0}
 	middle     = []byte{0x00, 0xaa, 0, 0}
 )
+
+type plainSSRCs struct{ Audio, Video, VideoRTX uint32 }
+
+func (s plainSSRCs) tracks() []track.Track { return endpoint.NewTracks(track.Plain, s.Audio) }
 
 type timed[T any] struct {
 	at     time.Duration
@@ -41,19 +47,27 @@ type rig struct {
 	delivered    []endpoint.Packet
 	keyframes    int
 	target       int
+	asked        endpoint.Stream
 	transportSeq uint16
 }
 
 func newRig(t *testing.T, config endpoint.Config) *rig {
 	r := &rig{t: t, now: time.Second}
-	config.Tracks, config.Output, config.Encoder, config.VideoBps = own, r, r, 1_500_000
+	config.Output, config.Encoder, config.CameraBps = r, r, 1_500_000
+	if config.Tracks == nil {
+		config.Tracks = own.tracks()
+	}
 	r.Endpoint = endpoint.New(config)
-	r.Subscribe(other, func(_ time.Duration, p *endpoint.Packet) {
-		kept := *p
-		kept.Bytes = bytes.Clone(p.Bytes)
-		r.delivered = append(r.delivered, kept)
-	})
+	for _, t := range other.tracks() {
+		r.View(t, track.Large, r.deliver)
+	}
 	return r
+}
+
+func (r *rig) deliver(_ time.Duration, p *endpoint.Packet) {
+	kept := *p
+	kept.Bytes = bytes.Clone(p.Bytes)
+	r.delivered = append(r.delivered, kept)
 }
 
 func (r *rig) SendRTP(packet []byte, index uint64) {
@@ -74,9 +88,16 @@ func (r *rig) SendRTCP(compound []byte) {
 	}
 }
 
-func (r *rig) RequestKeyframe(time.Duration) { r.keyframes++ }
+func (r *rig) RequestKeyframe(_ time.Duration, stream endpoint.Stream) {
+	r.keyframes++
+	r.asked = stream
+}
 
-func (r *rig) SetTarget(bps int) { r.target = bps }
+func (r *rig) SetTarget(video track.Source, bps int) {
+	if video == track.Camera {
+		r.target = bps
+	}
+}
 
 func (r *rig) wait(d time.Duration) {
 	end := r.now + d

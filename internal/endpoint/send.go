@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -23,7 +23,7 @@ const (
 )
 
 func (e *Endpoint) store(now time.Duration, o *outgoing, timestamp uint32, payload []byte) *sentPacket {
-	if o.ssrc == 0 || len(payload) > MaxPayload {
+	if o == nil || len(payload) == 0 || len(payload) > MaxPayload {
 		e.stats.Malformed++
 		return nil
 	}
@@ -39,8 +39,8 @@ func (e *Endpoint) historyTime() time.Duration {
 }
 
 // WriteVideo queues one VP8 packet of at most MaxPayload bytes, for Tick to send.
-func (e *Endpoint) WriteVideo(now time.Duration, timestamp uint32, marker bool, payload []byte) {
-	if p := e.store(now, &e.video, timestamp, payload); p != nil {
+func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32, marker bool, payload []byte) {
+	if p := e.store(now, e.outgoingOf(stream), timestamp, payload); p != nil {
 		p.marker = marker
 		e.pacer.queuedBytes += len(payload)
 	}
@@ -48,9 +48,10 @@ func (e *Endpoint) WriteVideo(now time.Duration, timestamp uint32, marker bool, 
 
 // WriteAudio sends one Opus packet at once. Its level is in -dBov, 127 for silence.
 func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, payload []byte) {
-	if p := e.store(now, &e.audio, timestamp, payload); p != nil {
+	o := e.outgoingOf(Stream{Track: track.Microphone})
+	if p := e.store(now, o, timestamp, payload); p != nil {
 		p.level = level
-		e.sendNext(now, &e.audio)
+		e.sendNext(now, o)
 	}
 }
 
@@ -74,19 +75,17 @@ func (e *Endpoint) sendPlain(o *outgoing, n int64) {
 func (e *Endpoint) header(o *outgoing, n int64, sendTime time.Duration) []byte {
 	p := o.packet(n)
 	header := wire.AppendAbsSendTime(wire.AppendRTPHeader(e.scratch[:0], wire.RTP{
-		Marker: p.marker, PayloadType: o.payloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.ssrc,
+		Marker: p.marker, PayloadType: o.codec.PayloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.SSRC,
 	}), sendTime)
-	if o == &e.audio {
+	if !o.video() {
 		header = wire.AppendAudioLevel(header, p.level)
 	}
 	return header
 }
 
 func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
-	o := &e.video
-	if nack.MediaSSRC() == e.audio.ssrc {
-		o = &e.audio
-	} else if nack.MediaSSRC() != o.ssrc {
+	o := e.outgoingUnder(nack.MediaSSRC())
+	if o == nil {
 		e.stats.UnknownSSRC++
 		return
 	}
@@ -99,32 +98,32 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 		switch p := o.packet(n); {
 		case p.queued || p.resentAt != 0 && now-p.resentAt < e.stats.RTT+resendMargin:
 			e.stats.NACKedTooSoon++
-		case o == &e.audio:
+		case !o.video():
 			p.resentAt = now
 			e.stats.PacketsResent++
 			e.sendPlain(o, n)
 		default:
 			p.queued = true
-			e.pacer.resends = append(e.pacer.resends, n)
+			e.pacer.resends = append(e.pacer.resends, resend{o, n})
 		}
 	}
 }
 
-func (e *Endpoint) resendVideo(now time.Duration, n int64) (size int) {
-	if n < e.video.oldest {
+func (e *Endpoint) resendVideo(now time.Duration, o *outgoing, n int64) (size int) {
+	if n < o.oldest {
 		e.stats.NACKedTooOld++
 		return 0
 	}
-	p := e.video.packet(n)
+	p := o.packet(n)
 	p.queued, p.resentAt = false, now
 	e.stats.PacketsResent++
-	if rtx := e.config.Tracks.VideoRTX; rtx == 0 {
-		e.sendPlain(&e.video, n)
+	if o.RTX == 0 {
+		e.sendPlain(o, n)
 	} else {
-		header := e.header(&e.video, n, now)
-		wire.Readdress(header, codec.VP8.RTXPayloadType, uint16(e.pacer.rtxIndex), rtx)
-		e.config.Output.SendRTP(append(binary.BigEndian.AppendUint16(header, uint16(n)), p.payload...), uint64(e.pacer.rtxIndex))
-		e.pacer.rtxIndex++
+		header := e.header(o, n, now)
+		wire.Readdress(header, o.codec.RTXPayloadType, uint16(o.rtxIndex), o.RTX)
+		e.config.Output.SendRTP(append(binary.BigEndian.AppendUint16(header, uint16(n)), p.payload...), uint64(o.rtxIndex))
+		o.rtxIndex++
 	}
 	return len(p.payload)
 }

@@ -23,7 +23,7 @@ func TestVideoIsPacedAtTwoAndAHalfTimesItsRateAndAudioIsNot(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
 	start := r.now
 	for range 76 {
-		r.WriteVideo(r.now, 0, false, make([]byte, 1000))
+		r.WriteVideo(r.now, camera, 0, false, make([]byte, 1000))
 	}
 	r.WriteAudio(r.now, 0, 30, middle)
 	r.wait(time.Second)
@@ -44,7 +44,7 @@ func TestVideoIsPacedAtTwoAndAHalfTimesItsRateAndAudioIsNot(t *testing.T) {
 func TestPacerSpeedsUpToEmptyItsQueueInTwoSeconds(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
 	for range 3000 {
-		r.WriteVideo(r.now, 0, false, make([]byte, 1000))
+		r.WriteVideo(r.now, camera, 0, false, make([]byte, 1000))
 	}
 	r.wait(1900 * ms)
 	early := len(r.rtp)
@@ -57,8 +57,8 @@ func TestPacerSpeedsUpToEmptyItsQueueInTwoSeconds(t *testing.T) {
 func TestVideoIsResentAsRTXAtMostOnceARoundTripForASecond(t *testing.T) {
 	r := newRig(t, endpoint.Config{FirstSeq: new(uint16(65535))})
 	r.learnRTT(100 * ms)
-	r.WriteVideo(r.now, 0, false, keyStart)
-	r.WriteVideo(r.now, 0, true, middle)
+	r.WriteVideo(r.now, camera, 0, false, keyStart)
+	r.WriteVideo(r.now, camera, 0, true, middle)
 	for range 100 {
 		r.wait(20 * ms)
 		r.nack(own.Video, 0)
@@ -91,7 +91,7 @@ func TestAudioIsResentWithTheSameBytes(t *testing.T) {
 
 func TestRoundTripIsLearnedFromTheEchoOfASenderReport(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
-	r.WriteVideo(r.now, 0, true, keyStart)
+	r.WriteVideo(r.now, camera, 0, true, keyStart)
 	r.wait(100 * ms)
 	report := sent[*rtcp.SenderReport](r)[0]
 	r.now = report.at + 330*ms
@@ -118,8 +118,8 @@ func TestOnlyAnAdaptingPublisherFollowsREMB(t *testing.T) {
 		for _, r := range []*rig{adapting, fixed} {
 			r.tell(&rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: float32(step.remb), SSRCs: []uint32{own.Video}})
 		}
-		if adapting.target != step.want || fixed.Stats().TargetBps != 1_500_000 {
-			t.Errorf("at %d: adapting %d, fixed %d", step.remb, adapting.target, fixed.Stats().TargetBps)
+		if adapting.target != step.want || fixed.target != 0 {
+			t.Errorf("at %d: adapting %d, fixed %d", step.remb, adapting.target, fixed.target)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 
@@ -21,9 +20,6 @@ func NameOf(tracks []track.Track) Name {
 	}
 	return nameOf(tracks[0].Encodings[0].SSRC)
 }
-
-// Name is NameOf the tracks.
-func (t Tracks) Name() Name { return nameOf(cmp.Or(t.Audio, t.Video-1)) }
 
 func nameOf(ssrc uint32) (name Name) {
 	var bytes [4]byte

@@ -114,6 +114,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	}
 	end := start + r.scenario.Duration
 	r.background.Go(func() { r.admit(playing, start, true) })
+	r.admitLatecomers(playing, start)
 	r.background.Go(func() { r.playEvents(playing, start) })
 	r.background.Go(func() { r.watchRecords(playing) })
 	if r.timeline != nil {
@@ -161,8 +162,10 @@ func (r *run) joinNow(ctx context.Context) error {
 	r.admit(ctx, client.Now(), false)
 	early := 0
 	for _, l := range r.lessons {
-		if !l.Rooms.Late {
-			early += len(l.people)
+		for _, p := range l.People {
+			if !l.Rooms.Late && p.Start == 0 {
+				early++
+			}
 		}
 	}
 	const every = 10 * time.Millisecond
@@ -198,6 +201,21 @@ func (r *run) admit(ctx context.Context, origin time.Duration, late bool) {
 			return
 		}
 		l.worker.mail.Post(l.join)
+	}
+}
+
+// admitLatecomers starts those who join a lesson that is under way.
+func (r *run) admitLatecomers(ctx context.Context, start time.Duration) {
+	for _, l := range r.lessons {
+		for _, p := range l.people {
+			if after := l.People[p.seat].Start; after > 0 {
+				r.background.Go(func() {
+					if sleepUntil(ctx, start+after) {
+						l.worker.mail.Post(func() { p.join(l.worker.now) })
+					}
+				})
+			}
+		}
 	}
 }
 

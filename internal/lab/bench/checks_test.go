@@ -79,15 +79,15 @@ type wireTo struct {
 	seat int
 }
 
-func (w wireTo) WriteVideo(now time.Duration, timestamp uint32, marker bool, payload []byte) {
+func (w wireTo) WriteVideo(now time.Duration, stream endpoint.Stream, timestamp uint32, marker bool, payload []byte) {
 	w.seq[w.seat]++
-	packet := &endpoint.Packet{Payload: payload, Video: true}
+	packet := &endpoint.Packet{Payload: payload, Stream: stream}
 	packet.Seq, packet.Timestamp, packet.Marker = w.seq[w.seat], timestamp, marker
 	w.carry(now, packet)
 }
 
 func (w wireTo) WriteAudio(now time.Duration, _ uint32, _ uint8, payload []byte) {
-	w.carry(now, &endpoint.Packet{Payload: payload})
+	w.carry(now, &endpoint.Packet{Payload: payload, Stream: endpoint.Stream{Track: client.Microphone}})
 }
 
 func (w wireTo) carry(now time.Duration, packet *endpoint.Packet) {

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/lab/cast"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -23,6 +25,7 @@ type leg struct {
 	node   *harness.Node // nil if the cluster is not this run's own
 	socket *socket
 	tap    tap
+	tracks []track.Track // that the person publishes on it
 	closed bool
 }
 
@@ -41,15 +44,22 @@ func (p *person) DialContext(ctx context.Context, network, address string) (net.
 func (p *person) Open(relay netip.AddrPort, flow *client.Flow) (client.Path, error) {
 	w := p.lesson.worker
 	l := &leg{person: p, tag: uint64(len(p.legs)), flow: flow, relay: relay, node: w.run.relays.named(flow.Relay())}
-	l.tap = tap{person: p, relay: relay.Addr(), keys: flow.Keys, opened: w.sockets.opened}
+	l.tap = tap{person: p, relay: relay.Addr(), opened: w.sockets.opened}
 	if err := w.sockets.bind(l); err != nil {
 		w.run.log.trouble(fmt.Errorf("the load generator has no socket: %w", err))
 		return nil, err
 	}
-	p.checked.Tracks(flow.Tracks())
 	p.legs = append(p.legs, l)
 	return l, nil
 }
+
+// Publishes and Secured make the leg a clienthooks.Inspector.
+func (l *leg) Publishes(tracks []track.Track) {
+	l.tracks = tracks
+	cast.Announce(l.person.checked, tracks)
+}
+
+func (l *leg) Secured(keys transport.Keys) { l.tap.keys = &keys }
 
 func (l *leg) Send(datagram []byte) {
 	p := l.person

@@ -23,7 +23,7 @@ type lesson struct {
 	checker  *check.Room
 	appeals  appeals
 	promises report.Promises // those that the checker does not judge
-	bytes    [2]cast.Checked // at each end of the measured time
+	bytes    [2]check.Bytes  // at each end of the measured time
 
 	owner string // as its people last saw
 	epoch uint64
@@ -61,7 +61,7 @@ func (l *lesson) created(budget media.Budget) {
 
 func (l *lesson) join() {
 	for _, p := range l.people {
-		if !p.left {
+		if l.People[p.seat].Start == 0 {
 			p.join(l.worker.now)
 		}
 	}
@@ -89,22 +89,20 @@ func (l *lesson) servedBy(relay string, epoch uint64) {
 
 // streams is how many video streams the lesson's relay should be sending now.
 func (l *lesson) streams() int {
-	present := 0
+	present, videos := 0, 0
 	for _, p := range l.people {
 		if p.speaker != nil && !p.left {
 			present++
+			videos++
+			if l.People[p.seat].Screen != "" {
+				videos++
+			}
 		}
 	}
-	return present * (present - 1)
+	return videos * (present - 1)
 }
 
-func (l *lesson) countBytes(end int) {
-	for _, p := range l.people {
-		sent, resent := p.checked.Bytes()
-		l.bytes[end].MediaBytes += sent
-		l.bytes[end].ResentBytes += resent
-	}
-}
+func (l *lesson) countBytes(end int) { l.bytes[end] = l.checker.Bytes() }
 
 // admissions counts those who were turned away, and those who got in.
 func (l *lesson) admissions() (refused, admitted int) {
@@ -121,9 +119,8 @@ func (l *lesson) admissions() (refused, admitted int) {
 // score judges the lesson, once it is over.
 func (l *lesson) score() *cast.Score {
 	score := l.Finish(l.worker.ended, cast.Checked{
-		Promises:    l.checker.Promises(),
-		MediaBytes:  l.bytes[1].MediaBytes - l.bytes[0].MediaBytes,
-		ResentBytes: l.bytes[1].ResentBytes - l.bytes[0].ResentBytes,
+		Promises: l.checker.Promises(),
+		Bytes:    l.bytes[1].Since(l.bytes[0]),
 	})
 	if refused, _ := l.admissions(); refused > 0 {
 		group := score.Rooms[l.Rooms.Name]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/link"
@@ -45,6 +46,9 @@ type person struct {
 func (p *person) String() string { return fmt.Sprintf("room %s, %s", p.lesson.Name, p.member) }
 
 func (p *person) join(now time.Duration) {
+	if p.left {
+		return
+	}
 	l := p.lesson
 	p.down, p.up = p.access.NewPipesWith(&l.worker.buffers)
 	p.joinedAt, p.leaveAt = now, standin.Never
@@ -63,11 +67,7 @@ func (p *person) connect() {
 	like := p.lesson.Endpoint(p.seat)
 	config := client.Config{
 		URLs: p.urls, Token: p.token, TLS: run.options.Attach.tls(),
-		Audio: true, Video: true, VideoBitrate: like.VideoBps,
-		Testing: client.Testing{
-			Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks,
-			NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
-		},
+		VideoBitrate: like.CameraBps, ScreenBitrate: like.ScreenBps,
 		OnRelay:  func(relay string, epoch uint64) { p.connected(c, relay, epoch) },
 		OnStatus: func(status client.Status) { p.changed(c, status) },
 		OnPacket: func(packet *client.Packet) {
@@ -75,27 +75,56 @@ func (p *person) connect() {
 				p.receive(packet)
 			}
 		},
-		OnKeyframeNeeded: func() {
+		OnStreamKeyframeNeeded: func(stream client.Stream) {
 			// The stand-in starts each connection with one, and nobody asked for that.
 			if now := p.lesson.worker.now; c == p.speaker && now != p.connectedAt {
-				p.standin.RequestKeyframe(now)
+				p.standin.RequestKeyframe(now, stream)
 			}
 		},
-		OnVideoPaused: func(member string, paused bool) {
+		OnTrackPaused: func(member string, video client.Source, paused bool) {
 			if from := p.lesson.named(member); from != nil && from != p {
-				p.standin.VideoPaused(p.lesson.worker.now, from.standin, paused)
+				p.standin.VideoPaused(p.lesson.worker.now, from.standin, video, paused)
 			}
 		},
 	}
 	if like.Adapts {
-		config.OnBitrate = p.standin.SetTarget
+		config.OnTrackBitrate = p.standin.SetTarget
 	}
-	c, err := client.New(config, p)
+	if p.lesson.Rooms.ByTracks() {
+		config.Publish = p.standin.Layout().Sources()
+	} else {
+		config.Audio, config.Video = true, true
+	}
+	c, err := client.New(config, directed{p, clienthooks.Conduct{
+		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser,
+		NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
+	}})
 	if err != nil {
 		run.log.trouble(err)
 		return
 	}
+	p.arrange(c)
 	p.clients, p.due = append(p.clients, c), 0
+}
+
+// directed is the person as the network of one client.
+type directed struct {
+	*person
+	conduct clienthooks.Conduct
+}
+
+func (d directed) Conduct() clienthooks.Conduct { return d.conduct }
+
+// arrange shares the person's screen, and sizes their tiles.
+func (p *person) arrange(c *client.Client) {
+	if p.lesson.People[p.seat].Screen != "" {
+		c.SetTrackState(client.TrackState{Screen: true})
+	}
+	for _, other := range p.lesson.people {
+		if size := p.standin.Size(other.standin, client.Camera); other != p && size != client.Large {
+			p.lesson.worker.run.log.trouble(c.SetView(other.member, client.Camera, size))
+		}
+	}
 }
 
 func (p *person) connected(c *client.Client, relay string, epoch uint64) {
@@ -137,7 +166,7 @@ func (p *person) receive(packet *client.Packet) {
 	p.played(packet)
 	p.packet = endpoint.Packet{
 		RTP:   wire.RTP{SSRC: packet.SSRC, Seq: packet.Seq, Timestamp: packet.Timestamp, Marker: packet.Marker},
-		Bytes: packet.RTP, Payload: packet.Payload, Video: packet.Video, Resent: packet.Resent, MissedAt: packet.MissedAt,
+		Bytes: packet.RTP, Payload: packet.Payload, Stream: packet.Stream, Resent: packet.Resent, MissedAt: packet.MissedAt,
 	}
 	p.standin.Receive(packet.Arrival, &p.packet)
 }
@@ -145,8 +174,8 @@ func (p *person) receive(packet *client.Packet) {
 // sink gives a stand-in's media to a client. Its payloads always fit.
 type sink struct{ client *client.Client }
 
-func (s sink) WriteVideo(_ time.Duration, timestamp uint32, marker bool, payload []byte) {
-	_ = s.client.WriteVideoPacket(timestamp, marker, payload)
+func (s sink) WriteVideo(_ time.Duration, stream endpoint.Stream, timestamp uint32, marker bool, payload []byte) {
+	_ = s.client.WriteStreamPacket(stream, timestamp, marker, payload)
 }
 
 func (s sink) WriteAudio(_ time.Duration, timestamp uint32, level uint8, payload []byte) {

@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // startPackets is how long a stream's start is watched. It is far above any
@@ -43,8 +44,8 @@ type resumption struct {
 
 // seenStream is the newest epoch of a publisher's that a person has played.
 type seenStream struct {
-	audio, video uint32 // SSRCs known to be of that epoch
-	epoch        uint64
+	ssrcs []uint32 // known to be of that epoch
+	epoch uint64
 }
 
 // fault notes that the relay which carries the person's room has begun to fail.
@@ -72,8 +73,9 @@ func (p *person) resumed(relay string, epoch uint64) {
 	if p.published == nil {
 		p.published = map[uint32]uint64{}
 	}
-	audio, video, _ := p.leg.flow.Tracks()
-	p.published[audio], p.published[video] = epoch, epoch
+	for _, ssrc := range track.SSRCs(p.leg.tracks) {
+		p.published[ssrc] = epoch
+	}
 }
 
 func (p *person) lastSignOfLife() time.Duration { return max(p.leg.tap.lastHeard, p.connectedAt) }
@@ -92,7 +94,7 @@ func (p *person) played(packet *client.Packet) {
 		return
 	}
 	seen := &p.epochs[from.seat]
-	if packet.SSRC == seen.audio || packet.SSRC == seen.video {
+	if slices.Contains(seen.ssrcs, packet.SSRC) {
 		return
 	}
 	switch epoch := from.published[packet.SSRC]; {
@@ -102,11 +104,7 @@ func (p *person) played(packet *client.Packet) {
 	case epoch > seen.epoch:
 		*seen = seenStream{epoch: epoch}
 	}
-	if packet.Video {
-		seen.video = packet.SSRC
-	} else {
-		seen.audio = packet.SSRC
-	}
+	seen.ssrcs = append(seen.ssrcs, packet.SSRC)
 }
 
 // judgeResumes is valid once the room has finished.

@@ -23,7 +23,7 @@ const maxEarly = 1 << 14
 type tap struct {
 	person   *person
 	relay    netip.Addr
-	keys     func() (transport.Keys, bool)
+	keys     *transport.Keys // once the client has them
 	opened   []byte
 	down, up *srtp.Receiver
 	// The relay has its keys first. What it sends meanwhile still earns, so it waits here.
@@ -39,11 +39,10 @@ func (t *tap) secured() bool {
 	if t.down != nil {
 		return true
 	}
-	keys, ok := t.keys()
-	if !ok {
+	if t.keys == nil {
 		return false
 	}
-	t.down, t.up = srtp.NewReceiver(keys.Receive), srtp.NewReceiver(keys.Send)
+	t.down, t.up = srtp.NewReceiver(t.keys.Receive), srtp.NewReceiver(t.keys.Send)
 	t.down.TryNextRollover, t.up.TryNextRollover = true, true
 	for _, packet := range t.early {
 		t.inspect(packet.Arrival, packet.Data)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
@@ -24,19 +25,20 @@ type Score struct {
 // Group is the raw result of one entry of a scenario's rooms.
 type Group struct {
 	standin.Tally
-	MediaBytes, ResentBytes uint64
+	Bytes         check.Bytes
+	ReportsTracks bool
 }
 
 // Checked is what the promise checker saw of a lesson. The bytes are those of the measured time.
 type Checked struct {
-	Promises                report.Promises
-	MediaBytes, ResentBytes uint64
+	Promises report.Promises
+	Bytes    check.Bytes
 }
 
 // Finish ends the lesson, and returns its score. Call it once.
 func (l *Lesson) Finish(now time.Duration, checked Checked) *Score {
 	score := &Score{
-		Rooms:    map[string]*Group{l.Rooms.Name: {*l.Room.Finish(now), checked.MediaBytes, checked.ResentBytes}},
+		Rooms:    map[string]*Group{l.Rooms.Name: {*l.Room.Finish(now), checked.Bytes, l.reportsTracks}},
 		Promises: checked.Promises,
 		behind:   map[string][]*standin.Person{},
 	}
@@ -68,8 +70,8 @@ func (s *Score) Merge(o *Score) {
 
 func (g *Group) merge(o *Group) {
 	g.Merge(&o.Tally)
-	g.MediaBytes += o.MediaBytes
-	g.ResentBytes += o.ResentBytes
+	g.Bytes = g.Bytes.Plus(o.Bytes)
+	g.ReportsTracks = g.ReportsTracks || o.ReportsTracks
 }
 
 // Fill sets a report's promises, rooms and total.
@@ -117,7 +119,7 @@ func (g *Group) calls() report.Calls {
 		LateAudio:       g.Audio.Value(),
 		FrameDelayP50MS: milliseconds(g.FrameDelay.Quantile(0.5)), FrameDelayP99MS: milliseconds(g.FrameDelay.Quantile(0.99)),
 		RepairP50MS: milliseconds(g.RepairDelay.Quantile(0.5)), RepairP99MS: milliseconds(g.RepairDelay.Quantile(0.99)),
-		ResentRatio: float64(g.ResentBytes) / float64(max(1, g.MediaBytes)),
+		ResentRatio: float64(g.Bytes.Resent) / float64(max(1, g.Bytes.Media)),
 		VideoKbps:   all.Kbps(), Fairness: g.Fairness(),
 		JoinP99MS: milliseconds(quantile(g.Joins, 0.99)), FailedJoins: g.FailedJoins, RefusedJoins: g.RefusedJoins,
 		ResumeP50MS: milliseconds(quantile(g.Resumes, 0.5)), ResumeMaxMS: milliseconds(quantile(g.Resumes, 1)),
@@ -125,6 +127,10 @@ func (g *Group) calls() report.Calls {
 	if g.Published > 0 {
 		calls.KeyframesPerMin = float64(g.KeyframeRequests) / g.Published.Minutes()
 		calls.KeyframesMadePerMin = float64(g.Keyframes) / g.Published.Minutes()
+	}
+	if g.ReportsTracks {
+		calls.PageP99MS, calls.ShownLow = new(milliseconds(quantile(g.Pages, 0.99))), new(g.ShownLow.Value())
+		calls.UplinkResentRatio = new(float64(g.Bytes.ResentUp) / float64(max(1, g.Bytes.VideoUp)))
 	}
 	return calls
 }

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 )
 
 func group(late int64, join time.Duration, resent uint64) *cast.Group {
-	return &cast.Group{MediaBytes: 1000, ResentBytes: resent, Tally: standin.Tally{
+	return &cast.Group{Bytes: check.Bytes{Media: 1000, Resent: resent}, Tally: standin.Tally{
 		Viewers: []standin.Counts{{Frames: standin.Share{Bad: late, All: 100}, VideoBytes: 125_000, Watched: time.Second}},
 		Joins:   []time.Duration{join}, KeyframeRequests: 2, Published: 30 * time.Second,
 		FrameDelay: standin.Histogram{40: 99, 300: 1},

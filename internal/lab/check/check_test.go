@@ -26,7 +26,8 @@ type call struct {
 func newCall(b Budget) call {
 	r := NewRoom("maths", b)
 	c := call{r, r.Member("tutor"), r.Member("student")}
-	c.tutor.Tracks(audioSSRC, video, rtxSSRC)
+	c.tutor.Publishes(audioSSRC, 0)
+	c.tutor.Publishes(video, rtxSSRC)
 	return c
 }
 
@@ -99,7 +100,7 @@ func TestOnlyTheHopsOwnAdditionsAreUndone(t *testing.T) {
 			c.student.Sent(ms, relayed(p), 100), c.student.Sent(ms, relayed(probe), 250),
 		}
 		c.expect(t, 0, 0, 0)
-		media, resent := c.student.Bytes()
+		media, resent := c.student.Bytes().Media, c.student.Bytes().Resent
 		if !slices.Equal(kinds, []Kind{FirstSend, Resend, Resend, Probe}) || media != 100 || resent != 202 {
 			t.Errorf("profile %x: kinds %v, %d media and %d resent bytes", profile, kinds, media, resent)
 		}
@@ -165,7 +166,8 @@ func TestTheBudgetSpansAReconnect(t *testing.T) {
 	c := newCall(Budget{BurstBytes: 1000, MaxAge: time.Second})
 	c.forward(ms, 1)
 	c.resend(ms, 1, 1000)
-	c.tutor.Tracks(audioSSRC, video, rtxSSRC)
+	c.tutor.Publishes(audioSSRC, 0)
+	c.tutor.Publishes(video, rtxSSRC)
 	c.Member("student").Sent(ms, relayed(published(1, oneByteProfile)), 1000) // a further copy, whatever it is for
 	c.expect(t, 0, 1, 0)
 }
@@ -277,7 +279,7 @@ func TestLongStreamsWrapInBoundedMemoryWithoutAllocating(t *testing.T) {
 		}
 	})
 	c.expect(t, 0, 0, 0)
-	if _, resent := c.student.Bytes(); resent != 0 || allocations != 0 || len(c.source(video).stream.records) != 2048 {
+	if resent := c.student.Bytes().Resent; resent != 0 || allocations != 0 || len(c.source(video).stream.records) != 2048 {
 		t.Errorf("%d bytes resent, %v allocations, %d records", resent, allocations, len(c.source(video).stream.records))
 	}
 }

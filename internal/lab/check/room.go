@@ -65,11 +65,27 @@ func (r *Room) BudgetAcknowledged(at time.Duration, budget Budget) { r.budgets.a
 
 // Member is one person, over all their connections to any relay.
 type Member struct {
-	room                    *Room
-	id                      string
-	bit                     uint64
-	account                 account
-	mediaBytes, resentBytes uint64
+	room    *Room
+	id      string
+	bit     uint64
+	account account
+	bytes   Bytes
+}
+
+// Bytes counts what crossed the relay's end of some links.
+type Bytes struct {
+	Media, Resent     uint64 // UDP payload, from the relay
+	VideoUp, ResentUp uint64 // RTP payload of video, to the relay
+}
+
+// Plus returns the sum of two counts.
+func (b Bytes) Plus(o Bytes) Bytes {
+	return Bytes{b.Media + o.Media, b.Resent + o.Resent, b.VideoUp + o.VideoUp, b.ResentUp + o.ResentUp}
+}
+
+// Since returns what was added to an earlier count.
+func (b Bytes) Since(o Bytes) Bytes {
+	return Bytes{b.Media - o.Media, b.Resent - o.Resent, b.VideoUp - o.VideoUp, b.ResentUp - o.ResentUp}
 }
 
 // Member returns the person of that id, and adds them if they are new.
@@ -85,12 +101,12 @@ func (r *Room) Member(id string) *Member {
 	return m
 }
 
-// Tracks announces SSRCs that the member publishes; zero stands for none. Call
-// it for each connection. The SSRCs of earlier ones stay known.
-func (m *Member) Tracks(audio, video, videoRTX uint32) {
-	m.announce(audio)
-	if s := m.announce(video); s != nil && videoRTX != 0 && m.room.source(videoRTX) == nil {
-		m.room.sources = append(m.room.sources, source{videoRTX, true, s})
+// Publishes announces one encoding of the member's, with the SSRC of its resends or zero.
+// Call it for each connection. The SSRCs of earlier ones stay known.
+func (m *Member) Publishes(ssrc, rtx uint32) {
+	if s := m.announce(ssrc); s != nil && rtx != 0 && m.room.source(rtx) == nil {
+		s.video = true
+		m.room.sources = append(m.room.sources, source{rtx, true, s})
 	}
 }
 
@@ -129,6 +145,11 @@ func (m *Member) Arrived(at time.Duration, plain []byte) (Number, bool) {
 	if from == nil || from.stream.publisher != m || from.rtx && !p.unwrapRTX(from.stream.ssrc) {
 		return Number{}, false
 	}
+	if from.rtx {
+		m.bytes.ResentUp += uint64(len(p.body))
+	} else if from.stream.video {
+		m.bytes.VideoUp += uint64(len(p.body))
+	}
 	from.stream.arrived(at, p.seq, p.fingerprint())
 	return Number{p.ssrc, p.seq}, true
 }
@@ -154,11 +175,11 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 	budget := m.account.advance(at, m.room.budgets.periods)
 	if rec.sentTo&m.bit == 0 {
 		rec.sentTo |= m.bit
-		m.mediaBytes += uint64(size)
+		m.bytes.Media += uint64(size)
 		m.account.earn(budget.Ratio * float64(size))
 		return FirstSend
 	}
-	m.resentBytes += uint64(size)
+	m.bytes.Resent += uint64(size)
 
 	promises := &m.room.promises
 	count(&promises.Budget)
@@ -207,8 +228,16 @@ func (m *Member) identify(at time.Duration, plain []byte) (packet, *record, Kind
 	return p, rec, FirstSend
 }
 
-// Bytes returns the UDP payload bytes sent to the member so far.
-func (m *Member) Bytes() (media, resent uint64) { return m.mediaBytes, m.resentBytes }
+// Bytes returns the member's counts so far.
+func (m *Member) Bytes() Bytes { return m.bytes }
+
+// Bytes returns the sum of the members' counts so far.
+func (r *Room) Bytes() (sum Bytes) {
+	for _, m := range r.members {
+		sum = sum.Plus(m.bytes)
+	}
+	return sum
+}
 
 func count(promise *report.Promise) {
 	promise.Checked++

@@ -29,6 +29,7 @@ type record struct {
 // stream is the recent past of one published SSRC.
 type stream struct {
 	ssrc      uint32
+	video     bool
 	publisher *Member
 	highest   int64
 	records   []record // a ring; its length is a power of two

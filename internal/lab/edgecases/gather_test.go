@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -22,7 +21,7 @@ func newClass(t *testing.T, publishers int) *class {
 	c := &class{script: newScript(t)}
 	for i := 1; i < publishers; i++ {
 		other := c.join(uint32(20 + 10*i))
-		c.viewer.endpoint.Subscribe(other.tracks, func(time.Duration, *endpoint.Packet) {})
+		c.viewer.receive(other)
 		c.viewer.watch(other)
 		c.others = append(c.others, other)
 	}
@@ -38,7 +37,7 @@ func newClass(t *testing.T, publishers int) *class {
 
 func (c *class) send(from *seat, endsFrame bool) {
 	packet := append(c.frame(c.seq, c.seq == 0, 0), make([]byte, 500)...)
-	wire.Readdress(packet, codec.VP8.PayloadType, c.seq, from.tracks.Video)
+	wire.Readdress(packet, codec.VP8.PayloadType, c.seq, from.video.SSRC)
 	if !endsFrame {
 		packet[1] = codec.VP8.PayloadType
 	}

@@ -28,7 +28,8 @@ type script struct {
 
 type seat struct {
 	script   *script
-	tracks   wire.Tracks
+	tracks   []track.Track
+	video    track.Encoding
 	peer     *media.Peer
 	endpoint *endpoint.Endpoint
 
@@ -44,7 +45,7 @@ type clientOutput struct{ *seat }
 func newScript(t *testing.T) *script {
 	s := &script{t: t, now: time.Second, room: media.NewCore(1).NewRoom(media.DefaultBudget)}
 	s.publisher, s.viewer = s.join(10), s.join(20)
-	s.viewer.endpoint.Subscribe(s.publisher.tracks, func(time.Duration, *endpoint.Packet) {})
+	s.viewer.receive(s.publisher)
 	s.viewer.watch(s.publisher)
 	s.wait(media.TickInterval)
 	return s
@@ -52,13 +53,20 @@ func newScript(t *testing.T) *script {
 
 func (s *script) join(ssrc uint32) *seat {
 	seat := &seat{
-		script: s, tracks: wire.Tracks{Audio: ssrc, Video: ssrc + 1, VideoRTX: ssrc + 2},
+		script: s, tracks: endpoint.NewTracks(track.Plain, ssrc),
 		sealed: map[[2]uint64][]byte{}, copies: map[uint16][][]byte{},
 	}
+	seat.video = seat.tracks[1].Encodings[0]
 	seat.endpoint = endpoint.New(endpoint.Config{Tracks: seat.tracks, Output: clientOutput{seat}})
-	seat.peer = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks.List(), Output: seat})
+	seat.peer = s.room.Join(s.now, media.PeerConfig{ID: string(rune(ssrc)), Tracks: seat.tracks, Output: seat})
 	s.seats = append(s.seats, seat)
 	return seat
+}
+
+func (s *seat) receive(other *seat) {
+	for _, t := range other.tracks {
+		s.endpoint.View(t, track.Large, func(time.Duration, *endpoint.Packet) {})
+	}
 }
 
 func (s *seat) watch(other *seat) {
@@ -87,7 +95,7 @@ func (s *script) frame(seq uint16, key bool, version byte) []byte {
 	if key {
 		payload[1] = 0
 	}
-	h := wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, Timestamp: 3000 * uint32(seq), SSRC: s.publisher.tracks.Video}
+	h := wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, Timestamp: 3000 * uint32(seq), SSRC: s.publisher.video.SSRC}
 	return append(wire.AppendAbsSendTime(wire.AppendRTPHeader(nil, h), s.now), payload...)
 }
 
@@ -104,7 +112,7 @@ func (s *script) publishAsRTX(seq uint16) {
 	size, _ := wire.RTPHeaderSize(packet)
 	packet = slices.Insert(packet, size, binary.BigEndian.AppendUint16(nil, seq)...)
 	s.rtxSeq++
-	wire.Readdress(packet, codec.VP8.RTXPayloadType, s.rtxSeq, s.publisher.tracks.VideoRTX)
+	wire.Readdress(packet, codec.VP8.RTXPayloadType, s.rtxSeq, s.publisher.video.RTX)
 	s.publisher.peer.ReceiveRTP(s.now, packet)
 }
 
@@ -141,7 +149,7 @@ func TestPacketThatTheRelayAwaitsIsForwardedOnceAndSpendsNothing(t *testing.T) {
 	s := newScript(t)
 	s.publish(0, 100, true, 0)
 	s.publish(101, 3, false, 0)
-	s.viewer.peer.ReceiveRTCP(s.now, wire.AppendNACK(nil, 1, s.publisher.tracks.Video, []uint16{100}))
+	s.viewer.peer.ReceiveRTCP(s.now, wire.AppendNACK(nil, 1, s.publisher.video.SSRC, []uint16{100}))
 	s.publishAsRTX(100)
 	s.publish(104, 30, false, 0)
 	if copies, stats := len(s.viewer.copies[100]), s.viewer.peer.Stats(); copies != 1 || stats.ResentBytes != 0 {
@@ -165,7 +173,7 @@ func TestNoSubscriberGetsTwoVersionsOfANumber(t *testing.T) {
 		s := newScript(t)
 		s.publish(1000, sent, true, 1)
 		s.publish(1000, 20, true, 2)
-		s.viewer.peer.ReceiveRTCP(s.now, wire.AppendNACK(nil, 1, s.publisher.tracks.Video, []uint16{1000, 1001, 1019}))
+		s.viewer.peer.ReceiveRTCP(s.now, wire.AppendNACK(nil, 1, s.publisher.video.SSRC, []uint16{1000, 1001, 1019}))
 		s.publish(1020, 100, true, 2)
 		for seq := 1000; seq < 1000+sent; seq++ {
 			copies := s.viewer.copies[uint16(seq)]

@@ -118,7 +118,15 @@ type Calls struct {
 	Fairness float64 `json:"fairness"`
 	// CompetingKbps is the mean rate of a competing_flow while it ran. Only Total has it.
 	CompetingKbps float64 `json:"competing_kbps"`
+
+	// These are the TrackFields.
+	PageP99MS         *float64 `json:"page_p99_ms,omitempty"`
+	ShownLow          *float64 `json:"shown_low,omitempty"`
+	UplinkResentRatio *float64 `json:"uplink_resent_ratio,omitempty"`
 }
+
+// TrackFields are the figures that a report of plain clients with one video each leaves out.
+var TrackFields = []string{"page_p99_ms", "shown_low", "uplink_resent_ratio"}
 
 // Shared describes one shared link, downstream unless the name says otherwise.
 type Shared struct {

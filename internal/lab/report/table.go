@@ -55,6 +55,9 @@ func (r *Report) callRows() [][]string {
 	if faults {
 		heading = append(heading, "resume p50/max")
 	}
+	if r.Total.ShownLow != nil {
+		heading = append(heading, "shown low", "page p99", "resent up")
+	}
 	row := func(name string, c Calls) []string {
 		join := fmt.Sprintf("%.0f ms", c.JoinP99MS)
 		if c.FailedJoins > 0 {
@@ -70,6 +73,9 @@ func (r *Report) callRows() [][]string {
 		}
 		if faults {
 			cells = append(cells, fmt.Sprintf("%.0f/%.0f ms", c.ResumeP50MS, c.ResumeMaxMS))
+		}
+		if c.ShownLow != nil {
+			cells = append(cells, percent(*c.ShownLow), fmt.Sprintf("%.0f ms", *c.PageP99MS), percent(*c.UplinkResentRatio))
 		}
 		return cells
 	}

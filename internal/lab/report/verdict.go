@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // Verdict is the judgement of a run.
@@ -136,7 +137,11 @@ func (r *Report) Value(scope, field string) (value float64, found bool) {
 	if i < 0 {
 		return 0, false
 	}
-	return reflect.ValueOf(section).Field(i).Convert(reflect.TypeFor[float64]()).Float(), true
+	figure := reflect.Indirect(reflect.ValueOf(section).Field(i))
+	if !figure.IsValid() {
+		return 0, false
+	}
+	return figure.Convert(reflect.TypeFor[float64]()).Float(), true
 }
 
 func (r *Report) section(scope string) any {
@@ -161,7 +166,8 @@ func (r *Report) section(scope string) any {
 func Fields(section any) []string {
 	var names []string
 	for field := range reflect.TypeOf(section).Fields() {
-		names = append(names, field.Tag.Get("json"))
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		names = append(names, name)
 	}
 	return names
 }

@@ -101,6 +101,9 @@ func (l Lesson) VideoStreams() (streams int) {
 		if !p.CameraOff {
 			streams += len(l.People) - 1
 		}
+		if p.Screen != "" {
+			streams += len(l.People) - 1
+		}
 	}
 	return streams
 }

@@ -97,8 +97,10 @@ func (m *Media) read(v value) {
 		"audio":           bitrate(&m.AudioBps, maxAudioKbps),
 		"audio_packets":   integer(&m.AudioPackets, 5, 100),
 		"fps":             integer(&m.FPS, 1, 120),
-		"frame_spread":    number(&m.FrameSpread, 0, 2),
-		"keyframe_factor": number(&m.KeyframeFactor, 1, 100),
+		"client":          orZero(&m.Client, "plain", SDK),
+		"small_video":     bitrate(&m.SmallBps, maxVideoKbps),
+		"frame_spread":    func(v value) { m.spreadGiven = true; number(&m.FrameSpread, 0, 2)(v) },
+		"keyframe_factor": func(v value) { m.factorGiven = true; number(&m.KeyframeFactor, 1, 100)(v) },
 		"adapts":          boolean(&m.Adapts),
 		"first_seq": func(v value) {
 			if m.FirstSeq = RandomSeq; v.text() != "random" {
@@ -106,6 +108,28 @@ func (m *Media) read(v value) {
 			}
 		},
 	})
+	if m.SmallBps > m.VideoBps/2 {
+		v.fail("small_video is part of video, and at most half of it")
+	}
+	spread, factor := DefaultMedia.FrameSpread, DefaultMedia.KeyframeFactor
+	if m.Client == SDK {
+		spread, factor = sdkFrameSpread, sdkKeyframeFactor
+	}
+	if !m.spreadGiven {
+		m.FrameSpread = spread
+	}
+	if !m.factorGiven {
+		m.KeyframeFactor = factor
+	}
+}
+
+// orZero reads one of some words, of which the first means the zero value.
+func orZero[T ~string](into *T, words ...T) func(value) {
+	return func(v value) {
+		if oneOf(into, words...)(v); *into == words[0] {
+			*into = ""
+		}
+	}
 }
 
 func (l *Link) sharedFields() fields {
@@ -178,6 +202,9 @@ func (s *Scenario) readRooms(v value, rooms Rooms) {
 			}
 		},
 	}, "name", "people")
+	if (rooms.Late || rooms.Stay > 0) && slices.ContainsFunc(rooms.Seats, func(seat Seat) bool { return seat.Start > 0 }) {
+		v.fail("a person may have a start only in rooms with neither start nor stay")
+	}
 	s.Rooms = append(s.Rooms, rooms)
 }
 
@@ -191,6 +218,9 @@ func (s *Scenario) readSeats(v value) []Seat {
 		"behaviour":  oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam, Liar),
 		"camera":     boolean(&camera),
 		"microphone": boolean(&microphone),
+		"screen":     orZero(&seat.Screen, "false", Slides, Canvas),
+		"tiles":      orZero(&seat.Tiles, "all", Speaker),
+		"start":      s.moment(&seat.Start),
 	})
 	seat.CameraOff, seat.MicrophoneOff = !camera, !microphone
 	return slices.Repeat([]Seat{seat}, count)

@@ -44,3 +44,15 @@ func (s *Scenario) readExpectation(v value) {
 	}
 	s.Expect = append(s.Expect, e)
 }
+
+// ReportsTracks says whether the report is to have report.TrackFields: if the file
+// bounds one, or has more than plain clients with one large video each.
+func (s *Scenario) ReportsTracks() bool {
+	return slices.ContainsFunc(s.Expect, func(e report.Expectation) bool { return slices.Contains(report.TrackFields, e.Field) }) ||
+		slices.ContainsFunc(s.Rooms, func(r Rooms) bool { return r.Media.Client == SDK || r.ByTracks() })
+}
+
+// ByTracks says whether the people need more of the protocol than a plain client has.
+func (r *Rooms) ByTracks() bool {
+	return r.Media.SmallBps > 0 || slices.ContainsFunc(r.Seats, func(seat Seat) bool { return seat.Screen != "" || seat.Tiles != "" })
+}

@@ -45,7 +45,35 @@ type Seat struct {
 	Behaviour Behaviour
 	// What the person joins with turned off.
 	CameraOff, MicrophoneOff bool
+	Screen                   Screen
+	Tiles                    Tiles
+	// Start, unless zero, is how far into the measured time the person joins a lesson that is under way.
+	Start time.Duration
 }
+
+// Screen is what a person shares beside their camera. The zero Screen is nothing.
+type Screen string
+
+// The screens.
+const (
+	Slides Screen = "true"
+	Canvas Screen = "canvas" // it is drawn once, and then gives no frames
+)
+
+// ScreenBps is the rate that a screen counts as, and is paced at.
+const ScreenBps = 1_500_000
+
+// Tiles says which videos a person shows large. The zero Tiles is all of them.
+type Tiles string
+
+// Speaker shows the screen large, or else the tutor.
+const Speaker Tiles = "speaker"
+
+// Client is the program that a stand-in stands for. The zero Client is any stock one.
+type Client string
+
+// SDK is the browser SDK in Chromium.
+const SDK Client = "sdk"
 
 // Behaviour is how a subscriber asks for repair.
 type Behaviour string
@@ -62,13 +90,17 @@ const (
 
 // Media is what each person publishes.
 type Media struct {
+	Client             Client
 	VideoBps, AudioBps int // RTP payload
+	SmallBps           int // the part of VideoBps that goes to a second encoding
 	FPS                int
 	AudioPackets       int // a second
 	FrameSpread        float64
 	KeyframeFactor     float64
 	Adapts             bool
 	FirstSeq           int // or RandomSeq
+
+	spreadGiven, factorGiven bool // so that they outlast a choice of Client
 }
 
 // RandomSeq is the FirstSeq of streams that start at a random number.
@@ -78,6 +110,9 @@ const RandomSeq = -1
 var DefaultMedia = Media{
 	VideoBps: 1_500_000, AudioBps: 64_000, FPS: 30, AudioPackets: 50, FrameSpread: 0.3, KeyframeFactor: 5, FirstSeq: RandomSeq,
 }
+
+// What Chromium's VP8 encoder makes of a camera at 720p. web/test/standin.test.js holds these to it.
+const sdkFrameSpread, sdkKeyframeFactor = 0.17, 9
 
 const (
 	// MaxPacket is the largest RTP packet that a stand-in publishes.
@@ -98,6 +133,9 @@ func (m Media) wireBpsOf(seat Seat) (bps float64) {
 		frameBytes := float64(m.VideoBps) / 8 / float64(m.FPS)
 		packets := float64(m.FPS) * math.Ceil(frameBytes/(MaxPacket-rtpHeader))
 		bps += float64(m.VideoBps) + packets*packetOverhead*8
+	}
+	if seat.Screen != "" {
+		bps += ScreenBps
 	}
 	if !seat.MicrophoneOff {
 		bps += float64(m.AudioBps + m.AudioPackets*packetOverhead*8)

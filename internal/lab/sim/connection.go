@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/lab/cast"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -31,7 +33,7 @@ func (d datagram) size() int {
 // connection is both ends of one session. It is the relay's media.Output.
 type connection struct {
 	person   *person
-	tracks   wire.Tracks
+	tracks   []track.Track
 	endpoint *endpoint.Endpoint
 	peer     *media.Peer
 	offered  []offer
@@ -54,26 +56,28 @@ func (l *lesson) memberID(seat int) string { return strconv.Itoa(seat) }
 
 func newConnection(p *person) *connection {
 	l := p.lesson
-	l.connections++
-	first := l.connections << 2
+	tracks := endpoint.NewTracks(p.standin.Layout(), l.lastSSRC+2)
+	l.lastSSRC = slices.Max(track.SSRCs(tracks))
 	c := &connection{
 		person: p, port: p.port, provedPort: p.port, checkDue: l.now + checkInterval,
 		atRelay: rollovers{tryNext: true},
-		tracks:  wire.Tracks{Audio: first, Video: first + 1, VideoRTX: first + 2},
+		tracks:  tracks,
 	}
 	config := l.Endpoint(p.seat)
 	config.Tracks, config.Output = c.tracks, clientOutput{c}
 	c.endpoint = endpoint.New(config)
-	p.member.Tracks(c.tracks.Audio, c.tracks.Video, c.tracks.VideoRTX)
+	cast.Announce(p.member, tracks)
 
-	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: c.tracks.List(), Output: c})
+	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: tracks, Output: c})
 	return c
 }
 
 func (c *connection) subscribe(from *connection) {
-	c.endpoint.Subscribe(from.tracks, c.person.standin.Receive)
-	for _, id := range track.Sources {
-		c.peer.View(c.person.lesson.relayNow(), from.peer, id, track.Large)
+	p := c.person
+	for _, t := range from.tracks {
+		size := p.standin.Size(from.person.standin, t.Source)
+		c.endpoint.View(t, size, p.standin.Receive)
+		c.peer.View(p.lesson.relayNow(), from.peer, t.Source, size)
 	}
 }
 

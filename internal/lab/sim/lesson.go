@@ -27,13 +27,13 @@ type lesson struct {
 	checker *check.Room
 	people  []*person
 
-	phase       time.Duration // of its ticks
-	now         time.Duration // of the relay
-	lead        time.Duration // of its relay's own clock, which the core goes by
-	open        standin.Span
-	events      []scenario.Event // still to come
-	connections uint32
-	sampleDue   time.Duration
+	phase     time.Duration // of its ticks
+	now       time.Duration // of the relay
+	lead      time.Duration // of its relay's own clock, which the core goes by
+	open      standin.Span
+	events    []scenario.Event // still to come
+	lastSSRC  uint32
+	sampleDue time.Duration
 
 	counts, beforeMeasured Counters
 	measuring              bool
@@ -44,7 +44,7 @@ type lesson struct {
 }
 
 func newLesson(r *run, plan scenario.Lesson) *lesson {
-	l := &lesson{Lesson: cast.NewLesson(r.Scenario, plan), run: r, budget: plan.Rooms.Budget.Apply(media.DefaultBudget)}
+	l := &lesson{Lesson: cast.NewLesson(r.Scenario, plan), run: r, budget: plan.Rooms.Budget.Apply(media.DefaultBudget), lastSSRC: wire.RelaySSRC + 1}
 	l.phase = time.Duration(l.Seed() % uint64(media.TickInterval))
 	l.open = standin.Span{From: runStart + plan.JoinAt, To: standin.Never}
 	if plan.Rooms.Late {
@@ -168,12 +168,7 @@ func (l *lesson) measure(on bool) {
 	if on == l.measuring {
 		return
 	}
-	var mediaBytes, resentBytes uint64
-	for _, p := range l.people {
-		first, again := p.member.Bytes()
-		mediaBytes, resentBytes = mediaBytes+first, resentBytes+again
-	}
-	l.checked.MediaBytes, l.checked.ResentBytes = mediaBytes-l.checked.MediaBytes, resentBytes-l.checked.ResentBytes
+	l.checked.Bytes = l.checker.Bytes().Since(l.checked.Bytes)
 	if l.measuring = on; on {
 		l.beforeMeasured = l.count()
 	} else {

@@ -71,7 +71,7 @@ func (p *person) signal() {
 	if l.now >= l.open.To {
 		p.leave()
 	}
-	if p.left {
+	if p.left || p.Start > 0 && l.now < l.run.measured.From+p.Start {
 		return
 	}
 	if !p.joined {
@@ -123,7 +123,7 @@ func (p *person) disconnect() {
 	c.peer.Leave()
 	for _, other := range p.lesson.people {
 		if theirs := other.connection; theirs != nil {
-			theirs.endpoint.Unsubscribe(c.tracks)
+			theirs.endpoint.Forget(c.tracks...)
 			theirs.offered = slices.DeleteFunc(theirs.offered, func(o offer) bool { return o.from == c })
 		}
 	}

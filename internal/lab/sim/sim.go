@@ -90,7 +90,7 @@ func Run(s *scenario.Scenario, options Options) (*Result, error) {
 	joined := runStart
 	for _, plan := range plans {
 		for _, p := range plan.People {
-			if !plan.Rooms.Late {
+			if !plan.Rooms.Late && p.Start == 0 {
 				joined = max(joined, runStart+plan.JoinAt+joinRoundTrips*r.roundTrip(p))
 			}
 		}

@@ -3,6 +3,8 @@ package standin
 import (
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // deliveryStep is how far RateFloor's second slides at a time.
@@ -59,7 +61,14 @@ func (p *Person) nominalBytes(in Span) (bytes float64) {
 	for _, v := range p.views {
 		if v != nil {
 			from, span := v.publisher, v.together().within(in)
-			bytes += float64(from.camera.media.VideoBps) / 8 * from.camera.off.on(span).Seconds()
+			cameraBps := from.camera.media.VideoBps - from.camera.media.SmallBps
+			if from.camera.media.SmallBps > 0 && p.Size(from, track.Camera) == track.Small {
+				cameraBps = from.camera.media.SmallBps
+			}
+			if from.screen != nil && !from.screen.canvas {
+				bytes += screenMeanBps / 8 * span.overlap(span).Seconds()
+			}
+			bytes += float64(cameraBps) / 8 * from.camera.off.on(span).Seconds()
 			bytes += float64(from.camera.media.AudioBps) / 8 * from.microphone.off.on(span).Seconds()
 		}
 	}

@@ -53,6 +53,10 @@ type Config struct {
 	Seed  uint64
 	// What is off for the whole lesson.
 	CameraOff, MicrophoneOff bool
+	// Screen adds slides beside the camera or, with Canvas, a picture that is drawn once.
+	Screen, Canvas bool
+	// SpeakerTiles shows only a screen large, or else the tutor.
+	SpeakerTiles bool
 	// RecordDelivery keeps what RateFloor needs, which grows with the run.
 	RecordDelivery bool
 }
@@ -61,10 +65,13 @@ type Config struct {
 func (r *Room) Add(config Config) *Person {
 	p := &Person{
 		room: r, index: len(r.people), tutor: config.Tutor, present: Span{Never, Never},
-		rand: rand.New(rand.NewPCG(config.Seed, 0)), recordsDelivery: config.RecordDelivery,
+		rand: rand.New(rand.NewPCG(config.Seed, 0)), recordsDelivery: config.RecordDelivery, speakerTiles: config.SpeakerTiles,
 	}
 	p.camera.init(config.Media)
 	p.microphone.init(config.Media)
+	if config.Screen {
+		p.screen = newScreen(config.Canvas)
+	}
 	if config.CameraOff {
 		p.camera.off.add(Span{0, Never})
 	}

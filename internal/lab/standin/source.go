@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -32,12 +34,15 @@ type Media struct {
 	AudioPackets       int     // a second
 	FrameSpread        float64 // standard deviation of a delta frame's size, over the mean
 	KeyframeFactor     float64 // a keyframe's size, in mean frames
+	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
+	OpeningBps         int     // if set, limits the first frame on a connection
 }
 
 // sentFrame is a video frame or an audio packet, as its publisher made it.
 type sentFrame struct {
 	at      time.Duration
 	bytes   int32
+	page    int32 // of a screen
 	packets uint16
 	key     bool
 }
@@ -71,54 +76,102 @@ func (l *frameLog) hasSettled(now time.Duration) bool {
 	return held == len(l.ring) || held > 0 && now-l.frame(l.settled).at >= l.horizon
 }
 
+// encoding is one stream of video frames.
+type encoding struct {
+	stream         endpoint.Stream
+	log            frameLog
+	keyframeWanted bool
+	deafUntil      time.Duration
+}
+
+func (e *encoding) restart() { e.keyframeWanted, e.deafUntil = true, 0 }
+
+// sendEncoded makes a frame, which is a keyframe if one is wanted.
+func (p *Person) sendEncoded(now time.Duration, e *encoding, timestamp uint32, size, page int) {
+	key := e.keyframeWanted
+	e.keyframeWanted = false
+	if key && e.stream.Encoding == 0 && p.room.measured.contains(now) {
+		p.room.tally.Keyframes++
+	}
+	packets := (size + maxPayload - 1) / maxPayload
+	number := e.log.add(sentFrame{at: now, bytes: int32(size), page: int32(page), packets: uint16(packets), key: key})
+	if p.sink == nil {
+		return
+	}
+	for i := range packets {
+		payload := p.payload[:(size+i)/packets]
+		fill(payload, p.rand.Uint32())
+		writeVP8Header(payload, number, i == 0, key)
+		stamp{source: uint8(p.index), frame: number}.writeTo(payload)
+		p.sink.WriteVideo(now, e.stream, timestamp, i == packets-1, payload)
+	}
+}
+
 type camera struct {
 	media         Media
 	interval, due time.Duration
-	meanBytes     float64
 	sigma         float64 // of the logarithm of a delta frame's size
-	excessBytes   float64 // of keyframes, still to be repaid
+	opening       bool    // the next frame is a connection's first
+	off           offTimes
+	encoders      []*encoder // the largest first
+}
 
-	keyframeWanted bool
-	deafUntil      time.Duration
-	off            offTimes
-
-	log     frameLog
-	payload [maxPayload]byte
+// encoder holds one of a camera's encodings to its rate.
+type encoder struct {
+	encoding
+	meanBytes   float64
+	excessBytes float64 // of keyframes, still to be repaid
 }
 
 func (c *camera) init(media Media) {
 	c.media, c.interval = media, time.Duration(float64(time.Second)/media.FPS)
 	c.sigma = math.Sqrt(math.Log1p(media.FrameSpread * media.FrameSpread))
-	c.log = newFrameLog(videoHorizon, c.interval)
+	for i := range 1 + min(media.SmallBps, 1) {
+		c.encoders = append(c.encoders, &encoder{encoding: encoding{
+			stream: endpoint.Stream{Track: track.Camera, Encoding: i}, log: newFrameLog(videoHorizon, c.interval),
+		}})
+	}
 	c.restart()
 }
 
 func (c *camera) restart() {
-	c.keyframeWanted, c.deafUntil = true, 0
+	for _, e := range c.encoders {
+		e.restart()
+	}
+	c.opening = c.media.OpeningBps > 0
 	c.setRate(c.media.VideoBps)
 }
 
+// setRate serves the small encoding first, as Chromium does, but with no more than half.
 func (c *camera) setRate(bps int) {
-	mean := float64(min(bps, c.media.VideoBps)) / 8 / c.media.FPS
-	if mean < c.meanBytes {
-		c.excessBytes *= mean / c.meanBytes
+	bps = min(bps, c.media.VideoBps)
+	small := min(c.media.SmallBps, bps/2)
+	for i, e := range c.encoders {
+		mean := float64([...]int{bps - small, small}[i]) / 8 / c.media.FPS
+		if mean < e.meanBytes {
+			e.excessBytes *= mean / e.meanBytes
+		}
+		e.meanBytes = mean
 	}
-	c.meanBytes = mean
 }
 
 // nextSize picks a frame's size. The frames after a keyframe shrink until its
 // excess is repaid, so that the rate holds however many are asked for.
-func (c *camera) nextSize(key bool, deviation float64) float64 {
-	if key {
-		c.excessBytes += (c.media.KeyframeFactor - 1) * c.meanBytes
-		return c.media.KeyframeFactor * c.meanBytes
+func (c *camera) nextSize(e *encoder, deviation float64) float64 {
+	if e.keyframeWanted {
+		factor := c.media.KeyframeFactor
+		if c.opening {
+			factor = max(1, factor*min(1, float64(c.media.OpeningBps)/float64(c.media.VideoBps)))
+		}
+		e.excessBytes += (factor - 1) * e.meanBytes
+		return factor * e.meanBytes
 	}
 	// A frame gives up half of its size, and more only under a run of keyframes.
 	const usualShare, largestShare, repayWithinFrames = 0.5, 0.9, 10
-	repaid := min(c.excessBytes, max(usualShare*c.meanBytes, c.excessBytes/repayWithinFrames), largestShare*c.meanBytes)
-	c.excessBytes -= repaid
+	repaid := min(e.excessBytes, max(usualShare*e.meanBytes, e.excessBytes/repayWithinFrames), largestShare*e.meanBytes)
+	e.excessBytes -= repaid
 	// A log-normal size is never negative, and has exactly the given mean and spread.
-	return (c.meanBytes - repaid) * math.Exp(c.sigma*deviation-c.sigma*c.sigma/2)
+	return (e.meanBytes - repaid) * math.Exp(c.sigma*deviation-c.sigma*c.sigma/2)
 }
 
 func (p *Person) sendFrame(now time.Duration) {
@@ -129,24 +182,11 @@ func (p *Person) sendFrame(now time.Duration) {
 	if c.off.contains(now) {
 		return
 	}
-	key := c.keyframeWanted
-	c.keyframeWanted = false
-	if key && p.room.measured.contains(now) {
-		p.room.tally.Keyframes++
+	for _, e := range c.encoders {
+		size := min(largestFrame, max(minVideoPayload, int(c.nextSize(e, p.rand.NormFloat64()))))
+		p.sendEncoded(now, &e.encoding, timestamp, size, 0)
 	}
-	size := min(largestFrame, max(minVideoPayload, int(c.nextSize(key, p.rand.NormFloat64()))))
-	packets := (size + maxPayload - 1) / maxPayload
-	number := c.log.add(sentFrame{at: now, bytes: int32(size), packets: uint16(packets), key: key})
-	if p.sink == nil {
-		return
-	}
-	for i := range packets {
-		payload := c.payload[:(size+i)/packets]
-		fill(payload, p.rand.Uint32())
-		writeVP8Header(payload, number, i == 0, key)
-		stamp{source: uint8(p.index), frame: number}.writeTo(payload)
-		p.sink.WriteVideo(now, timestamp, i == packets-1, payload)
-	}
+	c.opening = false
 }
 
 type microphone struct {

@@ -70,6 +70,19 @@ func (p *playback) stallsUntil(end time.Duration) (stalls []stall) {
 	return stalls
 }
 
+// pauses are the times in which the relay said that a video did not fit the viewer's link.
+type pauses []Span
+
+func (p *pauses) set(now time.Duration, paused bool) {
+	open := len(*p) > 0 && (*p)[len(*p)-1].To == Never
+	switch {
+	case paused && !open:
+		*p = append(*p, Span{now, Never})
+	case !paused && open:
+		(*p)[len(*p)-1].To = now
+	}
+}
+
 // Fault notes the start of a fault of the relay that carries this person's room.
 func (p *Person) Fault(now time.Duration) { p.faults = append(p.faults, now) }
 
@@ -94,6 +107,9 @@ func (p *Person) Resumes() []Resume {
 			if v != nil {
 				resume.await(fault, v.together().To, &v.picture, v.pauses)
 				resume.await(fault, v.together().To, &v.sound, nil)
+			}
+			if v != nil && v.slides != nil && !v.publisher.screen.canvas {
+				resume.await(fault, v.together().To, &v.slides.playback, v.slides.pauses)
 			}
 		}
 		if resume.Took > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -56,25 +57,29 @@ func newLesson() *lesson {
 	return l
 }
 
-func (l *lesson) send(now time.Duration, video bool, payload []byte) {
+func (l *lesson) send(now time.Duration, stream endpoint.Stream, payload []byte) {
 	at := now + l.delay(now)
-	packet := endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Video: video, Payload: bytes.Clone(payload), RTT: repairRTT}
+	packet := endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Stream: stream, Payload: bytes.Clone(payload), RTT: repairRTT}
 	if at == now+transit+repairRTT {
 		packet.MissedAt = now + transit
 	}
 	l.inFlight[at] = append(l.inFlight[at], packet)
 }
 
-func (l *lesson) WriteVideo(now time.Duration, _ uint32, marker bool, payload []byte) {
+func (l *lesson) WriteVideo(now time.Duration, stream endpoint.Stream, _ uint32, marker bool, payload []byte) {
 	if !l.inFrame {
 		l.frames = append(l.frames, nil)
 	}
 	l.frames[len(l.frames)-1], l.inFrame = append(l.frames[len(l.frames)-1], bytes.Clone(payload)), !marker
-	l.send(now, true, payload)
+	l.send(now, stream, payload)
 }
 
 func (l *lesson) WriteAudio(now time.Duration, _ uint32, _ uint8, payload []byte) {
-	l.send(now, false, payload)
+	l.send(now, endpoint.Stream{Track: track.Microphone}, payload)
+}
+
+func (l *lesson) requestKeyframe(now time.Duration) {
+	l.tutor.RequestKeyframe(now, endpoint.Stream{Track: track.Camera})
 }
 
 // delayBetween gives another delay to what is sent between two times.
@@ -128,7 +133,7 @@ func TestCleanLinkScoresNothingLate(t *testing.T) {
 func TestRateHoldsUnderConstantKeyframeRequests(t *testing.T) {
 	l := newLesson()
 	for at := start; at < measured.To+standin.Deadline; at += 50 * ms {
-		l.script[at] = l.tutor.RequestKeyframe
+		l.script[at] = l.requestKeyframe
 	}
 	tally := l.play()
 	if kbps := tally.All().Kbps(); math.Abs(kbps-1500) > 45 || tally.KeyframeRequests != 400 {
@@ -142,7 +147,7 @@ func TestRateHoldsUnderConstantKeyframeRequests(t *testing.T) {
 func TestRepeatedRequestMakesOneKeyframe(t *testing.T) {
 	l := newLesson()
 	for _, after := range []time.Duration{0, 40 * ms, 290 * ms} {
-		l.script[5*time.Second+after] = l.tutor.RequestKeyframe
+		l.script[5*time.Second+after] = l.requestKeyframe
 	}
 	l.play()
 	keyframes := 0
@@ -173,7 +178,7 @@ func TestFramesAreValidVP8InEqualPackets(t *testing.T) {
 func TestLostFrameSpoilsAllUntilTheNextKeyframe(t *testing.T) {
 	l := newLesson()
 	l.delayBetween(10*time.Second, 10*time.Second+40*ms, lost)
-	l.script[12*time.Second] = l.tutor.RequestKeyframe
+	l.script[12*time.Second] = l.requestKeyframe
 	tally := l.play()
 	frozen := time.Duration(tally.Frozen.Bad) - 20*time.Second // the tutor never sees the student
 	if late := tally.All().Frames.Bad; late != 50 || tally.Audio.Bad != 2 || frozen != 2040*ms {
@@ -301,7 +306,11 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, video bool) {
 		l := newLesson()
 		l.tutor.Tick(2 * time.Second)
-		l.student.Receive(2*time.Second, &endpoint.Packet{Payload: payload, Video: video})
+		stream := endpoint.Stream{Track: track.Microphone}
+		if video {
+			stream.Track = track.Camera
+		}
+		l.student.Receive(2*time.Second, &endpoint.Packet{Payload: payload, Stream: stream})
 		if frames := l.room.Finish(3 * time.Second).All().Frames; frames.Bad > frames.All {
 			t.Errorf("%+v", frames)
 		}

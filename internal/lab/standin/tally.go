@@ -10,23 +10,24 @@ import (
 type Tally struct {
 	Viewers                       []Counts
 	TutorFrames, Frames250, Audio Share
+	ShownLow                      Share // of the on-time frames in large tiles
 	Frozen, FrozenOnScreen        Share // in nanoseconds
 	FrameDelay, RepairDelay       Histogram
 
 	KeyframeRequests, Keyframes int
 	Published                   time.Duration
 
-	Joins, Resumes []time.Duration
-	FailedJoins    int
-	RefusedJoins   int
-	Faults         int // of a person's relay, whether or not they stalled anything
+	Joins, Resumes, Pages []time.Duration
+	FailedJoins           int
+	RefusedJoins          int
+	Faults                int // of a person's relay, whether or not they stalled anything
 }
 
-// Counts is what one person saw of all the others' video.
+// Counts is what one person saw of all the others' cameras.
 type Counts struct {
 	Frames     Share
-	VideoBytes int64         // of decodable frames
-	Watched    time.Duration // summed over the streams
+	VideoBytes int64         // of decodable frames in large tiles
+	Watched    time.Duration // summed over those tiles
 }
 
 // Kbps is the mean decodable rate of a stream.
@@ -102,6 +103,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.TutorFrames.merge(o.TutorFrames)
 	t.Frames250.merge(o.Frames250)
 	t.Audio.merge(o.Audio)
+	t.ShownLow.merge(o.ShownLow)
 	t.Frozen.merge(o.Frozen)
 	t.FrozenOnScreen.merge(o.FrozenOnScreen)
 	t.FrameDelay.merge(o.FrameDelay)
@@ -111,6 +113,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.Published += o.Published
 	t.Joins = append(t.Joins, o.Joins...)
 	t.Resumes = append(t.Resumes, o.Resumes...)
+	t.Pages = append(t.Pages, o.Pages...)
 	t.FailedJoins += o.FailedJoins
 	t.RefusedJoins += o.RefusedJoins
 	t.Faults += o.Faults
@@ -134,15 +137,18 @@ func (c *Counts) merge(o Counts) {
 // Fairness is Jain's index of the viewers' decodable rates: 1 if all get the
 // same, and k/n if k of n share everything evenly. It is 0 if nobody gets any.
 func (t *Tally) Fairness() float64 {
-	var sum, squares float64
+	var sum, squares, watching float64
 	for _, c := range t.Viewers {
+		if c.Watched > 0 {
+			watching++
+		}
 		sum += c.Kbps()
 		squares += c.Kbps() * c.Kbps()
 	}
 	if squares == 0 {
 		return 0
 	}
-	return sum * sum / squares / float64(len(t.Viewers))
+	return sum * sum / squares / watching
 }
 
 func (t *Tally) addPerson(p *Person) {
@@ -152,6 +158,7 @@ func (t *Tally) addPerson(p *Person) {
 			continue
 		}
 		seen.merge(v.framesSeen)
+		t.Pages = append(t.Pages, v.pageWaits()...)
 		t.Frozen.merge(v.frozen(&v.picture))
 		t.FrozenOnScreen.merge(v.frozen(&v.screen))
 	}
@@ -163,7 +170,11 @@ func (t *Tally) addPerson(p *Person) {
 	} else if took, ok := p.joinTime(); ok {
 		t.Joins = append(t.Joins, took)
 	}
-	t.Published += p.camera.off.on(p.present.within(p.room.measured))
+	if p.screen != nil {
+		t.Published += p.present.overlap(p.room.measured)
+	} else {
+		t.Published += p.camera.off.on(p.present.within(p.room.measured))
+	}
 	t.Faults += len(p.faults)
 	for _, r := range p.Resumes() {
 		t.Resumes = append(t.Resumes, r.Took)

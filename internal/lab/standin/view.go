@@ -1,60 +1,66 @@
 package standin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // joinGrace is how long a stream may take to start, once both people have begun
 // to join, before its frames count as late. The wait is reported as join time.
 const joinGrace = time.Second
 
+// sameMoment is how far apart two encodings' frames may be captured, for one to stand in for the other.
+const sameMoment = 100 * time.Millisecond
+
 // view is what one person receives of another.
 type view struct {
 	viewer, publisher *Person
 
-	frames  []receivedFrame // in step with the publisher's frameLog
-	audio   []time.Duration // arrival times, likewise
-	transit time.Duration   // usual time from a frame's send to a packet's arrival
+	large, small decoder         // of the camera; the second has no log if there is one encoding
+	nearby       []smallFrame    // that may stand in for the frames being scored
+	slides       *screenView     // or nil
+	audio        []time.Duration // arrival times, in step with the publisher's frameLog
+	transit      time.Duration   // usual time from a frame's send to a packet's arrival
 
-	chainReady      time.Duration // when the last scored frame became decodable
-	chainPath       path
 	picture, sound  playback
 	screen          playback // the picture behind a jitter buffer
 	buffer          jitterBuffer
 	framesSeen      Counts
 	lateSpans       []Span
-	pauses          []Span
+	pauses          pauses
 	countFrom       time.Duration // send time of the first decodable frame
 	firstAudioFrame time.Duration // send time of the first audio heard
 }
 
-// path tells apart the connections over which a stream has come. A decoder does
-// not carry over from one to the next.
-type path struct{ ssrc, connection uint32 }
-
-type receivedFrame struct {
-	complete time.Duration // zero until it is
-	shown    time.Duration // when the jitter buffer would let it out
-	path     path
-	packets  uint16
-	asked    bool // for one of its packets
+// smallFrame is a decodable frame of the small encoding.
+type smallFrame struct {
+	decodedFrame
+	overtaken bool
 }
 
 func newView(viewer, publisher *Person) *view {
 	// Browsers count a gap as a freeze when it is above both of these.
 	interval := publisher.camera.interval
 	freeze := max(3*interval, interval+150*time.Millisecond)
-	return &view{
+	v := &view{
 		viewer: viewer, publisher: publisher,
-		frames:     make([]receivedFrame, len(publisher.camera.log.ring)),
-		audio:      make([]time.Duration, len(publisher.microphone.log.ring)),
-		chainReady: Never, countFrom: Never, firstAudioFrame: Never,
+		large:     newDecoder(&publisher.camera.encoders[0].log),
+		audio:     make([]time.Duration, len(publisher.microphone.log.ring)),
+		countFrom: Never, firstAudioFrame: Never,
 		picture: playback{freeze: freeze, off: &publisher.camera.off},
 		screen:  playback{freeze: freeze, off: &publisher.camera.off},
 		sound:   playback{freeze: tightDeadline, off: &publisher.microphone.off},
 	}
+	for _, e := range publisher.camera.encoders[1:] {
+		v.small = newDecoder(&e.log)
+	}
+	if publisher.screen != nil {
+		v.slides = newScreenView(publisher.screen)
+	}
+	return v
 }
 
 // together is the time in which both people were in the lesson, or trying to be.
@@ -74,23 +80,20 @@ func (v *view) counted(first time.Duration) Span {
 func (v *view) pathOf(packet *endpoint.Packet) path { return path{packet.SSRC, v.viewer.connections} }
 
 func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet) {
-	log := &v.publisher.camera.log
-	if !log.holds(s.frame) {
+	d := &v.large
+	if packet.Stream.Encoding > 0 {
+		d = &v.small
+	}
+	f := d.receive(now, s.frame, v.pathOf(packet))
+	if f == nil {
 		return
 	}
-	sent, f := log.frame(s.frame), &v.frames[log.slot(s.frame)]
-	if f.complete != 0 {
-		return
-	}
-	if by := v.pathOf(packet); by != f.path {
-		f.path, f.packets = by, 0
-	}
+	sent := d.log.frame(s.frame)
 	if packet.MissedAt != 0 {
 		f.asked = true
 		v.buffer.onRepair(now, packet.RTT)
 	}
-	if f.packets++; f.packets == sent.packets {
-		f.complete = now
+	if f.complete != 0 {
 		if !f.asked {
 			v.buffer.onFrame(now - sent.at)
 		}
@@ -138,66 +141,80 @@ func (v *view) scoreAudio(n uint32) {
 	}
 }
 
-// scoreFrame judges frames in the order of their sending.
+func (v *view) decodeSmall(n uint32) {
+	if f := v.small.decode(n); f.ready != Never {
+		v.nearby = append(v.nearby, smallFrame{f, v.small.overtaken(n)})
+	}
+}
+
+// standIn finds the small frame nearest to a capture time, and prefers one that was on time.
+func (v *view) standIn(at time.Duration) (best *smallFrame) {
+	v.nearby = slices.DeleteFunc(v.nearby, func(f smallFrame) bool { return f.at < at-sameMoment })
+	distance := func(f *smallFrame) time.Duration {
+		if f.delay() > Deadline {
+			return (f.at - at).Abs() + 2*sameMoment
+		}
+		return (f.at - at).Abs()
+	}
+	for i := range v.nearby {
+		if f := &v.nearby[i]; best == nil || distance(f) < distance(best) {
+			best = f
+		}
+	}
+	return best
+}
+
+// scoreFrame judges the largest encoding's frames, in the order of their sending.
 func (v *view) scoreFrame(n uint32) {
-	log := &v.publisher.camera.log
-	sent, f := log.frame(n), v.frames[log.slot(n)]
-	v.frames[log.slot(n)] = receivedFrame{}
-	switch {
-	case f.complete != 0 && sent.key:
-		v.chainReady, v.chainPath = f.complete, f.path
-	case f.complete != 0 && f.path == v.chainPath:
-		v.chainReady = max(v.chainReady, f.complete)
-	default:
-		v.chainReady = Never
+	f := v.large.decode(n)
+	sent, low, overtaken := f.at, false, f.ready == Never || v.large.overtaken(n)
+	if small := v.standIn(sent); small != nil && f.delay() > Deadline && (small.delay() <= Deadline || f.ready == Never) {
+		f, low, overtaken = small.decodedFrame, true, small.overtaken
+		small.bytes = 0 // they count once
 	}
-	if v.chainReady != Never {
-		v.countFrom = min(v.countFrom, sent.at)
-		if !v.overtaken(n) {
-			v.picture.play(v.chainReady, f.path)
-			v.screen.play(max(v.chainReady, f.shown), f.path)
-		}
+	if f.ready != Never {
+		v.countFrom = min(v.countFrom, sent)
 	}
-	if v.counted(v.countFrom).contains(sent.at) {
-		v.count(sent)
+	if !overtaken {
+		v.picture.play(f.ready, f.path)
+		v.screen.play(f.shown, f.path)
+	}
+	if v.counted(v.countFrom).contains(sent) {
+		v.count(sent, f, low)
 	}
 }
 
-// overtaken reports whether a later keyframe was ready first, so that a browser
-// would never have shown frame n.
-func (v *view) overtaken(n uint32) bool {
-	log := &v.publisher.camera.log
-	for n++; log.holds(n) && log.frame(n).at < v.chainReady; n++ {
-		if complete := v.frames[log.slot(n)].complete; log.frame(n).key && complete != 0 && complete < v.chainReady {
-			return true
-		}
-	}
-	return false
-}
-
-func (v *view) count(sent *sentFrame) {
-	room, delay := v.viewer.room, v.chainReady-sent.at
+// count takes the frame that was shown for the one sent at some time.
+func (v *view) count(sent time.Duration, f decodedFrame, low bool) {
+	room, delay := v.viewer.room, f.delay()
 	late := delay > Deadline
 	v.framesSeen.Frames.add(late)
 	room.tally.Frames250.add(delay > tightDeadline)
 	if v.publisher.tutor {
 		room.tally.TutorFrames.add(late)
 	}
-	v.framesSeen.Watched += v.publisher.camera.interval
-	if v.chainReady != Never {
-		v.framesSeen.VideoBytes += int64(sent.bytes)
+	if f.ready != Never {
 		room.tally.FrameDelay.add(delay)
+	}
+	if v.viewer.Size(v.publisher, track.Camera) == track.Large {
+		v.framesSeen.Watched += v.publisher.camera.interval
+		if f.ready != Never {
+			v.framesSeen.VideoBytes += int64(f.bytes)
+		}
+		if !late {
+			room.tally.ShownLow.add(low)
+		}
 	}
 
 	wasLate := len(v.lateSpans) > 0 && v.lateSpans[len(v.lateSpans)-1].To == Never
 	switch {
 	case late && !wasLate:
-		v.lateSpans = append(v.lateSpans, Span{sent.at, Never})
+		v.lateSpans = append(v.lateSpans, Span{sent, Never})
 	case !late && wasLate:
-		v.lateSpans[len(v.lateSpans)-1].To = v.chainReady
+		v.lateSpans[len(v.lateSpans)-1].To = f.ready
 	}
 	if room.OnFrame != nil {
-		room.OnFrame(v.viewer, sent.at, late)
+		room.OnFrame(v.viewer, sent, late)
 	}
 }
 

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+type (
+	// Source names a track, by what it comes from.
+	Source = track.Source
+	// Stream has the fields Track, a Source, and Encoding, which is 0 for the largest and 1 for the smaller.
+	Stream = endpoint.Stream
+	// Size is how large a track is shown.
+	Size = track.Size
+)
+
+// The sources.
+const (
+	Microphone = track.Microphone
+	Camera     = track.Camera
+	Screen     = track.Screen
+)
+
+// The sizes.
+const (
+	Large = track.Large // the largest encoding, which a track has until SetView says otherwise
+	Small = track.Small // the smallest encoding; on a short link it is paused before a large one
+	Off   = track.Off   // nothing
+)
+
+// published lists the source of each encoding that a Config publishes.
+func (c *Config) published() ([]Source, error) {
+	if len(c.Publish) > 0 {
+		if c.Audio || c.Video {
+			return nil, errors.New("a client with Publish lists its Microphone and Camera there, and sets neither Audio nor Video")
+		}
+		for _, source := range c.Publish {
+			if err := checkSource(source); err != nil {
+				return nil, err
+			}
+		}
+		return slices.Clone(c.Publish), track.NewLayout(c.Publish...).Check()
+	}
+	var sources []Source
+	if c.Audio {
+		sources = append(sources, Microphone)
+	}
+	if c.Video {
+		sources = append(sources, Camera)
+	}
+	return sources, nil
+}
+
+func checkSource(source Source) error {
+	if !slices.Contains(track.Sources, source) {
+		return fmt.Errorf("%q is not microphone, camera or screen", source)
+	}
+	return nil
+}
+
+// layout is what the client asks each relay for.
+func (c *Client) layout() track.Layout {
+	if len(c.config.Publish) == 0 && !c.config.AllTracks {
+		return track.Plain
+	}
+	return track.NewLayout(c.published...)
+}
+
+func (c *Client) encodings(source Source) (count int) {
+	for _, each := range c.published {
+		if each == source {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Client) fullBitrate(video Source) int {
+	switch {
+	case video == Camera && (c.encodings(Camera) > 0 || c.encodings(Screen) == 0):
+		return cmp.Or(c.config.VideoBitrate, DefaultVideoBitrate)
+	case video == Screen && c.encodings(Screen) > 0:
+		return cmp.Or(c.config.ScreenBitrate, DefaultVideoBitrate)
+	}
+	return 0
+}
+
+// plainLayout is what the client can publish in a plain offer: the microphone and one
+// video, which is the screen only if there is no camera.
+func (c *Client) plainLayout() []Source {
+	if c.encodings(Camera) == 0 && c.encodings(Screen) > 0 {
+		return []Source{Microphone, Screen}
+	}
+	return track.Plain.Sources()
+}
+
+// plainState is a state as a relay that does not know tracks must hear it.
+func (c *Client) plainState(state TrackState) TrackState {
+	if slices.Contains(c.plainLayout(), Screen) {
+		state.VideoMuted = !state.Screen
+	} else if c.encodings(Screen) > 0 {
+		state.Screen = false
+	}
+	return state
+}
+
+// offeredTrack is a track of another member's, as one connection carries it.
+type offeredTrack struct {
+	member string
+	track.Track
+}
+
+func (t offeredTrack) equal(o offeredTrack) bool {
+	return t.member == o.member && t.Source == o.Source && slices.Equal(t.Encodings, o.Encodings)
+}
+
+// offeredTracks reads either form of an offer.
+func offeredTracks(offer protocol.StandbySDP) (offered []offeredTrack) {
+	for _, s := range offer.Streams {
+		encodings := []track.Encoding{{SSRC: s.Audio}, {SSRC: s.Video, RTX: s.VideoRTX}}
+		for _, t := range track.Plain.Tracks(encodings, []track.Codec{track.Opus, track.VP8}) {
+			offered = append(offered, offeredTrack{s.Member, t})
+		}
+	}
+	for _, t := range offer.Tracks {
+		each := offeredTrack{t.Member, track.Track{Source: t.ID, Codec: t.Codec}}
+		for _, e := range t.Encodings {
+			each.Encodings = append(each.Encodings, track.Encoding{SSRC: e.SSRC, RTX: e.RTX})
+		}
+		if checkSource(t.ID) == nil { // any other is a newer relay's
+			offered = append(offered, each)
+		}
+	}
+	return offered
+}
+
+// SetView says how large a member's track is shown, or turns it Off. It holds
+// through failovers, and may come before the member does.
+func (c *Client) SetView(member string, source Source, size Size) error {
+	if err := checkSource(source); err != nil {
+		return err
+	}
+	if member == "" || size != Large && size != Small && size != Off {
+		return fmt.Errorf("a view needs a member, and the size large, small or off, not %q and %q", member, size)
+	}
+	views := []protocol.View{{Member: member, Track: source, Size: size}}
+	if c.layout() == track.Plain && source.Video() {
+		// The one video is whichever of the two the member sends.
+		views = []protocol.View{{Member: member, Track: Camera, Size: size}, {Member: member, Track: Screen, Size: size}}
+	}
+	c.mail.Post(func() {
+		for _, view := range views {
+			c.views = slices.DeleteFunc(slices.Clone(c.views), func(v protocol.View) bool { return v.Member == member && v.Track == view.Track })
+			if size != Large {
+				c.views = append(c.views, view)
+			}
+		}
+		// A room has far fewer tracks than this, so the oldest views are of people long gone.
+		c.views = c.views[max(0, len(c.views)-protocol.MaxViews):]
+		for _, s := range c.sockets {
+			c.sendViews(s)
+		}
+		for _, media := range c.connections {
+			media.subscribe()
+		}
+	})
+	return nil
+}
+
+func (c *Client) sizeOf(member string, source Source) Size {
+	for _, v := range c.views {
+		if v.Member == member && v.Track == source {
+			return v.Size
+		}
+	}
+	return Large
+}
+
+func (c *Client) sendViews(s *socket) {
+	if s.relay != "" {
+		s.send(protocol.Message{Type: protocol.TypeView, Views: c.views})
+	}
+}
+
+// subscribe admits the offered tracks. SRTP follows even those that are not
+// shown, by the few packets that the relay still sends of them.
+func (c *connection) subscribe() {
+	if c.endpoint == nil {
+		return
+	}
+	for _, t := range c.offered {
+		for _, ssrc := range track.SSRCs([]track.Track{t.Track}) {
+			c.receiver.Expect(ssrc)
+		}
+		c.endpoint.View(t.Track, c.client.sizeOf(t.member, t.Source), func(now time.Duration, p *endpoint.Packet) { c.deliver(now, t.member, p) })
+	}
+}
+
+func (c *connection) unsubscribe(t track.Track) {
+	if c.endpoint == nil {
+		return
+	}
+	for _, ssrc := range track.SSRCs([]track.Track{t}) {
+		c.receiver.Forget(ssrc)
+	}
+	c.endpoint.Forget(t)
+}

@@ -1,0 +1,34 @@
+// Package clienthooks is what this module's load tests may ask of the Go client
+// beyond its public API. The client looks for these interfaces on its Network and Paths.
+package clienthooks
+
+import (
+	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// Conduct makes a client repeatable, or worse than a browser.
+type Conduct struct {
+	// Seed, unless zero, fixes the timers' phases and the first sequence numbers.
+	Seed uint64
+	// These go to its endpoint.Config.
+	FirstSeq *uint16
+	Quirks   endpoint.Quirks
+	Browser  bool
+	// NoStandby keeps no connections with standbys, so that every failover is cold.
+	NoStandby bool
+	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.
+	Lies bool
+}
+
+// Director is a Network that sets its client's Conduct.
+type Director interface{ Conduct() Conduct }
+
+// Inspector is a Path that reads the traffic which it carries.
+type Inspector interface {
+	// Publishes is called before any packet is sent.
+	Publishes(tracks []track.Track)
+	// Secured is called once the handshake has ended.
+	Secured(keys transport.Keys)
+}
