@@ -201,7 +201,7 @@ Since the pauses to copy disks are recorded, one of 250 ms or more explains a mo
 
 ## Results
 
-The sixth round's figures, all of 9620a41, are in [the audit's page](../docs/audit.md#results). Its seeds, 9001 to 9033, 9201 and 9202, were fixed before their runs, and seed 1 was added near the end.
+The sixth round's figures, all of 9620a41, were 34 passes in 36 runs, with a median resume of 0.5 s and a worst of 1.90 s. Its seeds, 9001 to 9033, 9201 and 9202, were fixed before their runs, and seed 1 was added near the end.
 Every run is counted, and the judge was not changed. The two faults with flipped bits were added before the runs on one machine. They make a round 25 faults, which is about all that a run has time for.
 The runs made 1,017 faults, and checked 78.3 million packets, 11.3 million resends and 6.6 million reads. On one machine there were 23 or more faults of each of 26 kinds.
 No resend was excused as in the gap, and no lesson left a relay that no fault hit. The longest pause to copy a disk took 29 ms.
@@ -303,3 +303,41 @@ in the power losses. So the network is the likely cause, and proved for none.
 
 The first round ended at 0cdcf76 with 24 seeds, 382 faults and 28.4 million packets. 16 seeds passed, and 8 ended early on the slow rejoin.
 The reading against the specifications is in [specifications.md](specifications.md).
+
+## The seventh round
+
+Failover was redesigned, and the audit's client knew only the first release's protocol. Each fault also waited until every client had its standby, which
+excused the product in just the moments that the promise now covers. The new client was written from the protocol page alone. The old one stays, as `direct`.
+
+**Options.** A client that ignores routes would stay on a cut-off relay, but the promise trusts clients, so that would prove nothing. People who stay are honest, and their links reach only
+that relay. For a full disk, a small tmpfs would not bite until the database outgrew what it allocates ahead, so a file size limit of zero fails every write at once. For a slow store, the members' processes are stopped in turn with running.
+One run had three members on a real disk of 150 operations a second: no resume was late (worst 1.46 s), but `/readyz` flapped for 25 s under the audit's load, and the run counts as failed.
+
+There were 27 runs on nine builds from da7ae4d to 4c3f367, with seeds 1 to 30, 3 to 5 nodes and 8 virtual cores each. Five passed. They made 472 faults, and checked 87.7 million packets, 14.9 million resends,
+5.0 million reads, 20,022 sessions of removed members, and 13,515 moves of a feed between clients with standby connections and 6,719 with a direct one. The runs' median resumes were 0.12 to 0.62 s.
+
+| Fault | How it showed | On 4c3f367 |
+| --- | --- | --- |
+| A standby that had missed a removal welcomed that member's socket. It sent no media. | Seeds 2, 3, 5, 8, 11, 12 and 14. | None in 23,985 tries since f153978. |
+| The page's guessed epoch could be too high, and a client then ignored every real route, with no standby for good. | `recovery`, seeds 4, 7, 8, 10 and 12. | The page has a rule for confirming a guess (d5d42f2). |
+| An owner that was cut from the store and its first standby kept a room for 20 s and then ended the call. Nobody took it. | 15.9 s without media, until the cut ended. Seeds 12 and 19. | None in seeds 28 and 30 (10a73e9). |
+| A change was pending for over 30 s. | Up to 35.4 s when the room moved again, and 30.9 s otherwise. Seeds 12, 17, 18, 19 and 22. | 28.6 s at most (10a73e9). |
+| A paused former owner forwarded a removed member's media when it woke. | Seeds 21 and 30, 26 sessions. | Open. |
+| An owner that was cut from its people and its first standby kept a room. | Seeds 26 and 29, and two small runs. Up to 5.9 s. | Open. |
+| An attach that was refused for lack of the store ended a working connection, as the page says that any error does. | Seeds 23 and 29. Up to 6.9 s. | Open. |
+| A connection that was offered while its standby was cut off stayed dead until `reopen`, 5 s later. Stock pion may have stopped its checks by then. | Seeds 23 and 29. Up to 4.1 s. | Open. |
+
+In seed 22 a picture froze for 3.6 s, with 15% loss and round trips of 190 ms on both links, on a relay that had been cured 7 s before. The judge charges that to the fault, and was left so.
+
+**That the drills can fail.** A copy of the audit that took `pending` for an acknowledgement failed `removed` 4 times and `budget` 546 times in one long cut. At first it passed: the cut
+was one-way, and the old owner had learnt of the removal and applied it. The long pause at first proved little too, since clients gave a silent owner up after 4 s and the relay gave them up after 30.
+With people who wait, and a waking at 26 to 29.5 s, it found the fault above in its first run.
+
+**The audit's own errors,** each of which failed runs that stay counted as failed:
+
+- RTX that came ahead of its offer was read as a packet that nobody had sent (seeds 1 to 3). The tap now describes it once the offer comes. That showed that pion plays a stream which no offer has named, so the tap keeps those from it.
+- `replaced` was charged though the drill had started a second device (seeds 11, 12, 14 and 16).
+- A room counted as deserted though its follower had not yet joined (seed 11).
+- Direct clients were timed when the owner lost its first standby too (seed 29, 3.7 s). They have a session only with that one, and were never promised more.
+
+Two rules of the judge are new. A fault on a room's next owner restarts the 3 s of a feed that was not yet late. `held` is left out of any run in which no change was held up, where a run of all faults was inconclusive.

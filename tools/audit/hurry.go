@@ -25,6 +25,7 @@ var hurried = []plan{
 		return s.suffer(pick(s.random, deaf, dumb), node)
 	}}, (*saboteur).aimAtLossy},
 	{fault{"cut from people and the first standby", false, func(s *saboteur, node *lab.Node) error {
+		s.entry.Hurried = true // A direct client has no session with the second standby.
 		err := s.network.Part(node, s.named(s.watched.Standing().Standby), lab.AnyPort)
 		return errors.Join(err, s.suffer(pick(s.random, deaf, dumb), node))
 	}}, (*saboteur).aimAtLossy},
