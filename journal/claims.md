@@ -45,6 +45,8 @@ A room that is whole goes on, and its changes stay pending, which is the right a
 The audit found two faults in this. With 24 s, a caller that repeats its call at each node in turn needed up to 30.8 s, and evening out started the wait afresh on a relay that was new to the room, which made it 35 s.
 And an owner that was cut from the store and from its first standby alone kept its room, since the second standby vouched for it, and then ended the call with nobody to take it. A witness no longer vouches for a relay that lacks the store.
 
+It also woke a paused former owner just after the acknowledgement. The shards forwarded at once, and the decision to stop came 250 ms later, with the next round. The shards now send only under a lease that each round renews.
+
 What remains: a member who falsely claims to have switched, while another member can reach only the cut-off relay for over 18 s, watches that member after the acknowledgement. It takes a liar, a cut of the relay from the cluster, and a cut
 of a client from every other node at once. Only the second option closes it, and we judged ending sound lessons in a double fault to be worse.
 

@@ -179,6 +179,10 @@ func (s *shard) tick() {
 	s.receive()
 	for _, room := range s.active {
 		now := udp.Now()
+		if lease := s.engine.lease.Load(); lease != 0 && int64(now) > lease {
+			s.count(TicksWithoutLease)
+			return
+		}
 		if now > s.outbox.Deadline-maxHold/2 {
 			s.flush()
 			s.outbox.Deadline = now + maxHold

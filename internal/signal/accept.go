@@ -127,21 +127,22 @@ func (h *Hub) admits(record room.Room, s *session) bool {
 // every change. A standby may have missed a removal, so it first asks the store.
 func (h *Hub) reattach(k *socket, claims token.Claims) (s *session, refusal *protocol.Error) {
 	var owned bool
+	var unconfirmed *protocol.Error
 	h.with(claims.Room, func(l *lesson) {
 		if named := l.sessionOf(claims.Member); named != nil && named.mirrored && named.id == k.join.Connection && named.claims.Incarnation == claims.Incarnation {
 			s, owned, refusal = named, l.owned(), l.limitJoins(claims)
 		}
 	})
 	if s != nil && refusal == nil && !owned {
-		_, _, refusal = h.ask(claims, s.client)
+		_, _, unconfirmed = h.ask(claims, s.client)
 	}
 	if s == nil || refusal != nil {
 		return nil, refusal
 	}
 	s.lesson.mu.Lock()
 	defer s.lesson.mu.Unlock()
-	if s.ended {
-		return nil, nil
+	if s.ended || unconfirmed != nil && !s.lesson.owned() { // it may have taken over meanwhile
+		return nil, unconfirmed
 	}
 	s.lesson.reattach(s, k, claims)
 	return s, nil

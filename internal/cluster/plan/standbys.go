@@ -146,6 +146,10 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby 
 	}
 	h.coldSince = cmp.Or(h.coldSince, l.now)
 	firstFails := l.now-h.coldSince >= settleFor
+	// A first standby that this relay cannot hear cannot be told of its trouble, so any live one is better.
+	if second.verdict == detect.Alive && !second.useless && l.p.Peers.Silence(l.now, first.name) >= detect.DeadAfter {
+		return []*standby{second, first}
+	}
 	// While a client is unheard, the first standby may be about to take the room.
 	mayBalance := h.running && l.now-h.unheardAt > settleFor
 	switch {

@@ -185,3 +185,19 @@ func TestStandbysReturnToOtherZones(t *testing.T) {
 		t.Errorf("standbys = %v", got)
 	}
 }
+
+func TestAFirstStandbyThatOnlyOthersHearStepsBackEvenForAColdOne(t *testing.T) {
+	f := newFixture(3)
+	r := running("r", 2, "n0", "n1", "n2")
+	f.write(r)
+	f.run(2 * time.Second)
+	delete(f.reports, "n1")
+	for range 20 {
+		f.run(detect.TickEvery)
+		f.Peers.Pong(f.now, "n2", f.reports["n2"], detect.Testimony{HeardAgo: map[string]time.Duration{"n1": 0}})
+	}
+	f.upkeepWith(map[string]room.Presence{"r": {Clients: r.Clients, Ready: r.Clients, Cold: []string{"n1", "n2"}}}, false)
+	if got := f.room("r").Standby; got != "n2" {
+		t.Errorf("the first standby is %s", got)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	// may have moved. So its successor waits only lapseAfter for it, which leaves room for slow clocks and the last packets.
 	// A room that is still whole goes on: the other nodes may be the ones that are down.
 	abandonAfter, lapseAfter = 18 * time.Second, 21 * time.Second
+	// shortestLease spans several rounds, and ends well before lapseAfter.
+	shortestLease = 2 * time.Second
 	// unheardBefore its last word from the store, a report of lost touch may have been the last that its standby got.
 	unheardBefore = 2 * time.Second
 )
@@ -30,6 +32,8 @@ const (
 type Chores struct {
 	// Write lists the rooms to pass to Tend, Delete those whose records can go, and Abandon those to stop carrying.
 	Write, Delete, Abandon []string
+	// Lease is how long the other rooms may be carried without a further round, counted from before their presence was read.
+	Lease time.Duration
 
 	standbys map[string][]string
 	release  map[string]bool
@@ -48,6 +52,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	maps.DeleteFunc(p.placer.refused, func(_ string, at time.Duration) bool { return now-at >= refusedFor })
 
 	chores := Chores{release: map[string]bool{}, epochs: make(map[string]uint64, p.rooms.owned)}
+	chores.Lease = max(0, abandonAfter-p.Storeless(now)) + shortestLease
 	var owned, tended []*held
 	cutOff := p.Storeless(now) > abandonAfter && !p.storeDownForAll(now)
 	for _, h := range p.rooms.where(func(h *held) bool { return h.Owner == p.self.Name || len(h.Former)+len(h.record.Claims) > 0 }) {

@@ -140,3 +140,14 @@ func TestAFormerOwnersLapseDoesNotStartAgainWhenTheRoomMovesOn(t *testing.T) {
 		t.Errorf("former owners = %v", got)
 	}
 }
+
+func TestALeaseEndsBeforeASuccessorStopsWaiting(t *testing.T) {
+	f := newFixture(3)
+	f.storeless = true
+	for f.Storeless(f.now) < abandonAfter {
+		if lease := f.Upkeep(f.now, noon, nil, false).Lease; lease < time.Second || f.Storeless(f.now)+lease >= lapseAfter {
+			t.Fatalf("a lease of %v after %v without the store", lease, f.Storeless(f.now))
+		}
+		f.run(time.Second)
+	}
+}
