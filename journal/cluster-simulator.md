@@ -68,6 +68,8 @@ Relays carry 300 or 600 streams and not 4,500, which keeps runs short and makes 
 12. **Evening out moved the same lessons each time** (one five times in a rolling restart of three), since it went by name. It now takes the longest settled first.
 13. Smaller: a drain counted a tolerance as part of a room's size; a standby was replaced after 0.3 s of silence and not 1.5 s; two dead standbys with
     no spare kept changes pending for good; and a seconder did not store a claim on a room that listed no clients.
+14. A last search of fresh seeds found two more. A relay abandoned rooms when the store came back to its peers a moment before it. And as a partition
+    healed, the owner of fault 2 wrote again before the standbys could store their claims. It now waits until one of them has the store.
 
 Two apparent faults were the model's: clients that dialled a node twice at once, and joins that did not share a write.
 
@@ -76,11 +78,13 @@ each peer once a round, and takes about 6% of a run. The detector also sorted it
 
 ## What is left
 
-- A takeover without a live seconder waits for the store. So does one of two deaths within 0.3 s. With slow disks and an election that took up to 2.7 s, and may pass 3 s.
+- A takeover without a live seconder waits for the store. So does one of two deaths within 0.3 s. That needs a second fault
+  before the first has healed. With slow disks and an election, 6 of 150 such runs took more than 3 s, and the worst 4.15 s.
 - If both standbys die for good, and two clients of a room go before they are replaced, its changes wait for `relays forget`. So do those of a room whose
   clients all vanish together with their owner.
 - A seconder that restarts forgets its word. Harm needs the owner back with an old record, and the claimant without the store, at the same time.
 - As a partition heals, a verdict from behind it can reach the store before a pong does. One or two rooms in a hundred then move once more, warm.
+- One of about 1,900 runs (`Single/3/5034`) moved three rooms from a sound owner, while it was cut from their standby and 1% of packets were lost. The cause was not traced.
 - A death at full admission can leave a relay 1.3% over its capacity, since lessons do not split.
 
 ## Each mechanism taken out

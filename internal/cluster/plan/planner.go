@@ -59,7 +59,7 @@ type Planner struct {
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
-	overloaded, unreached, storeSeen, heirSeen, chosenAt time.Duration
+	overloaded, unreached, storeSeen, storeDownAt, heirSeen, chosenAt time.Duration
 
 	takeovers takeovers
 }

@@ -54,7 +54,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	chores := Chores{release: map[string]bool{}, epochs: make(map[string]uint64, p.rooms.owned)}
 	chores.Lease = max(0, abandonAfter-p.Storeless(now)) + shortestLease
 	var owned, tended []*held
-	cutOff := p.Storeless(now) > abandonAfter && !p.storeDownForAll(now)
+	cutOff := p.cutOff(now)
 	for _, h := range p.rooms.where(func(h *held) bool { return h.Owner == p.self.Name || len(h.Former)+len(h.record.Claims) > 0 }) {
 		if present, seen := presence[h.ID]; h.Owner != p.self.Name {
 			tended = append(tended, h)
@@ -88,6 +88,14 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	return chores
 }
 
+// cutOff reports whether this relay alone has long been without the store. One that returns does not reach all nodes at once.
+func (p *Planner) cutOff(now time.Duration) bool {
+	if p.Storeless(now) > storelessAfter && p.storeDownForAll(now) {
+		p.storeDownAt = now
+	}
+	return p.Storeless(now) > abandonAfter && now-p.storeDownAt > storelessAfter
+}
+
 // storeDownForAll reports whether at least half of this relay's heirs answer, and lack the store too.
 // Fewer may be no more than its company behind a partition.
 func (p *Planner) storeDownForAll(now time.Duration) bool {
@@ -108,7 +116,10 @@ func (p *Planner) mayHaveMoved(now time.Duration, h *held, present room.Presence
 	if now-h.unheardAt < unheardBefore {
 		missing += h.unheard
 	}
-	return missing >= 2 && h.SecondStandby != "" && p.firstAlive(now, h.Standby, h.SecondStandby) == ""
+	return missing >= 2 && h.SecondStandby != "" && !slices.ContainsFunc(h.Standbys(), func(name string) bool {
+		r, isAlive := p.Peers.ReportOf(now, name)
+		return isAlive && r.Storeless < storelessAfter // so it can store any claim
+	})
 }
 
 // wouldTend is Tend on a copy. Nearly all rooms need nothing, so it does not copy their members.

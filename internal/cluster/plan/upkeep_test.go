@@ -81,6 +81,10 @@ func TestARelayThatIsCutOffAbandonsOnlyRoomsThatHaveLostAClient(t *testing.T) {
 		if got := f.Upkeep(f.now, noon, presence, false).Abandon; len(early) > 0 || len(got) != want {
 			t.Errorf("with %d peers alike: abandoned %v early, and then %v", storelessPeers, early, got)
 		}
+		clear(f.reports) // or they have the store again, a moment before this relay
+		if f.run(time.Second); len(f.Upkeep(f.now, noon, presence, false).Abandon) != want {
+			t.Errorf("with %d peers alike: it changed its mind at once", storelessPeers)
+		}
 	}
 }
 
@@ -92,6 +96,10 @@ func TestAnOwnerWithoutStandbysLeavesARoomAloneThatMayHaveGoneToThem(t *testing.
 	f.Unheard(f.now, map[string][]string{"r": r.Clients})
 	if f.upkeep() > 0 || len(f.upkeepWith(map[string]room.Presence{"r": {}}, false).Write) > 0 {
 		t.Error("it changed a room whose clients are silent, or gone")
+	}
+	f.report("n1", func(r *detect.Report) { r.Storeless = time.Minute })
+	if len(f.upkeepWith(map[string]room.Presence{"r": {}}, false).Write) > 0 {
+		t.Error("it changed the room before a standby that is back could store its claim")
 	}
 	f.run(5 * time.Second)
 	if f.upkeep(); len(Unconfirmed(f.room("r"), func(relay string) bool { return relay == "n0" })) > 0 {
