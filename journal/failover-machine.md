@@ -54,3 +54,33 @@ With more scripts 20 passed, and a third round went after those of them that cha
 
 The scripts could not show a fault between the two sides. The relay took `unreached` only from a dial that named no connection, so a client in mid-lesson could not complain.
 `lying-client` passed with no room moved at all, which was too good: the traces showed 3 moved clients of 60.
+
+Once that worked, the same scenario moved its 20 rooms 59 times. The lies left the relays uneven, and evening out then moved the rooms again, often back to the relay that
+the member had complained of. A room that a complaint has moved is now left out of evening for ten minutes.
+
+## Kills at 15% loss and a round trip of 200 ms
+
+120 pairs on three relays, with the busiest killed every 15 s, on a machine that did nothing else. Both people are on that link. Runs in which the load generator fell behind are left out.
+
+| | Moves | Resumes over 3 s | Median | Worst |
+| --- | --- | --- | --- | --- |
+| 38a3309 | 3,521 | 15 | 1,050 to 1,100 ms | 4.2 s |
+| Two standbys | 1,452 | 1 | 780 ms | 3.4 s |
+| The same, with the host short of CPU | 1,449 | 3 | 780 to 800 ms | 3.75 s |
+
+In all four the viewer was on the new relay within 0.4 s. Three then had sound within 0.7 s, and no whole keyframe in several tries: on this link over half of all frames are late
+with no fault at all ([first-keyframe.md](first-keyframe.md)). The fourth had no packet of its partner's until 2.3 s. I did not catch that again with the partner's trace, so its cause is not known.
+
+## What joins lost with presets
+
+Without presets, a viewer needs one more offer and answer to see someone who came later. The time to the first picture, for 700 people in pairs on `mobile15`, on three seeds:
+
+| | Median | p99 |
+| --- | --- | --- |
+| 38a3309 | 1,271 to 1,350 ms | 4.1 to 4.9 s |
+| Now | 1,524 to 1,560 ms | 4.9 to 5.2 s |
+
+In `lossy` the median rose by 45 to 100 ms, and in `first-call` not at all. In the slowest joins that I traced, a later offer or its answer sat in TCP's back-off. I did not separate
+that exchange's share of the median from that of the two more handshakes on the same link.
+
+Replacing a silent socket after 2.6 s, not 5, took the p99 from 6.6 to 5.7 s in one run on a thinner link, which is within the spread between runs. It caused ten times the redials, and was not kept.

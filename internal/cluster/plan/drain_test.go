@@ -190,6 +190,19 @@ func TestARoomThatWaitsForAFormerOwnerIsNotEvenedOut(t *testing.T) {
 	}
 }
 
+func TestARoomThatAComplaintHasJustMovedIsNotEvenedOut(t *testing.T) {
+	for ago, moves := range map[time.Duration]bool{5 * time.Minute: false, 11 * time.Minute: true} {
+		f := newFixture(3)
+		r := running("maths", 2, "n1", "n0")
+		r.Complained = map[string]time.Time{"ann": noon.Add(-ago)}
+		f.write(r)
+		f.report("n1", func(r *detect.Report) { r.Reserved = 1000 })
+		if moved := f.takeFor(10*time.Second, nil) > 0; moved != moves {
+			t.Errorf("%v after a complaint: moved is %v", ago, moved)
+		}
+	}
+}
+
 func TestEveningOutTakesTheLongestSettledFirstAndStopsAtTheLimit(t *testing.T) {
 	f := newFixture(3)
 	f.health.Capacity = 4 // and so a limit of one pair

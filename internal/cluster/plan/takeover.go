@@ -13,6 +13,9 @@ import (
 const (
 	// complaintEvery is how often one member's word alone may move a room.
 	complaintEvery = time.Minute
+	// complaintPins a room against evening out, which could hand it back to the relay that
+	// its member cannot reach, and would double the moves that a liar causes.
+	complaintPins = 10 * complaintEvery
 	// unreachedFor is how long one room's complaint counts for all rooms of a deaf owner.
 	unreachedFor = time.Second
 )
@@ -146,7 +149,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 	for _, h := range p.rooms.longestSettled(maps.Keys(troubled)) {
 		why, present := troubled[h.ID], presence[h.ID]
 		place := slices.Index(h.Standbys(), p.self.Name)
-		if place < 0 || why.gradual() && !round.takes(h, why, present) {
+		if place < 0 || why == Uneven && pinned(h.Complained, wall) || why.gradual() && !round.takes(h, why, present) {
 			continue
 		}
 		claim := Claim{Owner: p.self.Name, Epoch: h.Epoch + 1 + uint64(place), Clients: h.Clients, Complained: h.Complained}
@@ -218,6 +221,15 @@ func (p *Planner) Take(now time.Duration, r *room.Room) {
 	if claim.apply(r); t.Cause == Draining {
 		r.SetStandbys(keep(r.Standbys(), func(name string) bool { return name != t.owner }))
 	}
+}
+
+func pinned(complained map[string]time.Time, wall time.Time) bool {
+	for _, at := range complained {
+		if wall.Sub(at).Abs() < complaintPins {
+			return true
+		}
+	}
+	return false
 }
 
 // heed returns the members' last complaints with these among them, or nil if these are not
