@@ -13,7 +13,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Running calls go on, but nobody can join and no room can fail over.
+          summary: Running calls go on, but nobody can join, and no room can be changed.
       - alert: StoreMemberOut
         expr: brightrelay_store_caught_up == 0 or brightrelay_store_has_leader == 0
         for: 2m
@@ -43,7 +43,7 @@ groups:
         annotations:
           summary: Lessons cannot start, because no relay has capacity.
       - alert: RoomsKeepMoving
-        expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint)"}[2m])) > 0.1
+        expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint|deaf|starved)"}[2m])) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:
