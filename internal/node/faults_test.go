@@ -328,3 +328,13 @@ func TestAStandbyThatMissedARemovalDoesNotWelcomeTheMember(t *testing.T) {
 		t.Error("she was welcomed after her removal was acknowledged")
 	}
 }
+
+func TestAnOwnerThatWaitsForTheStoreShowsThatItCanBeReached(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, false)
+	l.standby.Pause()
+	l.other.Pause()
+	join := joinAs(l.joins["bob"].Token)
+	join.Standbys = true
+	dial(t, l.owner.URL, join).expect(protocol.TypeRoute)
+}

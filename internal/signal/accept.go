@@ -79,6 +79,9 @@ func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	refusal := l.limitJoins(s.claims)
 	if refusal == nil {
 		l.expected[s] = struct{}{}
+		if s.mirrored && l.owned() {
+			k.out.Send(l.routeMessage()) // or the client would take a slow store for an owner that it cannot reach
+		}
 	}
 	l.mu.Unlock()
 	if refusal != nil {
