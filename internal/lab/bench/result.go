@@ -162,6 +162,9 @@ func (p *Part) judge(s *scenario.Scenario) *report.Report {
 	if cast.MarkUnplayed(r, s); len(p.Acks) == 0 {
 		r.NothingToCount(report.ScopeRelay, "change_p99_ms")
 	}
+	if r.Relay.Imbalance == 0 {
+		r.NothingToCount(report.ScopeRelay, "imbalance")
+	}
 	r.Judge(s.Expect)
 	costUnknown := p.Cost.PeakRSS == 0 && slices.ContainsFunc(s.Expect, boundsCost)
 	switch {
