@@ -46,8 +46,7 @@ func (c *Cluster) tellOnce(t tell) {
 }
 
 func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
-	unheard := ask(c, func(p *plan.Planner, _ time.Duration) map[string][]string { return p.OwnedBy(t.From, t.Unheard) })
-	if c.config.Hub.TellUnheard(unheard); t.Room == nil {
+	if c.config.Hub.TellUnheard(t.From, t.Unheard); t.Room == nil {
 		return nil, nil
 	}
 	c.apply(plan.Record{Stored: *t.Room, Revision: t.Revision})

@@ -70,9 +70,12 @@ func (h *Hub) Unheard() map[string][]string {
 }
 
 // TellUnheard takes an owner's result of Unheard, for rooms that this relay stands by for.
-func (h *Hub) TellUnheard(unheard map[string][]string) {
+func (h *Hub) TellUnheard(owner string, unheard map[string][]string) {
 	for id, members := range unheard {
 		h.with(id, func(l *lesson) {
+			if l.record.Owner != owner {
+				return // a former owner has lost touch with everyone, which is no fault of its successor
+			}
 			l.unheardAt = time.Now()
 			for _, s := range l.sessions {
 				if s.active || !slices.Contains(members, s.claims.Member) {

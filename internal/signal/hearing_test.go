@@ -63,3 +63,13 @@ func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T)
 		t.Error("400 ms in which only the standby is answered prove nothing")
 	}
 }
+
+func TestOnlyThePresentOwnersWordOnItsClientsCounts(t *testing.T) {
+	l := &lesson{record: room.Room{Owner: "successor"}}
+	hub := &Hub{lessons: map[string]*lesson{"maths": l}}
+	for _, from := range []string{"former", "successor"} {
+		if hub.TellUnheard(from, map[string][]string{"maths": {"ann"}}); l.unheardAt.IsZero() != (from == "former") {
+			t.Errorf("the word of %s: noted at %v", from, l.unheardAt)
+		}
+	}
+}

@@ -270,10 +270,3 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
 	return byStandby
 }
-
-// OwnedBy keeps those of a peer's Unheard rooms that it still owns. A former owner has lost touch
-// with everyone, which is no fault of its successor's.
-func (p *Planner) OwnedBy(relay string, unheard map[string][]string) map[string][]string {
-	maps.DeleteFunc(unheard, func(id string, _ []string) bool { h := p.rooms.held[id]; return h == nil || h.Owner != relay })
-	return unheard
-}

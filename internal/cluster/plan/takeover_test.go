@@ -198,13 +198,9 @@ func TestARelayThatNobodyReachesIsToldSoAndShunnedForAMinute(t *testing.T) {
 	}
 }
 
-func TestOnlyTheOwnersWordOnItsClientsCounts(t *testing.T) {
+func TestAComplaintOfAnEarlierOwnerMovesNothing(t *testing.T) {
 	f := newFixture(3)
-	f.standBy(1)
 	f.write(running("moved", 2, "n2", "n0"))
-	if got := f.OwnedBy("n1", map[string][]string{"0": {"tutor"}, "moved": {"tutor"}, "unknown": {"tutor"}}); len(got) != 1 || got["0"] == nil {
-		t.Errorf("kept %v", got)
-	}
 	f.Complained(f.now, "moved")
 	if f.take(f.decide(map[string]room.Presence{"moved": {Epoch: 0, Complaining: []string{"tutor"}}})) > 0 {
 		t.Error("a complaint of an earlier owner moved the room")

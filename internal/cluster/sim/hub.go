@@ -263,9 +263,11 @@ func (p *process) reportUnheard() {
 	for _, standby := range sortedKeys(shares) {
 		if peer := p.w.byName[standby].process; peer != nil {
 			p.stream(peer, 0, func() {
-				share := peer.planner.OwnedBy(p.name, shares[standby])
+				share := shares[standby]
 				for _, id := range sortedKeys(share) {
-					peer.host(id).doubt(share[id])
+					if h := peer.host(id); h.record.Owner == p.name {
+						h.doubt(share[id])
+					}
 				}
 			})
 		}
