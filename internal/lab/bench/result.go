@@ -109,7 +109,7 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	r.Shared, r.Total.CompetingKbps = p.Shared, p.Competition.Kbps()
 	var watched time.Duration
 	for _, group := range p.Score.Rooms {
-		watched += group.All().Watched
+		watched += group.Streamed
 	}
 	streams := watched.Seconds() / s.Duration.Seconds()
 	r.Relay = report.Relay{

@@ -21,9 +21,6 @@ var quirks = map[scenario.Behaviour]endpoint.Quirks{
 	scenario.KeyframeSpam: {KeyframeEvery: 50 * time.Millisecond},
 }
 
-// sdkOpeningBps is the SDK's limit on a connection's first frame.
-const sdkOpeningBps = 550_000
-
 // Lesson is a room of a scenario with its stand-ins. It is for one goroutine at a time.
 type Lesson struct {
 	scenario.Lesson
@@ -42,10 +39,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	m := plan.Rooms.Media
 	media := standin.Media{
 		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS), AudioPackets: m.AudioPackets,
-		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, SmallBps: m.SmallBps,
-	}
-	if m.Client == scenario.SDK {
-		media.OpeningBps = sdkOpeningBps
+		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK,
 	}
 	for _, p := range plan.People {
 		l.Standins = append(l.Standins, l.Room.Add(standin.Config{

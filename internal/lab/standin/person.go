@@ -80,8 +80,9 @@ func (p *Person) Connect(sink Sink) {
 	p.sink = sink
 	p.connections++
 	p.camera.restart()
-	if p.screen != nil {
-		p.screen.restart()
+	if s := p.screen; s != nil {
+		s.restart()
+		s.fresh = !s.canvas
 	}
 }
 
@@ -99,11 +100,14 @@ func (p *Person) Tick(now time.Duration) time.Duration {
 	for p.microphone.due <= now {
 		p.sendAudio(now)
 	}
-	for p.camera.due <= now {
+	for p.camera.due+p.camera.encoding <= now {
 		p.sendFrame(now)
 	}
-	due := min(p.camera.due, p.microphone.due)
+	due := min(p.camera.due+p.camera.encoding, p.microphone.due)
 	if s := p.screen; s != nil {
+		if s.fresh {
+			s.due, s.fresh = now, false
+		}
 		for s.due <= now {
 			p.sendScreen(now)
 		}

@@ -26,6 +26,7 @@ type screen struct {
 	encoding
 	canvas   bool
 	due      time.Duration
+	fresh    bool            // a new connection takes a frame of slides at once
 	nextTurn int             // in so many frames
 	turns    []time.Duration // the one at index i ends page i
 }
@@ -84,7 +85,7 @@ func (s *screenView) score(n uint32) {
 // pageWaits times the page that was up at the join, and each that was turned to in the measured time.
 func (v *view) pageWaits() (waits []time.Duration) {
 	together := v.together()
-	if v.slides == nil || together.From >= together.To {
+	if together.From >= together.To {
 		return nil
 	}
 	wait := func(page int, from time.Duration) {

@@ -27,6 +27,16 @@ const (
 	audioHorizon = time.Second
 )
 
+// The camera of a Browser. web/test/standin.test.js holds it to the real one.
+const (
+	// openingBps is the SDK's limit on a connection's first frame.
+	openingBps = 550_000
+	// encodeJitter is how much the time to capture and encode a frame varies.
+	encodeJitter = 6 * time.Millisecond
+	// Below this share of its full rate, it encodes fewer lines, which makes keyframes smaller.
+	scaledBelow, scaledKeyframeFactor = 0.6, 4.5
+)
+
 // Media is what a person publishes. Rates are of RTP payload, in bits a second.
 type Media struct {
 	VideoBps, AudioBps int
@@ -35,7 +45,8 @@ type Media struct {
 	FrameSpread        float64 // standard deviation of a delta frame's size, over the mean
 	KeyframeFactor     float64 // a keyframe's size, in mean frames
 	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
-	OpeningBps         int     // if set, limits the first frame on a connection
+	// Browser adds what Chromium's encoder does under the SDK.
+	Browser bool
 }
 
 // sentFrame is a video frame or an audio packet, as its publisher made it.
@@ -112,6 +123,8 @@ type camera struct {
 	interval, due time.Duration
 	sigma         float64 // of the logarithm of a delta frame's size
 	opening       bool    // the next frame is a connection's first
+	scaled        bool
+	encoding      time.Duration // how long after it is due the next frame is ready
 	off           offTimes
 	encoders      []*encoder // the largest first
 }
@@ -138,13 +151,14 @@ func (c *camera) restart() {
 	for _, e := range c.encoders {
 		e.restart()
 	}
-	c.opening = c.media.OpeningBps > 0
+	c.opening = c.media.Browser
 	c.setRate(c.media.VideoBps)
 }
 
 // setRate serves the small encoding first, as Chromium does, but with no more than half.
 func (c *camera) setRate(bps int) {
 	bps = min(bps, c.media.VideoBps)
+	c.scaled = c.media.Browser && float64(bps) < scaledBelow*float64(c.media.VideoBps)
 	small := min(c.media.SmallBps, bps/2)
 	for i, e := range c.encoders {
 		mean := float64([...]int{bps - small, small}[i]) / 8 / c.media.FPS
@@ -161,7 +175,9 @@ func (c *camera) nextSize(e *encoder, deviation float64) float64 {
 	if e.keyframeWanted {
 		factor := c.media.KeyframeFactor
 		if c.opening {
-			factor = max(1, factor*min(1, float64(c.media.OpeningBps)/float64(c.media.VideoBps)))
+			factor = max(1, factor*min(1, openingBps/float64(c.media.VideoBps)))
+		} else if c.scaled {
+			factor = min(factor, scaledKeyframeFactor)
 		}
 		e.excessBytes += (factor - 1) * e.meanBytes
 		return factor * e.meanBytes
@@ -179,6 +195,9 @@ func (p *Person) sendFrame(now time.Duration) {
 	c := &p.camera
 	timestamp := wire.Ticks(c.due, codec.VP8.ClockRate)
 	c.due += c.interval
+	if c.media.Browser {
+		c.encoding = time.Duration(p.rand.Int64N(int64(encodeJitter)))
+	}
 	if c.off.contains(now) {
 		return
 	}

@@ -40,15 +40,22 @@ type lesson struct {
 	inFlight       map[time.Duration][]endpoint.Packet
 	frames         [][][]byte
 	inFrame        bool
+	sending        endpoint.Stream // while delay is called
 }
 
 func newLesson() *lesson {
+	return newLessonOf(standin.Config{Media: media}, standin.Config{Media: media})
+}
+
+func newLessonOf(tutor, student standin.Config) *lesson {
+	tutor.Tutor, tutor.Seed = true, 1
+	student.Seed, student.RecordDelivery = 2, true
 	l := &lesson{
 		delay:  func(time.Duration) time.Duration { return transit },
 		script: map[time.Duration]func(time.Duration){}, inFlight: map[time.Duration][]endpoint.Packet{},
 	}
-	l.tutor = l.room.Add(standin.Config{Media: media, Tutor: true, Seed: 1})
-	l.student = l.room.Add(standin.Config{Media: media, Seed: 2, RecordDelivery: true})
+	l.tutor = l.room.Add(tutor)
+	l.student = l.room.Add(student)
 	l.room.Measure(measured)
 	l.tutor.Join(start)
 	l.student.Join(start)
@@ -58,6 +65,7 @@ func newLesson() *lesson {
 }
 
 func (l *lesson) send(now time.Duration, stream endpoint.Stream, payload []byte) {
+	l.sending = stream
 	at := now + l.delay(now)
 	packet := endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Stream: stream, Payload: bytes.Clone(payload), RTT: repairRTT}
 	if at == now+transit+repairRTT {

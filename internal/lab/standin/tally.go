@@ -16,6 +16,7 @@ type Tally struct {
 
 	KeyframeRequests, Keyframes int
 	Published                   time.Duration
+	Streamed                    time.Duration // summed over every viewer's videos, of any size
 
 	Joins, Resumes, Pages []time.Duration
 	FailedJoins           int
@@ -111,6 +112,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.KeyframeRequests += o.KeyframeRequests
 	t.Keyframes += o.Keyframes
 	t.Published += o.Published
+	t.Streamed += o.Streamed
 	t.Joins = append(t.Joins, o.Joins...)
 	t.Resumes = append(t.Resumes, o.Resumes...)
 	t.Pages = append(t.Pages, o.Pages...)
@@ -158,7 +160,10 @@ func (t *Tally) addPerson(p *Person) {
 			continue
 		}
 		seen.merge(v.framesSeen)
-		t.Pages = append(t.Pages, v.pageWaits()...)
+		if v.slides != nil {
+			t.Pages = append(t.Pages, v.pageWaits()...)
+			t.Streamed += v.together().overlap(p.room.measured)
+		}
 		t.Frozen.merge(v.frozen(&v.picture))
 		t.FrozenOnScreen.merge(v.frozen(&v.screen))
 	}

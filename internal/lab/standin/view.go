@@ -189,6 +189,7 @@ func (v *view) count(sent time.Duration, f decodedFrame, low bool) {
 	room, delay := v.viewer.room, f.delay()
 	late := delay > Deadline
 	v.framesSeen.Frames.add(late)
+	room.tally.Streamed += v.publisher.camera.interval
 	room.tally.Frames250.add(delay > tightDeadline)
 	if v.publisher.tutor {
 		room.tally.TutorFrames.add(late)

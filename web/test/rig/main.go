@@ -94,6 +94,8 @@ func main() {
 	handle("/cluster", r.cluster.start)
 	handle("/fault", r.cluster.fault)
 	handle("/heal", r.cluster.heal)
+	handle("/record", record)
+	handle("/simulate", simulate)
 	handle("/publish", r.publisher.start)
 	handle("/published", func(struct{}) (any, error) { return r.publisher.packets.Load(), nil })
 
