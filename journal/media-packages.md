@@ -23,7 +23,13 @@ that may then have to stop.
 The old and the new binary gave the same report, counters and JSON for the 23 built-in scenarios that `sim` then played, all but `peak` and `soak`. They also gave the same
 plots for 1,500 random hostile scenarios. The first try differed in one of ten of those: a wish for a keyframe no longer woke the uplink one tick later, which had looked needless.
 
-The first try also spent about 5% of the core's time in pairs on reading a packet's record just after storing it. The old code had sent the packet in between, which hid the wait for memory.
+## What it costs
+
+`BenchmarkClasses` times the core alone, with 600 video streams. On a busy machine, runs in turn differed by a factor of two. So the old and the new ran at once on one core, and we compared their CPU times.
+Two copies of the old agreed within 2% that way. The split takes 2 to 9% more in pairs and 1 to 6% more in classes of six, of about 900 and 250 ns a packet. A relay spends several microseconds on each.
+
+No one place has that cost. A profile blamed reading a packet's record just after storing it, and the record is now stored last, but storing it first again measured the same. Nor did it help to
+pack the estimator's hot fields together, to test for a packet's bytes without touching its page, or to keep the wake-up within a subscription's first cache line. Those were left out.
 
 ## The test switch
 

@@ -95,7 +95,6 @@ func (t *Track) OnSentFirst(now time.Duration, seq int64, transportSeq uint16) {
 		t.OnSent(now, seq)
 		return
 	}
-	// The record is stored last, since reading its place would wait for memory.
 	record := delivery{transportSeq: transportSeq}
 	t.onSent(now, seq, &record)
 	t.deliveries.Push(record)
