@@ -10,8 +10,8 @@ const (
 	// leanPercent is the collector's headroom on a plain relay. Most of its heap is packet
 	// history, which costs nothing to scan, and the packet path makes no garbage.
 	leanPercent = 25
-	// amplePercent is Go's default. A busy member of the store needs it: that heap
-	// is full of pointers, and every call leaves garbage.
+	// amplePercent is Go's default. A relay that is busy with joins and API calls needs it: that
+	// heap is full of pointers, and every call leaves garbage.
 	amplePercent = 100
 	// scanBudget, in bytes a second, is about a twentieth of a core.
 	scanBudget = 25 << 20
