@@ -2,7 +2,7 @@
 # once a minute: at the first complaint, in the warm-up, and once more in these 70 s.
 name: lying-client
 seed: 33
-warmup: 12s # a complaint counts only 6 s after its member last dialled the owner
+warmup: 30s # a first complaint waits 6 s from each dial to an owner, and evening out may move the room meanwhile
 duration: 70s
 relays: 3
 rooms:
