@@ -7,7 +7,7 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build audit test test-go test-scenarios test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit test test-go test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -17,17 +17,15 @@ test: test-go test-web
 # One package at a time: several run whole clusters in real time, and on two
 # cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
 # Go's cache of results cannot see the binary that those tests build. Vet is part of lint,
-# and the race detector would sleep for a second after each package. The cluster's
-# simulations skip themselves under it, so they are run again without it.
+# and the race detector would sleep for a second after each package. The simulations
+# run apart and without it: it makes them ten times as slow, and sim's own tests cover their threads.
+SIMULATIONS := ./internal/cluster/sim ./internal/lab/edgecases ./scenarios
 test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
-	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) ./...
-	$(if $(filter -race,$(TESTFLAGS)),go test -count=1 -vet=off ./internal/cluster/sim)
+	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) \
+		$(filter-out $(shell go list $(SIMULATIONS)),$(shell go list ./...))
+	go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
-
-# test-go includes these, unless it runs under the race detector.
-test-scenarios:
-	go test -count=1 -vet=off ./scenarios
 
 # For the tests of an external store.
 bin/etcd: go.mod

@@ -1,7 +1,3 @@
-//go:build !race
-
-// The race detector would make these ten times as slow, and sim's own tests run under it.
-
 package scenarios_test
 
 import (
