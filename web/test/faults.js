@@ -18,7 +18,7 @@ const LIMIT_MS = 3000;
 const MEDIAN_LIMIT_MS = 600;
 /** A fault lasts until every picture is back, or this long. */
 const LONGEST_FAULT_MS = 10_000;
-/** Long enough for a takeover, as in scenarios/takeover-then-kill.yaml. */
+/** Long enough for a takeover. */
 const FIRST_PAUSE_MS = 800;
 
 const { values } = parseArgs({
