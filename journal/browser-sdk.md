@@ -36,7 +36,7 @@ TCP's back-off. "Owner unreachable for 2 s" was then true, and the room moved. A
 
 A real browser could not hold that assertion on a busy machine, where a stalled relay is rightly
 replaced. It moved to `test/relays.test.js`, in virtual time, over six outage lengths. With the fix taken
-out, the 12 s case fails.
+out, the 12 s case fails. Clients no longer complain at all: the relays now compare their own ICE checks.
 
 ## Watching the owner
 
@@ -70,3 +70,49 @@ compare whole-process CPU drowned in the machine's load.
 The guess was that late repairs cause the freezes on `mobile15`. They mostly do not: frames that are never
 decoded stayed at 5.5 to 5.9%. Chromium already grows its buffer with the loss, the gain is on links that
 are good enough, and a lesson is a conversation. The SDK leaves the buffer alone.
+
+## Failover with two standbys
+
+**Problem.** `test/faults.js` was written first, and run on the released relays and SDK (38a3309): two pairs on `mobile15`, one of them hidden,
+42 faults. The median resume was 1.72 s, and 23 of 84 were late, 22 of them after cuts from clients, where a client's timers had to prove the fault.
+
+The SDK is now a shell over `failover.js`, a port of the Go machine that runs the same scripts. With the new relays, two runs of 105 faults
+had no late resume in 462, medians of 940 and 901 ms, and worsts of 2.05 and 1.68 s.
+
+**Do browsers put up with it?** At 20 ICE checks a second for 40 s, Chromium and Firefox answered every one, on the owner's connection and on a standby's. Both stayed
+controlling. Neither counts checks in `bytesReceived`, so checks cannot hide an owner's silence. The owner's selected pair never changed. Chromium's idle connection
+did move to a second local interface early on; the relay follows that at the first SRTP packet. Four idle connections stayed up for 4 minutes on `mobile15`.
+
+**What counts as a standby's first packet.** Its byte count will not do, because DTLS repeats its last flight on a lossy link, and a false takeover closes a
+working connection. The SDK wants a received RTP packet or a keyframe request, and both are totals, so one reading is enough. With every camera off and the standby's
+socket stalled, sound was back in 0.46 s in Chromium and 0.58 s in Firefox. That depends on a new owner asking for keyframes of cameras that are off.
+
+### Making the switch fast
+
+| Change | Measured | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Attach the tracks before closing the old connection | Switch to first video packet, clean link | 112 ms | 93 ms | Yes |
+| Also keep the camera attached to standbys, with `active: false` | The same | 93 ms | 76 ms | No: two idle encoders, and a browser that ignores the flag would send to standbys. |
+| 550 kbit/s until the first frame is sent | Median of 80 resumes after pauses and drains on `mobile15` | 617 ms | 568 ms | Yes |
+
+The small keyframe costs no second keyframe in either browser, and a 720p camera stayed at 720p.
+
+**The median of 0.6 s is missed.** Three of the seven kinds are cuts from clients, and their notice alone comes after 760 to 940 ms. A dead relay's comes after 320 to 450 ms, the
+first video packet 170 ms later, of which 80 are the two links, and the picture 50 ms after that if nothing is lost. So the median of this mix would need nearly every other resume to meet no loss.
+Two things were seen and not tried:
+
+- One resume in seven or so waits 300 ms more for its first video packet. That fits the loss of the keyframe's first packet on the uplink: the relay cannot ask for a number before the first that it saw,
+  and the browser ignores a new request for 300 ms.
+- When the only witness woke from a pause less than a second ago, a death takes about 650 ms to detect, not 300.
+
+### What the traces found
+
+- **A dial from before an offer replaced a playing connection.** A search dialled a standby without `connection=`, the dial sat in TCP's back-off, and it arrived after that relay had taken over. That cost 0.9 s and a false `left`.
+  The machine now hangs it up when the connection is offered.
+- **A woken owner welcomed a client to its old epoch,** and got a connection. Its media would have passed for a takeover.
+- **Three faults in a row are still slow.** The first rig began each sequence the moment that the last node was ready, so a room could have one warm standby, lose it to the first pause, and meet the second fault cold.
+  Two of 14 such sequences took 5.4 and 10 s, both waiting for Firefox's WebSockets. Part of that was probably the rig's own doing: Firefox queues handshakes to one IP address, and all nodes shared 127.0.0.1. Each now has its
+  own address, and the rig waits for both standbys before a sequence. The two changes were made together, so their shares are not known.
+- **A wrong guess.** Some pictures never came back, though frames were decoded. I blamed Chromium's `requestVideoFrameCallback`. The released SDK had said `left` and `joined`, and the rig was watching the old element. It now counts such false leaves.
+
+**The released SDK on the new relays,** paired with the new one, came through all of 42 faults with a median of 965 ms. It has one standby, so two kills just after a takeover took 3.3 and 4.1 s.
