@@ -13,6 +13,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // lesson is a pair on real processes. Each member has a session with the owner and the standby.
@@ -337,4 +339,28 @@ func TestAnOwnerThatWaitsForTheStoreShowsThatItCanBeReached(t *testing.T) {
 	join := joinAs(l.joins["bob"].Token)
 	join.Standbys = true
 	dial(t, l.owner.URL, join).expect(protocol.TypeRoute)
+}
+
+// A standby repeats an offer that an answer leaves out, and that offer brings the next answer.
+func TestAClientThatNeverAnswersTheStandbysCausesNoRushOfOffers(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 3, "--shards", "1")
+	join := joinAs(makeRoom(t, c.Nodes[0].API(), "maths", "ann")["ann"])
+	join.Standbys = true
+	s := enter(t, c.Named(placeRoom(t, c.Nodes[0].API(), "maths", join.Token).Owner).URL, join)
+	answer, began := transport.Answer{ICE: transport.NewCredentials(), Fingerprint: "sha-256 AB"}, time.Now()
+	const offers = 150
+	for range offers {
+		offer := s.expect(protocol.TypeOffer)
+		reply := protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID}
+		if offer.SDP != "" {
+			parsed := must(transport.ParseOffer(offer.SDP))
+			answer.Sent = make([]track.Encoding, len(parsed.Publish))
+			reply.SDP = answer.Marshal(parsed)
+		}
+		s.send(reply)
+	}
+	if took := time.Since(began); took < 2*time.Second {
+		t.Errorf("%d offers came in %v", offers, took)
+	}
 }

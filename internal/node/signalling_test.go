@@ -258,3 +258,16 @@ func TestASocketThatBringsNoAnswerIsClosedAndItsConnectionKept(t *testing.T) {
 		t.Errorf("the connection was replaced by %s, or not offered again", id)
 	}
 }
+
+func TestARemovedMemberIsNotToldWhereTheRoomIs(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
+	enter(t, n.url, joinAs(tokens["ann"]))
+	eventually(t, "remove", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "bob") })
+	join := joinAs(tokens["bob"])
+	join.Standbys = true
+	if m := dial(t, n.url, join).next(protocol.TypeRoute); m.Error == nil || m.Error.Code != protocol.CodeRemoved {
+		t.Errorf("he got %+v", m)
+	}
+}

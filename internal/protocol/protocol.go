@@ -31,8 +31,6 @@ const (
 	TypePaused   Type = "paused"  // Member, Track
 	TypeResumed  Type = "resumed" // Member, Track
 	TypeQuality  Type = "quality" // Quality
-	TypeUnheard  Type = "unheard"
-	TypeHeard    Type = "heard"
 	TypeIsolated Type = "isolated"
 	TypeToken    Type = "token" // Token
 	TypePong     Type = "pong"  // ID

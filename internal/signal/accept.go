@@ -79,7 +79,7 @@ func (h *Hub) join(s *session, k *socket) *protocol.Error {
 	refusal := l.limitJoins(s.claims)
 	if refusal == nil {
 		l.expected[s] = struct{}{}
-		if s.mirrored && l.owned() {
+		if _, stranger := Membership(l.record, s.claims); s.mirrored && l.owned() && stranger == nil {
 			k.out.Send(l.routeMessage()) // or the client would take a slow store for an owner that it cannot reach
 		}
 	}

@@ -15,9 +15,11 @@ const (
 	// delivers many seconds of them at once.
 	messagesPerSecond = 100
 	messageBurst      = 1000
-	// Answers are the only large messages, and are exempt: the relay asks for each.
+	// Answers are the only large messages. The relay asks for each, so they have an allowance of their own, and wait for it.
 	bytesPerSecond = 128 << 10
 	byteBurst      = 2 << 20
+	// leastAnswerBytes holds a client to eight answers a second. One that leaves a standby out brings the next offer at once.
+	leastAnswerBytes = bytesPerSecond / 8
 	// maxUnsent is several times a takeover's repeated notices. A client beyond it has stopped reading.
 	maxUnsent = 512
 	// lastWordsWithin is how long an ended session is still read, for its "leave".
@@ -40,6 +42,7 @@ func (k *socket) serve(s *session) {
 	defer k.conn.CloseNow() //nolint:errcheck // it is usually closed already
 	messages := rate.NewLimiter(messagesPerSecond, messageBurst)
 	bytes := rate.NewLimiter(bytesPerSecond, byteBurst)
+	answers := rate.NewLimiter(bytesPerSecond, byteBurst)
 	if s == nil {
 		k.conn.SetReadLimit(lastWordsBytes)
 	}
@@ -59,6 +62,9 @@ func (k *socket) serve(s *session) {
 			s.end(protocol.NewError(protocol.CodeBadMessage, err.Error()))
 		case m.Type == protocol.TypeLeave:
 			s.lesson.hub.door.leave()
+			s.handle(k, m)
+		case m.Type == protocol.TypeAnswer:
+			_ = answers.WaitN(context.Background(), max(len(data), leastAnswerBytes))
 			s.handle(k, m)
 		default:
 			s.handle(k, m)
