@@ -168,6 +168,17 @@ func TestATakeoverThatWaitedForTheStoreIsJudgedAgain(t *testing.T) {
 	}
 }
 
+func TestATakeoverGoesOnWhileTheOwnerFlickersBetweenDeadAndOverloaded(t *testing.T) {
+	f := newFixture(4)
+	f.standBy(1)
+	delete(f.reports, "n1")
+	f.run(time.Second)
+	list := f.decide(nil)
+	if f.report("n1", func(r *detect.Report) { r.Overloaded = true }); f.take(list) != 1 {
+		t.Errorf("none of %d takeovers went on", len(list))
+	}
+}
+
 func TestOneComplaintTakesAllRoomsOnlyFromADeafOwner(t *testing.T) {
 	for deaf, want := range map[bool]int{false: 1, true: 5} {
 		f := newFixture(3)

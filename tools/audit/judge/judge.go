@@ -63,8 +63,9 @@ func Judge(r *record.Record) Verdict {
 	if !t.Overlap && len(t.Direct) > 0 {
 		checks = append(checks, func() *Check { return t.resume("direct", true) })
 	}
-	// Only some of the pauses and cuts hold changes up.
-	if len(t.Held) > 0 {
+	// Only some of the pauses and cuts hold changes up. The audit's own long pause always must.
+	longPause := slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Kind == "pause" && !f.Hurried })
+	if len(t.Held) > 0 || longPause && t.Transit == 0 {
 		checks = append(checks, t.held)
 	}
 	if len(t.Attaches) > 0 {

@@ -356,6 +356,14 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 	}
 }
 
+func TestAPauseThatHeldNoChangeUpIsNoPass(t *testing.T) {
+	r := lesson()
+	r.Held, r.Faults[0].Kind = nil, "pause"
+	if v := Judge(r); !slices.Contains(v.Doubts, "held had nothing to check") {
+		t.Error(v)
+	}
+}
+
 func TestACaptureTellsALateRelayFromASlowNetwork(t *testing.T) {
 	const arrived = time.Hour // By the clock of the relay's machine.
 	for name, c := range map[string]struct {
