@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -54,12 +55,15 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	chores := Chores{release: map[string]bool{}, epochs: make(map[string]uint64, p.rooms.owned)}
 	chores.Lease = max(0, abandonAfter-p.Storeless(now)) + shortestLease
 	var owned, tended []*held
-	cutOff := p.cutOff(now)
+	// After a pause, the store's answer may come before this round, and before the news of a takeover.
+	lostAt := cmp.Or(p.storeLostAt, p.storeSeen)
+	cutOff := p.cutOff(now, lostAt)
+	p.storeLostAt = 0
 	for _, h := range p.rooms.where(func(h *held) bool { return h.Owner == p.self.Name || len(h.Former)+len(h.record.Claims) > 0 }) {
 		if present, seen := presence[h.ID]; h.Owner != p.self.Name {
 			tended = append(tended, h)
 		} else if seen || silent(h.Room) { // or else it came after Tended
-			if cutOff && p.lostClient(h, present) {
+			if cutOff && lostClient(h, present, lostAt) {
 				chores.Abandon = append(chores.Abandon, h.ID)
 			}
 			if !p.mayHaveMoved(now, h, present) {
@@ -89,11 +93,11 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 }
 
 // cutOff reports whether this relay alone has long been without the store. One that returns does not reach all nodes at once.
-func (p *Planner) cutOff(now time.Duration) bool {
+func (p *Planner) cutOff(now, storeLostAt time.Duration) bool {
 	if p.Storeless(now) > storelessAfter && p.storeDownForAll(now) {
 		p.storeDownAt = now
 	}
-	return p.Storeless(now) > abandonAfter && now-p.storeDownAt > storelessAfter
+	return now-storeLostAt > abandonAfter && now-p.storeDownAt > storelessAfter
 }
 
 // storeDownForAll reports whether at least half of this relay's heirs answer, and lack the store too.
@@ -105,8 +109,8 @@ func (p *Planner) storeDownForAll(now time.Duration) bool {
 }
 
 // lostClient reports whether a room still has sessions here, and its successor may know that it is not whole.
-func (p *Planner) lostClient(h *held, present room.Presence) bool {
-	return len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.reportedAt > p.storeSeen-unheardBefore)
+func lostClient(h *held, present room.Presence, storeLostAt time.Duration) bool {
+	return len(present.Clients) > 0 && (len(present.Ready) < len(h.Clients) || h.reportedAt > storeLostAt-unheardBefore)
 }
 
 // mayHaveMoved reports whether both standbys are out of touch, and two clients too. Those four may be

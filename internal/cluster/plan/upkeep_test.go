@@ -88,6 +88,26 @@ func TestARelayThatIsCutOffAbandonsOnlyRoomsThatHaveLostAClient(t *testing.T) {
 	}
 }
 
+// The store's first answer may come before the first round, and long before the news of a takeover.
+func TestARelayThatWakesFromALongPauseAbandonsThoughTheStoreAnswersFirst(t *testing.T) {
+	for pause, want := range map[time.Duration]int{abandonAfter - time.Second: 0, lapseAfter: 2} {
+		f, presence := newFixture(3), map[string]room.Presence{}
+		for _, id := range []string{"whole", "short", "was unheard"} {
+			r := running(id, 2, "n0", "n1")
+			f.write(r)
+			presence[id] = room.Presence{Clients: r.Clients, Ready: r.Clients}
+		}
+		presence["short"] = room.Presence{Clients: presence["short"].Clients}
+		f.Unheard(f.now, map[string][]string{"was unheard": {"client0"}})
+		f.now += pause
+		f.StoreProbed(f.now, true)
+		first, second := f.Upkeep(f.now, noon, presence, false).Abandon, f.Upkeep(f.now, noon, presence, false).Abandon
+		if len(first) != want || len(second) > 0 {
+			t.Errorf("after %v it abandoned %v, and then %v", pause, first, second)
+		}
+	}
+}
+
 func TestAnOwnerWithoutStandbysLeavesARoomAloneThatMayHaveGoneToThem(t *testing.T) {
 	f, r := newFixture(3), running("r", 2, "n0", "n1", "n2")
 	f.write(r)
