@@ -110,7 +110,7 @@ func (o *options) hold(ctx context.Context, load *school, trouble func() error) 
 	if err := load.open(open, ctx, o.Rooms); err != nil {
 		return err
 	}
-	if !await(ctx, recoveryLimit, load.settled) {
+	if !await(ctx, recoveryLimit, func() bool { return len(load.unsettled()) == 0 }) {
 		return errors.New("not everyone could join")
 	}
 	sleep(ctx, joinTime)

@@ -123,9 +123,7 @@ func (s *school) watchForStalls(ctx context.Context) {
 	})
 }
 
-// settled reports whether every regular is connected to the owner and its standbys.
-func (s *school) settled() bool { return len(s.unsettled()) == 0 }
-
+// unsettled lists the regulars who are not connected to the owner and all its standbys.
 func (s *school) unsettled() (people []record.Person) {
 	for _, client := range s.regulars {
 		if !client.Standing().Settled {
@@ -137,7 +135,15 @@ func (s *school) unsettled() (people []record.Person) {
 
 // awaitWhole reports whether every node became ready, and every regular settled, in time.
 func (s *school) awaitWhole(ctx context.Context, after string) bool {
-	steady := func() bool { return s.api.unready(ctx) == "" && s.settled() }
+	var lacking string
+	steady := func() bool {
+		unsettled, unready := s.unsettled(), s.api.unready(ctx)
+		if len(unsettled) == 0 && unready == "" {
+			return true
+		}
+		lacking = fmt.Sprintf("at %v, unsettled %v, %s", s.api.recorder.Now(), unsettled, unready)
+		return false
+	}
 	whole := await(ctx, recoveryLimit, func() bool {
 		if !steady() {
 			return false
@@ -146,7 +152,7 @@ func (s *school) awaitWhole(ctx context.Context, after string) bool {
 		return steady()
 	})
 	if !whole && ctx.Err() == nil {
-		s.api.recorder.Mishap("not whole %v after %q: unsettled %v, %s", recoveryLimit, after, s.unsettled(), s.api.unready(ctx))
+		s.api.recorder.Mishap("not whole %v after %q: %s", recoveryLimit, after, lacking)
 	}
 	return whole
 }
