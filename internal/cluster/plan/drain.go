@@ -22,6 +22,9 @@ const (
 	// Evening out starts when it would take more than all of these from a relay: this share of its
 	// streams, this many, and its largest room. Placement alone never leaves such a difference.
 	evenShare, evenStreams = 0.125, 8
+	// Lessons that come and go make differences that placement mends without a move. So one must last
+	// this long, unless it is over this share, as when a relay has less than half of what its peer has.
+	evenAfter, evenAtOnce = 15 * time.Second, 0.25
 	// It then goes on down to this share, so that it does not start again at once.
 	evenedShare = 0.04
 	// evenSteps rounds take a relay's excess, which keeps its sixteen standbys from taking it sixteen times.
@@ -38,8 +41,8 @@ const (
 )
 
 type drains struct {
-	last    time.Duration
-	evening map[string]bool // by owner
+	last        time.Duration
+	unevenSince map[string]time.Duration // by owner
 }
 
 func (d *drains) due(now time.Duration) bool {
@@ -72,18 +75,26 @@ func (p *Planner) calm(now time.Duration) bool {
 
 // excess is the streams that would make a peer and this relay even if they moved here, or zero if they are even enough.
 func (p *Planner) excess(now time.Duration, owner string, theirs detect.Report) float64 {
-	ours, evening := p.Report(now), p.takeovers.drains.evening
+	ours, unevenSince := p.Report(now), p.takeovers.drains.unevenSince
+	since, uneven := unevenSince[owner]
+	evening := uneven && now-since >= evenAfter && p.calm(now)
 	excess := (float64(theirs.Reserved)*ours.Cores - float64(ours.Reserved)*theirs.Cores) / (ours.Cores + theirs.Cores)
 	least := max(evenShare*float64(theirs.Reserved), evenStreams, float64(theirs.Largest))
-	if evening[owner] {
+	if evening {
 		least = max(evenedShare*float64(theirs.Reserved), evenStreams/2)
 	}
-	if excess <= least || !p.calm(now) {
-		delete(evening, owner)
-		return 0
+	switch {
+	case excess <= least:
+		delete(unevenSince, owner)
+	case evening:
+		return excess
+	case excess > evenAtOnce*float64(theirs.Reserved) && p.calm(now):
+		unevenSince[owner] = now - evenAfter
+		return excess
+	case !uneven:
+		unevenSince[owner] = now
 	}
-	evening[owner] = true
-	return excess
+	return 0
 }
 
 // drainRound is what one round has taken so far.

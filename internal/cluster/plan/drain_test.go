@@ -116,9 +116,29 @@ func TestSmallDifferencesAreLeftAlone(t *testing.T) {
 		}
 		f.standBy(5)
 		f.report("n1", func(r *detect.Report) { r.Reserved, r.Largest = test.theirs, test.largest })
-		if f.takeFor(10*time.Second, nil) > 0 {
+		if f.takeFor(time.Minute, nil) > 0 {
 			t.Errorf("rooms moved for %s", name)
 		}
+	}
+}
+
+func TestAModerateDifferenceIsEvenedOutOnlyIfItLasts(t *testing.T) {
+	f := newFixture(3)
+	for i := range 300 {
+		f.write(running(fmt.Sprint("own", i), 2, "n0"))
+	}
+	f.standBy(10)
+	takeAt := func(streams int, lasting time.Duration) int {
+		f.report("n1", func(r *detect.Report) { r.Reserved = streams })
+		return f.takeFor(lasting, nil)
+	}
+	for range 5 {
+		if takeAt(1000, 14*time.Second)+takeAt(600, time.Second) > 0 {
+			t.Fatal("rooms moved for a difference that came and went")
+		}
+	}
+	if takeAt(1000, 16*time.Second) == 0 {
+		t.Error("no room moved for a difference that stayed")
 	}
 }
 

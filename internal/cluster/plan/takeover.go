@@ -61,7 +61,7 @@ type takeovers struct {
 func newTakeovers() takeovers {
 	return takeovers{
 		complaints: map[string]bool{}, unreached: map[string]time.Duration{}, writing: map[string]Takeover{},
-		drains: drains{evening: map[string]bool{}},
+		drains: drains{unevenSince: map[string]time.Duration{}},
 	}
 }
 
