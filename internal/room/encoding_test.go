@@ -2,6 +2,7 @@ package room
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +44,25 @@ func TestUnknownFieldsLastAsLongAsWhatTheyBelongTo(t *testing.T) {
 				t.Errorf("%s: %s is still in %s", name, field, written)
 			}
 		}
+	}
+}
+
+// A renamed field would be written back as an unknown one, so each is checked where it is used too.
+func TestARunningRoomOfTheLastReleaseIsReadWhole(t *testing.T) {
+	const stored = `{"v":1,"id":"maths","created":"2027-01-04T08:59:12.031Z",` +
+		`"members":[{"id":"t7","name":"Zoë","role":"tutor","incarnation":"ABCDEFGHIJKL"}],"owner":"a","standby":"b",` +
+		`"former":[{"relay":"c","epoch":1,"clients":["t7/x"]}],"clients":["t7/y"],"complained":{"t7":"2027-01-04T09:01:00Z"},` +
+		`"used":"2027-01-04T09:02:00Z","booked":"2027-01-11T09:00:00Z","epoch":2,"closed":true,` +
+		`"ratio":0.6,"burst_bytes":524288,"max_age_ms":400}`
+	var r Room
+	if err := json.Unmarshal([]byte(stored), &r); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := json.Marshal(r); err != nil || string(again) != stored {
+		t.Errorf("written as %s, %v", again, err)
+	}
+	got := fmt.Sprint(r.Relays(), r.Former[0].Epoch, r.Former[0].Clients, r.Clients, len(r.Complained), r.Closed)
+	if want := "[a b c] 1 [t7/x] [t7/y] 1 true"; got != want {
+		t.Errorf("read as %s, want %s", got, want)
 	}
 }
