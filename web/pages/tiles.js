@@ -1,23 +1,37 @@
 import { find } from "./dom.js";
 
-/** @import { Person } from "../sdk/index.js" */
+/** @import { Person, Track } from "../sdk/index.js" */
 
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
+/** In CSS pixels. Up to this width, a video's small encoding is sharp enough. */
+const SMALL_TILE_WIDTH = 320;
 
 /** One person's picture and name. */
 export class Tile {
   root = find(".tile", HTMLElement, document.importNode(find("#tile", HTMLTemplateElement).content, true));
+  #track;
 
-  /** @param {Person} person */
-  constructor(person) {
+  /**
+   * @param {Person} person
+   * @param {Track} [track] to show in place of `person.video`
+   */
+  constructor(person, track) {
     this.person = person;
-    this.root.prepend(person.video);
+    this.#track = track;
+    this.root.prepend(track?.element ?? person.video);
     this.update();
   }
 
+  /** The one on show. */
+  get track() {
+    return this.#track ?? this.person.tracks[this.person.screen ? "screen" : "camera"];
+  }
+
   update() {
-    const { name, self, role, screen, speaking, audioMuted, videoMuted, videoPaused } = this.person;
+    const { name, self, role, speaking, audioMuted } = this.person;
+    const { source, sending, paused } = this.track;
+    const screen = source === "screen";
     const shown = name || (self ? "You" : "Guest");
     for (const [style, on] of Object.entries({ self, screen, speaking, silent: audioMuted })) {
       this.root.classList.toggle(style, on);
@@ -26,8 +40,8 @@ export class Tile {
     part(".name").textContent = self && name ? `${name} (you)` : shown;
     part(".badge").textContent = role === "tutor" ? "Tutor" : "";
     part(".initial").textContent = [...shown][0].toUpperCase();
-    part(".cover").hidden = !videoMuted && !videoPaused;
-    part(".reason").textContent = videoMuted ? "Camera off" : "Video paused: your connection is slow";
+    part(".cover").hidden = sending && !paused;
+    part(".reason").textContent = sending ? "Video paused: your connection is slow" : "Camera off";
   }
 }
 
@@ -35,6 +49,8 @@ export class Tile {
 export class Grid {
   /** @type {Map<Person, Tile>} */
   tiles = new Map();
+  /** @type {Map<Person, Tile>} the cameras of those whose own tile shows a screen */
+  #cameras = new Map();
   /** @type {Tile | undefined} */
   #pinned;
   #root;
@@ -48,33 +64,53 @@ export class Grid {
   /** @param {Tile} tile */
   add(tile) {
     this.tiles.set(tile.person, tile);
+    this.#place(tile);
+    this.update(tile.person);
+  }
+
+  /** @param {Person} person */
+  update(person) {
+    const { camera } = person.tracks;
+    if (!person.screen || !camera.sending) {
+      this.#drop(this.#cameras, person);
+    } else if (!this.#cameras.has(person)) {
+      this.#cameras.set(person, this.#place(new Tile(person, camera)));
+    }
+    for (const tiles of [this.tiles, this.#cameras]) tiles.get(person)?.update();
+    this.#layOut();
+  }
+
+  /** @param {Person} person */
+  remove(person) {
+    for (const tiles of [this.tiles, this.#cameras]) this.#drop(tiles, person);
+    this.#layOut();
+  }
+
+  /** @param {Tile} tile */
+  #place(tile) {
     tile.root.addEventListener("click", () => {
       this.#pinned = this.#pinned === tile ? undefined : tile;
       this.#layOut();
     });
     if (tile.person.role === "tutor") this.#root.prepend(tile.root);
     else this.#root.append(tile.root);
-    this.#layOut();
+    return tile;
   }
 
-  /** @param {Person} person */
-  update(person) {
-    this.tiles.get(person)?.update();
-    this.#layOut();
-  }
-
-  /** @param {Person} person */
-  remove(person) {
-    const tile = this.tiles.get(person);
+  /**
+   * @param {Map<Person, Tile>} tiles
+   * @param {Person} person
+   */
+  #drop(tiles, person) {
+    const tile = tiles.get(person);
     if (tile === this.#pinned) this.#pinned = undefined;
     tile?.root.remove();
-    this.tiles.delete(person);
-    this.#layOut();
+    tiles.delete(person);
   }
 
   #layOut() {
-    const tiles = [...this.tiles.values()];
-    const large = this.#pinned ?? tiles.find(({ person }) => person.screen && !person.self);
+    const tiles = [...this.tiles.values(), ...this.#cameras.values()];
+    const large = this.#pinned ?? tiles.find(({ person, track }) => track.source === "screen" && !person.self);
     for (const tile of tiles) tile.root.classList.toggle("large", tile === large && tiles.length > 1);
 
     const { width, height } = this.#root.getBoundingClientRect();
@@ -85,5 +121,6 @@ export class Grid {
     this.#root.style.setProperty("--columns", String(columns));
     this.#root.style.setProperty("--rows", String(Math.ceil(tiles.length / columns)));
     this.#root.style.setProperty("--strip", String(tiles.length - 1));
+    for (const { root, track } of tiles) track.view(root.offsetWidth > SMALL_TILE_WIDTH ? "large" : "small");
   }
 }

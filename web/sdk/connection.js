@@ -1,19 +1,11 @@
-import { AUDIO_MID, VIDEO_MID } from "./protocol.js";
+import { offeredTracks } from "./protocol.js";
+import { Publisher } from "./publisher.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
-/** @import { RosterEntry, Stream } from "./protocol.js" */
-/** @typedef {{audio: MediaStreamTrack | null, video: MediaStreamTrack | null}} Tracks */
-/** @typedef {{audio?: RTCRtpReceiver, video?: RTCRtpReceiver}} Receivers */
+/** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
+/** @import { Devices } from "./publisher.js" */
+/** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */
 /** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown) => void} Report */
-
-const PUBLISHED = /** @type {const} */ ([{ kind: "audio", mid: AUDIO_MID }, { kind: "video", mid: VIDEO_MID }]);
-/** What relays are sized for. */
-const [AUDIO_BPS, VIDEO_BPS] = [64_000, 1_500_000];
-/**
- * Holds until the first frame is sent. A small keyframe is through sooner, and meets fewer bursts of loss.
- * With less than 500 kbit/s, Chromium would start at a lower resolution.
- */
-const OPENING_VIDEO_BPS = 550_000;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -21,18 +13,20 @@ export class Connection {
   receivers = new Map();
   /** @type {RosterEntry[] | undefined} unknown until the relay has had a socket */
   roster;
-  /** @type {Set<string>} members whose video is paused for bandwidth */
-  paused = new Set();
+  /** When the roster was last known to be up to date. */
+  rosterAt = 0;
+  /** @type {Map<string, Set<TrackSource>>} by member, the ids of the tracks that are paused for bandwidth */
+  paused = new Map();
   /** A packet has come since the connection was put to use. */
   beating = false;
 
   #peer;
   /** @type {Report} */
   #report;
-  /** @type {Tracks | undefined} only the owner's has any */
-  #tracks;
+  #publisher = new Publisher();
+  /** @type {Devices | undefined} only the owner's has any */
+  #devices;
   #negotiated = false;
-  #opening = true;
   #closed = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
@@ -65,24 +59,26 @@ export class Connection {
   }
 
   /**
-   * @param {{sdp?: string, streams?: Stream[]}} offer
+   * @param {Description} offer
    * @returns {Promise<string | undefined>} the answer's SDP, unless the connection fails or is closed
    */
-  answer({ sdp, streams = [] }) {
+  answer(offer) {
     return new Promise((resolve) => {
-      if (this.#closed || !sdp) return resolve(undefined);
+      if (this.#closed || !offer.sdp) return resolve(undefined);
       this.#waiting.add(resolve);
-      this.#negotiate(sdp, streams).then(resolve, (error) => this.#report("failed", error)).finally(() => this.#waiting.delete(resolve));
+      this.#negotiate(offer).then(resolve, (error) => this.#report("failed", error)).finally(() => this.#waiting.delete(resolve));
     });
   }
 
-  /** @param {Tracks} tracks */
-  publish(tracks) {
-    this.#tracks = tracks;
-    if (!this.#negotiated) return;
-    for (const { kind, mid } of PUBLISHED) {
-      this.#transceiver(mid)?.sender.replaceTrack(tracks[kind]).catch((error) => this.#report("failed", error));
-    }
+  /** @param {Devices} devices */
+  publish(devices) {
+    this.#devices = devices;
+    if (this.#negotiated) this.#publisher.send(devices).catch((error) => this.#report("failed", error));
+  }
+
+  /** @param {Devices} devices */
+  state(devices) {
+    return this.#publisher.state(devices);
   }
 
   getStats() {
@@ -95,15 +91,12 @@ export class Connection {
     this.#reading = true;
     const stats = await this.#peer.getStats().then((report) => [...report.values()], () => []);
     this.#reading = false;
-    if (!this.#tracks) {
+    if (!this.#devices) {
       // A standby sends no media and asks for no keyframe. Its bytes prove nothing, since DTLS may repeat itself.
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
       return;
     }
-    if (this.#opening && stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.packetsSent > 0)) {
-      this.#opening = false;
-      this.#cap(VIDEO_MID, VIDEO_BPS).catch(() => (this.#opening = true));
-    }
+    if (stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.packetsSent > 0)) this.#publisher.sent();
     // These count RTCP too, but not ICE checks.
     const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
     const heard = bytes !== (this.#bytes ?? bytes);
@@ -118,39 +111,22 @@ export class Connection {
     for (const resolve of this.#waiting) resolve(undefined);
   }
 
-  /**
-   * @param {string} sdp
-   * @param {Stream[]} streams
-   */
-  async #negotiate(sdp, streams) {
-    await this.#peer.setRemoteDescription({ type: "offer", sdp });
-    for (const { mid } of PUBLISHED) {
-      const transceiver = this.#transceiver(mid);
-      if (transceiver) transceiver.direction = "sendonly";
-    }
+  /** @param {Description} offer */
+  async #negotiate(offer) {
+    await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
+    this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
     await this.#peer.setLocalDescription();
     if (!this.#negotiated) {
-      await Promise.all([this.#cap(AUDIO_MID, AUDIO_BPS), this.#cap(VIDEO_MID, OPENING_VIDEO_BPS)]);
+      await this.#publisher.cap();
       this.#negotiated = true;
-      if (this.#tracks) this.publish(this.#tracks);
+      if (this.#devices) this.publish(this.#devices);
     }
-    this.receivers = new Map(streams.map(({ member, audio_mid, video_mid }) => [
-      member,
-      { audio: this.#transceiver(audio_mid)?.receiver, video: this.#transceiver(video_mid)?.receiver },
-    ]));
+    this.receivers = new Map();
+    for (const { member, id, encodings } of offeredTracks(offer)) {
+      const receivers = encodings.flatMap(({ mid }) => this.#transceiver(mid)?.receiver ?? []);
+      this.receivers.set(member, { ...this.receivers.get(member), [id]: receivers });
+    }
     return this.#peer.localDescription?.sdp;
-  }
-
-  /**
-   * @param {string} mid
-   * @param {number} bps
-   */
-  async #cap(mid, bps) {
-    const sender = this.#transceiver(mid)?.sender;
-    if (!sender) return;
-    const parameters = sender.getParameters();
-    for (const encoding of parameters.encodings) encoding.maxBitrate = bps;
-    await sender.setParameters(parameters);
   }
 
   /** @param {string | undefined} mid */

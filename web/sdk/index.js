@@ -6,4 +6,9 @@ export { Lesson } from "./lesson.js";
 /** @typedef {import("./lesson.js").LessonState} LessonState */
 /** @typedef {import("./lesson.js").Quality} Quality */
 /** @typedef {import("./devices.js").Source} Source */
-/** @typedef {import("./people.js").Person} Person */
+/** @typedef {import("./seat.js").Person} Person */
+/** @typedef {import("./protocol.js").Size} Size */
+/**
+ * @template {HTMLMediaElement} [Element=HTMLVideoElement]
+ * @typedef {import("./seat.js").Track<Element>} Track
+ */

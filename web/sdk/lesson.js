@@ -53,7 +53,8 @@ export class Lesson extends Emitter {
   #relays;
   /** @type {{resolve: () => void, reject: (error: LessonError) => void} | undefined} */
   #joining;
-  #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)));
+  #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)), () => this.#refreshSoon());
+  #refreshing = false;
   #microphone = new Device("microphone", (lost) => this.#devicesChanged(lost));
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
@@ -78,7 +79,7 @@ export class Lesson extends Emitter {
     return this.#relays?.owner?.relay;
   }
 
-  /** The tracks that are switched on. A shared screen is sent in place of the camera. */
+  /** The tracks that are switched on. */
   get devices() {
     return { microphone: this.#microphone.track, camera: this.#camera.track, screen: this.#screen.track };
   }
@@ -134,7 +135,7 @@ export class Lesson extends Emitter {
   }
 
   /**
-   * Shares a screen in place of the camera. `true` opens the browser's picker, so it must follow a click.
+   * Shares a screen beside the camera. `true` opens the browser's picker, so it must follow a click.
    * @param {boolean | MediaStreamTrack} source
    */
   setScreen(source) {
@@ -166,18 +167,26 @@ export class Lesson extends Emitter {
 
   /** @param {LessonError} [lost] */
   #devicesChanged(lost) {
-    const { microphone, camera, screen } = this.devices;
-    const tracks = { audio: microphone, video: screen ?? camera };
-    const state = { audio_muted: !tracks.audio, video_muted: !tracks.video, screen: Boolean(screen) };
-    this.#relays?.publish(tracks, state);
-    this.#people.updateMe(tracks, state);
+    this.#relays?.publish(this.devices);
+    this.#people.updateMe(this.devices);
     if (lost) this.emit("deviceerror", lost);
+  }
+
+  /** A page that lays out all its tiles at once then costs one message. */
+  #refreshSoon() {
+    if (this.#refreshing) return;
+    this.#refreshing = true;
+    queueMicrotask(() => {
+      this.#refreshing = false;
+      this.#relaysChanged();
+    });
   }
 
   #relaysChanged() {
     const relays = this.#relays;
     if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member);
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
+    relays?.view(this.#people.views);
     if (this.#joining && relays?.flowing) {
       this.#joining.resolve();
       this.#joining = undefined;

@@ -1,95 +1,21 @@
-import { Player } from "./player.js";
+import { assign, Seat } from "./seat.js";
 
-/** @import { Connection, Receivers, Tracks } from "./connection.js" */
-/** @import { MediaState } from "./protocol.js" */
-
-/**
- * Someone in the lesson. The object and its elements stay the same until they leave.
- * @typedef {object} Person
- * @property {string} id the member id
- * @property {string} name text, never markup
- * @property {"tutor" | "student"} role
- * @property {boolean} self
- * @property {HTMLVideoElement} video their picture: put it in your page
- * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
- * @property {boolean} audioMuted
- * @property {boolean} videoMuted
- * @property {boolean} screen the video is a shared screen
- * @property {boolean} videoPaused the relay holds their video back, because your link is too slow
- * @property {boolean} speaking always false for yourself
- */
+/** @import { Connection, Receivers } from "./connection.js" */
+/** @import { Devices } from "./publisher.js" */
+/** @import { Person } from "./seat.js" */
 
 /**
  * @typedef {object} PeopleEvents
  * @property {Person} joined someone else came, or was there already
  * @property {Person} left
- * @property {Person} changed one of a person's fields did, or one of yours
- * @property {{person: Person, track: MediaStreamTrack}} track a person has a new track
+ * @property {Person} changed one of a person's fields or tracks did, or one of yours
+ * @property {{person: Person, track: MediaStreamTrack}} track a person's `audio` or `video` has a new track
  * @property {Person} soundblocked the browser plays no sound until a click calls `playSound`
  */
 /** @typedef {<Name extends keyof PeopleEvents>(name: Name, detail: PeopleEvents[Name]) => void} Emit */
 
 /** After a cold failover, the others need a moment to find the new relay. */
 export const REJOIN_GRACE_MS = 5000;
-/** About -35 dBov, which is above a quiet room. */
-const SPEAKING_LEVEL = 0.02;
-/** Bridges the gaps between words. */
-const SPEAKING_HOLD_MS = 600;
-
-/** A Person, and what plays them. */
-class Seat {
-  // Audio has an element of its own: a video element plays no sound until it has a picture.
-  audio = new Player("audio", () => this.#emit("soundblocked", this.person));
-  video = new Player("video");
-  #spokeAt = -Infinity;
-  #emit;
-
-  /**
-   * @param {Partial<Person>} fields
-   * @param {Emit} emit
-   */
-  constructor(fields, emit) {
-    this.#emit = emit;
-    /** @type {Person} */
-    this.person = {
-      id: "", name: "", role: "student", self: false, video: this.video.element, audio: this.audio.element,
-      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false, ...fields,
-    };
-  }
-
-  /** @param {Partial<Person>} fields */
-  change(fields) {
-    if (Object.entries(fields).every(([key, value]) => Reflect.get(this.person, key) === value)) return;
-    this.#emit("changed", Object.assign(this.person, fields));
-  }
-
-  /**
-   * @param {"audio" | "video"} kind
-   * @param {MediaStreamTrack | null} track
-   */
-  setTrack(kind, track) {
-    if (this[kind].track === track) return;
-    this[kind].set(track);
-    if (track) this.#emit("track", { person: this.person, track });
-  }
-
-  /** @param {Receivers} [receivers] */
-  receive({ audio, video } = {}) {
-    // A track that is not theirs any more may be handed to someone else.
-    this.setTrack("audio", audio?.track ?? null);
-    if (video || this.video.track?.readyState === "live") this.setTrack("video", video?.track ?? null);
-  }
-
-  /**
-   * @param {RTCRtpReceiver | undefined} audio
-   * @param {number} now
-   */
-  speaking(audio, now) {
-    const [latest] = audio?.getSynchronizationSources() ?? [];
-    if ((latest?.audioLevel ?? 0) >= SPEAKING_LEVEL) this.#spokeAt = now;
-    return now - this.#spokeAt < SPEAKING_HOLD_MS;
-  }
-}
 
 /** Turns the owner's roster and receivers into Persons, and hides that the owner changes. */
 export class People {
@@ -101,12 +27,19 @@ export class People {
   /** @type {Set<string>} those who have not yet appeared on the present owner */
   #awaited = new Set();
   #awaitedUntil = 0;
+  /** Of the roster that people are shown by. */
+  #rosterAt = 0;
   #emit;
+  #refresh;
 
-  /** @param {Emit} emit */
-  constructor(emit) {
+  /**
+   * @param {Emit} emit
+   * @param {() => void} refresh asks for an `update`, as the page wants something else played
+   */
+  constructor(emit, refresh) {
     this.#emit = emit;
-    this.#me = new Seat({ self: true }, emit);
+    this.#refresh = refresh;
+    this.#me = new Seat(true, emit, refresh);
   }
 
   get me() {
@@ -115,6 +48,10 @@ export class People {
 
   get others() {
     return [...this.#others.values()].map(({ person }) => person);
+  }
+
+  get views() {
+    return [...this.#others.values()].flatMap(({ views }) => views);
   }
 
   /**
@@ -135,43 +72,37 @@ export class People {
       if (this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers);
       else this.#remove(id);
     }
-    for (const { member: id, name = "", role, state = {} } of owner.roster ?? []) {
+    // While its socket is stalled, a new owner's roster may not know who shares a screen.
+    const outdated = owner.rosterAt < this.#rosterAt;
+    if (!outdated) this.#rosterAt = owner.rosterAt;
+    for (const entry of owner.roster ?? []) {
+      const { member: id, name = "", role } = entry;
       this.#awaited.delete(id);
       if (id === myID) {
-        this.#me.change({ id, name, role });
+        if (assign(this.me, { id, name, role })) this.#emit("changed", this.me);
         continue;
       }
-      const fields = { id, name, role, ...stateFields(state), videoPaused: owner.paused.has(id) };
-      const seat = this.#others.get(id) ?? this.#add(fields);
+      const known = this.#others.get(id);
+      const seat = known ?? new Seat(false, this.#emit, this.#refresh);
       const receivers = owner.receivers.get(id);
-      seat.change({ ...fields, speaking: !fields.audioMuted && seat.speaking(receivers?.audio, now) });
+      const changes = [seat.describe((outdated && seat.entry) || entry, owner.paused.get(id)), seat.listen(receivers, now)];
+      this.#others.set(id, seat);
+      if (!known || changes.includes(true)) this.#emit(known ? "changed" : "joined", seat.person);
       seat.receive(receivers);
     }
   }
 
-  /**
-   * @param {Tracks} tracks
-   * @param {MediaState} state
-   */
-  updateMe(tracks, state) {
-    this.#me.setTrack("video", tracks.video);
-    this.#me.change(stateFields(state));
+  /** @param {Devices} devices */
+  updateMe(devices) {
+    this.#me.preview(devices);
   }
 
   play() {
-    for (const seat of this.#others.values()) for (const player of [seat.audio, seat.video]) player.play();
+    for (const seat of this.#others.values()) seat.play();
   }
 
   clear() {
     for (const id of this.#others.keys()) this.#remove(id);
-  }
-
-  /** @param {Partial<Person> & {id: string}} fields */
-  #add(fields) {
-    const seat = new Seat(fields, this.#emit);
-    this.#others.set(fields.id, seat);
-    this.#emit("joined", seat.person);
-    return seat;
   }
 
   /** @param {string} id */
@@ -179,18 +110,12 @@ export class People {
     const seat = this.#others.get(id);
     if (!seat) return;
     this.#others.delete(id);
-    seat.setTrack("audio", null);
-    seat.setTrack("video", null);
+    seat.clear();
     this.#emit("left", seat.person);
   }
 }
 
 /** @param {Receivers} [receivers] */
-function isPlaying({ audio, video } = {}) {
-  return [audio, video].some((receiver) => receiver?.getSynchronizationSources().length);
-}
-
-/** @param {MediaState} state */
-function stateFields({ audio_muted = false, video_muted = false, screen = false }) {
-  return { audioMuted: audio_muted, videoMuted: video_muted, screen };
+function isPlaying(receivers = {}) {
+  return Object.values(receivers).flat().some((receiver) => receiver.getSynchronizationSources().length);
 }

@@ -9,6 +9,8 @@ export class Player {
   /** @type {MediaStreamTrack | null} */
   track = null;
   #onBlocked;
+  /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
+  #awaited;
 
   /**
    * @param {Kind} kind
@@ -26,6 +28,8 @@ export class Player {
 
   /** @param {MediaStreamTrack | null} track */
   set(track) {
+    this.#awaited = undefined;
+    if (track === this.track) return;
     this.track = track;
     const attach = () => {
       if (track !== this.track) return;
@@ -36,6 +40,17 @@ export class Player {
     const keepPicture = track?.kind === "video" && track.muted && this.element.srcObject;
     if (keepPicture) track.addEventListener("unmute", attach, { once: true });
     else attach();
+  }
+
+  /**
+   * Whether a receiver is not the one in play, and has had no frame since this was first asked.
+   * @param {RTCRtpReceiver} receiver
+   */
+  awaitsFrame(receiver) {
+    if (receiver.track === this.track) return false;
+    const frame = receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+    if (this.#awaited?.receiver !== receiver) this.#awaited = { receiver, frame };
+    return frame === undefined || frame === this.#awaited.frame;
   }
 
   play() {

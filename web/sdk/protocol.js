@@ -1,32 +1,63 @@
 // The signalling messages, as docs/protocol.md defines them.
 
 export const PROTOCOL = "brightrelay.v1";
-export const AUDIO_MID = "0";
-export const VIDEO_MID = "1";
+export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen"]);
+export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standby?: Relay, standbys?: Relay[]}} Route */
 /** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean}} MediaState */
-/** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState}} RosterEntry */
+/** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
+/** @typedef {typeof SIZES[number]} Size */
+/** @typedef {{member: string, track: TrackSource, size: Size}} View */
+/** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
+/** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
+/** @typedef {{source: TrackSource, encodings: {mid: string}[]}} PublishedTrack */
+/** @typedef {{member: string, id: TrackSource, encodings: {mid?: string}[]}} OfferedTrack */
 /** @typedef {{member: string, audio_mid?: string, video_mid?: string}} Stream */
-/** @typedef {{relay: string, connection: string, sdp: string, streams?: Stream[], ice_servers?: RTCIceServer[]}} StandbyOffer */
+/** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], streams?: Stream[]}} Description */
+/** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number}} LinkReport
  */
 /** @typedef {{type: "welcome", relay: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */
-/** @typedef {{type: "offer", id: number, sdp?: string, streams?: Stream[], standbys?: StandbyOffer[]}} Offer */
+/** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */
 /**
  * @typedef {Welcome | Offer
  *   | {type: "route", route: Route}
  *   | {type: "roster", people?: RosterEntry[]}
- *   | {type: "paused" | "resumed", member: string}
+ *   | {type: "paused" | "resumed", member: string, track?: TrackSource}
  *   | {type: "quality", quality: LinkReport}
  *   | {type: "isolated"}
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message
  */
+
+/**
+ * The tracks in an offer. A relay that does not know tracks offers streams.
+ * @param {Description} offer
+ * @returns {OfferedTrack[]}
+ */
+export function offeredTracks({ tracks, streams = [] }) {
+  return tracks ?? streams.flatMap(({ member, audio_mid, video_mid }) => [
+    { member, id: "microphone", encodings: [{ mid: audio_mid }] },
+    { member, id: "camera", encodings: [{ mid: video_mid }] },
+  ]);
+}
+
+/**
+ * A person's tracks. A relay that does not know tracks gives only their state.
+ * @param {RosterEntry} entry
+ * @returns {RosterTrack[]}
+ */
+export function rosterTracks({ tracks, state = {} }) {
+  return tracks ?? [
+    { id: "microphone", source: "microphone", sending: !state.audio_muted },
+    { id: "camera", source: state.screen ? "screen" : "camera", sending: !state.video_muted },
+  ];
+}
 
 /**
  * One spelling for each node, so that URLs can be compared.

@@ -1,11 +1,12 @@
 import { Connection } from "./connection.js";
 import { Failover } from "./failover.js";
 import { baseURL } from "./protocol.js";
+import { LAYOUT, NO_DEVICES } from "./publisher.js";
 import { Socket } from "./socket.js";
 
-/** @import { Tracks } from "./connection.js" */
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
-/** @import { Failure, LinkReport, MediaState, Message, Offer, Relay } from "./protocol.js" */
+/** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
+/** @import { Devices } from "./publisher.js" */
 
 /** Browsers cache their statistics for 50 ms, and the owner sends something every 100 ms. */
 const TICK_MS = 100;
@@ -33,10 +34,9 @@ export class Relays {
   #sockets = new Map();
   /** @type {Map<string, Connection>} by relay */
   #connections = new Map();
-  /** @type {Tracks} */
-  #tracks = { audio: null, video: null };
-  /** @type {MediaState} */
-  #state = {};
+  #devices = NO_DEVICES;
+  /** @type {View[]} */
+  #views = [];
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #timer;
   /** Offers are answered strictly in order. */
@@ -72,15 +72,17 @@ export class Relays {
     this.#timer = setInterval(() => this.#tick(), TICK_MS);
   }
 
-  /**
-   * @param {Tracks} tracks
-   * @param {MediaState} state
-   */
-  publish(tracks, state) {
-    this.#tracks = tracks;
-    this.#state = state;
-    this.owner?.publish(tracks);
-    for (const socket of this.#sockets.values()) if (socket.relay) socket.send({ type: "state", state });
+  /** @param {Devices} devices */
+  publish(devices) {
+    this.#devices = devices;
+    this.owner?.publish(devices);
+    this.#tell();
+  }
+
+  /** @param {View[]} views */
+  view(views) {
+    this.#views = views;
+    this.#tell();
   }
 
   leave() {
@@ -93,6 +95,16 @@ export class Relays {
     this.#connections.clear();
     this.#sockets.clear();
     this.owner = undefined;
+  }
+
+  /** Brings every relay that has welcomed us up to date. */
+  #tell() {
+    for (const socket of this.#sockets.values()) {
+      const connection = this.#connections.get(socket.relay ?? "");
+      if (!connection) continue;
+      socket.tell({ type: "state", state: connection.state(this.#devices) });
+      socket.tell({ type: "view", views: this.#views });
+    }
   }
 
   #tick() {
@@ -111,7 +123,7 @@ export class Relays {
   #step(event, inHand = {}) {
     const actions = this.#machine.step(performance.now(), event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
-    for (const action of actions) if (action.kind === "use") this.#connections.get(action.relay)?.publish(this.#tracks);
+    for (const action of actions) if (action.kind === "use") this.#connections.get(action.relay)?.publish(this.#devices);
     for (const action of actions) this.#do(action, inHand);
   }
 
@@ -137,7 +149,7 @@ export class Relays {
         break;
       case "use":
         this.owner = this.#connections.get(action.relay);
-        this.owner?.publish(this.#tracks);
+        this.owner?.publish(this.#devices);
         this.owner?.read();
         break;
       case "switched":
@@ -159,7 +171,7 @@ export class Relays {
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
     const age = String(Math.max(0, Date.now() - this.#began));
-    const fields = Object.entries({ client: this.#client, age, standbys: "1", connection, unreached });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, standbys: "1", connection, unreached });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
@@ -228,24 +240,25 @@ export class Relays {
     if (message.type === "welcome") socket.relay = message.relay;
     const connection = this.#connections.get(socket.relay ?? "");
     if (!connection) return;
+    if (message.type !== "welcome") connection.rosterAt = performance.now(); // any change would have come before this
     switch (message.type) {
       case "welcome":
         this.member = message.member;
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
-        socket.send({ type: "state", state: this.#state });
+        this.#tell();
         break;
       case "offer":
         this.#answer(socket, connection, message);
         break;
       case "roster":
         connection.roster = message.people ?? [];
-        connection.paused = new Set(connection.roster.map(({ member }) => member).filter((member) => connection.paused.has(member)));
+        connection.paused = new Map([...connection.paused].filter(([id]) => message.people?.some(({ member }) => member === id)));
         break;
       case "paused":
-        connection.paused.add(message.member);
+        connection.paused.set(message.member, new Set(connection.paused.get(message.member)).add(message.track ?? "camera"));
         break;
       case "resumed":
-        connection.paused.delete(message.member);
+        connection.paused.get(message.member)?.delete(message.track ?? "camera");
         break;
       case "quality":
         if (connection === this.owner) this.#hooks.quality(message.quality);
@@ -269,6 +282,7 @@ export class Relays {
         own.answer(offer),
         ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
       ]);
+      this.#tell(); // only its offer shows whether a relay knows tracks
       socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
       this.#hooks.changed();
     });

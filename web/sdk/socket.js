@@ -7,6 +7,8 @@ export class Socket {
   /** @type {string | undefined} known once the relay has said welcome */
   relay;
   #socket;
+  /** @type {Map<string, string>} by type */
+  #told = new Map();
   #closing = new AbortController();
 
   /**
@@ -31,6 +33,16 @@ export class Socket {
   /** @param {object} message */
   send(message) {
     if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
+  }
+
+  /**
+   * Sends a message that stands until the next of its type, unless it is what stands already.
+   * @param {{type: string} & Record<string, unknown>} message
+   */
+  tell(message) {
+    const text = JSON.stringify(message);
+    if (text !== this.#told.get(message.type)) this.send(message);
+    this.#told.set(message.type, text);
   }
 
   close() {

@@ -65,6 +65,20 @@ test("the pages", async (t) => {
     await closeWithoutErrors([...tabs, operator]);
   });
 
+  await t.test("a sharer's camera plays in a small tile beside their screen", async () => {
+    const { members } = await cluster.room({}, {});
+    const [tutor, student] = await classOf(browser, cluster, members);
+    const tiles = () => student.page.$$eval("#grid .tile:not(.self)", (all) => Promise.all(all.map((tile) => new Promise((resolve) => {
+      tile.querySelector("video")?.requestVideoFrameCallback(() => resolve(tile.matches(".screen.large") ? "screen" : "camera"));
+      setTimeout(resolve, 1000, "still");
+    }))));
+    await tutor.click("#screen");
+    await until("both to move", tiles, (all) => all.join() === "camera,screen");
+    await tutor.click("#screen");
+    await until("the camera alone", tiles, (all) => all.join() === "camera");
+    await closeWithoutErrors([tutor, student]);
+  });
+
   await t.test("a student is told plainly why they are out", async () => {
     const { id, members: [member] } = await cluster.room({});
     const forged = await Tab.join(browser, api, { ...member, token: "not.a.token" });

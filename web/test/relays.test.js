@@ -71,6 +71,24 @@ test("TURN is used once UDP has found no path, for standbys too", async (t) => {
   assert.deepEqual(world.connections.map(({ config }) => config.iceServers), [undefined, turn("a").ice_servers, turn("b").ice_servers]);
 });
 
+test("state and views go once on every socket, a later one too", async (t) => {
+  const world = await joined(t);
+  const views = /** @type {const} */ ({ member: "ann", track: "camera", size: "off" });
+  for (let i = 0; i < 2; i++) world.relays.view([views]);
+  await world.socket("b").say(ROUTE, { ...WELCOME, relay: "b", connection: "b1" });
+  const said = (/** @type {string} */ node) => world.socket(node).sent.flatMap(({ type, views }) => (type === "state" ? [type] : views ? [views] : []));
+  assert.deepEqual([said("a"), said("b")], [["state", [], [views]], ["state", [views]]]);
+});
+
+test("a pause is of one track, and ends when its member leaves", async (t) => {
+  const world = await joined(t);
+  const of = (/** @type {string} */ type, /** @type {string | undefined} */ track) => ({ type, member: "ann", track });
+  await world.socket("a").say(of("paused", undefined), of("paused", "screen"), of("resumed", "camera"));
+  assert.deepEqual(world.relays.owner?.paused, new Map([["ann", new Set(["screen"])]]));
+  await world.socket("a").say({ type: "roster", people: [] });
+  assert.equal(world.relays.owner?.paused.size, 0);
+});
+
 test("a final error ends the stay", async (t) => {
   const world = await joined(t);
   await world.socket("b").say({ type: "error", error: { code: "removed", final: true } });

@@ -115,7 +115,7 @@ test("the packed SDK on another origin", async (t) => {
     await bo.plays(1);
   });
 
-  await t.test("a screen takes the camera's place, and gives it back", async () => {
+  await t.test("a screen takes the camera's place in `video`, and gives it back", async () => {
     const sent = (/** @type {Lesson} */ lesson) => /** @type {MediaStream} */ (lesson.me.video.srcObject).getTracks()[0].contentHint;
     await within(ada, (lesson) => lesson.setScreen(true));
     assert.equal(await within(ada, sent), "detail");

@@ -1,0 +1,237 @@
+import { Player } from "./player.js";
+import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
+
+/** @import { Receivers } from "./connection.js" */
+/** @import { Emit } from "./people.js" */
+/** @import { RosterEntry, Size, TrackSource, View } from "./protocol.js" */
+/** @import { Devices } from "./publisher.js" */
+
+/**
+ * Someone in the lesson. The object, its tracks and their elements stay the same until they leave.
+ * @typedef {object} Person
+ * @property {string} id the member id
+ * @property {string} name text, never markup
+ * @property {"tutor" | "student"} role
+ * @property {boolean} self
+ * @property {HTMLVideoElement} video their screen while they share it, and else their camera: put it in your page
+ * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
+ * @property {boolean} audioMuted
+ * @property {boolean} videoMuted they send neither camera nor screen
+ * @property {boolean} screen the video is a shared screen
+ * @property {boolean} videoPaused the relay holds their video back, because your link is too slow
+ * @property {boolean} speaking always false for yourself
+ * @property {{microphone: Track<HTMLAudioElement>, camera: Track, screen: Track}} tracks
+ */
+
+/**
+ * A person's microphone, camera or screen.
+ * @template {HTMLMediaElement} [Element=HTMLVideoElement]
+ * @typedef {object} Track
+ * @property {TrackSource} source
+ * @property {boolean} sending
+ * @property {boolean} paused the relay holds it back, because your link is too slow
+ * @property {Element} element plays this track alone
+ * @property {(size: Size | "auto") => void} view says how large you show it; `auto` is large, but off for a camera behind a screen
+ */
+
+/** About -35 dBov, which is above a quiet room. */
+const SPEAKING_LEVEL = 0.02;
+/** Bridges the gaps between words. */
+const SPEAKING_HOLD_MS = 600;
+
+/** A Person, and what plays them. */
+export class Seat {
+  /** @type {RosterEntry | undefined} the latest that described them */
+  entry;
+  // Audio has an element of its own: a video element plays no sound until it has a picture.
+  #audio = new Player("audio", () => this.#emit("soundblocked", this.person));
+  #video = new Player("video");
+  /** Made when the page first asks, since each costs a copy of every frame. @type {Map<TrackSource, Player<"video">>} */
+  #extras = new Map();
+  /** @type {Map<TrackSource, Size | "auto">} what the page has asked for */
+  #asked = new Map();
+  /** @type {Map<TrackSource, TrackSource>} the id of the track that carries each source */
+  #ids = new Map();
+  /** @type {Devices | undefined} only our own seat has any */
+  #devices;
+  #spokeAt = -Infinity;
+  #emit;
+  #refresh;
+
+  /**
+   * @param {boolean} self
+   * @param {Emit} emit
+   * @param {() => void} refresh the page wants something else played
+   */
+  constructor(self, emit, refresh) {
+    this.#emit = emit;
+    this.#refresh = refresh;
+    /** @type {Person} */
+    this.person = {
+      id: "", name: "", role: "student", self, video: this.#video.element, audio: this.#audio.element,
+      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false,
+      tracks: {
+        microphone: this.#track("microphone", () => this.#audio.element),
+        camera: this.#track("camera", () => this.#extra("camera").element),
+        screen: this.#track("screen", () => this.#extra("screen").element),
+      },
+    };
+  }
+
+  /**
+   * What the relay must be told, which leaves out what is large.
+   * @returns {View[]}
+   */
+  get views() {
+    const all = [...this.#ids].map(([source, track]) => ({ member: this.person.id, track, size: this.#size(source) }));
+    return all.filter(({ size }) => size !== "large");
+  }
+
+  /**
+   * @param {RosterEntry} entry
+   * @param {Set<TrackSource>} [paused] ids
+   * @returns {boolean} whether anything changed
+   */
+  describe(entry, paused) {
+    const { member: id, name = "", role, state: { audio_muted = false, video_muted = false, screen = false } = {} } = entry;
+    this.entry = entry;
+    const listed = rosterTracks(entry);
+    this.#ids = new Map(listed.map((track) => [track.source, track.id]));
+    const changes = SOURCES.map((source) => {
+      const track = listed.find((track) => track.source === source);
+      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
+    });
+    const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
+    return assign(this.person, { id, name, role, audioMuted: audio_muted, videoMuted: video_muted, screen, videoPaused }) || changes.includes(true);
+  }
+
+  /**
+   * @param {Receivers | undefined} receivers
+   * @param {number} now
+   * @returns {boolean} whether `speaking` changed
+   */
+  listen(receivers, now) {
+    const [latest] = receivers?.microphone?.[0]?.getSynchronizationSources() ?? [];
+    if ((latest?.audioLevel ?? 0) >= SPEAKING_LEVEL) this.#spokeAt = now;
+    const heard = !this.person.audioMuted && this.#size("microphone") !== "off";
+    return assign(this.person, { speaking: heard && now - this.#spokeAt < SPEAKING_HOLD_MS });
+  }
+
+  /** @param {Receivers} [receivers] */
+  receive(receivers = {}) {
+    const theirs = Object.values(receivers).flat();
+    /**
+     * @param {Player<"audio" | "video">} player
+     * @param {TrackSource} source
+     */
+    const play = (player, source) => {
+      const [id, size] = [this.#ids.get(source), this.#size(source)];
+      if (size === "off") return player.set(null); // it still brings a packet now and then
+      const receiver = id && receivers[id]?.at(size === "small" ? -1 : 0);
+      const showsThem = theirs.some(({ track }) => track === player.track);
+      // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
+      if (showsThem && (receiver ? source === "camera" && player.awaitsFrame(receiver) : player === this.#video)) return;
+      // A live track that is not theirs any more may be handed to someone else.
+      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null);
+    };
+    this.#announcing(() => {
+      play(this.#audio, "microphone");
+      play(this.#video, this.person.screen ? "screen" : "camera");
+      for (const [source, player] of this.#extras) play(player, source);
+    });
+  }
+
+  /**
+   * Shows our own devices.
+   * @param {Devices} devices
+   */
+  preview(devices) {
+    this.#devices = devices;
+    const video = devices.screen ?? devices.camera;
+    for (const [source, player] of this.#extras) player.set(devices[source]);
+    this.#announcing(() => this.#video.set(video));
+    const changes = SOURCES.map((source) => assign(this.person.tracks[source], { sending: Boolean(devices[source]) }));
+    assign(this.person, { audioMuted: !devices.microphone, videoMuted: !video, screen: Boolean(devices.screen) });
+    if (changes.includes(true)) this.#emit("changed", this.person);
+  }
+
+  play() {
+    for (const player of this.#players) player.play();
+  }
+
+  clear() {
+    for (const player of this.#players) player.set(null);
+  }
+
+  get #players() {
+    return [this.#audio, this.#video, ...this.#extras.values()];
+  }
+
+  /**
+   * @param {TrackSource} source
+   * @returns {Size}
+   */
+  #size(source) {
+    const asked = this.#asked.get(source) ?? "auto";
+    if (asked !== "auto") return asked;
+    return source === "camera" && this.person.screen ? "off" : "large";
+  }
+
+  /**
+   * Tells the page of any new track that a change gives to `audio` or `video`.
+   * @param {() => void} change
+   */
+  #announcing(change) {
+    const before = [this.#audio.track, this.#video.track];
+    change();
+    for (const { track } of [this.#audio, this.#video]) {
+      if (track && !before.includes(track)) this.#emit("track", { person: this.person, track });
+    }
+  }
+
+  /** @param {TrackSource} source */
+  #extra(source) {
+    let player = this.#extras.get(source);
+    if (!player) {
+      this.#extras.set(source, (player = new Player("video")));
+      player.set(this.#devices?.[source] ?? null);
+      this.#refresh();
+    }
+    return player;
+  }
+
+  /**
+   * @template {HTMLMediaElement} Element
+   * @param {TrackSource} source
+   * @param {() => Element} element
+   * @returns {Track<Element>}
+   */
+  #track(source, element) {
+    return {
+      source,
+      sending: false,
+      paused: false,
+      get element() {
+        return element();
+      },
+      view: (size) => {
+        if (size !== "auto" && !SIZES.includes(size)) throw new TypeError(`a size is off, small, large or auto, not ${size}`);
+        if (size === this.#asked.get(source)) return;
+        this.#asked.set(source, size);
+        this.#refresh();
+      },
+    };
+  }
+}
+
+/**
+ * @template {object} Target
+ * @param {Target} target
+ * @param {Partial<Target>} fields
+ * @returns {boolean} whether any was different
+ */
+export function assign(target, fields) {
+  const differs = Object.entries(fields).some(([key, value]) => Reflect.get(target, key) !== value);
+  Object.assign(target, fields);
+  return differs;
+}

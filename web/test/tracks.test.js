@@ -1,0 +1,187 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium, firefox } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** @import { Browser } from "puppeteer-core" */
+/** @import { Lesson, Size } from "../sdk/index.js" */
+/** @import { Member } from "./lib/cluster.js" */
+
+/**
+ * Runs in a page, and joins. Its screen is square, which no camera is.
+ * @param {{urls: string[], token: string, layout?: string}} options
+ *   the layout takes the place of the SDK's, and with "" the relay seems to know no tracks
+ */
+async function join({ urls, token, layout }) {
+  let offers = 0;
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...[url, protocols]) {
+      super(String(url).replace(/&tracks=[^&]*/, (own) => (layout === undefined ? own : layout && `&tracks=${layout}`)), protocols);
+      this.addEventListener("message", ({ data }) => (offers += Number(JSON.parse(data).type === "offer")));
+    }
+  };
+  const { parse } = JSON;
+  if (layout === "") JSON.parse = (text) => parse(text, (key, value) => (key === "tracks" ? undefined : value));
+
+  /** @type {Lesson} */
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  lesson.on("joined", ({ video, tracks }) => {
+    document.body.prepend(...[video, tracks.camera.element, tracks.screen.element].map((element) => Object.assign(element, { width: 60 })));
+  });
+  const canvas = Object.assign(document.createElement("canvas"), { width: 160, height: 160 });
+  const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  setInterval(() => Object.assign(pen, { fillStyle: `hsl(${Date.now() % 360} 50% 50%)` }).fillRect(0, 0, 160, 160), 100);
+  const screen = Object.assign(canvas.captureStream().getTracks()[0], { contentHint: "detail" });
+  await Promise.all([lesson.setCamera(true), lesson.setMicrophone(true)]);
+  await lesson.join({ url: urls, token });
+
+  /** @param {HTMLVideoElement} video */
+  const moving = (video) => new Promise((resolve) => {
+    const frame = (/** @type {() => void} */ then) => video.requestVideoFrameCallback(then);
+    frame(() => frame(() => resolve(video.videoWidth === video.videoHeight ? "screen" : "camera")));
+    setTimeout(resolve, 700, video.srcObject ? "still" : "nothing");
+  });
+  const remote = {
+    offers: () => offers,
+    relay: () => lesson.relay,
+    share: (/** @type {boolean} */ on) => lesson.setScreen(on && screen),
+    camera: (/** @type {boolean} */ on) => lesson.setCamera(on),
+    view: (/** @type {"microphone" | "camera" | "screen"} */ source, /** @type {Size | "auto"} */ size) => lesson.people[0].tracks[source].view(size),
+    hears: () => Boolean(lesson.people[0].audio.srcObject),
+    /** What the other person sends, and what moves in their `video` and in each track's element. */
+    async sees() {
+      const [person] = lesson.people;
+      if (!person) return {};
+      const { camera, screen } = person.tracks;
+      const [video, ...tracks] = await Promise.all([person.video, camera.element, screen.element].map(moving));
+      const sending = [camera, screen].filter(({ sending }) => sending).map(({ source }) => source);
+      return { sending: sending.join(), video, tracks: tracks.filter((what) => what === "camera" || what === "screen").join() };
+    },
+  };
+  Object.assign(window, { remote });
+  return /** @type {typeof remote} */ (/** @type {unknown} */ (null)); // only for its type
+}
+
+/** @typedef {Awaited<ReturnType<typeof join>>} Remote */
+
+/**
+ * @template {keyof Remote} Name
+ * @param {Tab} tab
+ * @param {Name} name
+ * @param {Parameters<Remote[Name]>} args
+ * @returns {Promise<Awaited<ReturnType<Remote[Name]>>>}
+ */
+function call(tab, name, ...args) {
+  return tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, /** @type {unknown[]} */ (args));
+}
+
+/**
+ * @param {Tab} tab
+ * @param {{sending: string, video: string, tracks: string}} wanted
+ */
+function sees(tab, wanted) {
+  return until(JSON.stringify(wanted), () => call(tab, "sees"), (seen) => Object.entries(wanted).every(([key, value]) => Reflect.get(seen, key) === value));
+}
+
+/**
+ * Waits until exactly so many streams of a kind bring bytes.
+ * @param {Tab} tab
+ * @param {"audio" | "video"} kind
+ * @param {number} count
+ * @returns {Promise<number[]>} their SSRCs
+ */
+function receives(tab, kind, count) {
+  return until(`${count} ${kind} streams`, async () => {
+    const before = new Map((await tab.stats("inbound-rtp", kind)).map(({ ssrc, bytesReceived }) => [ssrc, bytesReceived]));
+    await sleep(600);
+    return (await tab.stats("inbound-rtp", kind)).filter(({ ssrc, bytesReceived }) => bytesReceived > (before.get(ssrc) ?? 0)).map(({ ssrc }) => ssrc);
+  }, (ssrcs) => ssrcs.length === count);
+}
+
+const CAMERA = { sending: "camera", video: "camera", tracks: "camera" };
+const SCREEN = { sending: "screen", video: "screen", tracks: "screen" };
+const CAMERA_BEHIND = { ...SCREEN, sending: "camera,screen" };
+const BOTH = { ...CAMERA_BEHIND, tracks: "camera,screen" };
+
+test("tracks", async (t) => {
+  const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
+
+  /**
+   * @param {Browser} browser
+   * @param {Member} member
+   * @param {string} [layout]
+   */
+  async function enter(browser, { urls, token }, layout) {
+    const tab = await Tab.open(browser, cluster.info.api); // with no token, the classroom only lends its origin
+    await tab.page.evaluate(join, { urls, token, layout });
+    return tab;
+  }
+
+  await t.test("with a relay that knows no tracks, a screen goes in the camera's place", async () => {
+    const { members } = await cluster.room({}, {});
+    const [plain, other] = [await enter(chrome, members[0], ""), await enter(chrome, members[1])];
+    await Promise.all([call(plain, "camera", false), call(plain, "share", true), call(other, "share", true)]);
+    await Promise.all([sees(plain, SCREEN), sees(other, SCREEN)]);
+    await call(other, "view", "screen", "off");
+    await receives(other, "video", 0);
+    await Promise.all([call(plain, "camera", true), call(plain, "share", false), call(other, "share", false)]);
+    await Promise.all([sees(plain, CAMERA), sees(other, CAMERA)]);
+    await closeWithoutErrors([plain, other]);
+  });
+
+  await t.test("a small view plays a camera's second encoding", async () => {
+    const { members } = await cluster.room({}, {});
+    const [viewer, sender] = [await enter(chrome, members[0]), await enter(chrome, members[1], "microphone,camera,screen,camera")];
+    await sees(viewer, CAMERA);
+    const [large] = await receives(viewer, "video", 1);
+    await call(viewer, "view", "camera", "small");
+    await until("the other encoding", () => receives(viewer, "video", 1), ([ssrc]) => ssrc !== large);
+    await sees(viewer, CAMERA);
+    await closeWithoutErrors([viewer, sender]);
+  });
+
+  const link = { name: "clean" };
+  const { id, members } = await cluster.room({ link }, { link });
+  const tabs = [await enter(chrome, members[0]), await enter(fox, members[1])];
+  /** @type {<T>(step: (tab: Tab) => Promise<T>) => Promise<T[]>} */
+  const both = (step) => Promise.all(tabs.map(step));
+
+  await t.test("a camera behind a screen is fetched only for a page that asks, and the two share one cap", async () => {
+    await both((tab) => Promise.all([sees(tab, CAMERA), tab.isWarm()]));
+    const { url } = await cluster.node(id, "standby");
+    for (const member of members) await member.stall(url); // so the standby's roster never tells of the screens
+    await both((tab) => call(tab, "share", true));
+    await both((tab) => Promise.all([sees(tab, CAMERA_BEHIND), receives(tab, "video", 1)]));
+    await both((tab) => call(tab, "view", "camera", "small"));
+    await both((tab) => sees(tab, BOTH));
+    const caps = await both((tab) => tab.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
+      .flatMap((connection) => connection.getSenders()).filter(({ track }) => track?.kind === "video")
+      .map((sender) => sender.getParameters().encodings[0].maxBitrate)));
+    assert.deepEqual(caps, [[300_000, 1_200_000], [300_000, 1_200_000]]);
+  });
+
+  await t.test("off stops a track's bytes and empties its element, and on brings it back, with no offer", async () => {
+    const offers = await both((tab) => call(tab, "offers"));
+    await both(async (tab) => {
+      await Promise.all([call(tab, "view", "screen", "off"), call(tab, "view", "microphone", "off")]);
+      await Promise.all([receives(tab, "video", 1), receives(tab, "audio", 0), sees(tab, { ...BOTH, video: "nothing", tracks: "camera" })]);
+      assert.equal(await call(tab, "hears"), false);
+      await Promise.all([call(tab, "view", "screen", "large"), call(tab, "view", "microphone", "auto")]);
+      await Promise.all([sees(tab, BOTH), tab.plays(1)]);
+      await assert.rejects(call(tab, "view", "camera", /** @type {Size} */ ("huge")), /off, small, large or auto/);
+    });
+    assert.deepEqual(await both((tab) => call(tab, "offers")), offers);
+  });
+
+  await t.test("camera and screen both move after a takeover with no signalling", async () => {
+    const owner = await cluster.node(id, "owner");
+    process.kill(owner.pid, "SIGKILL");
+    await both((tab) => until("the next relay", () => call(tab, "relay"), (relay) => relay && relay !== owner.id));
+    await both((tab) => sees(tab, BOTH));
+  });
+
+  await closeWithoutErrors(tabs);
+});
