@@ -51,3 +51,23 @@ Clearing it at once would send every hidden video for a round trip, so it is cle
   subscription for each view, an RTX index that starts again, no packet while off, and cycles that are not left out.
 - In a one-off trial, Chromium and Firefox each published four m-lines and watched as both kinds of client, through every switch of size and source.
   Both decrypted audio and video again after 57 s off, at about 1,850 packets a second, which is over one and a half cycles.
+
+## The browser SDK
+
+A page written for one video a person had to work unchanged, and cost no more bandwidth. So `person.video` stays, and `person.tracks` stands beside it.
+
+- **Downlink.** The default view is `auto`, which turns a camera off behind a screen. Its return then needs a view and a keyframe: 0.5 to 0.7 s on loopback,
+  at as few as 5 frames a second. The screen's last picture stays meanwhile.
+- **Uplink.** A cap of 1.5 Mbit/s for each video would have doubled a sharer's uplink. The two share one cap, and the camera gets 300 kbit/s of it. That split was chosen, not measured.
+- **Elements.** A track's element is made when the page first reads it, so a page that uses only `person.video` plays no second copy.
+- **Keeping the last picture.** The player waited for a new track's `unmute`. That is no use for a track that has been heard before, whose element went blank until its keyframe.
+  A camera is now attached once its receiver has a new frame. A screen is not, since a still one's first frame may be its last.
+- **A stale roster.** The roster now decides which receiver `person.video` plays. A standby whose socket had stalled before a share began
+  made the SDK show the camera after the takeover. The old owner's entries now stand until the new owner has said anything later.
+
+Taking out either of the last two fails `web/test/tracks.test.js`.
+
+In a one-off trial, the SDK of 38a3309 and this one saw each other's camera and screen, each in Chromium and in Firefox, on this relay and on that of 38a3309.
+A shared screen also came back after a kill on both relays.
+
+Time to resume did not move. In 36 resumes each from kills, pauses and cuts on `mobile15`, with two browsers and three nodes on two cores, the median was 908 ms before and 907 ms after.

@@ -43,7 +43,7 @@ test("the pages", async (t) => {
     await closeWithoutErrors([...tabs, ninth, late]);
   });
 
-  await t.test("names stay text, for students and for the operator", async () => {
+  await t.test("names stay text, for students and for the operator", async (t) => {
     const { id, members } = await cluster.room({ name: MARKUP }, {});
     const tabs = await classOf(browser, cluster, members);
     const operator = await Tab.open(browser, `${api}/operator`);
@@ -62,21 +62,19 @@ test("the pages", async (t) => {
       await tab.shows(MARKUP);
       assert.equal(await tab.page.$("img"), null);
     }
-    await closeWithoutErrors([...tabs, operator]);
-  });
+    await closeWithoutErrors([operator]);
 
-  await t.test("a sharer's camera plays in a small tile beside their screen", async () => {
-    const { members } = await cluster.room({}, {});
-    const [tutor, student] = await classOf(browser, cluster, members);
-    const tiles = () => student.page.$$eval("#grid .tile:not(.self)", (all) => Promise.all(all.map((tile) => new Promise((resolve) => {
-      tile.querySelector("video")?.requestVideoFrameCallback(() => resolve(tile.matches(".screen.large") ? "screen" : "camera"));
-      setTimeout(resolve, 1000, "still");
-    }))));
-    await tutor.click("#screen");
-    await until("both to move", tiles, (all) => all.join() === "camera,screen");
-    await tutor.click("#screen");
-    await until("the camera alone", tiles, (all) => all.join() === "camera");
-    await closeWithoutErrors([tutor, student]);
+    await t.test("a sharer's camera plays in a small tile beside their screen", async () => {
+      const tiles = () => tabs[1].page.$$eval("#grid .tile:not(.self)", (all) => Promise.all(all.map((tile) => new Promise((resolve) => {
+        tile.querySelector("video")?.requestVideoFrameCallback(() => resolve(tile.matches(".screen.large") ? "screen" : "camera"));
+        setTimeout(resolve, 1000, "still");
+      }))));
+      await tabs[0].click("#screen");
+      await until("both to move", tiles, (all) => all.join() === "camera,screen");
+      await tabs[0].click("#screen");
+      await until("the camera alone", tiles, (all) => all.join() === "camera");
+    });
+    await closeWithoutErrors(tabs);
   });
 
   await t.test("a student is told plainly why they are out", async () => {

@@ -42,7 +42,7 @@ async function join({ urls, token, layout }) {
   const moving = (video) => new Promise((resolve) => {
     const frame = (/** @type {() => void} */ then) => video.requestVideoFrameCallback(then);
     frame(() => frame(() => resolve(video.videoWidth === video.videoHeight ? "screen" : "camera")));
-    setTimeout(resolve, 700, video.srcObject ? "still" : "nothing");
+    setTimeout(() => resolve(video.readyState >= video.HAVE_CURRENT_DATA ? "still" : "nothing"), 700);
   });
   const remote = {
     offers: () => offers,
@@ -132,7 +132,7 @@ test("tracks", async (t) => {
     await closeWithoutErrors([plain, other]);
   });
 
-  await t.test("a small view plays a camera's second encoding", async () => {
+  await t.test("a small view plays a camera's second encoding, and a picture stays until the next one comes", async () => {
     const { members } = await cluster.room({}, {});
     const [viewer, sender] = [await enter(chrome, members[0]), await enter(chrome, members[1], "microphone,camera,screen,camera")];
     await sees(viewer, CAMERA);
@@ -140,6 +140,11 @@ test("tracks", async (t) => {
     await call(viewer, "view", "camera", "small");
     await until("the other encoding", () => receives(viewer, "video", 1), ([ssrc]) => ssrc !== large);
     await sees(viewer, CAMERA);
+    await call(sender, "camera", false);
+    const last = { sending: "", video: "still", tracks: "" };
+    await sees(viewer, last);
+    await call(viewer, "view", "camera", "large");
+    assert.deepEqual(await call(viewer, "sees"), last);
     await closeWithoutErrors([viewer, sender]);
   });
 
