@@ -96,7 +96,8 @@ export class Connection {
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
       return;
     }
-    if (stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.packetsSent > 0)) this.#publisher.sent();
+    // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
+    if (stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.bytesSent > 0)) this.#publisher.sent();
     // These count RTCP too, but not ICE checks.
     const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
     const heard = bytes !== (this.#bytes ?? bytes);

@@ -59,7 +59,7 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
     scenario: `{duration: ${SECONDS}s, media: {client: ${client}, adapts: true}, rooms: [{name: pair, people: [{${tutor}}, {start: 1ms}]}]}`,
   });
 
-  const sending = async () => (await tab.stats("outbound-rtp", "video")).filter(({ packetsSent }) => packetsSent > 0);
+  const sending = async () => (await tab.stats("outbound-rtp", "video")).filter(({ bytesSent }) => bytesSent > 0); // an idle screen sends padding
   await until("the camera to be under way", sending, (videos) => videos[0]?.framesSent > 60);
   // An encoder that is short of processor time is not what the stand-in stands for.
   const real = await until("the camera's full frame rate", async () => profile(await record(SECONDS)), ({ fps }) => fps > 27);
