@@ -68,5 +68,7 @@ their own shard. They are now spread among those that wait for the same relays. 
 
 - One core admits about 850 to 1,100 of `rush`'s thin streams, where the old relay took all 3,000 by running saturated. Their cost is mostly a visit to each person
   in each tick, which shrinks as ticks stretch. Skipping idle people would raise that honestly.
-- `capacity` needs 435 streams of pairs on each of eight cores, which is beyond 85% of an EPYC's. By that arithmetic eight such cores refuse part of it. I did not run it.
+- `capacity` needs 435 streams of pairs on each of eight cores, which is beyond 85% of an EPYC's. Eight such cores admitted 2,816 streams and refused 924 people, at 6.4 cores used and 0.04% late.
+  On 32 cores shared with the load generator it was all admitted in three runs of four. In the fourth the host was short of processors.
+- One dear moment near the limit is remembered for minutes. A rush in a slow spell once left a core at 218 streams and 54% busy.
 - Under a quota of one core, on three, the process was throttled in 160 of 520 periods. The running pairs had 0.01% late frames, and the class 1.1% of its tutor's, against a bound of 1%.
