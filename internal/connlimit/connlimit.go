@@ -91,16 +91,31 @@ func (l *Listener) admit(c *conn) (surplus *conn) {
 
 // Idle says that a connection of a Listener, or TLS over one, may be closed until it next receives.
 func Idle(accepted net.Conn) {
-	if secure, ok := accepted.(interface{ NetConn() net.Conn }); ok {
-		accepted = secure.NetConn()
-	}
-	if c, ok := accepted.(*conn); ok {
+	if c, ok := unwrap(accepted); ok {
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
 		if !c.closed && c.place.Load() == nil {
 			c.place.Store(c.listener.idle.PushBack(c))
 		}
 	}
+}
+
+// Reset ends such a connection without waiting for what it has yet to send, and tells the other end at once.
+func Reset(accepted net.Conn) {
+	if c, ok := unwrap(accepted); ok {
+		if tcp, ok := c.Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0)
+		}
+		_ = c.Close()
+	}
+}
+
+func unwrap(accepted net.Conn) (*conn, bool) {
+	if secure, ok := accepted.(interface{ NetConn() net.Conn }); ok {
+		accepted = secure.NetConn()
+	}
+	c, ok := accepted.(*conn)
+	return c, ok
 }
 
 type conn struct {

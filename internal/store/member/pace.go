@@ -14,6 +14,8 @@ const (
 	// readPause and readTimeout pace the reads by which a member sees that it keeps up.
 	readPause   = 250 * time.Millisecond
 	readTimeout = time.Second
+	// stuckReads fail in a row with nothing committed before the streams are blamed. An election or a slow sync is over sooner.
+	stuckReads = 2
 	// A leader is slow if slowReads of its last 8 reads took over slowRead. One stall does not count.
 	// An API call is several such round trips, and must end within 2.5 s.
 	slowRead  = 200 * time.Millisecond
@@ -24,9 +26,16 @@ const (
 // still sends enough heartbeats to keep the lead, and holds up every call, so it resigns.
 func (m *server) keepPace(ctx context.Context, etcd *running) {
 	var p pace
+	var stuck int
 	for began := time.Now(); wait.Sleep(ctx, readPause); began = time.Now() {
-		led := etcd.leads()
-		_ = etcd.read(ctx) // one that fails is slow too
+		led, committed := etcd.leads(), etcd.CommittedIndex()
+		if stuck++; etcd.read(ctx) == nil || etcd.CommittedIndex() > committed {
+			stuck = 0
+		}
+		if stuck == stuckReads {
+			stuck = 0
+			go m.renewStreams(ctx, etcd)
+		}
 		if p.note(time.Since(began)-readPause, led && etcd.leads()) && m.isSpare(ctx) {
 			if m.handOver(etcd); !etcd.leads() {
 				m.log.Warn("store member gave up the lead, because it is slow: look at its disk and CPU")

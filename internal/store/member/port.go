@@ -15,9 +15,10 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("GET "+readPath, m.serveRead)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
+	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
-			etcd.raft.ServeHTTP(thinReplies(w, r, etcd.behind), r)
+			m.streams.serve(etcd.raft, thinReplies(w, r, etcd.behind), r)
 		} else {
 			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// messageStream is the path on which a peer fetches this member's raft messages, other than entries.
-	messageStream = "/raft/stream/message/"
+	messageStream = streamPrefix + "message/"
 	lengthSize    = 8
 	// replyGap still lets through the reply to each heartbeat that the leader's timer sends.
 	replyGap = heartbeat / 2

@@ -22,12 +22,13 @@ import (
 
 // server is the member inside the child. It starts etcd at most once.
 type server struct {
-	config orders
-	keys   *pki.Keys
-	log    *slog.Logger
-	peers  *http.Client
-	port   *http.Server
-	door   *door
+	config  orders
+	keys    *pki.Keys
+	log     *slog.Logger
+	peers   *http.Client
+	port    *http.Server
+	door    *door
+	streams streams
 
 	// disk is held for reading while the files are read, and for writing while
 	// they are replaced and etcd starts on them.
@@ -53,7 +54,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 		return nil, err
 	}
 	m := &server{
-		config: o, keys: keys, log: log, door: newDoor(listener.Addr()),
+		config: o, keys: keys, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
 		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
 	}
 	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir())); err != nil {
@@ -63,6 +64,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	m.waiting.Store(new("starting"))
 	m.port = &http.Server{
 		Handler:           m.routes(),
+		ConnContext:       withConn,
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		// Clients speak gRPC, and so HTTP/2. Members speak HTTP/1.1.

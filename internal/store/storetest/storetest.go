@@ -37,6 +37,12 @@ type Cluster struct {
 // NewCluster starts the members and waits until all are ready.
 func NewCluster(t testing.TB, size int) *Cluster {
 	t.Helper()
+	return NewClusterBehind(t, size, func(address string) string { return address })
+}
+
+// NewClusterBehind has each member reached at the address that front gives for its own.
+func NewClusterBehind(t testing.TB, size int, front func(address string) string) *Cluster {
+	t.Helper()
 	c := &Cluster{Stores: make([]*store.Store, size), Members: map[string]string{}, t: t, dir: t.TempDir()}
 	var err error
 	if c.Keys, err = pki.Generate(filepath.Join(c.dir, "keys")); err != nil {
@@ -44,7 +50,7 @@ func NewCluster(t testing.TB, size int) *Cluster {
 	}
 	for i := range size {
 		c.ports = append(c.ports, newPort(t))
-		c.Members[name(i)] = c.ports[i].address
+		c.Members[name(i)] = front(c.ports[i].address)
 	}
 	t.Cleanup(func() {
 		for i := range size {
