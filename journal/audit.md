@@ -340,4 +340,4 @@ With people who wait, and a waking at 26 to 29.5 s, it found the fault above in 
 - A room counted as deserted though its follower had not yet joined (seed 11).
 - Direct clients were timed when the owner lost its first standby too (seed 29, 3.7 s). They have a session only with that one, and were never promised more.
 
-Two rules of the judge are new. A fault on a room's next owner restarts the 3 s of a feed that was not yet late. `held` is left out of any run in which no change was held up, where a run of all faults was inconclusive.
+Two rules of the judge are new. A fault on a room's next owner restarts the 3 s of a feed that was not yet late. `held` was left out of any run in which no change was held up. A reviewer found that too loose, and a run whose own long pause held nothing up is inconclusive again.

@@ -34,4 +34,20 @@ of the cut until its `/readyz` passed, and include TCP's back-off.
 | 500 a second, on a store of 30,000 rooms | 8.5 s, 27.9 s, and twice not in 30 s (c26fa43) | 1.7 to 2.4 s, 5 cuts |
 
 The last row is the first trial of the restart with a large store. It fired in at least two of the four cuts, and did not
-make them short; why was not traced. After the cure no member restarted. The restart stays for causes that we do not know.
+make them short; why was not traced. After the cure no member restarted, and the restart was later deleted.
+
+## TCP's back-off on raft's streams
+
+The audit found one such cause after the restart had been deleted. A member that was paused for 35 s was still out of the quorum 25 s after it woke, in four runs of five on one seed.
+In that time a second fault would have stopped the store.
+
+With etcd's own log turned on, the member heard heartbeats again after 4 s, and its commit index then stood still. Neither side ever logged a lost stream. We took it that the
+leader's TCP was backing off, since its many small segments overrun a paused reader's buffer, though we did not capture packets. etcd means to end a stream after 5 s of silence. But it sets that
+timeout in `Transport.Dial`, and Go ignores that field because `DialContext` is set too. My first guesses, a snapshot and our thinning of replies, were both wrong.
+
+| Option | Outcome |
+| --- | --- |
+| `TCP_USER_TIMEOUT` at the writer | Not built. The kernel drops the socket without a word, and the reader waits for its keepalive of 30 s. |
+| Give etcd another dialer | It has no hook for one. |
+| Restart a member that is stuck | It had made a slow disk's fault worse. |
+| **A member that commits nothing during two failed reads has its streams reset, both ways (kept)** | It asks each peer on a new connection, so no reset is sent into a cut. Raft loses only messages. |
