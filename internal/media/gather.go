@@ -50,5 +50,5 @@ func (sub *subscription) nextGathered(now time.Duration) *history.Packet {
 }
 
 func (d *downlink) untroubled(now time.Duration) bool {
-	return d.path.ExpectedLoss() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
+	return d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/counter"
-	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -23,7 +22,7 @@ func TestRepeatedNACKBringsOneResendARoundTrip(t *testing.T) {
 	if p.viewed.resends != 1 || p.core.Counters[counter.RefusedDuplicate] != 4 {
 		t.Errorf("%d resends, %d duplicates refused", p.viewed.resends, p.core.Counters[counter.RefusedDuplicate])
 	}
-	p.play(feedback.InitialRTT)
+	p.play(meter.InitialRTT)
 	p.nack(seq)
 	p.play(10 * ms)
 	if p.viewed.resends != 2 {
@@ -90,7 +89,7 @@ func TestAgeOfAPacketThatTheRelayDroppedRunsFromBeforeTheDrop(t *testing.T) {
 	p.publish(false)
 	p.seq++
 	p.play(10 * ms)
-	p.now += feedback.InitialRTT // so that the NACK cannot have crossed the packet
+	p.now += meter.InitialRTT // so that the NACK cannot have crossed the packet
 	p.nack(dropped)
 	p.play(10 * ms)
 	if p.viewed.resends != 1 || p.viewed.latestExpiry != before+DefaultBudget.MaxAge {

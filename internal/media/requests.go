@@ -14,9 +14,8 @@ func (u *uplink) sendRequests(now time.Duration) {
 	u.dueAt = unit.Never
 	packet := u.peer.beginRequests()
 	empty := len(packet)
-	path := &u.peer.down.path
 	publisher := repair.Publisher{
-		MaxAge: u.peer.room.budget.MaxAge, RTT: path.RTT(), Loss: max(path.ExpectedLoss(), u.loss.Share()),
+		MaxAge: u.peer.room.budget.MaxAge, RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
 		Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
 	}
 	for _, s := range u.streams {
@@ -28,7 +27,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
-		if repair.Bursty(u.loss.Expected()) && !publisher.Congested && !s.source.Withheld() {
+		if repair.Bursty(u.link.Up.Expected()) && !publisher.Congested && !s.source.Withheld() {
 			packet = u.appendNACK(now, packet, s, s.gaps.Tail(now, u.heardAt, s.packets.End(), s.source.Rate(), u.core.seqs))
 		}
 		packet = u.appendPLI(now, packet, s)
@@ -48,7 +47,7 @@ func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, request
 }
 
 func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
-	due, fresh := s.requests.Due(now, u.peer.down.path.ExpectedLoss(), s.source.Sending())
+	due, fresh := s.requests.Due(now, u.link.Down.Expected(), s.source.Sending())
 	if u.dueAt = min(u.dueAt, s.requests.DueAt()); !due {
 		return packet
 	}

@@ -142,7 +142,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		s.gaps.Add(s.packets.End(), seq)
 		s.up.dueAt = 0
 	}
-	s.up.loss.Add(skipped, 1)
+	s.up.link.Up.Add(skipped, 1)
 	s.reception.expected += uint32(skipped) + 1
 	s.packets.Advance(now, seq, gap, s.up.core.overflowedAt, resent)
 }

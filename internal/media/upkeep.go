@@ -43,7 +43,7 @@ func (d *downlink) watchOpenings(now time.Duration) {
 		}
 		d.opening, largest = true, max(largest, s.keyframes.Bytes())
 		// Waiting to see each keyframe fail would halve the tries.
-		if repair.TooFewTries(d.path.Loss(), d.path.RTT(), maxAge) || repair.TooFewTries(s.up.loss.Share(), s.up.peer.down.path.RTT(), maxAge) {
+		if repair.TooFewTries(d.path.Down.Share(), d.path.RTT(), maxAge) || repair.TooFewTries(s.up.link.Up.Share(), s.up.link.RTT(), maxAge) {
 			sub.AskForKeyframe(now)
 		}
 	}
@@ -74,7 +74,7 @@ func (d *downlink) longestWait(now time.Duration) time.Duration {
 func (d *downlink) link() allocate.Link {
 	e := &d.estimator
 	return allocate.Link{
-		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Goodput()), Demand: d.repair.Demand, Backlog: d.backlog,
+		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Demand: d.repair.Demand, Backlog: d.backlog,
 		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.HasRival(), Measured: d.path.Reports(),
 	}
 }

@@ -24,12 +24,12 @@ type uplink struct {
 	videos    []*stream // those of the streams
 	name      wire.Name
 	estimator bwe.Uplink
-	loss      meter.Loss
+	link      *meter.Link
 	rateLimit meter.Allowance
 }
 
 func (u *uplink) init(p *Peer) {
-	u.peer, u.core = p, p.room.core
+	u.peer, u.core, u.link = p, p.room.core, &p.down.path.Link
 	u.estimator = bwe.NewUplink()
 	u.name = wire.NameOf(p.config.Offered)
 	for _, t := range p.config.Tracks {
@@ -79,7 +79,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.core.count(counter.DroppedMalformed)
 		return
 	}
-	if u.heardAt = now; repair.Bursty(u.loss.Expected()) {
+	if u.heardAt = now; repair.Bursty(u.link.Up.Expected()) {
 		u.dueAt = min(u.dueAt, now+repair.QuietAfter)
 	}
 	size, keep := wire.LinkSize(len(bytes)), u.rateLimit.Admit(now, len(bytes), maxPublishRate)
@@ -106,8 +106,7 @@ func (u *uplink) upkeep(now time.Duration) {
 	for _, s := range u.streams {
 		s.upkeep(now)
 	}
-	u.loss.Roll()
-	u.estimator.Upkeep(now, u.loss.Recent())
+	u.estimator.Upkeep(now, u.link.Up.Recent())
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.

@@ -28,7 +28,7 @@ const (
 // or into a queue, while a bad radio link drops any. Only the first loss of a
 // run counts, so a burst is one piece of evidence.
 type dropMeter struct {
-	stressed, calm, overall meter.Tally
+	stressed, calm, overall meter.Average
 	// What was sent before the last cut says nothing of the present pace.
 	cutAt time.Duration
 
@@ -53,16 +53,16 @@ func (m *dropMeter) add(s *feedback.Send, arrived, follows, queued bool) {
 	if !follows {
 		return
 	}
-	m.overall.Add(!arrived, overallMemory)
+	m.overall.Count(!arrived, overallMemory)
 	tally := &m.calm
 	if s.Is(feedback.Rushed) || queued {
 		tally = &m.stressed
 	}
-	tally.Add(!arrived, math.MaxInt)
+	tally.Count(!arrived, math.MaxInt)
 	// They fade together, so that a link that turns bad shows in both.
-	if m.calm.All+m.stressed.All > 2*comparedMemory {
-		m.calm.Fade()
-		m.stressed.Fade()
+	if m.calm.Weight+m.stressed.Weight > 2*comparedMemory {
+		m.calm.Fade(0.5)
+		m.stressed.Fade(0.5)
 	}
 }
 
@@ -82,18 +82,18 @@ func (m *dropMeter) limit(now time.Duration, pace unit.Rate, queued bool) (unit.
 
 // scattered reports loss in many short runs that spares no packet, as a policer's spares the calm.
 func (m *dropMeter) scattered() bool {
-	return m.overall.Exceeds(scatteredLoss, dropSigmas/2) && (m.calm.All < meter.LeastPackets || m.calm.Share() > scatteredLoss)
+	return m.overall.Exceeds(scatteredLoss, dropSigmas/2) && (m.calm.Weight < meter.LeastPackets || m.calm.Mean > scatteredLoss)
 }
 
 func (m *dropMeter) stressLoses() bool {
 	const leastLosses = 3
 	s, c := m.stressed, m.calm
-	if s.Lost < leastLosses || c.All == 0 {
+	if s.Sum() < leastLosses || c.Weight == 0 {
 		return false
 	}
-	pooled := (s.Lost + c.Lost) / (s.All + c.All)
-	sigma := math.Sqrt(pooled * (1 - pooled) * (1/s.All + 1/c.All))
-	return s.Share()-c.Share() > max(stressedExcess, dropSigmas*sigma)
+	pooled := (s.Sum() + c.Sum()) / (s.Weight + c.Weight)
+	sigma := math.Sqrt(pooled * (1 - pooled) * (1/s.Weight + 1/c.Weight))
+	return s.Mean-c.Mean > max(stressedExcess, dropSigmas*sigma)
 }
 
 // Rush tells the packets that leave close behind others, which a policer or a shallow buffer drops first.

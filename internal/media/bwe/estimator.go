@@ -90,7 +90,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
 	if e.rival.floor != 0 && follows && e.delay.queue > congestedQueue {
-		e.rival.onQueued(!arrival.Received, e.drops.calm.Share())
+		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
 	}
 }
 

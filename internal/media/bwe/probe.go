@@ -99,7 +99,7 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 	if span < p.length/2 {
 		return false // Too much was lost to tell.
 	}
-	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Goodput())
+	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Down.Goodput())
 	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
 		e.estimate = max(e.estimate, min(p.target, arrived))
 		return true

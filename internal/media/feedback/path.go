@@ -18,8 +18,6 @@ const (
 	// reportedSpan is how long it is kept after all, for word of a late arrival.
 	reportedSpan = 400 * ms
 
-	// InitialRTT is what browsers assume before they have measured.
-	InitialRTT = 100 * ms
 	// MaxReportGap is the longest reporting interval of a browser, and usualReportGap its usual one.
 	MaxReportGap      = 250 * ms
 	usualReportGap    = 62 * ms
@@ -77,17 +75,15 @@ type Stream interface {
 
 // Path is what is known of the way to one subscriber and back.
 type Path struct {
+	meter.Link
 	sends window.Window[Send] // by transport-wide number
 	// unreported is the first number after all that reports have covered.
 	unreported int64
 	reportedAt time.Duration // zero while the subscriber is taken to send no reports
 	reportGap  time.Duration
-	rtt        time.Duration
 	silence    silence
 
-	loss       meter.Loss
-	reportLoss meter.Loss
-	suspicions meter.Tally
+	suspicions meter.Average
 
 	farLead     time.Duration // roughly, of the subscriber's clock
 	confirmedAt time.Duration
@@ -95,7 +91,7 @@ type Path struct {
 }
 
 // NewPath returns the path of a subscriber who has been sent nothing.
-func NewPath() Path { return Path{rtt: InitialRTT, reportGap: usualReportGap} }
+func NewPath() Path { return Path{Link: meter.NewLink(), reportGap: usualReportGap} }
 
 // NextNumber is the transport-wide number that the next Enter takes.
 func (p *Path) NextNumber() uint16 { return uint16(p.sends.End()) }
@@ -118,23 +114,8 @@ func (p *Path) Reports() bool { return p.reportedAt != 0 }
 // ConfirmedAt is the arrival of the last report that confirmed a packet, or zero.
 func (p *Path) ConfirmedAt() time.Duration { return p.confirmedAt }
 
-// RTT includes some of the wait for a report's timer.
-func (p *Path) RTT() time.Duration { return p.rtt }
-
 // Patience is how long word of a packet takes when no report is lost.
-func (p *Path) Patience() time.Duration { return p.rtt + p.reportGap + reportJitterSlack }
-
-// Loss is the share of packets that do not reach the subscriber.
-func (p *Path) Loss() float64 { return p.loss.Share() }
-
-// ExpectedLoss assumes a bad link until it has shown what it is.
-func (p *Path) ExpectedLoss() float64 { return p.loss.Expected() }
-
-// Goodput is the share of the link that repair leaves for media.
-func (p *Path) Goodput() float64 { return p.loss.Goodput() }
-
-// ReportLoss is the share of sends whose report was lost.
-func (p *Path) ReportLoss() float64 { return p.reportLoss.Share() }
+func (p *Path) Patience() time.Duration { return p.RTT() + p.reportGap + reportJitterSlack }
 
 // ProbeUnreported says whether the next send to be reported is part of a probe.
 func (p *Path) ProbeUnreported() bool {
@@ -143,8 +124,7 @@ func (p *Path) ProbeUnreported() bool {
 
 // Upkeep forgets old sends, and rolls the meters.
 func (p *Path) Upkeep(now time.Duration) {
-	p.loss.Roll()
-	p.reportLoss.Roll()
+	p.Roll()
 	for ; !p.sends.Empty(); p.sends.Pop() {
 		oldest := p.sends.At(p.sends.First())
 		if age := now - oldest.At; age < reportedSpan || age < LongestWait && p.sends.First() >= p.unreported {
@@ -162,21 +142,13 @@ func (p *Path) overdue(now time.Duration) time.Duration {
 	if p.unreported < p.sends.First() {
 		return now - p.reportedAt
 	}
-	return min(now-p.sends.At(p.unreported).At-p.rtt, now-p.reportedAt) - p.reportGap - reportJitterSlack
+	return min(now-p.sends.At(p.unreported).At-p.RTT(), now-p.reportedAt) - p.reportGap - reportJitterSlack
 }
 
 // learnTiming learns the round trip from a report whose newest packet left at sentAt.
 // whole says that no report was lost before it.
 func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
-	// A sample includes the wait for the report's timer, so low ones are believed sooner.
-	switch sample := max(now-sentAt, ms); {
-	case p.reportedAt == 0:
-		p.rtt = sample
-	case sample < p.rtt:
-		p.rtt += (sample - p.rtt) / 4
-	default:
-		p.rtt += (sample - p.rtt) / 16
-	}
+	p.AddRTT(max(now-sentAt, ms))
 	if whole && p.reportedAt != 0 {
 		p.reportGap += (min(now-p.reportedAt, 2*p.reportGap+reportJitterSlack, MaxReportGap) - p.reportGap) / 8
 	}

@@ -35,7 +35,7 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	}
 	whole := first <= p.unreported
 	for n := max(p.unreported, p.sends.First()); n < first; n++ {
-		p.reportLoss.Add(1, 0)
+		p.Feedback.Add(1, 0)
 		if s := p.sends.At(n); s.Stream != nil {
 			s.Stream.OnReportLost(now, s)
 		}
@@ -66,16 +66,16 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 
 // onNews takes the first word of a send.
 func (p *Path) onNews(now time.Duration, s *Send, received bool) {
-	p.reportLoss.Add(0, 1)
+	p.Feedback.Add(0, 1)
 	if s.Is(suspected) || now-s.At > p.Patience() {
-		p.suspicions.Add(!received, suspicionMemory)
+		p.suspicions.Count(!received, suspicionMemory)
 	}
 	if received {
-		p.loss.Add(0, 1)
+		p.Down.Add(0, 1)
 		return
 	}
 	if !p.silence.outage || p.silence.brief() { // A long outage says nothing of the link that comes back.
-		p.loss.Add(1, 0)
+		p.Down.Add(1, 0)
 	}
 	if s.Stream != nil {
 		s.Stream.OnLost(now, s)

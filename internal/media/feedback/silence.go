@@ -92,10 +92,10 @@ func (p *Path) GentlePace(demand unit.Rate) unit.Rate {
 func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 	s, wasDark := &p.silence, p.Dark()
 	if !p.Gentle() {
-		s.usualLoss = min(p.loss.Expected(), meter.WorstChance)
+		s.usualLoss = min(p.Down.Expected(), meter.WorstChance)
 	}
 	if !s.outage {
-		s.chance = meter.Plausible(max(s.usualLoss, p.reportLoss.Share()/ReportLossMargin))
+		s.chance = meter.Plausible(max(s.usualLoss, p.Feedback.Share()/ReportLossMargin))
 	}
 	s.overdue = 0
 	if p.Reports() {

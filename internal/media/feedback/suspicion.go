@@ -17,13 +17,13 @@ const (
 // half of those packets were lost, and at the start. Late feedback, as on a crowded uplink, soon earns none.
 func (p *Path) Trust() float64 {
 	const prior = 10
-	return min(1, (2*p.suspicions.Lost+prior)/(p.suspicions.All+prior))
+	return min(1, (2*p.suspicions.Sum()+prior)/(p.suspicions.Weight+prior))
 }
 
 // SuspectTail follows a report with News: it would have covered the next packets, had they
 // arrived. queue is the present wait at the bottleneck.
 func (p *Path) SuspectTail(now, queue time.Duration) {
-	covered := now - p.rtt + tailLead - queue
+	covered := now - p.RTT() + tailLead - queue
 	for n := p.unreported; p.sends.Has(n) && p.sends.At(n).At < covered; n++ {
 		p.sends.At(n).suspect(now)
 	}

@@ -69,7 +69,7 @@ type odds struct {
 }
 
 func (l *Link) weighOdds(mediaBytes uint64) {
-	loss := meter.Plausible(l.path.ExpectedLoss())
+	loss := meter.Plausible(l.path.Down.Expected())
 	// A new bucket is low only because it started empty, and the first keyframe is worth the most.
 	plenty := min(l.Demand.BytesIn(plentiful), float64(l.budget.BurstBytes), l.budget.Ratio*float64(mediaBytes)/2)
 	price := math.Pow(scarcity, 1-min(1, float64(max(0, l.bucket.Bytes())+1)/(plenty+1)))
@@ -77,8 +77,8 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 	trust := l.path.Trust()
 	l.odds = odds{
 		copyLoss:      loss * burstiness,
-		suspect:       trust * trust * min(1, l.path.Loss()/meter.Lossy),
-		silent:        trust * min(loss*silentGain, mostSilent) * min(1, feedback.ReportLossMargin*loss/max(l.path.ReportLoss(), meter.LeastLoss)),
+		suspect:       trust * trust * min(1, l.path.Down.Share()/meter.Lossy),
+		silent:        trust * min(loss*silentGain, mostSilent) * min(1, feedback.ReportLossMargin*loss/max(l.path.Feedback.Share(), meter.LeastLoss)),
 		reserve:       int(min(l.Demand.BytesIn(blindReserve), plenty/2)),
 		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
