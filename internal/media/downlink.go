@@ -95,7 +95,7 @@ func (d *downlink) watchSilence(now time.Duration) {
 		switch {
 		case !sub.stream.video:
 		case wasDark:
-			sub.AskForKeyframe(now)
+			sub.watchPicture(now)
 		default:
 			sub.stop(now)
 		}

@@ -87,19 +87,13 @@ func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 	d.watchRepairs()
 }
 
-// onKeyframeRequest passes on a subscriber's request, unless a keyframe has just gone to it.
 func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
 	sub := d.subscriptionTo(ssrc)
 	if sub == nil || !sub.stream.video {
 		d.core.count(counter.DroppedUnknownStream)
 		return
 	}
-	newest := sub.stream.keyframes.Newest()
-	if !sub.flowing || sub.stream.packets.Has(newest) && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
-		d.core.count(counter.KeyframeRequestsLimited)
-		return
-	}
-	sub.AskForKeyframe(now)
+	sub.onKeyframeRequest(now)
 }
 
 func (d *downlink) subscriptionTo(ssrc uint32) *subscription {

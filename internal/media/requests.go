@@ -20,10 +20,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 	for _, s := range u.streams {
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
-		if s.video && requests.Doubted > s.keyframes.Newest() && len(s.subscriptions) > 0 {
-			s.requests.Want(now)
-			u.dueAt = min(u.dueAt, s.requests.DueAt())
-		}
+		s.doubt(now, requests.Doubted)
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {

@@ -55,7 +55,7 @@ type stream struct {
 
 	gaps      repair.Gaps
 	reception reception
-	requests  keyframe.Limiter
+	requests  keyframe.Policy
 }
 
 // receive keeps the first copy of each number. A packet that is not to be kept

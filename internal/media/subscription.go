@@ -31,11 +31,11 @@ type subscription struct {
 	claim     allocate.Claim
 	brokenAt  int64 // the newest packet that the subscriber will never have
 	stoppedAt time.Duration
-	quota     keyframe.Quota
+	viewer    keyframe.Viewer
 }
 
 func (d *downlink) newSubscription(s *stream) *subscription {
-	sub := &subscription{down: d, stream: s}
+	sub := &subscription{down: d, stream: s, viewer: s.requests.NewViewer()}
 	sub.repair = d.repair.NewTrack(repair.Stream{Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Numbered: d.numbers(sub)}, sub)
 	return sub
 }
@@ -50,9 +50,7 @@ func (sub *subscription) begin(now time.Duration) {
 	sub.claim.Follow(now)
 	d.measureDemand(now)
 	d.dueAt = 0
-	if s.video && !sub.hasKeyframe(now) {
-		sub.AskForKeyframe(now)
-	}
+	sub.watchPicture(now)
 }
 
 func (sub *subscription) detach() {
@@ -170,7 +168,7 @@ func (sub *subscription) Break(now time.Duration, seq int64) {
 	}
 	sub.repair.Spoil(seq, sub.repair.Next())
 	sub.stop(now)
-	sub.AskForKeyframe(now)
+	sub.watchPicture(now)
 }
 
 // stop ends the flow after the packets that have been sent.
@@ -182,31 +180,13 @@ func (sub *subscription) OnPaused(now time.Duration, paused bool) {
 	if paused {
 		sub.stop(now)
 		sub.down.core.count(counter.StreamsPaused)
-	} else if !sub.hasKeyframe(now) {
-		sub.AskForKeyframe(now)
 	}
+	sub.watchPicture(now)
 	sub.tellPaused(paused)
 }
 
 func (sub *subscription) tellPaused(paused bool) {
 	sub.down.peer.config.Output.VideoPaused(sub.stream.up.peer, sub.stream.id, paused)
-}
-
-func (sub *subscription) Viewers() int { return len(sub.stream.subscriptions) }
-
-func (sub *subscription) AskForKeyframe(now time.Duration) {
-	s, d := sub.stream, sub.down
-	if sub.claim.Paused() || d.path.Dark() {
-		return
-	}
-	switch s.requests.WantFor(now, &sub.quota, d.peer.newcomer(now)) {
-	case keyframe.Granted:
-		d.totals.KeyframeRequests++
-		s.up.dueAt = min(s.up.dueAt, s.requests.DueAt())
-	case keyframe.Refused:
-		d.core.count(counter.KeyframeRequestsLimited)
-	case keyframe.Joined:
-	}
 }
 
 // watchRepairs must follow whatever may make a repair due outside a tick.
@@ -217,10 +197,7 @@ func (sub *subscription) upkeep(now time.Duration) {
 	if sub.flowing || !sub.stream.video {
 		return
 	}
-	newest := sub.stream.packets.End() - 1
-	if !sub.hasKeyframe(now) && (!sub.beforeWrap(newest) || now-sub.stoppedAt > maxWrapWait) {
-		sub.AskForKeyframe(now)
-	}
+	sub.watchPicture(now)
 	sub.keepInStep(now)
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
-	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -35,17 +34,14 @@ func (d *downlink) upkeep(now time.Duration) {
 // watchOpenings looks after the pictures that a newcomer has yet to see.
 func (d *downlink) watchOpenings(now time.Duration) {
 	d.opening = false
-	largest, maxAge := 0, d.peer.room.budget.MaxAge
+	largest := 0
 	for _, sub := range d.subscriptions {
 		s := sub.stream
 		if !sub.repair.StillOpening(d.peer.newcomer(now)) || sub.claim.Paused() || !s.source.Sending() {
 			continue
 		}
 		d.opening, largest = true, max(largest, s.keyframes.Bytes())
-		// Waiting to see each keyframe fail would halve the tries.
-		if repair.TooFewTries(d.path.Down.Share(), d.path.RTT(), maxAge) || repair.TooFewTries(s.up.link.Up.Share(), s.up.link.RTT(), maxAge) {
-			sub.AskForKeyframe(now)
-		}
+		sub.watchOpening(now)
 	}
 	d.repair.KeepForKeyframe(largest)
 }

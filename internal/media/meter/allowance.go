@@ -24,6 +24,9 @@ func (a *Allowance) Refill(now time.Duration, perSecond, most float64) {
 	}
 }
 
+// Left is as of the last Refill.
+func (a *Allowance) Left() float64 { return a.left }
+
 // Open reports whether anything is left.
 func (a *Allowance) Open() bool { return a.left > 0 }
 

@@ -10,11 +10,6 @@ import (
 )
 
 const (
-	// hedgeRisk is the chance of a failed repair at which a keyframe is asked for
-	// before the deadline. Every viewer pays for it, so the threshold rises by as
-	// much again for each hedgeViewers.
-	hedgeRisk    = 0.15
-	hedgeViewers = 3
 	// hedgeSilence is how overdue feedback is when the worst is assumed. In an outage,
 	// which many may share, it is not: their keyframes would be the next storm.
 	hedgeSilence = 180 * ms
@@ -35,7 +30,7 @@ func (t *Track) onCopiesLost(now time.Duration, seq int64, record *delivery, cop
 	return true
 }
 
-// hedge asks for a keyframe when a packet that is missing with this risk is likely to stay so.
+// hedge tells the flow how likely a packet that is missing with this risk is to stay so.
 func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
 	l := t.link
 	if !t.stream.Video || seq <= t.stream.Keyframes.Newest() {
@@ -45,9 +40,7 @@ func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
 		risk = 1
 	}
 	left := l.PlayDeadline(t.born(seq)) - now
-	if risk*math.Exp(-float64(left)/l.odds.fading) > hedgeRisk*(1+float64(t.flow.Viewers()-1)/hedgeViewers) {
-		t.flow.AskForKeyframe(now)
-	}
+	t.flow.Doubt(now, risk*math.Exp(-float64(left)/l.odds.fading))
 }
 
 func (t *Track) giveUp(now time.Duration, seq int64) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
-	"github.com/brightbay/brightrelay/internal/media/meter"
 )
 
 // smallRatio is one under which a lossy link spends each token as it is earned. A picture
@@ -20,12 +19,6 @@ func (l *Link) KeepForKeyframe(bytes int) {
 	if l.budget.Ratio < smallRatio {
 		l.openingTokens = min(bytes, l.budget.BurstBytes/2)
 	}
-}
-
-// TooFewTries reports whether a link loses packets, and has time for too few tries to be sure of a keyframe.
-func TooFewTries(loss float64, rtt, maxAge time.Duration) bool {
-	const enoughTries = 3
-	return loss > meter.LeastLoss && enoughTries*rtt > maxAge
 }
 
 // StillOpening reports whether the track is a newcomer's video that has had no whole keyframe.

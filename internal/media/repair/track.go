@@ -14,9 +14,8 @@ import (
 type Flow interface {
 	// Break says that the subscriber will never have a video packet. It may call Spoil and SkipTo.
 	Break(now time.Duration, seq int64)
-	AskForKeyframe(now time.Duration)
-	// Viewers is how many would pay for a keyframe.
-	Viewers() int
+	// Doubt gives the chance that it will come to that, for a packet since the newest keyframe.
+	Doubt(now time.Duration, risk float64)
 }
 
 // Stream is what a Track reads of the stream that it forwards.

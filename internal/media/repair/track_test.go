@@ -21,8 +21,7 @@ type rig struct {
 }
 
 func (*rig) Break(time.Duration, int64)                    {}
-func (*rig) AskForKeyframe(time.Duration)                  {}
-func (*rig) Viewers() int                                  { return 1 }
+func (*rig) Doubt(time.Duration, float64)                  {}
 func (*rig) OnReported(*feedback.Send, wire.Arrival, bool) {}
 
 func newRig() *rig {

@@ -1,0 +1,160 @@
+// Package keyframe knows a video's recent keyframes, and decides when its publisher is asked for another.
+package keyframe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	ms = time.Millisecond
+
+	// keyframeGap is the least time between keyframes. Chromium ignores a request
+	// that comes sooner.
+	keyframeGap = 300 * ms
+	// A publisher is asked for so many keyframes in a row, and then one a second: each costs
+	// every viewer five frames' worth of bits. The burst is all the tries that a resume has time for.
+	keyframeBurst      = 7
+	keyframesPerSecond = 1
+	// A viewer who keeps needing keyframes pays double, and leaves keptForOthers.
+	keptForOthers = 1
+
+	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
+	// pays for it, so the threshold rises by as much again for each earlyViewers.
+	earlyRisk    = 0.15
+	earlyViewers = 3
+
+	// On a lossy link a request is repeated, about one burst of loss apart. The
+	// publisher takes requests within keyframeGap as one.
+	requestEchoGap = 40 * ms
+
+	// A video that sends nothing is a camera that is off, or a still picture that a request
+	// would bring. The wait between requests doubles up to longestIdleGap, and they use up no limit.
+	longestIdleGap = 5 * time.Second
+)
+
+// requestEchoes is how often a request is repeated on a link with this loss.
+func requestEchoes(loss float64) int {
+	const lossPerEcho, mostEchoes = 0.06, 3
+	return min(int(loss/lossPerEcho), mostEchoes)
+}
+
+// TooFewTries reports whether a link loses packets, and has time for too few tries to be sure of a keyframe.
+func TooFewTries(loss float64, rtt, maxAge time.Duration) bool {
+	const enoughTries = 3
+	return loss > meter.LeastLoss && enoughTries*rtt > maxAge
+}
+
+// Viewer tells those who need keyframes apart.
+type Viewer uint32
+
+// Certain is the Risk of a picture that is broken.
+const Certain = 1
+
+// Need is evidence that a picture cannot go on without a keyframe.
+type Need struct {
+	Risk float64
+	// Viewer is zero for a need that is nobody's fault: a newcomer's, or that of all viewers.
+	Viewer      Viewer
+	Unconfirmed bool // there is only the viewer's word for it
+}
+
+// Answer is what became of a Need.
+type Answer uint8
+
+// The answers.
+const (
+	Needless Answer = iota // the risk is small, or a keyframe is wanted already
+	Granted
+	Refused // the viewer has had its share of the allowance
+)
+
+// Policy alone decides when the publisher of a video is asked for a keyframe. It asks until one comes.
+type Policy struct {
+	wanted    bool
+	nextAt    time.Duration
+	askedAt   time.Duration
+	echoes    int
+	idleGap   time.Duration // added to the wait, since the video has sent nothing
+	allowance meter.Allowance
+
+	lastGranted, newest Viewer
+}
+
+// NewViewer returns one that has needed nothing.
+func (p *Policy) NewViewer() Viewer {
+	p.newest++
+	return p.newest
+}
+
+// Weigh decides on a need, for a video that so many viewers get.
+func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
+	if p.wanted || need.Risk < min(Certain, earlyRisk*(1+float64(viewers-1)/earlyViewers)) {
+		return Needless
+	}
+	if need.Viewer != 0 && (need.Viewer == p.lastGranted || need.Unconfirmed) {
+		if p.left(now) <= keptForOthers+1 {
+			return Refused
+		}
+		p.allowance.Charge(1)
+	}
+	p.wanted, p.nextAt, p.lastGranted = true, max(p.nextAt, now), need.Viewer
+	return Granted
+}
+
+// left is the allowance now. A request may overdraw it.
+func (p *Policy) left(now time.Duration) float64 {
+	p.allowance.Refill(now, keyframesPerSecond, keyframeBurst-1)
+	return p.allowance.Left()
+}
+
+// Cancel stops asking.
+func (p *Policy) Cancel() { p.wanted, p.echoes = false, 0 }
+
+// Arrived takes the first packet of a keyframe.
+func (p *Policy) Arrived(now time.Duration) {
+	p.Cancel()
+	p.nextAt = max(p.askedAt+keyframeGap, now+keyframeGap/2)
+}
+
+// Wake takes a video's first packet after a silence.
+func (p *Policy) Wake(now time.Duration) {
+	p.idleGap, p.nextAt = 0, min(p.nextAt, max(now, p.askedAt+keyframeGap+requestEchoGap))
+}
+
+// DueAt is when to call Due.
+func (p *Policy) DueAt() time.Duration {
+	if !p.wanted {
+		return unit.Never
+	}
+	return p.nextAt
+}
+
+// Due reports whether to send a request now, and whether it is a new one and no echo.
+// loss is that of the way to the publisher, and sending says that the video is.
+func (p *Policy) Due(now time.Duration, loss float64, sending bool) (due, fresh bool) {
+	if now < p.DueAt() {
+		return false, false
+	}
+	switch fresh = p.echoes == 0; {
+	case !fresh:
+		p.echoes--
+	case !sending:
+		p.idleGap = min(2*p.idleGap+requestEchoGap, longestIdleGap)
+	case p.left(now) > 0:
+		p.allowance.Charge(1)
+	default:
+		p.nextAt = now + requestEchoGap
+		return false, false
+	}
+	if fresh {
+		p.askedAt, p.echoes = now, requestEchoes(loss)
+	}
+	p.nextAt = p.askedAt + keyframeGap + max(requestEchoGap, p.idleGap)
+	if p.echoes > 0 {
+		p.nextAt = now + requestEchoGap
+	}
+	return true, fresh
+}

@@ -1,0 +1,73 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/keyframe"
+)
+
+// This file is all the evidence that a picture needs a keyframe. keyframe.Policy decides on it.
+
+// watchPicture must follow whatever may leave a video stopped, and each upkeep.
+func (sub *subscription) watchPicture(now time.Duration) {
+	if !sub.stream.video || sub.flowing || sub.hasKeyframe(now) {
+		return
+	}
+	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || now-sub.stoppedAt > maxWrapWait {
+		sub.Doubt(now, keyframe.Certain)
+	}
+}
+
+// watchOpening takes a picture that a newcomer has yet to see, at each upkeep.
+func (sub *subscription) watchOpening(now time.Duration) {
+	up, down, maxAge := sub.stream.up.link, &sub.down.path, sub.down.peer.room.budget.MaxAge
+	if keyframe.TooFewTries(down.Down.Share(), down.RTT(), maxAge) || keyframe.TooFewTries(up.Up.Share(), up.RTT(), maxAge) {
+		sub.Doubt(now, keyframe.Certain) // Waiting to see each keyframe fail would halve the tries.
+	}
+}
+
+// onKeyframeRequest takes the subscriber's own word, unless a keyframe has just gone to it.
+func (sub *subscription) onKeyframeRequest(now time.Duration) {
+	newest := sub.stream.keyframes.Newest()
+	if !sub.flowing || sub.stream.packets.Has(newest) && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
+		sub.down.core.count(counter.KeyframeRequestsLimited)
+		return
+	}
+	sub.need(now, keyframe.Need{Risk: keyframe.Certain, Unconfirmed: true})
+}
+
+// Doubt takes the chance that the subscriber will never have a packet since the newest keyframe.
+func (sub *subscription) Doubt(now time.Duration, risk float64) {
+	sub.need(now, keyframe.Need{Risk: risk})
+}
+
+func (sub *subscription) need(now time.Duration, need keyframe.Need) {
+	d := sub.down
+	if sub.claim.Paused() || d.path.Dark() {
+		return
+	}
+	if !d.peer.newcomer(now) {
+		need.Viewer = sub.viewer
+	}
+	switch sub.stream.need(now, need) {
+	case keyframe.Granted:
+		d.totals.KeyframeRequests++
+	case keyframe.Refused:
+		d.core.count(counter.KeyframeRequestsLimited)
+	case keyframe.Needless:
+	}
+}
+
+// doubt takes a packet that the uplink is unlikely to repair.
+func (s *stream) doubt(now time.Duration, seq int64) {
+	if s.video && seq > s.keyframes.Newest() && len(s.subscriptions) > 0 {
+		s.need(now, keyframe.Need{Risk: keyframe.Certain})
+	}
+}
+
+func (s *stream) need(now time.Duration, need keyframe.Need) keyframe.Answer {
+	answer := s.requests.Weigh(now, need, len(s.subscriptions))
+	s.up.dueAt = min(s.up.dueAt, s.requests.DueAt())
+	return answer
+}
