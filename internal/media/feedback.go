@@ -3,13 +3,15 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
+
+// backloggedAfter is a wait in the pacer that a frame or a keyframe does not explain.
+const backloggedAfter = 100 * ms
 
 // onFeedback takes a transport-wide report.
 func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
@@ -27,8 +29,8 @@ func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
 func (d *downlink) afterNews(now time.Duration) {
 	d.estimator.Update(now, bwe.Sender{
 		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand,
-		Tested: d.pacer.TakeLimited() && !d.path.Recovering(),
-		Slowed: d.allocator.Short(), Backlogged: d.backlog > allocate.ShortAfter,
+		Tested: d.pacer.TakeLimited(),
+		Slowed: d.allocator.Short(), Backlogged: d.backlog > backloggedAfter,
 	})
 	if d.estimator.Congested() && !d.repair.Congested {
 		d.core.count(counter.Congestions)

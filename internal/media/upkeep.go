@@ -1,7 +1,6 @@
 package media
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -28,7 +27,6 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.measureDemand(now)
 	d.backlog = d.longestWait(now)
 	d.allocate(now)
-	d.checkFirstGuess(now)
 }
 
 // watchOpenings looks after the pictures that a newcomer has yet to see.
@@ -92,18 +90,6 @@ func (d *downlink) resumeOrProbe(now time.Duration) {
 	case resumed:
 		d.measureDemand(now)
 	case waiting && d.path.Overdue() <= 0 && d.estimator.ProbeFor(now, needed*link.Estimate/link.Usable):
-		d.dueAt = 0
-	}
-}
-
-// checkFirstGuess probes once if new media has turned out far thinner than was assumed.
-// Media that stops after longer has tested the link, and those who saw it stop would all probe together.
-func (d *downlink) checkFirstGuess(now time.Duration) {
-	if !d.estimator.Untested(d.repair.Demand) || !d.path.Reports() || d.path.Overdue() > 0 {
-		return
-	}
-	young := slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.stream.source.Young() })
-	if young && d.estimator.ProbeUntested(now, d.repair.Demand) {
 		d.dueAt = 0
 	}
 }

@@ -13,11 +13,9 @@ import (
 const (
 	ms = time.Millisecond
 
-	// ShortAfter and pauseAfter are the waits at which a link that is too small for
-	// its media first slows the publishers, and then loses a stream.
-	ShortAfter = 100 * ms
+	// A link that is too small for its media loses a stream once video has waited pauseAfter.
 	pauseAfter = 250 * ms
-	// shortDeficit slows the publishers sooner when the link has plainly shrunk.
+	// shortDeficit is the media that must have failed to fit before publishers are slowed.
 	shortDeficit = 40 * ms
 	// Queues that recur within recurringWithin, at under crowdedGain times the media rate,
 	// are a crowd's. Whoever still has the full rate must slow down too, or keep it at the others' cost.
@@ -90,7 +88,7 @@ func (a *Allocator) Shed(now time.Duration, l Link) (paused bool) {
 		a.deficit = 0
 	} else {
 		a.deficit += time.Duration(float64(unit.Upkeep) * float64(1-l.Usable/l.Demand))
-		a.short = a.short || l.Backlog > ShortAfter || a.deficit > shortDeficit
+		a.short = a.short || a.deficit > shortDeficit
 		for a.deficit > pauseDeficit && l.Backlog > pauseAfter && l.Demand > l.Usable && a.pauseOne(now) {
 			l.Demand, paused = a.Demand(), true
 		}

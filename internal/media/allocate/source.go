@@ -69,9 +69,6 @@ func (s *Source) Upkeep(silent time.Duration) {
 // Rate is what the stream has lately sent.
 func (s *Source) Rate() unit.Rate { return s.meter.Rate() }
 
-// Young reports whether the stream began to send in the last three seconds.
-func (s *Source) Young() bool { return s.sending && s.meter.Rolled() < 3*meter.Spans }
-
 // Demand is the rate that forwarding the stream takes.
 func (s *Source) Demand() unit.Rate {
 	switch {

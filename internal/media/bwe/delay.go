@@ -44,9 +44,7 @@ type delayMeter struct {
 	jumpAt, jumpLow, jumpHigh time.Duration
 	lastArrival               time.Duration
 	lastSent                  time.Duration
-	// busy is the recent part of the present queue, and episode all of it. cleared is
-	// the longest episode to end since its owner last emptied it.
-	busy, episode, cleared stretch
+	busy                      stretch // the recent part of the present queue
 }
 
 // add takes a packet's send time and its arrival on the far clock. follows says
@@ -62,16 +60,12 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:
-		if m.episode.arriving > m.cleared.arriving {
-			m.cleared = m.episode
-		}
-		m.busy, m.episode = stretch{}, stretch{}
+		m.busy = stretch{}
 	case follows && gap >= 0:
 		if m.busy.arriving > busyMemory {
 			m.busy = stretch{m.busy.bytes / 2, m.busy.sending / 2, m.busy.arriving / 2}
 		}
 		m.busy.add(size, sent-m.lastSent, gap)
-		m.episode.add(size, sent-m.lastSent, gap)
 	}
 	m.lastSent, m.lastArrival = sent, arrived
 }

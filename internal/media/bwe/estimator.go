@@ -34,9 +34,6 @@ const (
 	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
 	// on purpose, and to cut from there would punish the publishers who obey soonest.
 	wantedShare = 0.95
-	// convincingQueue is the queue that may cut the estimate without limit. A shorter one,
-	// which a hiccup at the receiver can fake, cuts in proportion.
-	convincingQueue = 150 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
 	lossBackoff = 0.92
 )
@@ -129,12 +126,8 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.followQueue(now, sender.RTT, demand)
 		return
 	}
-	// A stalled receiver looks like a slow link until it catches up.
-	if carried, ok := e.delay.cleared.carries(0); ok && e.lastQueue != 0 && !e.wanting {
-		e.estimate = max(e.estimate, carried)
-	}
 	if e.delay.queue < busyAbove {
-		e.lastQueue, e.delay.cleared = 0, stretch{}
+		e.lastQueue = 0
 	}
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
 	if (sender.Tested || e.wanting) && e.delay.queue < congestedQueue/2 && e.estimate < demand*maxGain {
@@ -157,22 +150,11 @@ func (e *Estimator) followQueue(now, rtt time.Duration, demand unit.Rate) {
 		}
 		if stuck && !growing {
 			delivered = delivered.Times(stuckBackoff)
-		} else if !e.wanting {
-			delivered = max(delivered, e.proven(demand).Times(1-float64(queue)/float64(convincingQueue)))
 		}
 		e.limit(now, max(delivered, e.rival.floor))
 	case settled:
 		e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
 	}
-}
-
-// proven is the part of the estimate that is more than a guess. Until a limit has
-// been met, only short bursts have gone at the rest.
-func (e *Estimator) proven(demand unit.Rate) unit.Rate {
-	if e.limitedAt == 0 {
-		return min(e.estimate, demand*startGain)
-	}
-	return e.estimate
 }
 
 // delivered is what the present queue says of the link. For media that was cut down

@@ -17,7 +17,6 @@ const (
 
 	// Growth a second: slow just after a limit was met, and fast once that is old
 	// news. With room for media and repair, it is better to stay near the limit.
-	slowGrowth = 0.03
 	fastGrowth = 1.0
 	growthRamp = 8 * time.Second
 	idleGrowth = 0.004
@@ -27,9 +26,7 @@ const (
 	// obeyedAfter is how long a publisher that was asked to slow down takes to show it.
 	obeyedAfter = time.Second
 	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
-	evenGrowth = 80 * unit.Kbps
-	// sharedGrowth is the same for media that was cut down to fit, which gets no slowGrowth.
-	sharedGrowth = 100 * unit.Kbps
+	evenGrowth = 100 * unit.Kbps
 )
 
 // Expect makes room for new media on a link that has shown no limit lately.
@@ -54,9 +51,6 @@ func (e *Estimator) growth(now time.Duration, demand unit.Rate) unit.Rate {
 		return e.estimate * starvedGrowth
 	}
 	ripe := min(1, float64(since)/float64(growthRamp))
-	if e.wanting {
-		// Growth in proportion gives a large share back what its cut took, so it comes late.
-		return e.estimate.Times(fastGrowth*ripe*ripe*ripe*ripe) + sharedGrowth
-	}
-	return e.estimate.Times(slowGrowth+fastGrowth*ripe*ripe*ripe) + evenGrowth
+	// Growth in proportion gives a large share back what its cut took, so it comes late.
+	return e.estimate.Times(fastGrowth*ripe*ripe*ripe*ripe) + evenGrowth
 }

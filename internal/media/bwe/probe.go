@@ -24,12 +24,10 @@ const (
 	probePassed = 0.85
 )
 
-// prober tests a link with padding when the media cannot: while video is paused,
-// or when it is too thin ever to fill the pacer.
+// prober tests a link with padding while video is paused, and so cannot.
 type prober struct {
 	random *rand.Rand
 	nextAt time.Duration
-	ran    bool
 	probe
 }
 
@@ -61,30 +59,15 @@ func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
 
 // ProbeFor starts a probe that can raise the estimate to wanted, unless it is a bad time for one.
 func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
-	return e.startProbe(now, wanted/probePassed)
-}
-
-// Untested reports whether the media has turned out far thinner than the estimate assumed,
-// and nothing has tried the link since. The first burst of repairs would then go at an untested rate.
-func (e *Estimator) Untested(demand unit.Rate) bool {
-	return !e.prober.ran && e.limitedAt == 0 && e.estimate > 2*maxGain*demand
-}
-
-// ProbeUntested is ProbeFor at the most that this media would be sent at.
-func (e *Estimator) ProbeUntested(now time.Duration, demand unit.Rate) (started bool) {
-	return e.startProbe(now, demand*maxGain)
-}
-
-func (e *Estimator) startProbe(now time.Duration, wanted unit.Rate) bool {
 	p := &e.prober
 	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestWait
 	queued := e.delay.queue > congestedQueue/2 && !e.HasRival()
 	if underWay || queued || now < p.nextAt {
 		return false
 	}
-	target := max(min(wanted, e.estimate*maxProbeGain), minProbe)
+	target := max(min(wanted/probePassed, e.estimate*maxProbeGain), minProbe)
 	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(e.estimate/max(target-e.estimate, 1))))
-	p.probe, p.ran = probe{target: target, length: length, endsAt: now + length}, true
+	p.probe = probe{target: target, length: length, endsAt: now + length}
 	return true
 }
 
@@ -103,10 +86,6 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
 		e.estimate = max(e.estimate, min(p.target, arrived))
 		return true
-	}
-	if stretched := span > p.length+congestedQueue/2; stretched && arrived < e.estimate {
-		e.rival.yield(arrived)
-		e.limit(now, arrived)
 	}
 	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))
 	return false

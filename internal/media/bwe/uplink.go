@@ -70,9 +70,7 @@ func (u *Uplink) Upkeep(now time.Duration, loss float64) {
 	delivered, measured := u.delay.busy.carries(u.received.Rate())
 	switch {
 	case (min(queue, u.lastQueue) > uplinkQueue || queue > 2*uplinkQueue) && measured:
-		if queue > u.lastQueue-busyAbove { // A queue that drains needs no further cut.
-			u.estimate = min(u.estimate, delivered*uplinkBackoff)
-		}
+		u.estimate = min(u.estimate, delivered*uplinkBackoff)
 	case now-u.lossySince > policedFor:
 		u.estimate, u.lossySince = min(u.estimate, u.received.Rate()*uplinkBackoff), now
 	case queue < uplinkQueue/2:

@@ -12,8 +12,8 @@ const (
 	// lossy link goes quiet by chance, so it gets outagePerLoss times its loss more.
 	leastOutage   = 45 * ms
 	outagePerLoss = 2000 * ms
-	// ReportLossMargin allows for the luck of a few reports.
-	ReportLossMargin = 2
+	// reportLossMargin allows for the luck of a few reports.
+	reportLossMargin = 2
 	// gentleLead is how much sooner the pace turns gentle, so that copies sent into the silence make no peak.
 	gentleLead = 80 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
@@ -30,10 +30,6 @@ const (
 	// The gentle pace lasts until the backlog is gone, within these bounds.
 	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second
-	// An outage that ends by briefOutage is more likely a link that has just turned
-	// bad. It leaves too little backlog for a storm, and gets only briefGentle.
-	briefOutage = 170 * ms
-	briefGentle = 450 * ms
 )
 
 // silence follows how long a subscriber's feedback has been overdue.
@@ -44,42 +40,31 @@ type silence struct {
 	outageAt  time.Duration // the last time that it did; zero once caught up
 	usualLoss float64       // before the silence
 	chance    float64       // of a silence that means nothing: the loss in the worse direction
-	longest   time.Duration // the most overdue in the present outage
 	heardAt   time.Duration // the first RTCP of any kind in the present darkness
 }
-
-func (s *silence) brief() bool { return s.longest < briefOutage }
 
 func (s *silence) outageAfter() time.Duration {
 	return leastOutage + time.Duration(float64(outagePerLoss)*s.chance)
 }
 
-// caughtUp reports whether the gentle pace may end, this long after an outage.
-func (s *silence) caughtUp(since time.Duration, drained bool) bool {
-	if s.brief() {
-		return since > briefGentle
-	}
-	return since > maxGentle || since > minGentle && drained
-}
-
 // Heard takes RTCP of any kind from the subscriber.
 func (p *Path) Heard(now time.Duration) { p.silence.heardAt = min(p.silence.heardAt, now) }
 
-// Overdue is by how much feedback is late. It and the four that follow are as of the last WatchSilence.
+// Overdue is by how much feedback is late. It and the three that follow are as of the last WatchSilence.
 func (p *Path) Overdue() time.Duration { return p.silence.overdue }
 
 // Outage reports a silence that the link's loss does not explain, and that many may share.
 func (p *Path) Outage() bool { return p.silence.outage }
 
-// Recovering reports an outage, or that the link has yet to catch up after one.
-func (p *Path) Recovering() bool { return p.silence.outageAt != 0 }
+// recovering reports an outage, or that the link has yet to catch up after one.
+func (p *Path) recovering() bool { return p.silence.outageAt != 0 }
 
 // Dark reports a silence so long that what was sent into it is past repair.
 func (p *Path) Dark() bool { return p.silence.overdue > darkAfter }
 
 // Gentle reports whether the pace must be held to GentlePace.
 func (p *Path) Gentle() bool {
-	return p.silence.overdue > p.silence.outageAfter()-gentleLead || p.Recovering()
+	return p.silence.overdue > p.silence.outageAfter()-gentleLead || p.recovering()
 }
 
 // GentlePace is a little more than the link usually carries for this media.
@@ -95,7 +80,7 @@ func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 		s.usualLoss = min(p.Down.Expected(), meter.WorstChance)
 	}
 	if !s.outage {
-		s.chance = meter.Plausible(max(s.usualLoss, p.Feedback.Share()/ReportLossMargin))
+		s.chance = meter.Plausible(max(s.usualLoss, p.Feedback.Share()/reportLossMargin))
 	}
 	s.overdue = 0
 	if p.Reports() {
@@ -109,12 +94,11 @@ func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 	}
 
 	s.outage = s.overdue > s.outageAfter()
-	switch {
+	switch since := now - s.outageAt; {
 	case s.outage:
-		began = s.outageAt == 0
-		s.outageAt, s.longest = now, max(s.longest, s.overdue)
-	case s.outageAt != 0 && s.caughtUp(now-s.outageAt, drained):
-		s.outageAt, s.longest = 0, 0
+		began, s.outageAt = s.outageAt == 0, now
+	case since > maxGentle, since > minGentle && drained:
+		s.outageAt = 0
 	}
 	return began
 }

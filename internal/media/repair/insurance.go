@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -36,8 +35,6 @@ const (
 	scarcity  = 150
 	// blindReserve is the media whose repair insurance never touches.
 	blindReserve = 150 * ms
-	// likelyLost is the risk at which a packet is resent as if it had been NACKed.
-	likelyLost = 0.5
 
 	// burstiness is how much likelier a copy is to be lost than the average packet:
 	// it is sent when the link has just been bad.
@@ -46,10 +43,9 @@ const (
 	// lost, because a NACK would have come by now.
 	unnacked = 0.008
 	// When feedback is overdue, the packets are missing with silentGain times the
-	// link's loss, up to mostSilent. Each further copy sent into the silence leaves silentRepeat of that.
-	silentGain   = 4
-	mostSilent   = 0.4
-	silentRepeat = 0.12
+	// link's loss, up to mostSilent.
+	silentGain = 4
+	mostSilent = 0.4
 	// A try takes a round trip, within these bounds: word of a lost resend waits for a
 	// report, and insurance does not wait for a long round trip.
 	shortestTry = 80 * ms
@@ -78,7 +74,7 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 	l.odds = odds{
 		copyLoss:      loss * burstiness,
 		suspect:       trust * trust * min(1, l.path.Down.Share()/meter.Lossy),
-		silent:        trust * min(loss*silentGain, mostSilent) * min(1, feedback.ReportLossMargin*loss/max(l.path.Feedback.Share(), meter.LeastLoss)),
+		silent:        trust * min(loss*silentGain, mostSilent),
 		reserve:       int(min(l.Demand.BytesIn(blindReserve), plenty/2)),
 		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
@@ -100,13 +96,10 @@ func (t *Track) risk(record *delivery, silent bool) float64 {
 		risk *= o.suspect
 	}
 	for i := range (record.flying &^ record.suspected).count() {
-		switch {
-		case !silent:
-			risk *= o.copyLoss
-		case i == 0:
+		if silent && i == 0 {
 			risk *= o.silent
-		default:
-			risk *= silentRepeat
+		} else {
+			risk *= o.copyLoss
 		}
 	}
 	return risk
@@ -139,16 +132,11 @@ func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) 
 		return max(earliest, deadline-lastCall-time.Duration(l.odds.fading*math.Log(risk/accepted)))
 	}
 	spaced := max(record.sentAt+lastSpacing, min(record.sentAt+blindSpacing, deadline-lastCall))
-	if risk = t.risk(record, false); risk > likelyLost {
-		return now, risk
-	}
+	risk = t.risk(record, false)
 	due = dueFor(risk, spaced)
 	// A repeat of audio has no number of its own, so no report on it can be overdue.
 	if record.flying == 0 || !video && record.last != FirstCopy {
 		return due, risk
-	}
-	if record.flying.count() > 1 && l.path.Overdue() > 0 {
-		overdueAt = spaced
 	}
 	silentRisk := t.risk(record, true)
 	if silentDue := dueFor(silentRisk, overdueAt); silentDue <= max(due, now) {
