@@ -2,6 +2,7 @@
 package keyframe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -100,7 +101,7 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 		}
 		p.allowance.Charge(1)
 	}
-	p.wanted, p.nextAt, p.lastGranted = true, max(p.nextAt, now), need.Viewer
+	p.wanted, p.nextAt, p.lastGranted = true, max(p.nextAt, now), cmp.Or(need.Viewer, p.lastGranted)
 	return Granted
 }
 
