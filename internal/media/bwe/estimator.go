@@ -21,16 +21,6 @@ const (
 
 	// congestedQueue is the queue that shows the pace to be above the link's rate.
 	congestedQueue = 22 * ms
-	// drainTime is how soon the pace means to clear a queue, and maxDrain the most that it gives up for it.
-	drainTime = 300 * ms
-	maxDrain  = 0.2
-	// stuckAfter is how long, beyond a round trip, a lower pace takes to show in the queue.
-	stuckAfter = 120 * ms
-	// stuckBackoff is the further cut if it does not: soon enough for a crowd to drain
-	// its queue before any of them takes it for a rival's.
-	stuckBackoff = 0.75
-	// fairRTT is the least round trip that counts, or the near would cut more often than the far.
-	fairRTT = 250 * ms
 	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
 	// on purpose, and to cut from there would punish the publishers who obey soonest.
 	wantedShare = 0.95
@@ -41,24 +31,19 @@ const (
 // Estimator finds the rate at which a subscriber's link may be sent to. It steers
 // by delay, and by loss only when sending is what brings it.
 type Estimator struct {
-	estimate unit.Rate
-	delay    delayMeter
-	drops    dropMeter
-	rival    rival
-	dip      dip
-	prober   prober
+	controller
+	drops  dropMeter
+	rival  rival
+	dip    dip
+	prober prober
 
-	congested  bool
-	wanting    bool          // the media has been cut down to fit
-	backlogged bool          // and still waits in the pacer
-	lastQueue  time.Duration // when the present congestion was last judged
-	limitedAt  time.Duration // when a limit was last met
-	updatedAt  time.Duration
+	wanting    bool // the media has been cut down to fit
+	backlogged bool // and still waits in the pacer
 }
 
 // NewEstimator returns one that expects no media yet. random spreads its probes.
 func NewEstimator(random *rand.Rand) Estimator {
-	return Estimator{estimate: minEstimate, prober: prober{random: random}}
+	return Estimator{controller: controller{estimate: minEstimate, tolerated: congestedQueue}, prober: prober{random: random}}
 }
 
 // Estimate is the rate that the link is taken to carry.
@@ -92,13 +77,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 }
 
 // Pace is the estimate, less what drains the queue.
-func (e *Estimator) Pace() unit.Rate {
-	if !e.congested {
-		return e.estimate
-	}
-	drain := min(float64(e.delay.queue-congestedQueue/2)/float64(drainTime), maxDrain)
-	return max(e.estimate.Times(1-drain), e.rival.floor)
-}
+func (e *Estimator) Pace() unit.Rate { return max(e.pace(), min(e.estimate, e.rival.floor)) }
 
 // Sender is the state of the sending side as a report comes.
 type Sender struct {
@@ -114,46 +93,23 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	demand := sender.Demand
 	e.wanting, e.backlogged = sender.Slowed, sender.Backlogged
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
-	elapsed := min(now-e.updatedAt, feedback.MaxReportGap)
-	e.updatedAt = now
+	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate)
 	e.estimate = max(e.estimate, e.rival.floor)
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
 	}
-	if e.congested = e.delay.queue > congestedQueue && !e.delay.mayBeDetour(); e.congested {
-		e.followQueue(now, sender.RTT, demand)
-		return
-	}
-	if e.delay.queue < busyAbove {
-		e.lastQueue = 0
-	}
-	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	if (sender.Tested || e.wanting) && e.delay.queue < congestedQueue/2 && e.estimate < demand*maxGain {
-		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
-	}
-}
-
-// followQueue takes the rate at which the queue drains for the link's. Behind a
-// shared queue that rate only mirrors the pace, so it is followed down only while
-// the queue grows, or has had time to shrink and has not.
-func (e *Estimator) followQueue(now, rtt time.Duration, demand unit.Rate) {
-	delivered, ok := e.delivered(demand)
-	queue, settled := e.delay.queue, now-e.limitedAt > max(rtt, fairRTT)+stuckAfter
-	growing := queue > e.lastQueue+busyAbove/2
-	stuck := settled && queue > e.lastQueue-busyAbove/2
 	switch {
-	case ok && (growing || stuck || delivered > e.estimate):
-		if e.lastQueue = queue; queue > unbearableQueue {
+	case e.congested:
+		delivered, measured := e.delivered(demand)
+		if e.followQueue(now, sender.RTT, delivered, measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
-		if stuck && !growing {
-			delivered = delivered.Times(stuckBackoff)
-		}
-		e.limit(now, max(delivered, e.rival.floor))
-	case settled:
-		e.lastQueue, e.limitedAt = min(e.lastQueue, queue), now
+		e.estimate = max(e.estimate, e.rival.floor)
+	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
+	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
+		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
 	}
 }
 
@@ -165,8 +121,4 @@ func (e *Estimator) delivered(demand unit.Rate) (unit.Rate, bool) {
 	}
 	carried, ok := e.delay.busy.carries(min(e.Pace()*wantedShare, demand/FillShare))
 	return min(carried, e.estimate), ok
-}
-
-func (e *Estimator) limit(now time.Duration, to unit.Rate) {
-	e.estimate, e.limitedAt = max(to, minEstimate), now
 }

@@ -15,18 +15,13 @@ const (
 	// limitMemory is how long a limit that was met is respected.
 	limitMemory = 30 * time.Second
 
-	// Growth a second: slow just after a limit was met, and fast once that is old
-	// news. With room for media and repair, it is better to stay near the limit.
-	fastGrowth = 1.0
-	growthRamp = 8 * time.Second
+	// idleGrowth is the growth a second with room for media and repair, when it is better to stay near the limit.
 	idleGrowth = 0.004
 	// Below starvedGain times the media rate, a backlog cannot be cleared in time.
 	starvedGain   = 1.15
 	starvedGrowth = 0.6
 	// obeyedAfter is how long a publisher that was asked to slow down takes to show it.
 	obeyedAfter = time.Second
-	// evenGrowth is added a second, so that small shares of a link catch up with large ones.
-	evenGrowth = 100 * unit.Kbps
 )
 
 // Expect makes room for new media on a link that has shown no limit lately.
@@ -50,7 +45,5 @@ func (e *Estimator) growth(now time.Duration, demand unit.Rate) unit.Rate {
 	if e.estimate < demand*starvedGain && (!e.wanting || since > obeyedAfter || e.backlogged) {
 		return e.estimate * starvedGrowth
 	}
-	ripe := min(1, float64(since)/float64(growthRamp))
-	// Growth in proportion gives a large share back what its cut took, so it comes late.
-	return e.estimate.Times(fastGrowth*ripe*ripe*ripe*ripe) + evenGrowth
+	return e.regrowth(now)
 }

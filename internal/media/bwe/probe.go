@@ -61,7 +61,7 @@ func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
 func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
 	p := &e.prober
 	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestWait
-	queued := e.delay.queue > congestedQueue/2 && !e.HasRival()
+	queued := !e.clear() && !e.HasRival()
 	if underWay || queued || now < p.nextAt {
 		return false
 	}

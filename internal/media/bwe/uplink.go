@@ -17,10 +17,6 @@ const (
 	// uplinkQueue is the queue that shows an uplink to be too small. A keyframe
 	// with resends behind it makes half of that on an ample link.
 	uplinkQueue = 60 * ms
-	// uplinkBackoff leaves room to drain the queue, and for packet headers.
-	uplinkBackoff = 0.85
-	// uplinkGrowth, each upkeep, is 10% a second: a little faster than a browser follows.
-	uplinkGrowth = 1.01
 	// policedLoss is more than any link in service loses by chance for a whole
 	// policedFor, so it means that something drops what exceeds a rate.
 	policedLoss = 0.35
@@ -31,19 +27,19 @@ const (
 // The relay steers by REMB and sends no arrival reports, because a browser that
 // sees its own loss takes it for congestion.
 type Uplink struct {
-	estimate   unit.Rate
-	delay      delayMeter
+	controller
 	lead       time.Duration // roughly, of the publisher's clock
 	received   meter.Rate
-	lastQueue  time.Duration
 	lossySince time.Duration
 }
 
 // NewUplink returns one that has found no limit.
-func NewUplink() Uplink { return Uplink{estimate: MaxPublish} }
+func NewUplink() Uplink {
+	return Uplink{controller: controller{estimate: MaxPublish / FillShare, tolerated: uplinkQueue}}
+}
 
 // Estimate is the most that the publisher should send.
-func (u *Uplink) Estimate() unit.Rate { return u.estimate }
+func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
 
 // OnPacket takes a packet's arrival, its abs-send-time and its size on the link.
 func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
@@ -55,27 +51,26 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 }
 
 // Congested reports a queue that resends would only lengthen.
-func (u *Uplink) Congested() bool { return u.lastQueue > 2*uplinkQueue }
+func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*uplinkQueue }
 
-// Upkeep takes the loss of about the last second.
-func (u *Uplink) Upkeep(now time.Duration, loss float64) {
+// Upkeep follows the link's.
+func (u *Uplink) Upkeep(now time.Duration, link *meter.Link) {
 	u.received.Roll()
-	queue := u.delay.queue
-	if u.received.Rate() == 0 { // What was last seen of a muted publisher's link no longer holds.
-		queue, loss = 0, 0
+	muted := u.received.Rate() == 0
+	if muted { // What was last seen of the link no longer holds.
+		u.delay.queue = 0
 	}
-	if loss < policedLoss {
+	if muted || link.Up.Recent() < policedLoss {
 		u.lossySince = now
 	}
-	delivered, measured := u.delay.busy.carries(u.received.Rate())
-	switch {
-	case (min(queue, u.lastQueue) > uplinkQueue || queue > 2*uplinkQueue) && measured:
-		u.estimate = min(u.estimate, delivered*uplinkBackoff)
+	switch elapsed := u.observe(now); {
+	case u.congested:
+		delivered, measured := u.delay.busy.carries(u.received.Rate())
+		u.followQueue(now, link.RTT(), min(delivered, u.estimate), measured)
 	case now-u.lossySince > policedFor:
-		u.estimate, u.lossySince = min(u.estimate, u.received.Rate()*uplinkBackoff), now
-	case queue < uplinkQueue/2:
-		u.estimate *= uplinkGrowth
+		u.limit(now, min(u.estimate, u.received.Rate()))
+		u.lossySince = now
+	case u.clear():
+		u.estimate = min(u.estimate+u.regrowth(now).Times(elapsed.Seconds()), MaxPublish/FillShare)
 	}
-	u.estimate = min(max(u.estimate, MinPublish), MaxPublish)
-	u.lastQueue = queue
 }
