@@ -15,6 +15,8 @@ const (
 	// steadyAfter. A download's creeps up like that; a crowd's is by then full or draining.
 	steadyAfter = 2 * time.Second
 	trendSpan   = 500 * ms
+	// leastCreep is how far above. The mean of a queue that has filled never quite reaches it.
+	leastCreep = 2 * ms
 	// clearWeight is how much time without a queue counts against time with one. A download's
 	// seems to clear in each cycle, once its lowest point has passed for the link's own delay.
 	clearWeight = 2
@@ -52,7 +54,7 @@ type rival struct {
 // observe follows a report that came so long after the last.
 func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate) {
 	r.mean += time.Duration(float64(queue-r.mean) * float64(elapsed) / float64(trendSpan))
-	if queue <= r.mean {
+	if queue <= r.mean+leastCreep {
 		r.levelAt = now
 	}
 	if now-r.seenAt > rivalMemory {
