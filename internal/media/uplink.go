@@ -106,7 +106,7 @@ func (u *uplink) upkeep(now time.Duration) {
 	for _, s := range u.streams {
 		s.upkeep(now)
 	}
-	u.estimator.Upkeep(now, u.link)
+	u.estimator.Upkeep(now, u.link.RTT())
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.

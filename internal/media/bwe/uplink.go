@@ -17,10 +17,6 @@ const (
 	// uplinkQueue is the queue that shows an uplink to be too small. A keyframe
 	// with resends behind it makes half of that on an ample link.
 	uplinkQueue = 60 * ms
-	// policedLoss is more than any link in service loses by chance for a whole
-	// policedFor, so it means that something drops what exceeds a rate.
-	policedLoss = 0.35
-	policedFor  = 2 * time.Second
 )
 
 // Uplink estimates a publisher's uplink from the send times in its packets.
@@ -28,9 +24,8 @@ const (
 // sees its own loss takes it for congestion.
 type Uplink struct {
 	controller
-	lead       time.Duration // roughly, of the publisher's clock
-	received   meter.Rate
-	lossySince time.Duration
+	lead     time.Duration // roughly, of the publisher's clock
+	received meter.Rate
 }
 
 // NewUplink returns one that has found no limit.
@@ -53,23 +48,15 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 // Congested reports a queue that resends would only lengthen.
 func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*uplinkQueue }
 
-// Upkeep follows the link's.
-func (u *Uplink) Upkeep(now time.Duration, link *meter.Link) {
-	u.received.Roll()
-	muted := u.received.Rate() == 0
-	if muted { // What was last seen of the link no longer holds.
+// Upkeep judges the queue.
+func (u *Uplink) Upkeep(now, rtt time.Duration) {
+	if u.received.Roll(); u.received.Rate() == 0 { // What was last seen of a muted publisher's link no longer holds.
 		u.delay.queue = 0
-	}
-	if muted || link.Up.Recent() < policedLoss {
-		u.lossySince = now
 	}
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
-		u.followQueue(now, link.RTT(), min(delivered, u.estimate), measured)
-	case now-u.lossySince > policedFor:
-		u.limit(now, min(u.estimate, u.received.Rate()))
-		u.lossySince = now
+		u.followQueue(now, rtt, min(delivered, u.estimate), measured)
 	case u.clear():
 		u.estimate = min(u.estimate+u.regrowth(now).Times(elapsed.Seconds()), MaxPublish/FillShare)
 	}

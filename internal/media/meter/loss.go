@@ -11,10 +11,8 @@ const (
 	// maxRepairShare caps the loss that is planned for.
 	maxRepairShare = 0.25
 
-	// What each upkeep keeps of the counts: about ten seconds for the share, which
-	// takes many bursts to know, and one for the recent figure.
-	lossMemory       = 0.99
-	recentLossMemory = 0.9
+	// lossMemory is what each upkeep keeps of the counts: about ten seconds, since loss takes many bursts to know.
+	lossMemory = 0.99
 )
 
 // Plausible keeps a measured loss within what a link is taken to have.
@@ -22,27 +20,24 @@ func Plausible(loss float64) float64 { return min(max(loss, LeastLoss), mostLoss
 
 // Loss measures the share of packets that a link loses, as of its Link's last Roll.
 type Loss struct {
-	long, recent Average
-	lost, all    int // since the last roll
+	average   Average
+	lost, all int // since the last roll
 }
 
 // Share is the loss of about the last ten seconds.
-func (m *Loss) Share() float64 { return m.long.Mean }
-
-// Recent is the loss of about the last second.
-func (m *Loss) Recent() float64 { return m.recent.Mean }
+func (m *Loss) Share() float64 { return m.average.Mean }
 
 // Expected assumes a bad link until it has shown what it is.
 func (m *Loss) Expected() float64 {
 	const enoughPackets = 200
-	if m.long.Weight < enoughPackets {
-		return max(m.long.Mean, WorstChance)
+	if m.average.Weight < enoughPackets {
+		return max(m.average.Mean, WorstChance)
 	}
-	return m.long.Mean
+	return m.average.Mean
 }
 
 // Goodput is the share of the link that repair leaves for media.
-func (m *Loss) Goodput() float64 { return 1 - min(m.long.Mean, maxRepairShare) }
+func (m *Loss) Goodput() float64 { return 1 - min(m.average.Mean, maxRepairShare) }
 
 // Add counts packets.
 func (m *Loss) Add(lost, received int) {
@@ -55,9 +50,7 @@ func (m *Loss) roll() {
 		return
 	}
 	share, all := float64(m.lost)/float64(m.all), float64(m.all)
-	m.long.Fade(lossMemory)
-	m.long.Add(share, all)
-	m.recent.Fade(recentLossMemory)
-	m.recent.Add(share, all)
+	m.average.Fade(lossMemory)
+	m.average.Add(share, all)
 	m.lost, m.all = 0, 0
 }
