@@ -62,8 +62,10 @@ func newPair(t testing.TB, budget Budget) *pair {
 	return p
 }
 
-func (p *pair) publish(keyframe bool) {
-	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq, Timestamp: uint32(p.seq), SSRC: videoSSRC})
+func (p *pair) publish(keyframe bool) { p.publishAt(uint32(p.seq), keyframe) }
+
+func (p *pair) publishAt(timestamp uint32, keyframe bool) {
+	packet := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq, Timestamp: timestamp, SSRC: videoSSRC})
 	packet = append(packet, 0x10, 1)
 	if keyframe {
 		packet[len(packet)-1] = 0

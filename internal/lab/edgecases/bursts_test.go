@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/sim"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // A subscriber who sends no reports names all twelve in one NACK. One who does is repaired sooner.
@@ -52,4 +53,32 @@ links: {home: {down: 2.6Mbps}, fibre: {down: 50Mbps, up: 50Mbps}}
 rooms: [{name: pair, people: [{link: fibre}, {link: home}]}]
 expect: {pair.late_tutor_frames: {max: 0}}
 `, nil)
+}
+
+func TestABurstOnALossyUplinkIsAskedForBeforeItEnds(t *testing.T) {
+	const from, to = time.Second, time.Second + 120*ms
+	inBurst, asked := map[uint16]bool{}, 0
+	simulate(t, `
+duration: 2s
+links: {home: {loss: 0.07, delay: 18ms}}
+rooms: [{name: pair, people: [{link: home}, {link: clean}]}]
+`, sim.Options{Tap: func(p sim.Packet) bool {
+		if p.Person != tutor || p.At < from || p.At >= to {
+			return true
+		}
+		if seq, _, resent, isVideo := video(p.Data); p.Up && !p.RTCP && isVideo && !resent {
+			inBurst[seq] = true
+		}
+		for _, nack := range sentTo(tutor, wire.KindNACK, p) {
+			for seq := range nack.NACKed {
+				if inBurst[seq] {
+					asked++
+				}
+			}
+		}
+		return !p.Up
+	}})
+	if asked == 0 {
+		t.Errorf("none of %d packets was asked for", len(inBurst))
+	}
 }

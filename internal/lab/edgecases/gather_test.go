@@ -10,14 +10,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
-// class is a script whose viewer has settled down to watching so many publishers.
+// class is a script whose viewer has watched so many publishers for so many ticks.
 type class struct {
 	*script
 	others []*seat
 	seq    uint16 // the next of every publisher
 }
 
-func newClass(t *testing.T, publishers int) *class {
+func newClass(t *testing.T, publishers, ticks int) *class {
 	c := &class{script: newScript(t)}
 	for i := 1; i < publishers; i++ {
 		other := c.join(uint32(20 + 10*i))
@@ -25,7 +25,7 @@ func newClass(t *testing.T, publishers int) *class {
 		c.viewer.watch(other)
 		c.others = append(c.others, other)
 	}
-	for range 600 {
+	for range ticks {
 		for _, from := range append(c.others, c.publisher) {
 			c.send(from, true)
 		}
@@ -64,15 +64,16 @@ func (c *class) forwardedAfter(endsFrame ...bool) []time.Duration {
 
 func TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt(t *testing.T) {
 	for name, test := range map[string]struct {
-		publishers int
-		endsFrame  []bool
-		waits      []time.Duration
+		publishers, ticks int
+		endsFrame         []bool
+		waits             []time.Duration
 	}{
-		"in a class":             {7, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
-		"in a pair":              {1, []bool{false, false, true}, []time.Duration{0, 0, 0}},
-		"when its end is absent": {7, []bool{false}, []time.Duration{10 * ms}},
+		"in a class":              {7, 600, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
+		"in a pair":               {1, 600, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"until its loss is known": {7, 20, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"when its end is absent":  {7, 600, []bool{false}, []time.Duration{10 * ms}},
 	} {
-		if waits := newClass(t, test.publishers).forwardedAfter(test.endsFrame...); !slices.Equal(waits, test.waits) {
+		if waits := newClass(t, test.publishers, test.ticks).forwardedAfter(test.endsFrame...); !slices.Equal(waits, test.waits) {
 			t.Errorf("%s: waited %v, want %v", name, waits, test.waits)
 		}
 	}

@@ -18,10 +18,11 @@ type rig struct {
 	Track
 	now            time.Duration
 	keyframe, next int64
+	doubt          float64 // the last
 }
 
 func (*rig) Break(time.Duration, int64)                    {}
-func (*rig) Doubt(time.Duration, float64)                  {}
+func (r *rig) Doubt(_ time.Duration, risk float64)         { r.doubt = risk }
 func (*rig) OnReported(*feedback.Send, wire.Arrival, bool) {}
 
 func newRig() *rig {

@@ -1,0 +1,110 @@
+package bwe
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// limitedTo returns an Estimator that met this limit at start.
+func limitedTo(rate unit.Rate) (e *Estimator, start time.Duration) {
+	e, start = new(NewEstimator(rand.New(rand.NewPCG(1, 2)))), time.Minute
+	e.limit(start, rate)
+	e.updatedAt = start
+	return e, start
+}
+
+// queueAt has packets wait so long, and arrive at a rate.
+func (e *Estimator) queueAt(queue time.Duration, rate unit.Rate) {
+	e.delay.queue, e.delay.busy = queue, stretch{bytes: int(rate.BytesIn(100 * ms)), sending: 50 * ms, arriving: 100 * ms}
+}
+
+func TestAQueueThatStaysIsCutBelowTheDeliveredRateOnceALowerPaceWouldHaveShown(t *testing.T) {
+	e, start := limitedTo(3 * unit.Mbps)
+	after := func(d time.Duration) unit.Rate {
+		e.queueAt(90*ms, 2*unit.Mbps)
+		e.Update(start+d, Sender{RTT: 40 * ms, Demand: 2 * unit.Mbps})
+		return e.Estimate()
+	}
+	if first, soon, late := after(0), after(300*ms), after(600*ms); first > 2*unit.Mbps || soon != first || late > first*0.9 {
+		t.Errorf("the estimate went to %v, %v and %v", first, soon, late)
+	}
+}
+
+func TestTheBurstsOfSlowedMediaDoNotRaiseItsShareOfAQueue(t *testing.T) {
+	for slowed, wantRaised := range map[bool]bool{false: true, true: false} {
+		e, start := limitedTo(unit.Mbps)
+		e.queueAt(50*ms, 2*unit.Mbps)
+		e.Update(start+60*ms, Sender{Demand: 800 * unit.Kbps, Slowed: slowed})
+		if raised := e.Estimate() > unit.Mbps; raised != wantRaised {
+			t.Errorf("slowed is %v, and the estimate %v", slowed, e.Estimate())
+		}
+	}
+}
+
+func TestAStarvedLinkRegrowsFastUnlessItsPublishersHaveYetToSlowDown(t *testing.T) {
+	grown := func(sender Sender) unit.Rate {
+		e, start := limitedTo(unit.Mbps)
+		sender.Demand, sender.Tested = 1500*unit.Kbps, true
+		e.Update(start+200*ms, sender)
+		return e.Estimate() - unit.Mbps
+	}
+	fast, waiting, backlogged := grown(Sender{}), grown(Sender{Slowed: true}), grown(Sender{Slowed: true, Backlogged: true})
+	if waiting > fast/3 || backlogged != fast {
+		t.Errorf("it grew by %v; when slowed by %v; and with a backlog too by %v", fast, waiting, backlogged)
+	}
+}
+
+func TestAProbeThatFailsLeavesOnlyAShortQueue(t *testing.T) {
+	const link = 250 * unit.Kbps
+	e, start := limitedTo(link)
+	e.ProbeFor(start, 2*unit.Mbps)
+	excess := 0.0
+	for now := start; e.Probing(now); now += ms {
+		excess += (e.ProbePace() - link).BytesIn(ms)
+	}
+	if excess == 0 || excess > link.BytesIn(70*ms) {
+		t.Errorf("it queues %v bytes", excess)
+	}
+}
+
+func TestAnEstimateWithRoomForRepairStaysNearALimitThatItMet(t *testing.T) {
+	const limit = 2 * unit.Mbps
+	e, start := limitedTo(limit)
+	for now := start; now < start+10*time.Second; now += 62 * ms {
+		e.Update(now, Sender{Demand: unit.Mbps, Tested: true})
+	}
+	if e.Estimate() <= limit || e.Estimate() > limit*1.06 {
+		t.Errorf("it grew to %v", e.Estimate())
+	}
+}
+
+func TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink(t *testing.T) {
+	thin := stretch{bytes: 2000, sending: 54 * ms, arriving: 60 * ms}
+	if carried, ok := thin.carries(unit.Mbps); !ok || carried < 850*unit.Kbps {
+		t.Errorf("it carries %v", carried)
+	}
+}
+
+func TestThePaceLeavesRoomToDrainAQueue(t *testing.T) {
+	e, start := limitedTo(3 * unit.Mbps)
+	e.queueAt(45*ms, 2*unit.Mbps)
+	e.Update(start, Sender{Demand: 2 * unit.Mbps})
+	if spare := (e.Estimate() - e.Pace()).BytesIn(500 * ms); spare < e.Estimate().BytesIn(45*ms) {
+		t.Errorf("the pace is %v of %v", e.Pace(), e.Estimate())
+	}
+}
+
+func TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled(t *testing.T) {
+	for creep, want := range map[float64]bool{0: false, 0.015: true} {
+		var r rival
+		for at := time.Duration(0); at < 6*time.Second; at += 62 * ms {
+			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps)
+		}
+		if found := r.floor != 0; found != want {
+			t.Errorf("at %v s a second, found is %v", creep, found)
+		}
+	}
+}

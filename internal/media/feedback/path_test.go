@@ -1,0 +1,76 @@
+package feedback
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+type nobody struct{}
+
+func (nobody) OnReported(*Send, wire.Arrival, bool) {}
+
+// reportedPath has had one report, at now, on a round trip of 70 ms. It has lost none of its packets.
+func reportedPath(lostReports int) (p *Path, now time.Duration) {
+	p, now = new(NewPath()), time.Minute
+	p.Enter(Send{At: now - 70*ms})
+	report, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Arrivals: []time.Duration{now}})
+	packet, _, _ := wire.NextRTCP(report)
+	p.Read(now, packet, make([]wire.Arrival, 1), nobody{})
+	p.Down.Add(0, 1000)
+	p.Feedback.Add(lostReports, 1000-lostReports)
+	p.Roll()
+	p.WatchSilence(now, true)
+	return p, now
+}
+
+func TestASilenceIsNoOutageWhereReportsAreOftenLost(t *testing.T) {
+	for lostReports, want := range map[int]bool{0: true, 400: false} {
+		p, now := reportedPath(lostReports)
+		p.Enter(Send{At: now})
+		if p.WatchSilence(now+p.Patience()+200*ms, true); p.Outage() != want {
+			t.Errorf("with %d of 1,000 reports lost, outage is %v", lostReports, p.Outage())
+		}
+	}
+}
+
+// suspect is a Stream that notes a suspicion.
+type suspect struct {
+	Stream
+	suspected bool
+}
+
+func (s *suspect) OnSuspected(time.Duration, *Send) bool {
+	s.suspected = true
+	return true
+}
+
+func TestAReportCastsSuspicionOnWhatItShouldHaveCovered(t *testing.T) {
+	p, now := reportedPath(0)
+	var old, queued, young suspect
+	p.Enter(Send{At: now - 100*ms, Stream: &old})
+	p.Enter(Send{At: now - 75*ms, Stream: &queued})
+	p.Enter(Send{At: now - 30*ms, Stream: &young})
+	if p.SuspectTail(now, 20*ms); !old.suspected || queued.suspected || young.suspected {
+		t.Errorf("suspected: %v, %v and %v", old.suspected, queued.suspected, young.suspected)
+	}
+}
+
+func TestASilenceIsNoOutageOnALinkThatIsLossyOrHasYetToShowWhatItIs(t *testing.T) {
+	for _, c := range []struct {
+		lost, received int
+		want           bool
+	}{{10, 990, true}, {120, 880, false}, {0, 50, false}} {
+		p, now := reportedPath(0)
+		p.Down = meter.Loss{}
+		p.Down.Add(c.lost, c.received)
+		p.Roll()
+		p.WatchSilence(now, true)
+		p.Enter(Send{At: now})
+		if p.WatchSilence(now+p.Patience()+200*ms, true); p.Outage() != c.want {
+			t.Errorf("%+v: outage is %v", c, p.Outage())
+		}
+	}
+}

@@ -1,0 +1,596 @@
+# Each heuristic of the core: the change of text that takes it out, and a test that then fails.
+# mechanisms_test.go checks this list.
+- name: outage-hold
+  file: downlink.go
+  text: "d.path.Outage() && now <"
+  with: "false && d.path.Outage() && now <"
+  package: scenarios
+  test: TestUntunedLinks/^storm$
+- name: insurance
+  file: repair/insurance.go
+  text: "if !t.reported() ||"
+  with: "if true || !t.reported() ||"
+  package: scenarios
+  test: TestUntunedLinks/^loss-far$
+- name: audio-insurance
+  file: repair/insurance.go
+  text: "(video || l.odds.copyLoss <= accepted)"
+  with: "true"
+  package: scenarios
+  test: TestUntunedLinks/^loss-both$
+- name: scarcity
+  file: repair/insurance.go
+  text: "scarcity  = 150"
+  with: "scarcity = 1"
+  package: scenarios
+  test: TestUntunedLinks/^loss-budget$
+- name: cheap-insurance
+  file: repair/insurance.go
+  text: "cheapInsurance = 0.25"
+  with: "cheapInsurance = 1"
+  package: scenarios
+  test: TestUntunedLinks/^loss-snug$
+- name: reserve
+  file: repair/insurance.go
+  text: "blindReserve = 150"
+  with: "blindReserve = 0"
+  package: internal/media/repair
+  test: TestOnlyAFirstKeyframeMaySpendTheReserve
+- name: burstiness
+  file: repair/insurance.go
+  text: "burstiness = 1.27"
+  with: "burstiness = 1"
+  package: internal/media/repair
+  test: TestACopyIsRiskierThanTheAveragePacketAndMoreSoOnceItIsOverdue
+- name: unnacked
+  file: repair/insurance.go
+  text: "unnacked = 0.008"
+  with: "unnacked = 1"
+  package: scenarios
+  test: TestUntunedLinks/^loss-snug$
+- name: silent-gain
+  file: repair/insurance.go
+  text: "min(loss*silentGain, mostSilent)"
+  with: "loss*burstiness"
+  package: internal/media/repair
+  test: TestACopyIsRiskierThanTheAveragePacketAndMoreSoOnceItIsOverdue
+- name: trust
+  file: repair/insurance.go
+  text: "trust := l.path.Trust()"
+  with: "trust := 1.0"
+  package: scenarios
+  test: TestUntunedLinks/^up-small$
+- name: suspect-lossless
+  file: repair/insurance.go
+  text: " * min(1, l.path.Down.Share()/meter.Lossy)"
+  with: ""
+  package: internal/media/repair
+  test: TestASuspicionBringsACopyOnlyOnALinkThatLosesPackets
+- name: suspect-tail
+  file: feedback/suspicion.go
+  text: "n := p.unreported; p.sends.Has(n) &&"
+  with: "n := p.unreported; false &&"
+  package: internal/media/feedback
+  test: TestAReportCastsSuspicionOnWhatItShouldHaveCovered
+- name: suspect-neighbours
+  file: repair/nack.go
+  text: "record.flying&FirstCopy != 0 &&"
+  with: "false && record.flying&FirstCopy != 0 &&"
+  package: internal/media/repair
+  test: TestANACKCastsSuspicionOnTheResendsThatLeftWithItsPacket
+- name: last-spacing
+  file: repair/insurance.go
+  text: "lastSpacing  = 17"
+  with: "lastSpacing = 52"
+  package: internal/media/repair
+  test: TestOnlyTheLastCopyFollowsWithinABurstOfTheOneBefore
+- name: no-insurance-congested
+  file: repair/insurance.go
+  text: " || l.Short && l.Congested"
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^download-shallow$
+- name: try-bounds
+  file: repair/insurance.go
+  text: "min(max(l.path.RTT(), shortestTry), longestTry)"
+  with: "l.path.Patience()"
+  package: scenarios
+  test: TestUntunedLinks/^loss-far$
+- name: overtaken-insured
+  file: repair/insurance.go
+  text: " && !record.overtaken &&"
+  with: " &&"
+  package: scenarios
+  test: TestUntunedLinks/^loss-far$
+- name: audio-lead
+  file: repair/due.go
+  text: "audioLead = 130"
+  with: "audioLead = 0"
+  package: scenarios
+  test: TestUntunedLinks/^loss-heavy$
+- name: blind-handicap
+  file: repair/due.go
+  text: "blindHandicap = 130"
+  with: "blindHandicap = 0"
+  package: scenarios
+  test: TestUntunedLinks/^loss-snug$
+- name: risk-handicap
+  file: repair/due.go
+  text: "riskHandicap  = 50"
+  with: "riskHandicap = 0"
+  package: scenarios
+  test: TestUntunedLinks/^loss-snug$
+- name: last-call-lead
+  file: repair/due.go
+  text: "lastCallLead = 80"
+  with: "lastCallLead = 0"
+  package: internal/media/repair
+  test: TestAPacketsLastChanceRanksAheadOfItsEarlierOnes
+- name: early-keyframe
+  file: keyframe/policy.go
+  text: "earlyRisk    = 0.15"
+  with: "earlyRisk = 1"
+  package: internal/media/keyframe
+  test: TestALargerClassNeedsAHigherRiskButNeverMoreThanCertainty
+- name: early-keyframe-silence
+  file: repair/giveup.go
+  text: "l.path.Overdue() > hedgeSilence"
+  with: "false && l.path.Overdue() > hedgeSilence"
+  package: internal/media/repair
+  test: TestALongSilenceThatIsNoOutageRaisesTheDoubtInAPicture
+- name: early-keyframe-viewers
+  file: keyframe/policy.go
+  text: "earlyViewers = 3"
+  with: "earlyViewers = 1e9"
+  package: internal/media/keyframe
+  test: TestALargerClassNeedsAHigherRiskButNeverMoreThanCertainty
+- name: late-audio-dropped
+  file: repair/giveup.go
+  text: "!video && l.Congested"
+  with: "false && !video && l.Congested"
+  package: scenarios
+  test: TestUntunedLinks/^download-shallow$
+- name: whole-gap
+  file: repair/giveup.go
+  text: "case !video:"
+  with: "case true:"
+  package: internal/media
+  test: TestUnaffordableGapCostsNoTokenAndBringsAKeyframe
+- name: distrust
+  file: repair/nack.go
+  text: "t.distrusted = t.falseNACKs > maxFalseNACKs"
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^greedy$
+- name: opening-nack
+  file: repair/nack.go
+  text: "t.opens(seq) && record"
+  with: "false && t.opens(seq) && record"
+  package: internal/media/repair
+  test: TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost
+- name: opening-tokens
+  file: repair/opening.go
+  text: "smallRatio = 0.4"
+  with: "smallRatio = 0"
+  package: internal/lab/edgecases
+  test: TestOnASmallBudgetAPictureThatHasYetToAppearIsRepairedFirst
+- name: opening-repeat
+  file: keyframe/policy.go
+  text: "return loss >"
+  with: "return false && loss >"
+  package: internal/lab/edgecases
+  test: TestFarLossyNewcomerIsSentKeyframesWithoutWaitingForEachToFail
+- name: opening-request
+  file: repair/opening.go
+  text: "t.opening && now >"
+  with: "false && t.opening && now >"
+  package: internal/lab/edgecases
+  test: TestARequestIsPassedOnOnceAFirstKeyframeIsPastRepair
+- name: opening-reserve
+  file: repair/opening.go
+  text: "\t\treturn 0\n"
+  with: "\t\treturn reserve\n"
+  package: internal/media/repair
+  test: TestOnlyAFirstKeyframeMaySpendTheReserve
+- name: opening-no-dip
+  file: downlink.go
+  text: " && !d.opening"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestScatteredLossDoesNotSlowAPictureThatHasYetToAppear
+- name: first-report-lost
+  file: feedback.go
+  text: "sub.index.lastConfirmed == 0 &&"
+  with: "false && sub.index.lastConfirmed == 0 &&"
+  package: scenarios
+  test: TestUntunedLinks/^open-near$
+- name: loss-prior
+  file: meter/loss.go
+  text: "enoughPackets = 200"
+  with: "enoughPackets = 0"
+  package: internal/media/feedback
+  test: TestASilenceIsNoOutageOnALinkThatIsLossyOrHasYetToShowWhatItIs
+- name: useful-age
+  file: repair/link.go
+  text: "usefulAge = 400"
+  with: "usefulAge = 4000"
+  package: scenarios
+  test: TestUntunedLinks/^loss-age$
+- name: up-fast-repeat
+  file: repair/gaps.go
+  text: "p.Loss > meter.Lossy"
+  with: "false && p.Loss > meter.Lossy"
+  package: scenarios
+  test: TestUntunedLinks/^loss-far$
+- name: up-repeat-per-missing
+  file: repair/gaps.go
+  text: "repeatPerMissing = 1"
+  with: "repeatPerMissing = 0"
+  package: scenarios
+  test: TestUntunedLinks/^open-iid$
+- name: up-ask-once
+  file: bwe/uplink.go
+  text: "return u.congested &&"
+  with: "return false &&"
+  package: scenarios
+  test: TestUntunedLinks/^up-choked$
+- name: up-knows-rtt
+  file: repair/gaps.go
+  text: "!p.KnowsRTT"
+  with: "false && !p.KnowsRTT"
+  package: scenarios
+  test: TestUntunedLinks/^open-iid$
+- name: up-tail
+  file: repair/gaps.go
+  text: "return loss >= quietLoss"
+  with: "return false"
+  package: internal/lab/edgecases
+  test: TestABurstOnALossyUplinkIsAskedForBeforeItEnds
+- name: up-doubt
+  file: repair/gaps.go
+  text: "upstreamDoubt = 300"
+  with: "upstreamDoubt = 3000"
+  package: internal/media
+  test: TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp
+- name: up-write-off
+  file: stream.go
+  text: "skipped > outageGap"
+  with: "false && skipped > outageGap"
+  package: scenarios
+  test: TestUntunedLinks/^storm-dark$
+- name: up-queue
+  file: bwe/uplink.go
+  text: "uplinkQueue = 60"
+  with: "uplinkQueue = 60000"
+  package: scenarios
+  test: TestUntunedLinks/^up-small$
+- name: remb-hurry
+  file: reports.go
+  text: "limitStep = 0.97"
+  with: "limitStep = 0"
+  package: scenarios
+  test: TestUntunedLinks/^rtts$
+- name: kf-publisher-limit
+  file: keyframe/policy.go
+  text: "keyframesPerSecond = 1"
+  with: "keyframesPerSecond = 100"
+  package: internal/media/keyframe
+  test: TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe
+- name: kf-viewer-quota
+  file: keyframe/policy.go
+  text: "need.Viewer != 0"
+  with: "false && need.Viewer != 0"
+  package: internal/media/keyframe
+  test: TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe
+- name: kf-echoes
+  file: keyframe/policy.go
+  text: "0.06, 3"
+  with: "0.06, 0"
+  package: internal/media/keyframe
+  test: TestARequestIsRepeatedOnlyOnALossyLink
+- name: kf-idle
+  file: keyframe/policy.go
+  text: "longestIdleGap = 5"
+  with: "longestIdleGap = 0"
+  package: internal/media
+  test: TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn
+- name: kf-request-filter
+  file: picture.go
+  text: "|| sub.stream.packets.Has(newest)"
+  with: "|| false && sub.stream.packets.Has(newest)"
+  package: internal/media
+  test: TestAViewersRequestIsPassedOnUnlessAKeyframeHasJustGoneToIt
+- name: kf-patience
+  file: subscription.go
+  text: "return min(maxQueued+"
+  with: "return min(maxQueued, maxQueued+"
+  package: scenarios
+  test: TestUntunedLinks/^sdk-tiles$
+- name: kf-peak-demand
+  file: upkeep.go
+  text: "unit.RateOf(s.recentKeyframe(now), keyframeTime)"
+  with: "unit.Rate(0)"
+  package: internal/media
+  test: TestThinVideoIsPacedForItsKeyframe
+- name: gentle
+  file: downlink.go
+  text: "d.path.Gentle():"
+  with: "false && d.path.Gentle():"
+  package: scenarios
+  test: TestUntunedLinks/^storm-far$
+- name: gentle-lead
+  file: feedback/silence.go
+  text: "gentleLead = 80"
+  with: "gentleLead = 0"
+  package: scenarios
+  test: TestUntunedLinks/^storm-far$
+- name: dark
+  file: feedback/silence.go
+  text: "darkAfter = 600"
+  with: "darkAfter = 60000"
+  package: internal/lab/edgecases
+  test: TestOnlyAudioIsSentIntoALinkThatStaysDark
+- name: outage-per-loss
+  file: feedback/silence.go
+  text: "float64(outagePerLoss)*s.chance"
+  with: "float64(outagePerLoss)*0.02"
+  package: internal/media/feedback
+  test: TestASilenceIsNoOutageOnALinkThatIsLossyOrHasYetToShowWhatItIs
+- name: outage-report-loss
+  file: feedback/silence.go
+  text: "p.Feedback.Share()/reportLossMargin"
+  with: "0"
+  package: internal/media/feedback
+  test: TestASilenceIsNoOutageWhereReportsAreOftenLost
+- name: gentle-repair
+  file: feedback/silence.go
+  text: "repairPerLoss = 3.5"
+  with: "repairPerLoss = 0"
+  package: scenarios
+  test: TestUntunedLinks/^big-keyframes$
+- name: gentle-until-drained
+  file: feedback/silence.go
+  text: "since > minGentle && drained"
+  with: "since > minGentle"
+  package: scenarios
+  test: TestUntunedLinks/^storm$
+- name: outage-not-loss
+  file: feedback/report.go
+  text: "if !p.silence.outage {"
+  with: "if true {"
+  package: scenarios
+  test: TestUntunedLinks/^storm-far$
+- name: held-until
+  file: downlink.go
+  text: "heldUntil = 75"
+  with: "heldUntil = -1000"
+  package: scenarios
+  test: TestUntunedLinks/^storm-dark$
+- name: least-careful-pace
+  file: downlink.go
+  text: "leastCarefulPace = 350"
+  with: "leastCarefulPace = 0"
+  package: scenarios
+  test: TestUntunedLinks/^thin-video$
+- name: unreported-pace
+  file: downlink.go
+  text: "!d.path.Reports():"
+  with: "false && !d.path.Reports():"
+  package: scenarios
+  test: TestUntunedLinks/^unreported-snug$
+- name: jitter-slack
+  file: bwe/delay.go
+  text: "jitterGain   = 4"
+  with: "jitterGain = 0"
+  package: scenarios
+  test: TestUntunedLinks/^jitter$
+- name: detour
+  file: bwe/delay.go
+  text: "m.jumpAt == 0 && m.lastWaited"
+  with: "false && m.jumpAt == 0 && m.lastWaited"
+  package: scenarios
+  test: TestUntunedLinks/^detour$
+- name: carries-usual
+  file: bwe/delay.go
+  text: "usual.Times(min(1,"
+  with: "usual.Times(min(0,"
+  package: internal/media/bwe
+  test: TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink
+- name: dip
+  file: bwe/dip.go
+  text: "return now < e.dip.until"
+  with: "return false"
+  package: internal/lab/edgecases
+  test: TestCrowdOnATightLinkDoesNotTakeItselfForADownload
+- name: overload
+  file: bwe/drops.go
+  text: "m.overall.Exceeds(meter.WorstChance"
+  with: "false && m.overall.Exceeds(meter.WorstChance"
+  package: scenarios
+  test: TestUntunedLinks/^policer-small$
+- name: policer
+  file: bwe/drops.go
+  text: "stressedExcess = 0.04"
+  with: "stressedExcess = 4"
+  package: scenarios
+  test: TestUntunedLinks/^policer-wide$
+- name: rival
+  file: bwe/rival.go
+  text: "r.floor == 0 && (steady"
+  with: "false && r.floor == 0 && (steady"
+  package: scenarios
+  test: TestUntunedLinks/^download$
+- name: rival-steady
+  file: bwe/rival.go
+  text: "r.lasted > rivalAfter/2 &&"
+  with: "false && r.lasted > rivalAfter/2 &&"
+  package: scenarios
+  test: TestUntunedLinks/^download$
+- name: rival-loss
+  file: bwe/rival.go
+  text: "rivalStep = 0.01"
+  with: "rivalStep = 0"
+  package: scenarios
+  test: TestUntunedLinks/^download-shallow$
+- name: rival-unbearable
+  file: bwe/rival.go
+  text: "unbearableQueue = 400"
+  with: "unbearableQueue = 40000"
+  package: scenarios
+  test: TestUntunedLinks/^download-deep$
+- name: drain
+  file: bwe/controller.go
+  text: "maxDrain  = 0.2"
+  with: "maxDrain = 0"
+  package: internal/media/bwe
+  test: TestThePaceLeavesRoomToDrainAQueue
+- name: stuck
+  file: bwe/controller.go
+  text: "stuckBackoff = 0.75"
+  with: "stuckBackoff = 1"
+  package: internal/media/bwe
+  test: TestAQueueThatStaysIsCutBelowTheDeliveredRateOnceALowerPaceWouldHaveShown
+- name: fair-rtt
+  file: bwe/controller.go
+  text: "fairRTT = 250"
+  with: "fairRTT = 0"
+  package: scenarios
+  test: TestUntunedLinks/^rtts$
+- name: slowed-delivered
+  file: bwe/estimator.go
+  text: "if !e.wanting {\n\t\treturn"
+  with: "if true {\n\t\treturn"
+  package: internal/media/bwe
+  test: TestTheBurstsOfSlowedMediaDoNotRaiseItsShareOfAQueue
+- name: idle-growth
+  file: bwe/growth.go
+  text: "e.LimitedLately(now) && e.estimate >"
+  with: "false && e.LimitedLately(now) && e.estimate >"
+  package: internal/media/bwe
+  test: TestAnEstimateWithRoomForRepairStaysNearALimitThatItMet
+- name: starved-growth
+  file: bwe/growth.go
+  text: "e.estimate < demand*starvedGain"
+  with: "false && e.estimate < demand*starvedGain"
+  package: internal/media/bwe
+  test: TestAStarvedLinkRegrowsFastUnlessItsPublishersHaveYetToSlowDown
+- name: obeyed
+  file: bwe/growth.go
+  text: "obeyedAfter = time.Second"
+  with: "obeyedAfter = 0"
+  package: internal/media/bwe
+  test: TestAStarvedLinkRegrowsFastUnlessItsPublishersHaveYetToSlowDown
+- name: backlogged
+  file: bwe/growth.go
+  text: " || e.backlogged"
+  with: ""
+  package: internal/media/bwe
+  test: TestAStarvedLinkRegrowsFastUnlessItsPublishersHaveYetToSlowDown
+- name: resume-probe
+  file: upkeep.go
+  text: "waiting && d.path"
+  with: "false && waiting && d.path"
+  package: scenarios
+  test: TestUntunedLinks/^rtts$
+- name: probe-short
+  file: bwe/probe.go
+  text: "probeQueue  = 60"
+  with: "probeQueue = 6000"
+  package: internal/media/bwe
+  test: TestAProbeThatFailsLeavesOnlyAShortQueue
+- name: short-deficit
+  file: allocate/allocate.go
+  text: " || a.deficit > shortDeficit"
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^dip$
+- name: recurring
+  file: allocate/allocate.go
+  text: "l.Congested && a.recurring"
+  with: "false && l.Congested && a.recurring"
+  package: internal/media/allocate
+  test: TestOnlyAQueueThatRecursSlowsPublishersWhoseMediaJustFits
+- name: pause-deficit
+  file: allocate/allocate.go
+  text: "pauseDeficit = 150"
+  with: "pauseDeficit = 0"
+  package: internal/media/allocate
+  test: TestAPassingSqueezePausesNothingButALastingOneDoes
+- name: min-pause
+  file: allocate/allocate.go
+  text: "minPause = 300"
+  with: "minPause = 0"
+  package: internal/media/allocate
+  test: TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue
+- name: resume-uncongested
+  file: allocate/allocate.go
+  text: " && (!l.Congested || l.Rival)"
+  with: ""
+  package: internal/media/allocate
+  test: TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue
+- name: recent-demand
+  file: allocate/source.go
+  text: "s.video && slowed"
+  with: "false && s.video && slowed"
+  package: internal/media/allocate
+  test: TestAPublisherThatWasSlowedCountsAtItsNewRateWithinHalfASecond
+- name: tutor-lead
+  file: downlink.go
+  text: "tutorLead = 100"
+  with: "tutorLead = 0"
+  package: scenarios
+  test: TestUntunedLinks/^sdk-tiles$
+- name: rival-creep
+  file: bwe/rival.go
+  text: "leastCreep = 2"
+  with: "leastCreep = 0"
+  package: internal/media/bwe
+  test: TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled
+- name: rival-clear
+  file: bwe/rival.go
+  text: "max(0, r.lasted-clearWeight*elapsed)"
+  with: "0"
+  package: scenarios
+  test: TestUntunedLinks/^download-shallow$
+- name: growth-ramp
+  file: bwe/controller.go
+  text: "ripe*ripe*ripe*ripe"
+  with: "0*ripe"
+  package: scenarios
+  test: TestUntunedLinks/^download-deep$
+- name: even-growth
+  file: bwe/controller.go
+  text: "evenGrowth = 100"
+  with: "evenGrowth = 0"
+  package: scenarios
+  test: TestUntunedLinks/^rtts$
+- name: fresh-keyframe
+  file: subscription.go
+  text: "freshKeyframe = 300"
+  with: "freshKeyframe = 6"
+  package: scenarios
+  test: TestUntunedLinks/^open-iid$
+- name: reports-stopped
+  file: feedback/silence.go
+  text: "now-mutedAfter > s.heardAt"
+  with: "false"
+  package: internal/lab/edgecases
+  test: TestVideoReturnsToASubscriberWhoStopsReporting
+- name: gather
+  file: gather.go
+  text: "maxGather = 15"
+  with: "maxGather = 0"
+  package: internal/lab/edgecases
+  test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt
+- name: gather-untroubled
+  file: gather.go
+  text: " || !d.untroubled(now)"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt
+- name: socket-stamps
+  file: transmit.go
+  text: "s.At, s.Size = now,"
+  with: "s.At, s.Size = now-d.waited,"
+  package: internal/lab/edgecases
+  test: TestOwnQueueCutsTheRateOnlyWithoutSocketStamps

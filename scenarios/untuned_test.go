@@ -1,0 +1,36 @@
+//go:build !race
+
+package scenarios_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+)
+
+// No constant of the media core was fitted to the links in untuned, and none should be. Each bound lies
+// between the worst of twelve other seeds, and the best of four without the mechanisms that it names.
+func TestUntunedLinks(t *testing.T) {
+	files, _ := filepath.Glob("untuned/*.yaml") // the pattern is valid
+	for _, file := range files {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := sim.Run(s, sim.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if result.Report.Verdict != report.Pass {
+				_ = result.Report.Print(t.Output())
+				t.Fail()
+			}
+		})
+	}
+}
