@@ -70,4 +70,15 @@ Taking out either of the last two fails `web/test/tracks.test.js`.
 In a one-off trial, the SDK of 38a3309 and this one saw each other's camera and screen, each in Chromium and in Firefox, on this relay and on that of 38a3309.
 A shared screen also came back after a kill on both relays.
 
-Time to resume did not move. In 36 resumes each from kills, pauses and cuts on `mobile15`, with two browsers and three nodes on two cores, the median was 908 ms before and 907 ms after.
+Chromium sends a packet of padding on the screen's m-line while nothing is attached to it. So `packetsSent` does not show that video has been sent, and the SDK reads `bytesSent`.
+
+No change in the time to resume showed beyond the spread between runs. These are medians of `web/test/faults.js`, on a busy machine:
+
+| Faults | Resumes a run | Before | After |
+| --- | --- | --- | --- |
+| Kills, pauses and cuts on `mobile15`, 2 cores, before the change to `bytesSent` | 36 | 908 ms | 907 ms |
+| All seven kinds on `mobile15`, 4 cores | 84 | 869 ms | 903 ms |
+| Kills on a clean link, 4 cores | 20 | 474 and 453 ms | 464 ms |
+| Kills on a clean link, 2 cores | 20 | 572 ms | 485 and 489 ms |
+
+One more run of the third row, with the new SDK, gave no result within its limit of 60 s, and its output was not kept. Others took 42 to 53 s.
