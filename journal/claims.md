@@ -28,6 +28,9 @@ Each standby holds one of the next epochs in advance. A move that passes over on
 
 A claim names the clients that came along. Without that, a paused owner could wake, write that they had all left, and leave a record in which the new owner had no clients and so need confirm nothing.
 
+A reviewer found one gap, by reading. A seconder keeps its claim in memory, so it forgets it in a restart. If the claimant is also cut off from the store and from an old owner that still runs, a change could be
+acknowledged before the claimant has it. That takes two faulty nodes at once. To close it, the seconder would have to write to a disk before it answers.
+
 ## A client that vanishes, and a relay that never returns
 
 Changes to such a room stayed pending until an operator forgot the relay. From outside, that looks just like a relay that is cut off together with that client, and still forwards.

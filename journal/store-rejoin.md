@@ -38,7 +38,7 @@ make them short; why was not traced. After the cure no member restarted, and the
 
 ## TCP's back-off on raft's streams
 
-The audit found one such cause after the restart had been deleted. A member that was paused for 35 s was still out of the quorum 25 s after it woke, in four runs of five on one seed.
+The audit found one such cause after the restart had been deleted. A member that was paused for 35 s was still out of the quorum 25 s after it woke, in six runs of eight on one seed.
 In that time a second fault would have stopped the store.
 
 With etcd's own log turned on, the member heard heartbeats again after 4 s, and its commit index then stood still. Neither side ever logged a lost stream. We took it that the
