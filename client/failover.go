@@ -126,7 +126,7 @@ func (c *Client) goLive() {
 		c.config.OnRelay(media.relay, c.epoch)
 	}
 	for _, video := range []Source{Camera, Screen} {
-		if bps := c.fullBitrate(video); bps > 0 {
+		if bps := media.endpoint.Target(video); bps > 0 {
 			c.setBitrate(video, bps)
 		}
 		c.wantKeyframes(video)

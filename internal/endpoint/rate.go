@@ -76,6 +76,16 @@ func (r *rateControl) reportInterval() time.Duration {
 	return min(reportInterval, time.Duration(bitsPerReport/r.allowed*float64(time.Second)))
 }
 
+// Target is what the Encoder was last told for a video, or its full rate.
+func (e *Endpoint) Target(video track.Source) int {
+	for _, v := range e.rate.videos {
+		if v.source == video {
+			return v.target
+		}
+	}
+	return 0
+}
+
 func (e *Endpoint) adapt(now time.Duration) {
 	if !e.config.Adapts {
 		return

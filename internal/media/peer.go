@@ -46,6 +46,8 @@ type PeerConfig struct {
 	// of them, and other RTX SSRCs.
 	Offered []track.Track
 	Output  Output
+	// UplinkBps, unless zero, is the limit that the last relay had found for what the peer sends.
+	UplinkBps int
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
@@ -83,6 +85,11 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 	p.up.init(p)
 	p.down.init(p)
 	p.obeyVideoLimit(now)
+	if config.UplinkBps > 0 { // The peer must hear of it before it encodes its first keyframe.
+		p.up.estimator.Inherit(now, unit.Rate(config.UplinkBps))
+		p.reports.hurry()
+		p.upkeepAt = now
+	}
 	return p
 }
 

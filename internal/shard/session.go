@@ -34,6 +34,7 @@ type Session struct {
 	keys               transport.Keys
 	strayProbed        time.Duration
 	views              []track.View
+	uplinkBps          int
 	answer             *transport.Answer // nil until Connect
 	published, offered []track.Track
 	ssrcs              []uint32 // of published
@@ -98,6 +99,9 @@ func (s *Session) SetTutor(tutor bool) {
 	})
 }
 
+// SetUplink gives the media.PeerConfig's UplinkBps, for when the session's media starts.
+func (s *Session) SetUplink(bps int) { s.shard.call(func() { s.uplinkBps = bps }) }
+
 // Silence is the time since the client's last authenticated packet, or since the
 // session was opened. It never waits for the shard.
 func (s *Session) Silence() time.Duration {
@@ -140,7 +144,7 @@ func (s *Session) join() {
 	}
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered,
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
 	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)

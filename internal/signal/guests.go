@@ -33,8 +33,10 @@ type Guest struct {
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
 	Views  []protocol.View  `json:"views,omitempty"`
-	Answer string           `json:"answer,omitempty"` // to the standby's last offer
-	Reopen bool             `json:"reopen,omitempty"`
+	// UplinkBps lets a publisher on a thin uplink go on at its rate after a takeover.
+	UplinkBps int    `json:"uplink_bps,omitempty"`
+	Answer    string `json:"answer,omitempty"` // to the standby's last offer
+	Reopen    bool   `json:"reopen,omitempty"`
 	// WantsOffer says that the owner can pass one on now.
 	WantsOffer bool `json:"wants_offer,omitempty"`
 }
@@ -110,6 +112,10 @@ func (l *lesson) seat(guest Guest) {
 		}
 	}
 	s.dialledOwner = time.Now().Add(-guest.Dialled)
+	if s.uplinkBps != guest.UplinkBps {
+		s.uplinkBps = guest.UplinkBps
+		s.media.SetUplink(s.uplinkBps)
+	}
 	if s.party.Screen() != guest.Screen {
 		s.party.SetScreen(guest.Screen)
 		l.sendOffers()

@@ -20,6 +20,11 @@ const (
 	// A standby that is not warm is asked again after one to two pauses. They double between these,
 	// which also spreads the handshakes of a relay that returns.
 	firstMirrorPause, longestMirrorPause = 250 * time.Millisecond, time.Second
+
+	// ampleUplinkBps carries the rate at which a browser starts, with its audio and resends.
+	ampleUplinkBps = 2_000_000
+	// uplinkStep is the least ratio between two estimates that is worth a round.
+	uplinkStep = 1.2
 )
 
 // mirroring is an owner's side of that.
@@ -52,6 +57,17 @@ func (l *lesson) mirrorAll() {
 		m.standbys[name].stale, m.standbys[name].pause = true, 0
 	}
 	l.startMirror()
+}
+
+// mirrorUplink keeps the standbys' idea of a thin uplink near the owner's.
+func (l *lesson) mirrorUplink(s *session, bps int) {
+	if bps >= ampleUplinkBps {
+		bps = 0
+	}
+	if s.mirrored && float64(max(bps, s.uplinkBps)) > uplinkStep*float64(min(bps, s.uplinkBps)) {
+		s.uplinkBps = bps
+		l.mirrorAll()
+	}
 }
 
 // startMirror runs one more round soon. Only one runs at a time.
@@ -113,7 +129,7 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
-				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s),
+				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps,
 				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

@@ -37,6 +37,7 @@ type session struct {
 	negotiation  negotiation
 	state        protocol.State
 	views        []protocol.View
+	uplinkBps    int // as the standbys know it, or zero if it is ample
 	paused       []pause
 	active       bool // it is the owner's, not a standby's
 	connected    bool

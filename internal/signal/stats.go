@@ -39,6 +39,7 @@ func (l *lesson) sample(s *session) {
 		return
 	}
 	l.hub.config.ObserveLink(stats)
+	l.mirrorUplink(s, stats.UplinkEstimateBps)
 	now, last := time.Now(), s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
 	member := s.claims.Member

@@ -33,6 +33,9 @@ func NewUplink() Uplink {
 	return Uplink{controller: controller{estimate: MaxPublish / FillShare, tolerated: uplinkQueue}}
 }
 
+// Inherit starts from the Estimate that another relay had found.
+func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) { u.limit(now, estimate/FillShare) }
+
 // Estimate is the most that the publisher should send.
 func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
 
