@@ -88,6 +88,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.core.count(counter.DroppedUnknownStream)
 		return
 	case wrapped:
+		u.estimator.OnResent(size)
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
 			s.receive(now, original, h, keep, true)
 		}
@@ -127,7 +128,7 @@ func (u *uplink) limit() unit.Rate {
 			limit = min(limit, s.limit())
 		}
 	}
-	return min(u.estimator.Estimate(), limit)
+	return min(u.estimator.ForMedia(), limit)
 }
 
 // limit is the most that a video's viewers can take.

@@ -25,7 +25,7 @@ const (
 type Uplink struct {
 	controller
 	lead     time.Duration // roughly, of the publisher's clock
-	received meter.Rate
+	received, resent meter.Rate
 }
 
 // NewUplink returns one that has found no limit.
@@ -38,6 +38,12 @@ func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) { u.limit(now, e
 
 // Estimate is the most that the publisher should send.
 func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
+
+// ForMedia is the Estimate less the resends, which a browser sends on top of its limit.
+func (u *Uplink) ForMedia() unit.Rate { return max(u.Estimate()-u.resent.Rate(), MinPublish) }
+
+// OnResent takes the size of a packet that OnPacket also gets.
+func (u *Uplink) OnResent(size int) { u.resent.Add(size) }
 
 // OnPacket takes a packet's arrival, its abs-send-time and its size on the link.
 func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
@@ -53,6 +59,7 @@ func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*upli
 
 // Upkeep judges the queue.
 func (u *Uplink) Upkeep(now, rtt time.Duration) {
+	u.resent.Roll()
 	if u.received.Roll(); u.received.Rate() == 0 { // What was last seen of a muted publisher's link no longer holds.
 		u.delay.queue = 0
 	}
