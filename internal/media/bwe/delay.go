@@ -36,6 +36,7 @@ const (
 // the arrivals show the bottleneck's rate.
 type delayMeter struct {
 	queue time.Duration
+	least time.Duration // the same, with no allowance for jitter
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -53,6 +54,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	least := m.recent.add(sent, waited, queueSpan)
+	m.least = least
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
 	slack := jitterGain * max(0, m.jitter-usualJitter)

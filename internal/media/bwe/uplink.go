@@ -17,6 +17,8 @@ const (
 	// uplinkQueue is the queue that shows an uplink to be too small. A keyframe
 	// with resends behind it makes half of that on an ample link.
 	uplinkQueue = 60 * ms
+	// standingSpan is longer than any jitter holds up every packet.
+	standingSpan = 100 * ms
 )
 
 // Uplink estimates a publisher's uplink from the send times in its packets.
@@ -24,7 +26,8 @@ const (
 // sees its own loss takes it for congestion.
 type Uplink struct {
 	controller
-	lead     time.Duration // roughly, of the publisher's clock
+	standing         minimum
+	lead             time.Duration // roughly, of the publisher's clock
 	received, resent meter.Rate
 }
 
@@ -51,6 +54,8 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	sent := wire.ExtendAbsSendTime(now+u.lead, absSendTime)
 	u.lead = sent - now
 	u.delay.add(sent, now, size, true)
+	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
+	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
 	u.received.Add(size)
 }
 
