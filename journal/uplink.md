@@ -41,3 +41,24 @@ scenario format prescribes even pacing.
   last packet before the drop. The same rule covers packets dropped for their rate, after a pause, and from an unproved address.
 - On an uplink that is really too small, eager NACKs fed the queue that lost the packets. Asking once, and cutting sooner,
   took late frames in `rfc8867-feedback` from 2.5% to 1.6%.
+
+## A thin uplink through a takeover
+
+A kill added to a lesson whose tutor has 800 kbit/s up broke the 3 s. In `bench`, with 36 such lessons at 500 and 800 kbit/s, the median resume was 6.6 to 7.0 s.
+Each new connection began at 1.5 Mbit/s, and the relay then took up to 10 s to get a whole keyframe.
+
+A trace showed a link that stayed full while the limit stood well under its rate. There were two causes. A packet takes 12 ms on such a wire, which the delay meter took for jitter, and its allowance
+hid 40 ms of a 100 ms queue. And resends come on top of the limit, at 38% of the media.
+
+Late frames of `thin-uplinks` in `sim`, on three seeds:
+
+| | 550 kbit/s | 1 Mbit/s |
+| --- | --- | --- |
+| Before | 24 to 33% | 50 to 53% |
+| The limit leaves out the resends | 9 to 16% | 28 to 32% |
+| A queue that every packet of 100 ms has waited in gets no allowance | 3.7 to 6.8% | 0.5 to 0.6% |
+| **Both** | 0.8 to 1.1% | 0.2 to 0.5% |
+
+The standbys now also get the owner's estimate when it is under 2 Mbit/s, and a new owner sends it in its first packet. That alone took the median resume to 0.5 s, and left a tail of 20 s. With all three,
+the worst in three runs at 800 kbit/s was 1.8 s. At 500 kbit/s, 25 resumes were still late in those runs, by up to 12 s. With the scenario's plain client in place of the SDK's stand-in, one class at 800 kbit/s was late too.
+Such a link still collapses now and then with no fault, and a join on it can take 10 s. Turning off the test for a longer route changed little. None of this was run in a browser.
