@@ -37,7 +37,10 @@ func NewUplink() Uplink {
 }
 
 // Inherit starts from the Estimate that another relay had found.
-func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) { u.limit(now, estimate/FillShare) }
+func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) {
+	u.limit(now, estimate/FillShare)
+	u.updatedAt = now
+}
 
 // Estimate is the most that the publisher should send.
 func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
