@@ -61,17 +61,18 @@ func (c *controller) pace() unit.Rate {
 
 // followQueue takes the rate that a congested link delivers for the estimate, and reports whether it did.
 // Behind a shared queue that rate only mirrors the pace, so it is followed down only while the
-// queue grows, or has had time to shrink and has not.
-func (c *controller) followQueue(now, rtt time.Duration, delivered unit.Rate, measured bool) bool {
+// queue grows, or has had time to shrink and has not. A queue that grows cuts to no less than least.
+func (c *controller) followQueue(now, rtt time.Duration, delivered, least unit.Rate, measured bool) bool {
 	queue, settled := c.delay.queue, now-c.limitedAt > max(rtt, fairRTT)+stuckAfter
 	growing := queue > c.lastQueue+busyAbove/2
 	stuck := settled && queue > c.lastQueue-busyAbove/2
 	switch {
 	case measured && (growing || stuck || delivered > c.estimate):
 		if c.lastQueue = queue; stuck && !growing {
-			delivered *= stuckBackoff
+			c.limit(now, delivered*stuckBackoff)
+		} else {
+			c.limit(now, max(delivered, least))
 		}
-		c.limit(now, delivered)
 		return true
 	case settled:
 		c.lastQueue, c.limitedAt = min(c.lastQueue, queue), now

@@ -24,6 +24,9 @@ const (
 	// wantedShare is the part of the pace that slowed media counts as using. It uses less,
 	// on purpose, and to cut from there would punish the publishers who obey soonest.
 	wantedShare = 0.95
+	// convincingQueue is the queue that may cut the estimate without limit. A shorter one,
+	// which a hiccup at the receiver can fake, cuts in proportion.
+	convincingQueue = 150 * ms
 	// lossBackoff is the step down when loss, not delay, shows the limit.
 	lossBackoff = 0.92
 )
@@ -103,7 +106,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	switch {
 	case e.congested:
 		delivered, measured := e.delivered(demand)
-		if e.followQueue(now, sender.RTT, delivered, measured) && e.delay.queue > unbearableQueue {
+		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
 		e.estimate = max(e.estimate, e.rival.floor)
@@ -111,6 +114,14 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
 	}
+}
+
+// leastAfterCut is zero for media that was cut down to fit, whose link is known to be small.
+func (e *Estimator) leastAfterCut() unit.Rate {
+	if e.wanting {
+		return 0
+	}
+	return e.estimate.Times(1 - float64(e.delay.queue)/float64(convincingQueue))
 }
 
 // delivered is what the present queue says of the link. For media that was cut down

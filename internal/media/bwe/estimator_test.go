@@ -108,3 +108,13 @@ func TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate(t *testing.T) {
+	for queue, want := range map[time.Duration]unit.Rate{30 * ms: 2400 * unit.Kbps, 200 * ms: unit.Mbps} {
+		e, start := limitedTo(3 * unit.Mbps)
+		e.queueAt(queue, unit.Mbps)
+		if e.Update(start, Sender{Demand: unit.Mbps}); e.Estimate() < want*0.99 || e.Estimate() > want*1.01 {
+			t.Errorf("a queue of %v cut it to %v", queue, e.Estimate())
+		}
+	}
+}

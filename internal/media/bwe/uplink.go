@@ -74,7 +74,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
-		u.followQueue(now, rtt, min(delivered, u.estimate), measured)
+		u.followQueue(now, rtt, min(delivered, u.estimate), 0, measured)
 	case u.clear():
 		u.estimate = min(u.estimate+u.regrowth(now).Times(elapsed.Seconds()), MaxPublish/FillShare)
 	}

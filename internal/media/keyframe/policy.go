@@ -19,7 +19,7 @@ const (
 	// every viewer five frames' worth of bits. The burst is all the tries that a resume has time for.
 	keyframeBurst      = 7
 	keyframesPerSecond = 1
-	// A viewer who keeps needing keyframes pays double, and leaves keptForOthers.
+	// A viewer who keeps needing keyframes at others' cost pays double, and leaves keptForOthers.
 	keptForOthers = 1
 
 	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
@@ -95,7 +95,7 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 	if p.wanted || need.Risk < min(Certain, earlyRisk*(1+float64(viewers-1)/earlyViewers)) {
 		return Needless
 	}
-	if need.Viewer != 0 && (need.Viewer == p.lastGranted || need.Unconfirmed) {
+	if need.Viewer != 0 && (need.Viewer == p.lastGranted && viewers > 1 || need.Unconfirmed) {
 		if p.left(now) <= keptForOthers+1 {
 			return Refused
 		}

@@ -18,9 +18,9 @@ func TestALargerClassNeedsAHigherRiskButNeverMoreThanCertainty(t *testing.T) {
 }
 
 // requests counts those of a minute in which a need never ends, and each brings a keyframe.
-func requests(p *Policy, need Need) (count int, end time.Duration) {
+func requests(p *Policy, need Need, viewers int) (count int, end time.Duration) {
 	for end = time.Minute; end < 2*time.Minute; end += 10 * ms {
-		p.Weigh(end, need, 2)
+		p.Weigh(end, need, viewers)
 		if due, _ := p.Due(end, 0, true); due {
 			count++
 			p.Arrived(end)
@@ -30,11 +30,11 @@ func requests(p *Policy, need Need) (count int, end time.Duration) {
 }
 
 func TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe(t *testing.T) {
-	if all, _ := requests(new(Policy), Need{Risk: Certain}); all < 60 || all > 67 {
+	if all, _ := requests(new(Policy), Need{Risk: Certain}, 2); all < 60 || all > 67 {
 		t.Errorf("%d requests for everyone", all)
 	}
 	var p Policy
-	one, now := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer()})
+	one, now := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer()}, 2)
 	if one < 30 || one > 34 {
 		t.Errorf("%d requests for one viewer", one)
 	}
@@ -52,5 +52,12 @@ func TestARequestIsRepeatedOnlyOnALossyLink(t *testing.T) {
 		if due, fresh := p.Due(time.Minute+60*ms, loss, true); due != wantRepeat || fresh {
 			t.Errorf("at a loss of %v: due %v, fresh %v", loss, due, fresh)
 		}
+	}
+}
+
+func TestAViewerWhoIsAloneMayHaveTheWholeAllowance(t *testing.T) {
+	var p Policy
+	if count, _ := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer()}, 1); count < 60 {
+		t.Errorf("%d requests", count)
 	}
 }

@@ -594,3 +594,9 @@
   with: "s.At, s.Size = now-d.waited,"
   package: internal/lab/edgecases
   test: TestOwnQueueCutsTheRateOnlyWithoutSocketStamps
+- name: proportional-cut
+  file: bwe/estimator.go
+  text: "convincingQueue = 150"
+  with: "convincingQueue = 1"
+  package: internal/media/bwe
+  test: TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate
