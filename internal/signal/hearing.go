@@ -82,11 +82,24 @@ func (h *Hub) TellUnheard(owner string, unheard map[string][]string) {
 					continue
 				}
 				s.media.Probe()
-				if contact, _ := s.media.Contact(); s.doubt.proves(l.unheardAt, contact.Replies) {
-					l.complain(s.claims.Member, l.record.Epoch)
-				}
+				contact, _ := s.media.Contact()
+				l.weighReplies(s, contact.Replies, members)
 			}
 		})
+	}
+}
+
+// weighReplies makes a complaint of a member's replies to this standby, once they prove that the owner fails them.
+// If the owner has heard nobody else in the room meanwhile, they speak for all: a move then harms no one,
+// and the others may have no connection here yet on which to agree.
+func (l *lesson) weighReplies(s *session, replies uint64, unheard []string) {
+	if s.doubt.proves(l.unheardAt, replies) {
+		l.complain(s.claims.Member, l.record.Epoch)
+	}
+	if len(unheard) >= len(l.record.Clients) && s.doubtForAll.proves(l.unheardAt, replies) {
+		for _, member := range unheard {
+			l.complain(member, l.record.Epoch)
+		}
 	}
 }
 

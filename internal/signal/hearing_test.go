@@ -1,6 +1,8 @@
 package signal
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +63,38 @@ func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T)
 	}
 	if !spell(10, 1) {
 		t.Error("400 ms in which only the standby is answered prove nothing")
+	}
+}
+
+func TestOneMembersRepliesSpeakForAllOnlyIfTheOwnerHasHeardNobodyThroughout(t *testing.T) {
+	ann, everyone := []string{"ann"}, []string{"ann", "bob", "cat"}
+	for name, c := range map[string]struct {
+		first, then []string // whom the owner does not hear
+		thenFor     uint64   // reports
+		want        []string
+	}{
+		"the owner hears nobody":       {everyone, everyone, 1, everyone},
+		"it still hears one":           {everyone[:2], everyone[:2], 1, ann},
+		"the others have a short gap":  {ann, everyone, provingReplies, ann},
+		"the others then stay unheard": {ann, everyone, provingReplies + 1, everyone},
+	} {
+		l := &lesson{
+			hub:    &Hub{config: Config{Relay: "standby"}, Directory: &complaints{}},
+			record: room.Room{Standby: "standby", Clients: []string{"1", "2", "3"}}, complaints: map[string]complaint{},
+			unheardAt: time.Now(),
+		}
+		s := &session{claims: token.Claims{Member: "ann"}}
+		for replies := range provingReplies + c.thenFor {
+			unheard := c.first
+			if replies >= provingReplies {
+				unheard = c.then
+			}
+			l.unheardAt = l.unheardAt.Add(UnheardEvery)
+			l.weighReplies(s, replies, unheard)
+		}
+		if got := slices.Sorted(maps.Keys(l.complaints)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: complaints of %v, want %v", name, got, c.want)
+		}
 	}
 }
 

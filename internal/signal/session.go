@@ -44,6 +44,7 @@ type session struct {
 	ended        bool
 	switched     uint64
 	doubt        doubt
+	doubtForAll  doubt // of a spell in which the owner hears nobody in the room
 
 	sampled   media.PeerStats
 	sampledAt time.Time
