@@ -42,3 +42,27 @@ func TestStarvationShowsSoonAndHiccupsNever(t *testing.T) {
 		}
 	}
 }
+
+func TestHiccupsLeaveAMarginAndStarvationIsBounded(t *testing.T) {
+	worst := func(runs, stopped time.Duration) (worst Behind) {
+		var behind Behind
+		for range 100 {
+			behind = behind.After(stopped, media.TickInterval)
+			worst = max(worst, behind)
+			for range runs / media.TickInterval {
+				behind = behind.After(0, media.TickInterval)
+			}
+		}
+		return worst
+	}
+	if got := worst(10*ms, 90*ms); got != Behind(time.Second) {
+		t.Errorf("a tenth of the time: %v", time.Duration(got))
+	}
+	for name, got := range map[string]Behind{
+		"two thirds of the time": worst(100*ms, 50*ms), "long ticks": worst(0, 20*ms), "lone pauses": worst(time.Second, time.Minute),
+	} {
+		if got > Behind(200*ms) {
+			t.Errorf("%s: %v", name, time.Duration(got))
+		}
+	}
+}
