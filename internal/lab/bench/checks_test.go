@@ -136,6 +136,27 @@ func TestNeverResumingIsAViolationEvenIfNoEventAnnouncedTheFault(t *testing.T) {
 	}
 }
 
+func TestEachMoveCountsOnceEvenIfItEndsAtTheSameRelay(t *testing.T) {
+	l := newPair(t)
+	for _, step := range []struct {
+		seat  int
+		relay string
+		epoch uint64
+		moves int
+	}{
+		{0, "n0", 1, 0}, {1, "n0", 1, 0},
+		{0, "n1", 2, 1}, {1, "n1", 3, 1}, // the first had only guessed the epoch
+		{0, "n1", 3, 1}, // and learns it on a new connection
+		{1, "n1", 5, 2}, {0, "n1", 5, 2},
+	} {
+		p := l.people[step.seat]
+		l.servedBy(p, step.relay, step.epoch)
+		if p.relay, p.epoch = step.relay, step.epoch; l.moves != step.moves {
+			t.Errorf("%+v: %d moves", step, l.moves)
+		}
+	}
+}
+
 func TestAStreamMustStartAtAKeyframe(t *testing.T) {
 	keyframe, delta := []byte{0x10, 0x10, 0, 0}, []byte{0x10, 0x11, 0, 0}
 	for name, c := range map[string]struct {

@@ -76,12 +76,13 @@ func (l *lesson) named(member string) *person {
 	return nil
 }
 
-func (l *lesson) servedBy(relay string, epoch uint64) {
+func (l *lesson) servedBy(p *person, relay string, epoch uint64) {
 	if epoch <= l.epoch {
 		return
 	}
-	// Two people may give different epochs for one move.
-	if l.epoch != 0 && relay != l.owner && l.worker.now >= l.worker.measured.From {
+	// Two people may give different epochs for one move. But if the relay served this person already, the room has left it and come back.
+	moved := relay != l.owner || p.relay == relay && p.epoch == l.epoch
+	if l.epoch != 0 && moved && l.worker.now >= l.worker.measured.From {
 		l.moves++
 	}
 	l.owner, l.epoch = relay, epoch

@@ -132,7 +132,7 @@ func (p *person) connected(c *client.Client, relay string, epoch uint64) {
 		p.lesson.worker.run.joined.Add(1)
 	}
 	p.speaker = c
-	p.lesson.servedBy(relay, epoch)
+	p.lesson.servedBy(p, relay, epoch)
 	p.resumed(relay, epoch)
 	if !p.left {
 		p.standin.Connect(sink{c})

@@ -33,6 +33,7 @@ func (s *streamStart) add(seq uint16, payload []byte) {
 // resumption is what a person keeps for the promise to resume.
 type resumption struct {
 	leg         *leg // that media last flowed on
+	relay       string
 	epoch       uint64
 	connectedAt time.Duration
 	faults      int
@@ -63,7 +64,7 @@ func (p *person) resumed(relay string, epoch uint64) {
 	if w := p.lesson.worker; p.leg != nil && epoch > p.epoch && p.faultEpoch != p.epoch && w.now >= w.measured.From {
 		p.fault(p.lastSignOfLife())
 	}
-	p.epoch, p.connectedAt = epoch, p.lesson.worker.now
+	p.relay, p.epoch, p.connectedAt = relay, epoch, p.lesson.worker.now
 	for _, l := range slices.Backward(p.legs) {
 		if !l.closed && l.flow.Relay() == relay {
 			p.leg = l
