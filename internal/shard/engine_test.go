@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/udp"
 )
 
 func TestAClosedRoomTakesNoSessionAndNoAnswer(t *testing.T) {
@@ -47,6 +49,17 @@ func TestShardsStayEvenWhicheverNeighbourDies(t *testing.T) {
 	}
 	if even := [2]int{25, 25}; rooms["east"] != even || rooms["west"] != even {
 		t.Errorf("rooms on each shard: %v", rooms)
+	}
+}
+
+// After a pause of the process, the rest of a sleep is reported as a stall.
+func TestAnIdleShardSleepsTooBrieflyToBeDoubted(t *testing.T) {
+	s := newRig(t, 1).engine.shards[0]
+	for range 10 {
+		time.Sleep(media.TickInterval)
+		if left := time.Duration(s.shared.due.Load()) - udp.Now(); left >= detect.DoubtAfter {
+			t.Fatalf("it sleeps for %v more", left)
+		}
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 const (
 	// sweepInterval is how often timeouts are checked. They are all far longer.
 	sweepInterval = time.Second
+	// longestSleep bounds how long a shard seems stuck after a pause of the process: Linux then
+	// sleeps out what was left of a wait. Peers take 300 ms of that for the relay's death.
+	longestSleep = 50 * time.Millisecond
 	// maxHold is how long a packet may sit in the outbox. Only a pause of the
 	// process takes so long, and its receiver may have been removed meanwhile.
 	maxHold = 500 * time.Millisecond
@@ -128,7 +131,7 @@ func (s *shard) run() {
 func (s *shard) sleep() {
 	until, wakeOn := s.nextTick, (*udp.Conn)(nil)
 	if len(s.active) == 0 {
-		until, wakeOn = s.lastSweep+sweepInterval, s.conn
+		until, wakeOn = min(s.lastSweep+sweepInterval, udp.Now()+longestSleep), s.conn
 	}
 	s.shared.due.Store(int64(until))
 	start := udp.Now()
