@@ -52,9 +52,15 @@ async function allPlay(students) {
   await until("everyone to play", () => statuses(students), (all) => all.every(allBack));
 }
 
-/** What comes just before a fault. @type {Record<string, (cluster: Cluster, students: Student[], turn: number) => Promise<unknown>>} */
+/**
+ * What comes just before a fault. Only `settled` waits for standbys: the others begin as soon as the last node is ready again.
+ * @type {Record<string, (cluster: Cluster, students: Student[], turn: number) => Promise<unknown>>}
+ */
 const MOMENTS = {
-  settled: () => sleep(500),
+  async settled(_, students) {
+    await Promise.all(students.map((student) => student.isWarm()));
+    await sleep(500);
+  },
   async "after-join"(_, students, turn) {
     const student = students[turn % students.length];
     await student.leave();
@@ -135,7 +141,6 @@ async function play(cast, seed) {
     const faults = values.moment.flatMap((moment) => values.kind.map((kind) => ({ moment, kind })));
     for (let turn = 0; turn < faults.length * Number(values.rounds); turn++) {
       const { moment, kind } = faults[turn % faults.length];
-      await Promise.all(students.map((student) => student.isWarm()));
       await MOMENTS[moment](cluster, students, turn);
       const { relay, began, times } = await timeFault(cluster, students, kind);
       console.log(`${cast}: ${kind} of ${relay}, ${moment}: ${times.map(({ ms }) => ms).join(" ")} ms`);
