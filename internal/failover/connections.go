@@ -30,6 +30,7 @@ type history struct {
 	failures int    // connections in a row that did not come up
 	closed   string // the id of the last one closed
 	reopenAt time.Duration
+	expected bool // until then, an offer should come unasked
 }
 
 func (m *Machine) history(relay string) *history {
@@ -73,6 +74,9 @@ func (m *Machine) onConnection(c *connection, kind EventKind) {
 }
 
 func (m *Machine) offered(relay, id string) {
+	if h := m.history(relay); h.expected && m.hasClosed(relay, id) {
+		h.reopenAt = m.now // the standby will offer no other until it is asked
+	}
 	place := placeOf(m.route.Standbys, relay)
 	if place < 0 || m.has(relay, id) || m.hasClosed(relay, id) {
 		return
@@ -127,10 +131,16 @@ func (m *Machine) expireConnections() {
 	}
 }
 
+// expectOffer gives a standby time to offer a connection by itself.
+func (m *Machine) expectOffer(relay string) {
+	h := m.history(relay)
+	h.reopenAt, h.expected = m.now+standbySetup, true
+}
+
 // giveUp closes a connection that the client would have liked to keep.
 func (m *Machine) giveUp(c *connection, reason Reason) {
 	h := m.history(c.relay)
-	h.reopenAt = m.now + m.pause(h.failures)
+	h.reopenAt, h.expected = m.now+m.pause(h.failures), false
 	if !c.up {
 		h.failures++
 	}

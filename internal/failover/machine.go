@@ -108,7 +108,7 @@ func (m *Machine) tellOwner() {
 	}
 	for _, standby := range m.route.Standbys {
 		if h := m.history(standby.ID); m.connectionWith(standby.ID) == nil && m.now >= h.reopenAt {
-			h.reopenAt = m.now + standbySetup
+			h.reopenAt, h.expected = m.now+standbySetup, false
 			m.do(Action{Kind: SendReopen, URL: s.url, Relay: standby.ID})
 		}
 	}

@@ -49,7 +49,7 @@ func (m *Machine) follow(route protocol.Route) {
 	}
 	for _, standby := range slices.Backward(route.Standbys) {
 		if placeOf(old.Standbys, standby.ID) < 0 {
-			m.history(standby.ID).reopenAt = m.now + standbySetup
+			m.expectOffer(standby.ID)
 		}
 		m.searchFirst(standby.URL)
 	}

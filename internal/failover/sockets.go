@@ -89,7 +89,7 @@ func (m *Machine) welcomed(s *socket, relay, id string) {
 	if !m.has(relay, id) {
 		m.open(relay, id)
 		for _, standby := range m.route.Standbys {
-			m.history(standby.ID).reopenAt = m.now + standbySetup // its first offer brings them
+			m.expectOffer(standby.ID) // its first offer brings them
 		}
 	}
 	s.relay = relay

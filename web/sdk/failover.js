@@ -54,6 +54,7 @@
  * @property {number} failures connections in a row that did not come up
  * @property {string} closed the id of the last one closed
  * @property {number} reopenAt
+ * @property {boolean} expected until then, an offer should come unasked
  */
 
 /** A hidden tab's tick. A longer gap is the client's own freeze, and counts against nobody. */
@@ -198,7 +199,7 @@ export class Failover {
     for (const { id } of this.#route.standbys) {
       const history = this.#history(id);
       if (this.#connectionWith(id) || this.#now < history.reopenAt) continue;
-      history.reopenAt = this.#now + STANDBY_SETUP_MS;
+      Object.assign(history, { reopenAt: this.#now + STANDBY_SETUP_MS, expected: false });
       this.#do({ kind: "reopen", url: socket.url, relay: id });
     }
   }
@@ -257,7 +258,7 @@ export class Failover {
       if ((moved && connection.used) || !this.#names(connection.relay)) this.#close(connection); // it serves one epoch only
     }
     for (const { id, url } of [...route.standbys].reverse()) {
-      if (placeOf(old.standbys, id) < 0) this.#history(id).reopenAt = this.#now + STANDBY_SETUP_MS;
+      if (placeOf(old.standbys, id) < 0) this.#expectOffer(id);
       const node = this.#node(url);
       this.#nodes = [node, ...without(this.#nodes, node)];
     }
@@ -286,7 +287,7 @@ export class Failover {
 
   /** @param {string} relay */
   #history(relay) {
-    const history = this.#histories.get(relay) ?? { failures: 0, closed: "", reopenAt: 0 };
+    const history = this.#histories.get(relay) ?? { failures: 0, closed: "", reopenAt: 0, expected: false };
     this.#histories.set(relay, history);
     return history;
   }
@@ -328,6 +329,8 @@ export class Failover {
    * @param {string} id
    */
   #offered(relay, id) {
+    const history = this.#history(relay);
+    if (history.expected && this.#hasClosed(relay, id)) history.reopenAt = this.#now; // the standby will offer no other until it is asked
     const standby = this.#route.standbys.find((standby) => standby.id === relay);
     if (!standby || this.#has(relay, id) || this.#hasClosed(relay, id)) return;
     this.#open(relay, id);
@@ -384,13 +387,21 @@ export class Failover {
   }
 
   /**
+   * Gives a standby time to offer a connection by itself.
+   * @param {string} relay
+   */
+  #expectOffer(relay) {
+    Object.assign(this.#history(relay), { reopenAt: this.#now + STANDBY_SETUP_MS, expected: true });
+  }
+
+  /**
    * Closes a connection that the client would have liked to keep.
    * @param {Connection} connection
    * @param {Reason} [reason]
    */
   #giveUp(connection, reason) {
     const history = this.#history(connection.relay);
-    history.reopenAt = this.#now + this.#pause(history.failures);
+    Object.assign(history, { reopenAt: this.#now + this.#pause(history.failures), expected: false });
     if (!connection.up) history.failures++;
     const socket = this.#socketWith(connection.relay);
     if (socket) this.#backOff(socket);
@@ -472,7 +483,7 @@ export class Failover {
     if (!this.#has(relay, id)) {
       this.#open(relay, id);
       // Its first offer brings them.
-      for (const standby of this.#route.standbys) this.#history(standby.id).reopenAt = this.#now + STANDBY_SETUP_MS;
+      for (const standby of this.#route.standbys) this.#expectOffer(standby.id);
     }
     socket.relay = relay;
     if (relay === this.#owner.id) this.#tries = noTries();
