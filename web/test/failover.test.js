@@ -34,12 +34,18 @@ test("failover in Chromium on mobile15", async (t) => {
 
   await t.test("a change of address needs no new connection", async () => {
     await tabs[1].isWarm();
-    const received = async () => (await tabs[1].stats("inbound-rtp", "video")).map(({ ssrc }) => ssrc);
-    const before = await received();
+    // Only the connection in use has the camera.
+    const inUse = () => tabs[1].page.evaluate(() => {
+      /** @type {RTCPeerConnection[]} */
+      const all = Reflect.get(window, "connections");
+      return all.findIndex((one) => one.signalingState !== "closed" && one.getSenders().some(({ track }) => track));
+    });
+    const before = await inUse();
+    assert.ok(before >= 0);
     await members[1].rebind();
     await sleep(1000); // for what was on its way
     await Promise.all(tabs.map((tab) => tab.plays(1)));
-    assert.deepEqual(await received(), before);
+    assert.equal(await inUse(), before);
   });
 
   await t.test("the picture comes back after the relay is paused", (t) => survives(t, "SIGSTOP"));
