@@ -5,6 +5,4 @@ warmup: 0s
 links: {home: {loss: 0.15, burst: 0ms, delay: 95ms, jitter: 10ms}}
 rooms: [{name: lessons, count: 200, join_over: 0s, people: [{count: 2, link: home}]}]
 expect:
-  total.frame_delay_p99_ms: {max: 845} # holds up-repeat-per-missing
-  total.late_audio: {max: 0.326} # holds up-knows-rtt
   total.keyframes_made_per_min: {max: 134} # holds fresh-keyframe

@@ -106,7 +106,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	switch {
 	case e.congested:
 		delivered, measured := e.delivered(demand)
-		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(), measured) && e.delay.queue > unbearableQueue {
+		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
 		e.estimate = max(e.estimate, e.rival.floor)
@@ -117,11 +117,15 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 }
 
 // leastAfterCut is zero for media that was cut down to fit, whose link is known to be small.
-func (e *Estimator) leastAfterCut() unit.Rate {
+func (e *Estimator) leastAfterCut(demand unit.Rate) unit.Rate {
 	if e.wanting {
 		return 0
 	}
-	return e.estimate.Times(1 - float64(e.delay.queue)/float64(convincingQueue))
+	proven := e.estimate
+	if e.limitedAt == 0 { // Only short bursts have gone at the rest of a first guess.
+		proven = min(proven, demand*startGain)
+	}
+	return proven.Times(1 - float64(e.delay.queue)/float64(convincingQueue))
 }
 
 // delivered is what the present queue says of the link. For media that was cut down

@@ -118,3 +118,12 @@ func TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate(t *testing
 		}
 	}
 }
+
+func TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut(t *testing.T) {
+	e := NewEstimator(nil)
+	e.Expect(time.Minute, 2*unit.Mbps)
+	e.queueAt(30*ms, 700*unit.Kbps)
+	if e.Update(time.Minute, Sender{Demand: 400 * unit.Kbps}); e.Estimate() > 710*unit.Kbps {
+		t.Errorf("it was cut to %v", e.Estimate())
+	}
+}

@@ -226,8 +226,8 @@
   file: repair/gaps.go
   text: "repeatPerMissing = 1"
   with: "repeatPerMissing = 0"
-  package: scenarios
-  test: TestUntunedLinks/^open-iid$
+  package: internal/media/repair
+  test: TestALargeGapIsAskedForLessOftenThanItsResendsCanLeave
 - name: up-ask-once
   file: bwe/uplink.go
   text: "return u.congested &&"
@@ -238,8 +238,8 @@
   file: repair/gaps.go
   text: "!p.KnowsRTT"
   with: "false && !p.KnowsRTT"
-  package: scenarios
-  test: TestUntunedLinks/^open-iid$
+  package: internal/lab/edgecases
+  test: TestPublisherThatKnowsNoRoundTripYetIsNotMadeToResendWithoutEnd
 - name: up-tail
   file: repair/gaps.go
   text: "return loss >= quietLoss"
@@ -600,3 +600,9 @@
   with: "convincingQueue = 1"
   package: internal/media/bwe
   test: TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate
+- name: first-guess-unproven
+  file: bwe/estimator.go
+  text: "e.limitedAt == 0 {"
+  with: "false {"
+  package: internal/media/bwe
+  test: TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut
