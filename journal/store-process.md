@@ -69,6 +69,7 @@ A count inside a bucket that is too small to have a page of its own is no longer
 | 3 nodes, 3 minutes, now also with members killed while a node is dead | 54 | 16,644 | 155 | linearizable |
 | 5 nodes, 3 minutes | 63 | 19,412 | 194 | linearizable |
 | Power loss on one machine, two runs: 24 of one node, 12 of two, 26 of all | 62 | 96,919 | 549 | linearizable |
+| Three separate machines, 5 minutes, with real power losses of one node at a time | 34 | 98,760 | 571 | linearizable |
 
-For a power loss, each node's ext4 file system was shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`), and mounted again. That drops unsynced writes,
-but the kernel still closes the sockets. These runs do not replace one on separate machines.
+For a power loss on one machine, each node's ext4 file system was shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`), and mounted again. That drops unsynced writes,
+but the kernel still closes the sockets.
