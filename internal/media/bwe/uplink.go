@@ -46,7 +46,12 @@ func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) {
 func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
 
 // ForMedia is the Estimate less the resends, which a browser sends on top of its limit.
-func (u *Uplink) ForMedia() unit.Rate { return max(u.Estimate()-u.resent.Rate(), MinPublish) }
+func (u *Uplink) ForMedia() unit.Rate {
+	if u.Estimate() == MaxPublish { // No limit is known, and a first keyframe's resends would seem to use it all.
+		return MaxPublish
+	}
+	return max(u.Estimate()-u.resent.Rate(), MinPublish)
+}
 
 // OnResent takes the size of a packet that OnPacket also gets.
 func (u *Uplink) OnResent(size int) { u.resent.Add(size) }
