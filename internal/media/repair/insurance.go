@@ -43,9 +43,10 @@ const (
 	// lost, because a NACK would have come by now.
 	unnacked = 0.008
 	// When feedback is overdue, the packets are missing with silentGain times the
-	// link's loss, up to mostSilent.
-	silentGain = 4
-	mostSilent = 0.4
+	// link's loss, up to mostSilent. Each further copy sent into the silence leaves silentRepeat of that.
+	silentRepeat = 0.12
+	silentGain   = 4
+	mostSilent   = 0.4
 	// A try takes a round trip, within these bounds: word of a lost resend waits for a
 	// report, and insurance does not wait for a long round trip.
 	shortestTry = 80 * ms
@@ -96,10 +97,13 @@ func (t *Track) risk(record *delivery, silent bool) float64 {
 		risk *= o.suspect
 	}
 	for i := range (record.flying &^ record.suspected).count() {
-		if silent && i == 0 {
-			risk *= o.silent
-		} else {
+		switch {
+		case !silent:
 			risk *= o.copyLoss
+		case i == 0:
+			risk *= o.silent
+		default:
+			risk *= silentRepeat
 		}
 	}
 	return risk
@@ -137,6 +141,9 @@ func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) 
 	// A repeat of audio has no number of its own, so no report on it can be overdue.
 	if record.flying == 0 || !video && record.last != FirstCopy {
 		return due, risk
+	}
+	if record.flying.count() > 1 && l.path.Overdue() > 0 {
+		overdueAt = spaced
 	}
 	silentRisk := t.risk(record, true)
 	if silentDue := dueFor(silentRisk, overdueAt); silentDue <= max(due, now) {
