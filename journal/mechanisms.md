@@ -10,13 +10,13 @@ I listed 115 mechanisms, each as a change of text that takes it out, and compile
 fitted to: other loss rates, bursts and round trips, stalls, jitter, policers, outages, crowds, downloads, muted people, screens and tiles. Each core played
 the cases of its kind on 4 seeds, against 12 of the whole core. Those that showed nothing then got cases made for their purpose, the built-in scenarios, and larger runs.
 
-`internal/media/testdata/mechanisms.yaml` lists the 101 that remain. `go test ./internal/media -run HeldBy -take-out` compiles each out, and checks that its test fails.
+`internal/media/testdata/mechanisms.yaml` lists the 106 that remain. `go test ./internal/media -run HeldBy -take-out` compiles each out, and checks that its test fails.
 CI checks only that the list still matches the code. A mechanism whose cost is small or rare is held by a direct test of the rule, which shows that it works, but not that it pays.
 The cases that hold a mechanism are in `scenarios/untuned`. The others were not kept.
 
 | | Released (38a3309) | Before | After |
 | --- | --- | --- | --- |
-| Mechanisms | | 115 | 101, of which one is new |
+| Mechanisms | | 115 | 106, of which four are new |
 | Named constants in `internal/media`, of any kind | 218 | 227 | 217 |
 
 That is less pruning than I expected. Most rules pay on links that they were not fitted to.
@@ -28,7 +28,6 @@ That is less pruning than I expected. Most rules pay on links that they were not
 | Undo a cut when the queue clears; a probe of the first guess; a failed probe lowers the estimate; no growth while recovering | Nothing moved. The first two were made for faults under the yardstick, which I did not run again. |
 | A second law of growth; slowing publishers on a backlog; a shorter gentle pace after a brief outage | Nothing moved. |
 | Resend at once above a risk of 0.5; rank insurance lower while video waits; discount a silence by the loss of reports | Late frames × 0.94 to 1.04. |
-| A risk of its own, and an earlier time, for further copies into a silence | Late frames × 0.92 to 1.02, but **`storm-far` recovers in 1.2 s, not 1.0.** With both put back it is 0.98 s. |
 | The uplink's test for a policer | It never steered: 48% of frames were late with it, and 38 to 43% without. |
 | No further cut of an uplink that drains; the newcomers' reserve of keyframes | Merged away. |
 
@@ -88,7 +87,9 @@ cannot read `cameras-off`, `storm-muted` or `real-lessons`, so their old figures
 | `thin` | 5/5, 5/5 | 3.68 ± 0.03, 3.63 ± 0.05 | 1415, 1415 |
 | `two-limits` | 5/5, 5/5 | 2.13 ± 0.10, 2.33 ± 0.11 | 1247, 1248 |
 
-Worse beyond the spread: the recovery in `storm-far` (1,004 → 1,213 ms at full size, of 1,800 allowed), and slightly `two-limits` and `soak`. In `real-lessons`, which both miss, `both` makes 29.7 keyframes a minute for 28.1, and
+Two rules for further copies into a silence were deleted for this table, and then put back. They hardly move late frames, but `storm-far` recovered in 1,213 ms without them, against 980 with them and 1,004 in the release.
+
+Slightly worse beyond the spread are `two-limits` and `soak`. In `real-lessons`, which both miss, `both` makes 29.7 keyframes a minute for 28.1, and
 `lecture` has 0.39% of late audio for 0.28%. The seed of `own-queue` that failed had 1.01% for 1%; the means are 0.63 and 0.69%.
 
 The first picture from the start of a join, at 15% loss on both legs, with 2,000 viewers on each of 5 to 13 seeds. Each cell is the median, p99 and p99.9, in ms:
@@ -100,7 +101,7 @@ The first picture from the start of a join, at 15% loss on both legs, with 2,000
 | The same in classes of six, with 420 viewers | 1,356, 1,694, 1,845 | 1,356, 1,694, 1,844 |
 | The same in pairs, with loss that is not in bursts | 1,617, 2,627, 3,420 | 1,617, **2,845**, 3,523 |
 
-The last row was 2,621 after the merges and deletions. It rose with 9bc3097, which takes resends out of the REMB, and is 2,678 with that reverted.
+The last row was 2,621 after the merges and deletions. It rose with 9bc3097, which takes resends out of the REMB, and is 2,678 with that reverted. That now applies only once a limit has been found. The row was not measured again.
 
 ## The mechanisms that remain
 
@@ -118,6 +119,8 @@ and their faults were one in thousands on real relays.
 | `burstiness` | A copy is likelier to be lost | `loss-both`: late audio 11% → 12% | `TestACopyIsRiskierThanTheAveragePacketAndMoreSoOnceItIsOverdue` |
 | `unnacked` | No NACK is good news | `loss-snug`: resent 24.1% → 30.7% | `untuned/loss-snug` |
 | `silent-gain` | Overdue is likelier to be lost | `loss-budget`: late audio 1.52% → 1.87% | `TestACopyIsRiskierThanTheAveragePacketAndMoreSoOnceItIsOverdue` |
+| `silent-repeat` | A further copy into a silence has a risk of its own | `storm-far`: recovery 0.6 to 0.8 s → 0.8 to 1.7 s | `untuned/storm-far` |
+| `silent-sooner` | And leaves sooner | `storm-far`: recovery 0.6 to 0.8 s → 0.8 to 1.4 s | `untuned/storm-far` |
 | `trust` | Weigh suspicions by their record | `up-small`: resent 4.32% → 8.83% | `untuned/up-small` |
 | `suspect-lossless` | No suspicion without loss | `rfc8867-latecomer`: queue drops 0.003 → 0.19% | `TestASuspicionBringsACopyOnlyOnALinkThatLosesPackets` |
 | `suspect-tail` | Suspect what a report stops short of | Late frames and late audio × 1.08 at 14% loss | `TestAReportCastsSuspicionOnWhatItShouldHaveCovered` |
@@ -153,6 +156,9 @@ and their faults were one in thousands on real relays.
 | `up-doubt` | A keyframe for an old upstream gap | `loss-far`: kbit/s 1,444 → 1,431 | `TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp` |
 | `up-write-off` | No repair of an upstream outage | `storm-dark`: late frames 30.8% → 43.1% | `untuned/storm-dark` |
 | `up-queue` | Steer the uplink by delay | `up-small`: late frames 3.53% → 28.1% | `untuned/up-small` |
+| `up-standing` | A lasting queue is no jitter | `thin-uplinks`: late frames 0.3% → 30% | `thin-uplinks` |
+| `up-resends` | The limit leaves out resends | `thin-uplinks`: late frames 0.9% → 4.9% | `thin-uplinks` |
+| `up-inherited` | A new owner knows a thin uplink | The median resume on such links, 0.5 s → 7 s | `TestAPublisherHearsOfAnInheritedLimitInItsFirstTick` |
 | `remb-hurry` | Send a lower limit at once | `rtts`: late frames 0.0593% → 1.8% | `untuned/rtts` |
 | `kf-publisher-limit` | The keyframe allowance | `greedy`: keyframes a minute 28.7 → 36.1 | `TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe` |
 | `kf-viewer-quota` | One viewer pays double | `greedy`: keyframes a minute 28.7 → 36.1 | `TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe` |

@@ -9,4 +9,5 @@ events: [{at: 1s, outage: neck, for: 330ms}]
 expect:
   neck.queue_drops: {max: 0.005} # holds gentle
   neck.peak_load: {max: 1.14} # holds gentle-lead
+  neck.recovery_ms: {max: 1000} # holds silent-repeat and silent-sooner
   total.keyframes_made_per_min: {max: 18} # holds outage-not-loss

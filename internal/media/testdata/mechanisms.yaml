@@ -48,6 +48,18 @@
   with: "unnacked = 1"
   package: scenarios
   test: TestUntunedLinks/^loss-snug$
+- name: silent-repeat
+  file: repair/insurance.go
+  text: "risk *= silentRepeat"
+  with: "risk *= o.copyLoss"
+  package: scenarios
+  test: TestUntunedLinks/^storm-far$
+- name: silent-sooner
+  file: repair/insurance.go
+  text: "record.flying.count() > 1 &&"
+  with: "false &&"
+  package: scenarios
+  test: TestUntunedLinks/^storm-far$
 - name: silent-gain
   file: repair/insurance.go
   text: "min(loss*silentGain, mostSilent)"
@@ -264,6 +276,24 @@
   with: "uplinkQueue = 60000"
   package: scenarios
   test: TestUntunedLinks/^up-small$
+- name: up-standing
+  file: bwe/uplink.go
+  text: "standingSpan = 100"
+  with: "standingSpan = 100000"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^thin-uplinks$
+- name: up-resends
+  file: bwe/uplink.go
+  text: "u.Estimate()-u.resent.Rate()"
+  with: "u.Estimate()"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^thin-uplinks$
+- name: up-inherited
+  file: peer.go
+  text: "config.UplinkBps > 0"
+  with: "false"
+  package: internal/media
+  test: TestAPublisherHearsOfAnInheritedLimitInItsFirstTick
 - name: remb-hurry
   file: reports.go
   text: "limitStep = 0.97"
