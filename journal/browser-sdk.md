@@ -103,16 +103,38 @@ Two things were seen and not tried:
 
 - One resume in seven or so waits 300 ms more for its first video packet. That fits the loss of the keyframe's first packet on the uplink: the relay cannot ask for a number before the first that it saw,
   and the browser ignores a new request for 300 ms.
-- When the only witness woke from a pause less than a second ago, a death takes about 650 ms to detect, not 300.
+- When the only witness woke from a pause less than a second ago, a death took about 650 ms to detect, not 300. The idle shard below is the likely cause.
 
 ### What the traces found
 
 - **A dial from before an offer replaced a playing connection.** A search dialled a standby without `connection=`, the dial sat in TCP's back-off, and it arrived after that relay had taken over. That cost 0.9 s and a false `left`.
   The machine now hangs it up when the connection is offered.
 - **A woken owner welcomed a client to its old epoch,** and got a connection. Its media would have passed for a takeover.
-- **Three faults in a row are still slow.** The first rig began each sequence the moment that the last node was ready, so a room could have one warm standby, lose it to the first pause, and meet the second fault cold.
-  Two of 14 such sequences took 5.4 and 10 s, both waiting for Firefox's WebSockets. Part of that was probably the rig's own doing: Firefox queues handshakes to one IP address, and all nodes shared 127.0.0.1. Each now has its
-  own address, and the rig waits for both standbys before a sequence. The two changes were made together, so their shares are not known.
+- **Three faults in a row are slow.** Two of the first rig's 14 such sequences took 5.4 and 10 s. Each node then got its own IP address, since Firefox
+  queues handshakes by address, and the rig was made to wait for both standbys. That wait hid the problem: see below.
 - **A wrong guess.** Some pictures never came back, though frames were decoded. I blamed Chromium's `requestVideoFrameCallback`. The released SDK had said `left` and `joined`, and the rig was watching the old element. It now counts such false leaves.
 
 **The released SDK on the new relays,** paired with the new one, came through all of 42 faults with a median of 965 ms. It has one standby, so two kills just after a takeover took 3.3 and 4.1 s.
+
+### Faults before the standbys are warm again
+
+**Problem.** Only one node is faulty at a time in those sequences, so the promise covers them, and the wait for standbys was taken out again. A sequence is a fault that has
+just healed, a pause of the new owner for 0.8 s, and a fault of the next owner about a second after it took over. Everyone is on `mobile15`. The traces showed three bugs.
+
+| Bug | Seen as | Fix |
+| --- | --- | --- |
+| Only members with a connection to the standby could complain. If that was one of a pair, and they had complained within the minute, nothing moved. | No picture for 10 s after a cut from clients | If the owner has heard nobody in the room throughout the proof, one member's replies speak for all. |
+| Linux resumes a stopped `ppoll` with the time that was left, so an idle shard overslept, and the relay reported a stall. | A woken relay seemed alive for 0.3 s, and then dead for half a second. Answers for it were dropped. | An idle shard sleeps for 50 ms at most. |
+| After a welcome, a standby offered a connection that the client had closed, and the client waited 5 s for another. | A resume of 5.3 s, and an offer with each round trip | The machine sends `reopen` at once. |
+
+**The fixes did not measurably lower the rate, and the promise is missed.** With all three, 23 of 210 sequences had a late resume (40 of 420 resumes). The median was 1.04 s, the 90th percentile 2.8 s, and two
+were not back within the rig's 10 s. Before the last two fixes it was 5 of 105. Side by side on the same cores and seeds, hidden Firefox pairs had 9 late sequences of 84 with the short sleep and 8 of 84 without.
+Most runs shared six cores with a second run.
+
+**The cause of what remains,** in nearly all of the 16 traces that were read: a member had no working connection with the next owner yet. After two moves in two seconds both of the old connections are spent, and a new one needs a socket,
+an offer and an answer over TCP. At 15% loss each way, any of those may stall for seconds. If the fault comes first, the member joins cold over the same TCP. If it is a cut from clients and nobody is
+warm, only `unreached` moves the room, after three tries. Two of the late ones were drains, which wait for a warm standby while the old relay plays on. The rig counts that wait too.
+
+Not tried: naming a standby within a second of a move, when a drain has left the room with one; keeping an answer whose call to the standby was never made; and a connection that can serve a second epoch, which would remove the cause.
+
+One run was thrown away, since three lessons on six cores starved the browsers. It had a cut from clients that took 7.8 s to notice though both members were warm, and that was not explained or seen again.
