@@ -10,13 +10,13 @@ I listed 115 mechanisms, each as a change of text that takes it out, and compile
 fitted to: other loss rates, bursts and round trips, stalls, jitter, policers, outages, crowds, downloads, muted people, screens and tiles. Each core played
 the cases of its kind on 4 seeds, against 12 of the whole core. Those that showed nothing then got cases made for their purpose, the built-in scenarios, and larger runs.
 
-`internal/media/testdata/mechanisms.yaml` lists the 106 that remain. `go test ./internal/media -run HeldBy -take-out` compiles each out, and checks that its test fails.
+`internal/media/testdata/mechanisms.yaml` lists the 108 that remain. `go test ./internal/media -run HeldBy -take-out` compiles each out, and checks that its test fails.
 CI checks only that the list still matches the code. A mechanism whose cost is small or rare is held by a direct test of the rule, which shows that it works, but not that it pays.
 The cases that hold a mechanism are in `scenarios/untuned`. The others were not kept.
 
 | | Released (38a3309) | Before | After |
 | --- | --- | --- | --- |
-| Mechanisms | | 115 | 106, of which four are new |
+| Mechanisms | | 115 | 108, of which four are new |
 | Named constants in `internal/media`, of any kind | 218 | 227 | 217 |
 
 That is less pruning than I expected. Most rules pay on links that they were not fitted to.
@@ -26,8 +26,8 @@ That is less pruning than I expected. Most rules pay on links that they were not
 | Mechanism | Note |
 | --- | --- |
 | Undo a cut when the queue clears; a probe of the first guess; a failed probe lowers the estimate; no growth while recovering | Nothing moved. The first two were made for faults under the yardstick, which I did not run again. |
-| A second law of growth; slowing publishers on a backlog; a shorter gentle pace after a brief outage | Nothing moved. |
-| Resend at once above a risk of 0.5; rank insurance lower while video waits; discount a silence by the loss of reports | Late frames × 0.94 to 1.04. |
+| A second law of growth; slowing publishers on a backlog | Nothing moved. |
+| Resend at once above a risk of 0.5; discount a silence by the loss of reports | Late frames × 0.94 to 1.04. |
 | The uplink's test for a policer | It never steered: 48% of frames were late with it, and 38 to 43% without. |
 | No further cut of an uplink that drains; the newcomers' reserve of keyframes | Merged away. |
 
@@ -88,6 +88,9 @@ cannot read `cameras-off`, `storm-muted` or `real-lessons`, so their old figures
 | `two-limits` | 5/5, 5/5 | 2.13 ± 0.10, 2.33 ± 0.11 | 1247, 1248 |
 
 Two rules for further copies into a silence were deleted for this table, and then put back. They hardly move late frames, but `storm-far` recovered in 1,213 ms without them, against 980 with them and 1,004 in the release.
+
+Two more were put back after `bench` missed `own-queue` on 4 of 9 runs, where the release missed none. On five seeds each had seemed to move nothing. Over 24, the tutors' late frames were
+0.68% in the release, 0.79% without both, 0.75% with `waiting-handicap`, 0.72% with `brief-outage`, and 0.68% with both. So five seeds cannot show that a rule is idle, and other deletions may have small costs too.
 
 Slightly worse beyond the spread are `two-limits` and `soak`. In `real-lessons`, which both miss, `both` makes 29.7 keyframes a minute for 28.1, and
 `lecture` has 0.39% of late audio for 0.28%. The seed of `own-queue` that failed had 1.01% for 1%; the means are 0.63 and 0.69%.
@@ -174,6 +177,8 @@ and their faults were one in thousands on real relays.
 | `outage-report-loss` | So may one that loses reports | `rfc8867-feedback`: late tutor frames 1.1 → 1.6%, **about the spread** | `TestASilenceIsNoOutageWhereReportsAreOftenLost` |
 | `gentle-repair` | The gentle pace has room for repair | `big-keyframes`: late frames 0.674% → 1.12% | `untuned/big-keyframes` |
 | `gentle-until-drained` | It lasts while a backlog does | `storm`: peak load 0.977 → 1.44 | `untuned/storm` |
+| `brief-outage` | A brief outage is a link that has turned bad | `own-queue`: late tutor frames 0.68% → 0.75% | `TestThePaceIsGentleForLessTimeAfterABriefOutage` |
+| `waiting-handicap` | Insurance ranks lower while video waits | `own-queue`: late tutor frames 0.68% → 0.72% | `TestInsuranceRanksLowerWhileNewVideoWaits` |
 | `outage-not-loss` | An outage does not count as loss | `storm-far`: keyframes a minute 14.9 → 21.1 | `untuned/storm-far` |
 | `held-until` | Held video leaves before its deadline | `storm-dark`: keyframes a minute 12 → 18 | `untuned/storm-dark` |
 | `least-careful-pace` | A floor on the gentle pace | `thin-video`: late frames 0.11 → 0.22% | `untuned/thin-video` |

@@ -42,7 +42,6 @@ type downlink struct {
 
 	peakDemand unit.Rate     // of the streams that are not paused, with room to send their keyframes in time
 	backlog    time.Duration // longestWait, as of the last upkeep
-	waited     time.Duration // in the pacer, by the last new video packet
 	opening    bool          // a picture has yet to appear
 	totals     PeerStats
 	unshown    []*subscription
@@ -128,7 +127,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 			d.dueAt = now
 			break
 		}
-		d.waited = now - born
+		d.repair.Waited = now - born
 		d.sendFirst(now, sub, sub.repair.Next())
 	}
 	d.sendRepairs(now, repairs, unit.Never)
@@ -136,7 +135,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 
 // videoAfter stays with a stream unless there is a backlog, which keeps its run whole.
 func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscription, time.Duration) {
-	if d.waited <= maxGather+TickInterval {
+	if d.repair.Waited <= maxGather+TickInterval {
 		if p := last.nextGathered(now); p != nil {
 			return last, p.Born()
 		}

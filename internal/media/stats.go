@@ -23,7 +23,7 @@ func (p *Peer) Stats() PeerStats {
 	stats := d.totals
 	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.Estimate()), int(p.up.estimator.Estimate())
 	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()
-	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.waited
+	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited
 	stats.Loss, stats.UplinkLoss = d.path.Down.Share(), p.up.link.Up.Share()
 	for _, sub := range d.subscriptions {
 		if sub.claim.Paused() {

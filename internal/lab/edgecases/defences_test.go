@@ -15,7 +15,7 @@ var (
 	// outageCare holds video through a silence, and catches up gently after it.
 	outageCare = removal{"feedback/silence.go", "s.overdue = p.overdue(now)", ""}
 	// socketStamps gives the estimator the time that a packet left, not the time that it was queued.
-	socketStamps = removal{"transmit.go", "s.At, s.Size = now,", "s.At, s.Size = now-d.waited,"}
+	socketStamps = removal{"transmit.go", "s.At, s.Size = now,", "s.At, s.Size = now-d.repair.Waited,"}
 )
 
 func TestSharedOutageMakesAStormOnlyWithoutOutageCare(t *testing.T) {

@@ -1,6 +1,7 @@
 package edgecases
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,10 +22,15 @@ expect:
   behind.late_frames: {max: 0.02}
   behind.fairness: {min: 0.85}
 `
-	play(t, file, nil)
-
-	apart := simulate(t, file, sim.Options{OnCore: func(c *media.Core) { c.SetTimeOfDay(0, time.Unix(0, 0)) }})
-	if late := apart.Report.Total.LateFrames; late < 0.2 {
+	const seeds = 3 // About one crowd in eight escapes by luck without the time of day.
+	var late float64
+	for seed := range seeds {
+		file := fmt.Sprintf("seed: %d%s", seed, file)
+		play(t, file, nil)
+		apart := simulate(t, file, sim.Options{OnCore: func(c *media.Core) { c.SetTimeOfDay(0, time.Unix(0, 0)) }})
+		late += apart.Report.Total.LateFrames / seeds
+	}
+	if late < 0.4 {
 		t.Errorf("only %v are late on relays that do not share the time of day", late)
 	}
 }

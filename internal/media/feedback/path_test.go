@@ -74,3 +74,13 @@ func TestASilenceIsNoOutageOnALinkThatIsLossyOrHasYetToShowWhatItIs(t *testing.T
 		}
 	}
 }
+
+func TestThePaceIsGentleForLessTimeAfterABriefOutage(t *testing.T) {
+	for overdue, wantGentle := range map[time.Duration]bool{120 * ms: false, 300 * ms: true} {
+		p := NewPath()
+		p.silence.outageAt, p.silence.longest = time.Minute, overdue
+		if p.WatchSilence(time.Minute+600*ms, true); p.Gentle() != wantGentle {
+			t.Errorf("0.6 s after feedback was %v overdue, gentle is %v", overdue, p.Gentle())
+		}
+	}
+}

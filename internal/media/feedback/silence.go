@@ -30,6 +30,10 @@ const (
 	// The gentle pace lasts until the backlog is gone, within these bounds.
 	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second
+	// An outage that ends by briefOutage is more likely a link that has just turned
+	// bad. It leaves too little backlog for a storm, and gets only briefGentle.
+	briefOutage = 170 * ms
+	briefGentle = 450 * ms
 )
 
 // silence follows how long a subscriber's feedback has been overdue.
@@ -40,8 +44,11 @@ type silence struct {
 	outageAt  time.Duration // the last time that it did; zero once caught up
 	usualLoss float64       // before the silence
 	chance    float64       // of a silence that means nothing: the loss in the worse direction
+	longest   time.Duration // the most overdue in the present outage
 	heardAt   time.Duration // the first RTCP of any kind in the present darkness
 }
+
+func (s *silence) brief() bool { return s.longest < briefOutage }
 
 func (s *silence) outageAfter() time.Duration {
 	return leastOutage + time.Duration(float64(outagePerLoss)*s.chance)
@@ -96,9 +103,9 @@ func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 	s.outage = s.overdue > s.outageAfter()
 	switch since := now - s.outageAt; {
 	case s.outage:
-		began, s.outageAt = s.outageAt == 0, now
-	case since > maxGentle, since > minGentle && drained:
-		s.outageAt = 0
+		began, s.outageAt, s.longest = s.outageAt == 0, now, max(s.longest, s.overdue)
+	case since > maxGentle, since > minGentle && drained, since > briefGentle && s.brief():
+		s.outageAt, s.longest = 0, 0
 	}
 	return began
 }

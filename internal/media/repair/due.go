@@ -15,8 +15,8 @@ const (
 	// audioLead makes up for audio's earlier deadline.
 	audioLead = 130 * ms
 	// A copy that may not be needed takes the link from those that are. It waits
-	// blindHandicap, less if it is likelier to be needed than not, and riskHandicap more
-	// each time that its risk falls by e.
+	// blindHandicap, less if it is likelier to be needed than not, riskHandicap more
+	// each time that its risk falls by e, and half as long again as new video is waiting.
 	blindHandicap = 130 * ms
 	riskHandicap  = 50 * ms
 	// lastCallLead is for a packet that will have no other chance.
@@ -104,7 +104,7 @@ func (t *Track) insurance(now time.Duration, seq int64, record *delivery) (due, 
 	}
 	t.hedge(now, seq, risk)
 	handicap := float64(blindHandicap)*min(1, 2*(1-risk)) - float64(riskHandicap)*math.Log(risk)
-	rank = born + time.Duration(handicap)
+	rank = born + time.Duration(handicap) + t.link.Waited/2
 	if deadline-now < 2*lastCall {
 		rank -= lastCallLead
 	}

@@ -103,3 +103,12 @@ func TestANACKCastsSuspicionOnTheResendsThatLeftWithItsPacket(t *testing.T) {
 		t.Errorf("they were suspected %d and %d times", beside.times, later.times)
 	}
 }
+
+func TestInsuranceRanksLowerWhileNewVideoWaits(t *testing.T) {
+	r, deadline := newDoubtfulRig()
+	idle := r.rankAt(deadline - 60*ms)
+	r.link.Waited = 80 * ms
+	if busy := r.rankAt(deadline - 60*ms); idle == unit.Never || busy <= idle {
+		t.Errorf("it ranks %v, and %v behind waiting video", idle, busy)
+	}
+}

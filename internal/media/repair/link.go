@@ -19,7 +19,8 @@ const ms = time.Millisecond
 
 // Conditions are what the send loop knows of a link, and repair goes by.
 type Conditions struct {
-	Demand    unit.Rate // of the streams that are not paused
+	Demand    unit.Rate     // of the streams that are not paused
+	Waited    time.Duration // in the pacer, by the last new video packet
 	Congested bool
 	Short     bool // the link is too small for its media
 }

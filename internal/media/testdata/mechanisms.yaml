@@ -384,9 +384,21 @@
   with: "since > minGentle"
   package: scenarios
   test: TestUntunedLinks/^storm$
+- name: brief-outage
+  file: feedback/silence.go
+  text: "briefOutage = 170"
+  with: "briefOutage = 0"
+  package: internal/media/feedback
+  test: TestThePaceIsGentleForLessTimeAfterABriefOutage
+- name: waiting-handicap
+  file: repair/due.go
+  text: " + t.link.Waited/2"
+  with: ""
+  package: internal/media/repair
+  test: TestInsuranceRanksLowerWhileNewVideoWaits
 - name: outage-not-loss
   file: feedback/report.go
-  text: "if !p.silence.outage {"
+  text: "if !p.silence.outage || p.silence.brief() {"
   with: "if true {"
   package: scenarios
   test: TestUntunedLinks/^storm-far$
