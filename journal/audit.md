@@ -341,3 +341,16 @@ With people who wait, and a waking at 26 to 29.5 s, it found the fault above in 
 - Direct clients were timed when the owner lost its first standby too (seed 29, 3.7 s). They have a session only with that one, and were never promised more.
 
 Two rules of the judge are new. A fault on a room's next owner restarts the 3 s of a feed that was not yet late. `held` was left out of any run in which no change was held up. A reviewer found that too loose, and a run whose own long pause held nothing up is inconclusive again.
+
+## The eighth round
+
+The seventh round's faults were fixed, and the same seven runs were then made on three builds, with new seeds each time.
+
+| Build | Passed | Failed | Inconclusive |
+| --- | --- | --- | --- |
+| 76a0785 | 5 | A resume of 3.06 s. A paused member stayed out of the quorum, which had [a cause in etcd](store-rejoin.md#tcps-back-off-on-rafts-streams). | |
+| b42098a | 5 | Four feeds of one member took 3.07 to 3.23 s. | 1 |
+| 1bb331e | 5 | One change of 196 was pending for 30.1 s, in "no TCP for long". It was not traced. | 1 |
+
+Both late resumes came about 4 s after another fault. A member had asked for a new connection with the first standby, and an offer or a dial then stalled in TCP for 3 s or more.
+That is the cause which [the browsers showed](browser-sdk.md#faults-before-the-standbys-are-warm-again) too.
