@@ -88,8 +88,8 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.core.count(counter.DroppedUnknownStream)
 		return
 	case wrapped:
-		u.estimator.OnResent(size)
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
+			u.estimator.OnResent(size)
 			s.receive(now, original, h, keep, true)
 		}
 	default:
