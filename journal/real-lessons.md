@@ -11,7 +11,7 @@ A Go client watched one tab of the SDK on a clean link, and read each packet's o
 | --- | --- | --- | --- | --- |
 | Spread of delta frames | 0.12 | 0.17 | 0.14 | 0.17 |
 | Time for a delta frame to leave, median | 0.2 ms | 0.2 ms | 0.2 ms | 0 |
-| Deviation of the gaps between frames | 3 to 4 ms | 1.2 to 4.2 ms | | 2.4 ms |
+| Deviation of the gaps between frames | 3 to 4 ms | 1.2 to 4.2 ms, and 0.3 ms on an idle machine | | 0.8 ms |
 | Keyframe at 1.5 Mbit/s | 7.5 kB | 16 to 19 kB | 60 to 81 kB | 56 kB |
 | First keyframe of a connection | 9.5 kB | 10 kB | 24 kB | 21 kB |
 | Keyframe on an 800 kbit/s uplink | | 6 to 9 kB | 5 to 15 kB, scaled to 360p | 4.5 mean frames |

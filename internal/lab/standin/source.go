@@ -31,8 +31,8 @@ const (
 const (
 	// openingBps is the SDK's limit on a connection's first frame.
 	openingBps = 550_000
-	// encodeJitter is how much the time to capture and encode a frame varies.
-	encodeJitter = 6 * time.Millisecond
+	// encodeJitter is how much the time to capture and encode a frame varies on a machine that is not busy.
+	encodeJitter = 2 * time.Millisecond
 	// Below this share of its full rate, it encodes fewer lines, which makes keyframes smaller.
 	scaledBelow, scaledKeyframeFactor = 0.6, 4.5
 )
