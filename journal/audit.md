@@ -349,7 +349,7 @@ The seventh round's faults were fixed, and the same seven runs were then made on
 | Build | Passed | Failed | Inconclusive |
 | --- | --- | --- | --- |
 | 76a0785 | 5 | A resume of 3.06 s. A paused member stayed out of the quorum, which had [a cause in etcd](store-rejoin.md#tcps-back-off-on-rafts-streams). | |
-| b42098a | 5 | Four feeds of one member took 3.07 to 3.23 s. | 1 |
+| 21366a7 | 5 | Four feeds of one member took 3.07 to 3.23 s. | 1 |
 | 1bb331e | 5 | One change of 196 was pending for 30.1 s, in "no TCP for long". It was not traced. | 1 |
 
 Both late resumes came about 4 s after another fault. A member had asked for a new connection with the first standby, and an offer or a dial then stalled in TCP for 3 s or more.
