@@ -354,3 +354,7 @@ The seventh round's faults were fixed, and the same seven runs were then made on
 
 Both late resumes came about 4 s after another fault. A member had asked for a new connection with the first standby, and an offer or a dial then stalled in TCP for 3 s or more.
 That is the cause which [the browsers showed](browser-sdk.md#faults-before-the-standbys-are-warm-again) too.
+
+One more `hurried` run, on 431b0c3, had 64 late feeds after 4 of its 62 faults, and 17 lessons left a relay that no fault hit. Its machine may have been slow. Only the worst fault was traced, the fourth cut from people in a row.
+A member's connection with the next relay had been offered while that relay was cut off, and never came up. The audit's client sent `reopen` to an owner that had just been replaced, and would have asked again only after 5 s.
+It then gave the dead connection 2 s more. A standby could instead ask for a new connection by itself once its cut ends, since it knows which of its connections never came up. That is untried.
