@@ -12,11 +12,18 @@ type Codec struct {
 	PayloadType uint8
 	// RTXPayloadType is zero if packets are resent as they are.
 	RTXPayloadType uint8
+	// REDPayloadType is that of its redundant packets (RFC 2198), or zero.
+	REDPayloadType uint8
 	ClockRate      int64 // ticks a second of RTP timestamps
 	// RTPMap and Parameters are the values of its a=rtpmap and a=fmtp lines.
 	RTPMap, Parameters string
 	// StartsKeyframe reports whether a video's payload is the first packet of a keyframe.
 	StartsKeyframe func(payload []byte) bool
+}
+
+// Carries reports whether original packets of the codec may have a payload type.
+func (c *Codec) Carries(payloadType uint8) bool {
+	return payloadType == c.PayloadType || payloadType == c.REDPayloadType && payloadType != 0
 }
 
 var all = map[track.Codec]*Codec{}

@@ -1,6 +1,10 @@
 package media
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+)
 
 // PeerStats is a snapshot of one peer. Counts run from its Join.
 type PeerStats struct {
@@ -10,11 +14,15 @@ type PeerStats struct {
 	RTT, QueueDelay, PacerDelay time.Duration
 	// Loss and UplinkLoss are before repair.
 	Loss, UplinkLoss        float64
+	Down, Up                meter.Counts
 	MediaBytes, ResentBytes uint64
 	// Refusals counts needed packets that the age limit, the budget or the link ruled out.
 	Resends, Refusals uint64
 	KeyframeRequests  uint64 // made on this subscriber's behalf
 	PausedStreams     int
+	// SmallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one instant.
+	SmallOffset      uint32
+	KnowsSmallOffset bool
 }
 
 // Stats returns the peer's present state.
@@ -25,6 +33,8 @@ func (p *Peer) Stats() PeerStats {
 	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()
 	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited
 	stats.Loss, stats.UplinkLoss = d.path.Down.Share(), p.up.link.Up.Share()
+	stats.Down, stats.Up = d.path.Down.Total(), p.up.link.Up.Total()
+	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
 	for _, sub := range d.subscriptions {
 		if sub.claim.Paused() {
 			stats.PausedStreams++

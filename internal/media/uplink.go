@@ -60,7 +60,7 @@ func (u *uplink) streamOf(ssrc uint32) *stream {
 func (u *uplink) streamFor(h wire.RTP) (_ *stream, wrapped bool) {
 	for _, s := range u.streams {
 		switch {
-		case h.SSRC == s.ssrc && h.PayloadType == s.codec.PayloadType:
+		case h.SSRC == s.ssrc && s.codec.Carries(h.PayloadType):
 			return s, false
 		case h.SSRC == s.rtx && h.PayloadType == s.codec.RTXPayloadType && s.rtx != 0:
 			return s, true

@@ -38,7 +38,7 @@ func (p *Party) publications() (list []protocol.Publication) {
 	for mid, source := range p.config.Layout.Sources() {
 		at := slices.IndexFunc(list, func(other protocol.Publication) bool { return other.Source == source })
 		if at < 0 {
-			at, list = len(list), append(list, protocol.Publication{Source: source, Codec: p.last.Publish[mid]})
+			at, list = len(list), append(list, protocol.Publication{Source: source, Codec: p.last.Publish[mid], OnDemand: p.config.Features.Adaptive && source.Video()})
 		}
 		list[at].Encodings = append(list[at].Encodings, protocol.Encoding{Mid: strconv.Itoa(mid)})
 	}

@@ -12,8 +12,9 @@ import (
 // Config describes one member's connection.
 type Config struct {
 	// Member is also the media stream's id in others' offers, if it is an SDP token.
-	Member string
-	Layout track.Layout // that has passed its Check
+	Member   string
+	Layout   track.Layout // that has passed its Check
+	Features protocol.Features
 	// Presets asks for offers that also name the members who do not publish here yet.
 	Presets bool
 	// Transport has the relay's ICE credentials, fingerprint and candidates.
@@ -30,6 +31,7 @@ type Party struct {
 	published []track.Track
 	offered   []track.Track // as others' offers name them
 	screen    Screen
+	sendsRED  bool // or may, since an offer that asks for it is the last to be answered, or to be made
 
 	// As a viewer.
 	last     transport.Offer
@@ -63,7 +65,8 @@ func (p *Party) Leave(carriedMedia bool) {
 
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (p *Party) OfferDue(members []string) bool {
-	return p.last.Version == 0 || p.waiting || !slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
+	return p.last.Version == 0 || p.waiting || p.last.RED != p.wantedRED() ||
+		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
 }
 
 // Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
@@ -71,6 +74,8 @@ func (p *Party) Offer(members []string) protocol.Message {
 	p.room.keepPresetsOf(members)
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
+	p.last.RED = p.wantedRED()
+	p.sendsRED = p.sendsRED || p.last.RED == transport.SendRED
 	for _, s := range p.seats {
 		for _, l := range s.used() {
 			p.last.Slots = append(p.last.Slots, l.Slot)
@@ -110,7 +115,7 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	case !continues(p.first, answer):
 		return nil, ErrAnswerChanged
 	}
-	p.waiting = false
+	p.waiting, p.sendsRED = false, p.last.RED == transport.SendRED
 	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
 	return first, nil
 }
@@ -130,19 +135,33 @@ func (p *Party) Tracks() (published, offered []track.Track) { return p.published
 // are Off but the one that suits the size that the client has asked for.
 func (p *Party) Views(asked []protocol.View) (views []track.View) {
 	for _, offered := range p.offeredTracks() {
-		size := track.Large
-		for _, v := range asked {
-			if v.Member == offered.Member && v.Track == offered.ID {
-				size = v.Size
-			}
-		}
+		size := p.size(offered, asked)
 		var accepted track.Track
 		for _, e := range offered.Encodings {
 			if slices.Contains(p.accepted, e.SSRC) {
 				accepted.Encodings = append(accepted.Encodings, track.Encoding{SSRC: e.SSRC})
 			}
 		}
-		views = append(views, accepted.Views(size)...)
+		for _, v := range accepted.Views(size) {
+			v.Adaptive = p.config.Features.Adaptive && size != track.Off
+			views = append(views, v)
+		}
 	}
 	return views
+}
+
+func (p *Party) size(offered protocol.Track, asked []protocol.View) track.Size {
+	if p.cannotPlay(offered) {
+		return track.Off
+	}
+	size := track.Large
+	for _, v := range asked {
+		if v.Member != offered.Member || v.Track != offered.ID {
+			continue
+		}
+		if size = v.Size; size == track.Large && v.Cover && p.config.Features.Adaptive {
+			size = track.Covered
+		}
+	}
+	return size
 }

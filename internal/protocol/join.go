@@ -39,6 +39,8 @@ type Join struct {
 	Age time.Duration
 	// Tracks is what the client publishes.
 	Tracks track.Layout
+	// Features need Tracks.
+	Features Features
 	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time.
 	Presets bool
 	// Standbys asks the owner to negotiate the connections with the standbys too.
@@ -58,6 +60,7 @@ func (j Join) URL(base string) string {
 	if j.Tracks != track.Plain {
 		query.Set("tracks", string(j.Tracks))
 	}
+	j.Features.addTo(query)
 	if j.Presets {
 		query.Set("presets", "1")
 	}
@@ -90,6 +93,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	join := Join{
 		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
 		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
+		Features: parseFeatures(query),
 	}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
@@ -108,6 +112,8 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "tracks: "+err.Error())
 	} else if join.Presets && join.Tracks != track.Plain {
 		return Join{}, NewError(CodeBadMessage, "presets are only for a client without tracks")
+	} else if join.Features != (Features{}) && join.Tracks == track.Plain {
+		return Join{}, NewError(CodeBadMessage, "features are only for a client with tracks")
 	}
 	age, err := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 32)
 	if err != nil {

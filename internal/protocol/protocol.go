@@ -31,6 +31,7 @@ const (
 	TypePaused   Type = "paused"  // Member, Track
 	TypeResumed  Type = "resumed" // Member, Track
 	TypeQuality  Type = "quality" // Quality
+	TypeNeeds    Type = "needs"   // Needs
 	TypeIsolated Type = "isolated"
 	TypeToken    Type = "token" // Token
 	TypePong     Type = "pong"  // ID
@@ -71,6 +72,7 @@ type Message struct {
 	State      *State        `json:"state,omitempty"`
 	Views      []View        `json:"views,omitempty"`
 	Quality    *Quality      `json:"quality,omitempty"`
+	Needs      []Need        `json:"needs,omitempty"`
 	Token      string        `json:"token,omitempty"`
 	Error      *Error        `json:"error,omitempty"`
 }
@@ -159,6 +161,22 @@ type Quality struct {
 	RTTMillis         int64   `json:"rtt_ms"`
 	Resends           uint64  `json:"resends"`
 	Refusals          uint64  `json:"refusals"`
+	// The rest is only for an adaptive client.
+	Recent RecentLoss           `json:"recent,omitzero"`
+	Others map[string]OtherLink `json:"others,omitempty"` // by member
+}
+
+// RecentLoss is that of a member's link since the last quality message, before repair.
+type RecentLoss struct {
+	Down float64 `json:"down,omitempty"`
+	Up   float64 `json:"up,omitempty"`
+}
+
+// OtherLink is what a client needs to know of another member's link.
+type OtherLink struct {
+	Recent RecentLoss `json:"recent,omitzero"`
+	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
+	SmallOffset *uint32 `json:"small_offset,omitempty"`
 }
 
 // Decode parses a message, and checks that it has the object that its type

@@ -13,6 +13,26 @@ type Publication struct {
 	Source    track.Source `json:"source"`
 	Codec     track.Codec  `json:"codec"`
 	Encodings []Encoding   `json:"encodings"` // the largest first, with only Mid set
+	// OnDemand says that the relay tells when each of the encodings is needed.
+	OnDemand bool `json:"on_demand,omitempty"`
+}
+
+// Need names an encoding of the client's own that someone needs.
+type Need struct {
+	Source   track.Source `json:"source"`
+	Encoding int          `json:"encoding"` // its place among the track's, from 0
+}
+
+// ListNeeds returns the members of a set.
+func ListNeeds(needs track.Needs) (list []Need) {
+	for _, source := range track.Sources {
+		for rank := range track.MaxEncodings {
+			if needs.Has(source, rank) {
+				list = append(list, Need{source, rank})
+			}
+		}
+	}
+	return list
 }
 
 // Track says where an offer carries one of another member's tracks.
@@ -35,6 +55,8 @@ type View struct {
 	Member string       `json:"member"`
 	Track  track.Source `json:"track"`
 	Size   track.Size   `json:"size"`
+	// Cover asks for the small encoding beside a large one. Only an adaptive client gets it.
+	Cover bool `json:"cover,omitempty"`
 }
 
 // MaxViews is many times the tracks of a full room, since a list may still name members who have left.

@@ -57,6 +57,8 @@ const (
 	VideoPaused
 	// VideoResumed ends a VideoPaused.
 	VideoResumed
+	// NeedsChanged gives the session's own encodings that are needed now.
+	NeedsChanged
 )
 
 // Event is news of one Session.
@@ -64,6 +66,7 @@ type Event struct {
 	Kind  EventKind
 	From  string // a SessionConfig.ID
 	Track track.Source
+	Needs track.Needs
 	Err   error
 }
 

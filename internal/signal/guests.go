@@ -19,6 +19,8 @@ type Mirror struct {
 	Run    uint64  `json:"run"`
 	Serial uint64  `json:"serial"`
 	Guests []Guest `json:"guests,omitempty"`
+	// NoRED says that a member, who may be no guest, cannot play redundant audio.
+	NoRED bool `json:"no_red,omitempty"`
 }
 
 // Guest is one of those clients.
@@ -27,9 +29,10 @@ type Guest struct {
 	Client string        `json:"client"`
 	Age    time.Duration `json:"age"`
 	// Dialled is the time since a socket of the client last reached the owner.
-	Dialled time.Duration  `json:"dialled"`
-	State   protocol.State `json:"state,omitzero"`
-	Tracks  track.Layout   `json:"tracks,omitempty"`
+	Dialled  time.Duration     `json:"dialled"`
+	State    protocol.State    `json:"state,omitzero"`
+	Tracks   track.Layout      `json:"tracks,omitempty"`
+	Features protocol.Features `json:"features,omitzero"`
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
 	Views  []protocol.View  `json:"views,omitempty"`
@@ -74,6 +77,8 @@ func (h *Hub) Host(m Mirror, apply func()) (Hosted, error) {
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
+	l.withoutRED.onOwner = m.NoRED
+	l.reviewRED()
 	for _, s := range slices.Clone(l.sessions) {
 		if s.mirrored && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)
@@ -105,7 +110,7 @@ func (l *lesson) seat(guest Guest) {
 		l.sendOffers()
 	case s == nil:
 		s = newSession(guest.Claims, guest.Client, guest.Age)
-		s.mirrored, s.layout = true, guest.Tracks
+		s.mirrored, s.layout, s.features = true, guest.Tracks, guest.Features
 		if s.layout.Check() != nil || l.evictFor(s, guest.Age) != nil || l.start(s, nil) != nil {
 			l.hub.count("guests_failed")
 			return

@@ -124,12 +124,12 @@ func (l *lesson) mirrorRound() {
 }
 
 func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message) Mirror {
-	m := Mirror{Room: l.id, Epoch: l.record.Epoch, Run: l.hub.run, Serial: l.hub.mirrors.Add(1)}
+	m := Mirror{Room: l.id, Epoch: l.record.Epoch, Run: l.hub.run, Serial: l.hub.mirrors.Add(1), NoRED: l.barsRED()}
 	for _, s := range l.sessions {
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
-				Tracks: s.layout, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps,
+				Tracks: s.layout, Features: s.features, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps,
 				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

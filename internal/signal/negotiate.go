@@ -102,6 +102,7 @@ func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
 
 func (s *session) takeAnswer(sdp string) *protocol.Error {
 	_, expected := s.party.Describe(s.state)
+	sentRED := s.party.SendsRED()
 	first, err := s.party.Answer(sdp)
 	if first != nil {
 		published, offered := s.party.Tracks()
@@ -115,7 +116,11 @@ func (s *session) takeAnswer(sdp string) *protocol.Error {
 	case err != nil:
 		return protocol.NewError(protocol.CodeBadMessage, "answer: "+err.Error())
 	}
-	s.applyViews()
+	for _, other := range s.lesson.sessions {
+		if other == s || sentRED != s.party.SendsRED() {
+			other.applyViews()
+		}
+	}
 	if _, tracks := s.party.Describe(s.state); tracks != expected {
 		s.lesson.sendRoster()
 	}

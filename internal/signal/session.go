@@ -23,6 +23,7 @@ type session struct {
 	mirrored bool
 	presets  bool
 	layout   track.Layout
+	features protocol.Features
 	lesson   *lesson
 	endTurn  func()
 	probedAt time.Time // for Hub.Unheard alone
@@ -39,7 +40,8 @@ type session struct {
 	views        []protocol.View
 	uplinkBps    int // as the standbys know it, or zero if it is ample
 	paused       []pause
-	active       bool // it is the owner's, not a standby's
+	needs        *track.Needs // nil until the packet path has said
+	active       bool         // it is the owner's, not a standby's
 	connected    bool
 	ended        bool
 	switched     uint64
@@ -48,6 +50,7 @@ type session struct {
 
 	sampled   media.PeerStats
 	sampledAt time.Time
+	recent    protocol.RecentLoss
 }
 
 func newSession(claims token.Claims, client string, age time.Duration) *session {
@@ -137,6 +140,15 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.VideoResumed:
 		s.paused = slices.DeleteFunc(s.paused, func(other pause) bool { return other == video })
 		s.send(video.message(protocol.TypeResumed))
+	case shard.NeedsChanged:
+		s.needs = &event.Needs
+		s.sendNeeds()
+	}
+}
+
+func (s *session) sendNeeds() {
+	if s.needs != nil && s.features.Adaptive {
+		s.send(protocol.Message{Type: protocol.TypeNeeds, Needs: protocol.ListNeeds(*s.needs)})
 	}
 }
 

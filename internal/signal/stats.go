@@ -29,7 +29,7 @@ func (h *Hub) Stats(roomID string) (people []api.PersonStats) {
 	return people
 }
 
-// sample records the state of a session's link, and tells its client.
+// sample records the state of a session's link.
 func (l *lesson) sample(s *session) {
 	if !s.active || !s.connected {
 		return
@@ -61,11 +61,38 @@ func (l *lesson) sample(s *session) {
 		PausedStreams:    stats.PausedStreams,
 	})
 	s.sampled, s.sampledAt = stats, now
-	s.send(protocol.Message{Type: protocol.TypeQuality, Quality: &protocol.Quality{
+	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
+}
+
+// sendQuality tells a client of its link's last sample, and of the others'.
+func (l *lesson) sendQuality(s *session) {
+	if s.sampled == (media.PeerStats{}) {
+		return
+	}
+	stats := s.sampled
+	quality := &protocol.Quality{
 		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
-	}})
+	}
+	if s.features.Adaptive {
+		quality.Recent, quality.Others = s.recent, l.otherLinks(s)
+	}
+	s.send(protocol.Message{Type: protocol.TypeQuality, Quality: quality})
+}
+
+func (l *lesson) otherLinks(s *session) map[string]protocol.OtherLink {
+	links := map[string]protocol.OtherLink{}
+	for _, other := range l.sessions {
+		link := protocol.OtherLink{Recent: other.recent}
+		if other.sampled.KnowsSmallOffset {
+			link.SmallOffset = new(other.sampled.SmallOffset)
+		}
+		if other != s {
+			links[other.claims.Member] = link
+		}
+	}
+	return links
 }
 
 func level(stats media.PeerStats) string {

@@ -36,6 +36,10 @@ func (l *lesson) upkeep() {
 		l.sample(s)
 		l.renewToken(s)
 	}
+	for _, s := range l.sessions {
+		l.sendQuality(s)
+	}
+	l.reviewRED()
 	if time.Since(l.lastKeepalive) > keepaliveEvery {
 		l.lastKeepalive = time.Now()
 		l.broadcast(l.routeMessage())

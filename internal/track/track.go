@@ -49,6 +49,7 @@ func SSRCs(tracks []Track) (ssrcs []uint32) {
 }
 
 // Views gives a size to the encoding that suits it, which is the first or the last, and Off to any other.
+// Covered makes the first Large, and the other Covered.
 func (t Track) Views(size Size) []View {
 	views, chosen := make([]View, len(t.Encodings)), 0
 	if size == Small {
@@ -58,6 +59,10 @@ func (t Track) Views(size Size) []View {
 		if views[i] = (View{SSRC: e.SSRC, Size: Off}); i == chosen {
 			views[i].Size = size
 		}
+	}
+	if size == Covered && len(views) > 0 {
+		views[len(views)-1].Size = Covered
+		views[0].Size = Large
 	}
 	return views
 }
@@ -76,6 +81,9 @@ func Find(tracks []Track, source Source) (Track, bool) {
 type View struct {
 	SSRC uint32
 	Size Size
+	// Adaptive says that the viewer shows whichever of the track's encodings has the newest frame, so the
+	// relay may send this one though its Size is Off. It is false for a track that is off altogether.
+	Adaptive bool
 }
 
 // Size is how large a viewer shows a track. Audio is either Off or not.
@@ -86,4 +94,17 @@ const (
 	Off   Size = "off"
 	Small Size = "small"
 	Large Size = "large"
+	// Covered is Large, with the small encoding beside it to show while the large one stalls.
+	Covered Size = "covered"
 )
+
+// Needs is a set of one publisher's encodings: those that some viewer is sent, or waits for.
+type Needs uint8
+
+// With adds an encoding, by its place among the track's.
+func (n Needs) With(source Source, rank int) Needs {
+	return n | 1<<(slices.Index(Sources, source)*MaxEncodings+rank)
+}
+
+// Has reports whether an encoding is in the set.
+func (n Needs) Has(source Source, rank int) bool { return n == n.With(source, rank) }

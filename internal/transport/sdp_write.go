@@ -22,7 +22,20 @@ type Offer struct {
 	Candidates  []netip.AddrPort
 	Publish     []track.Codec // the first m-lines, on which the client sends
 	Slots       []Slot        // the others
+	RED         RED
 }
+
+// RED is what an offer says of redundant audio (RFC 2198).
+type RED uint8
+
+const (
+	// NoRED leaves it out.
+	NoRED RED = iota
+	// PlayRED lists it last, so that the client plays it and sends none.
+	PlayRED
+	// SendRED lists it first where the client publishes. Nothing else makes Chromium send it.
+	SendRED
+)
 
 // Slot is an m-line on which the relay sends. A free one has only a Codec.
 type Slot struct {
@@ -58,7 +71,7 @@ const (
 
 // Marshal writes the offer as SDP.
 func (o *Offer) Marshal() string {
-	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates}
+	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED}
 	w.session(o)
 	w.line("a=ice-lite")
 	for _, name := range o.Publish {
@@ -113,6 +126,7 @@ type sdpWriter struct {
 	fingerprint Fingerprint
 	setup       string
 	candidates  []netip.AddrPort
+	red         RED
 	mid         int
 }
 
@@ -146,6 +160,12 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	if c.RTXPayloadType != 0 {
 		formats += " " + strconv.Itoa(int(c.RTXPayloadType))
 	}
+	red := c.REDPayloadType != 0 && w.red != NoRED
+	if red && w.red == SendRED && l == uplink {
+		formats = strconv.Itoa(int(c.REDPayloadType)) + " " + formats
+	} else if red {
+		formats += " " + strconv.Itoa(int(c.REDPayloadType))
+	}
 	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), formats)
 	w.section(l, direction)
 	if !c.Video {
@@ -159,6 +179,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	if c.RTXPayloadType != 0 {
 		w.line("a=rtpmap:%d rtx/%d", c.RTXPayloadType, c.ClockRate)
 		w.line("a=fmtp:%d apt=%d;rtx-time=%d", c.RTXPayloadType, c.PayloadType, rtxTimeMs)
+	}
+	if red {
+		w.line("a=rtpmap:%[1]d red/%[2]d/2\r\na=fmtp:%[1]d %[3]d/%[3]d", c.REDPayloadType, c.ClockRate, c.PayloadType)
 	}
 	w.sources(slot)
 }

@@ -22,7 +22,19 @@ func Plausible(loss float64) float64 { return min(max(loss, LeastLoss), mostLoss
 type Loss struct {
 	average   Average
 	lost, all int // since the last roll
+	total     Counts
 }
+
+// Counts are the packets of a link so far.
+type Counts struct{ Lost, All int }
+
+// LossSince is the share that was lost after an earlier count.
+func (c Counts) LossSince(earlier Counts) float64 {
+	return max(0, float64(c.Lost-earlier.Lost)/float64(max(1, c.All-earlier.All)))
+}
+
+// Total counts from the start.
+func (m *Loss) Total() Counts { return m.total }
 
 // Share is the loss of about the last ten seconds.
 func (m *Loss) Share() float64 { return m.average.Mean }
@@ -52,5 +64,6 @@ func (m *Loss) roll() {
 	share, all := float64(m.lost)/float64(m.all), float64(m.all)
 	m.average.Fade(lossMemory)
 	m.average.Add(share, all)
+	m.total = Counts{m.total.Lost + m.lost, m.total.All + m.all}
 	m.lost, m.all = 0, 0
 }

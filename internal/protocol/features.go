@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// Features are what a client with tracks can do beyond the least.
+type Features struct {
+	// Adaptive says that it shows whichever encoding of a video has the newest frame, and sends only what is needed.
+	Adaptive bool `json:"adaptive,omitempty"`
+	// RED says that it plays redundant audio (RFC 2198).
+	RED bool `json:"red,omitempty"`
+	// Copies says that it sends RED, with no redundancy until a path loses packets.
+	Copies bool `json:"copies,omitempty"`
+}
+
+func (f *Features) byName() map[string]*bool {
+	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies}
+}
+
+func (f Features) addTo(query url.Values) {
+	var names []string
+	for name, has := range f.byName() {
+		if *has {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		query.Set("features", strings.Join(names, ","))
+	}
+}
+
+// parseFeatures ignores those that only a newer relay knows.
+func parseFeatures(query url.Values) (f Features) {
+	names := strings.Split(query.Get("features"), ",")
+	for name, has := range f.byName() {
+		*has = slices.Contains(names, name)
+	}
+	return f
+}
