@@ -7,7 +7,7 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build audit test test-go test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit model test test-go test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -47,6 +47,10 @@ SEED ?= 1
 audit: build
 	go -C tools/audit build -o $(CURDIR)/bin/audit .
 	bin/audit --seed $(SEED) $(AUDITFLAGS)
+
+# Searches the model of ownership: see tools/model/README.md.
+model:
+	tools/model/check
 
 lint: lint-go lint-web
 

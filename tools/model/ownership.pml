@@ -1,0 +1,351 @@
+/* Who serves one room ID, and when a change to it is acknowledged. README.md has the bounds and the results.
+ *
+ * Invariant: once a change is acknowledged, no relay that lacks it passes media between two open connections.
+ *
+ * There is no clock. Any step may be put off for ever, and any relay may be taken for dead, which covers every
+ * partition, pause and stalled watch. The change may be a removal, a deletion, a new room or a restore. */
+
+/* ---- Each of these takes one safeguard out, and must break the invariant. ----
+ * TOKEN_ALONE      An owner admits a valid token without storing the client.
+ * FORMER_STANDS_BY A listed former owner may be a standby.
+ * HOLDS_FOR_EVER   A relay may send a packet however long it has held it.
+ * DELETE_AT_ONCE   A closed room's record is removed before its relays have confirmed the closing.
+ * REOPEN_AFRESH    A room that is made again, or restored, over a closed one forgets that one's former owners.
+ * RESTORE_AT_ONCE  A restore is acknowledged as soon as it is stored.
+ * STALE_CHORES     A relay gives up epochs by number, whichever record it had them from.
+ * STALE_WORDS      A relay keeps what clients said about an earlier record's epochs.
+ *
+ * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
+
+/* ---- Bounds ---- */
+
+#ifndef WRITES
+#define WRITES 5   /* to the store, the change included */
+#endif
+#ifndef EPOCHS
+#define EPOCHS 3
+#endif
+#ifndef CLIENTS
+#define CLIENTS 2  /* 2 or 3 */
+#endif
+#ifndef LATE
+#define LATE 0     /* so many of them have not joined yet */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef LINEUPS
+#define LINEUPS 1  /* changes of standby */
+#endif
+#ifndef UNLISTS
+#define UNLISTS 1  /* times that an owner gives up a client */
+#endif
+#ifndef REMAKES
+#define REMAKES 1  /* times that the room is deleted, and made again or restored */
+#endif
+/* With EARLIER, the search starts just after an earlier room was deleted, and before any relay knows that.
+ * Relay 1 had taken that room over at its last epoch, and the clients had said so. It saves five writes. */
+
+/* ---- State ---- */
+
+#define RELAYS 3
+#define NONE RELAYS
+#define BIT(i) (1 << (i))
+#define EVERYONE (BIT(CLIENTS) - 1)
+#define SEVERAL(set) (((set) & ((set) - 1)) != 0)
+
+/* A former owner's entry is one byte, at the index of the epoch that it served. Zero is no entry. */
+#define FORMER(relay, clients) (((relay) << 3) | (clients))
+#define FORMER_RELAY(f) ((f) >> 3)
+#define FORMER_CLIENTS(f) ((f) & 7)
+
+typedef Record {
+  byte identity;       /* under which the epochs count. Zero: the store has no record. */
+  byte life;           /* of the members' tokens. Zero: the room is closed. */
+  byte epoch, owner, standbys, clients;
+  byte former[EPOCHS]
+};
+
+Record stored[WRITES + 3]; /* every revision, since a stalled watch may deliver any of them later */
+byte top;                  /* the latest revision */
+byte lives = 1;
+
+byte held[RELAYS];         /* the revision that a relay has applied */
+byte link[RELAYS];         /* the clients with whom it has an open connection, as owner or standby */
+byte left[RELAYS * CLIENTS]; /* the epoch below which a client has told it that it has left */
+byte packets;              /* the relays that hold packets of the epoch that they serve */
+
+byte told[CLIENTS];        /* a client's highest epoch. It has closed what that route rules out. */
+byte stay[CLIENTS];        /* the life of its token. It may use its name again in the next room. */
+byte uses[CLIENTS];
+
+byte changedAt;            /* the revision of the change that is watched, or zero */
+byte closedAt;             /* the revision of a closing whose record is still there, or zero */
+bit acked;
+byte restarts, lineups, unlists, remakes;
+
+/* Scratch, which is zero between steps. */
+Record w, blank;
+byte i, j, k, ok, waits;
+
+#define VIEW(r) stored[held[r]]
+#define OWNS(r) (VIEW(r).identity && VIEW(r).owner == (r))
+#define SERVES(R, r) (R.identity && (R.owner == (r) || (R.standbys & BIT(r))))
+#define LEFT(r, c) left[(r) * CLIENTS + (c)]
+/* One write is kept for the change. Those after its acknowledgement all have it, and can do no harm. */
+#define MAY_WRITE (top - 1 + !changedAt < WRITES && !acked)
+#define MAY_CHANGE (top - 1 < WRITES && !changedAt)
+
+#ifdef LIAR
+#define HONEST(c) ((c) != 0)
+#else
+#define HONEST(c) 1
+#endif
+
+inline copy(to, from) {
+  to.identity = from.identity; to.life = from.life; to.epoch = from.epoch;
+  to.owner = from.owner; to.standbys = from.standbys; to.clients = from.clients;
+  for (k : 0 .. EPOCHS - 1) { to.former[k] = from.former[k] }
+}
+
+/* A compare-and-swap of w, which was read in the same step. The writer learns of it later, like anyone else. */
+inline write() { top++; copy(stored[top], w); skip }
+
+/* ---- The record: internal/room ---- */
+
+/* The owner becomes a former owner, with every client that it may have admitted. */
+inline retire() {
+  if :: w.owner != NONE && w.clients -> w.former[w.epoch] = FORMER(w.owner, w.clients) :: else fi;
+  w.epoch++
+}
+
+inline release() { retire(); w.owner = NONE; w.standbys = 0; w.clients = 0 }
+
+/* A new room, in a new record or over a closed one. */
+inline open() {
+  lives++;
+#ifdef REOPEN_AFRESH
+  copy(w, blank);
+#endif
+  if :: !w.identity -> w.identity = lives; w.epoch = 1; w.owner = NONE :: else fi;
+  w.life = lives; closedAt = 0
+}
+
+/* ok says whether a relay is a former owner in w. */
+inline isFormer(relay) {
+  ok = 0;
+  for (k : 1 .. EPOCHS - 1) { ok = ok || w.former[k] && FORMER_RELAY(w.former[k]) == relay }
+}
+
+/* ---- Acknowledgement: internal/cluster. A relay confirms a revision once it has applied that or a later one. ---- */
+
+/* waits says whether, by one revision, a change is still pending. */
+inline awaits(by, change) {
+  waits = stored[by].clients && held[stored[by].owner % RELAYS] < change;
+  for (k : 1 .. EPOCHS - 1) { waits = waits || stored[by].former[k] && held[FORMER_RELAY(stored[by].former[k])] < change }
+}
+
+/* This runs after every step. The API acknowledges at the first moment at which it may, by any revision since the change. */
+inline judge() {
+  for (i : 1 .. top) {
+    if :: changedAt && i >= changedAt -> awaits(i, changedAt); acked = acked || !waits :: else fi
+  }
+  for (i : 0 .. RELAYS - 1) {
+#ifdef HOLDS_FOR_EVER
+    if :: OWNS(i) && SEVERAL(link[i]) -> packets = packets | BIT(i) :: else fi;
+#endif
+    /* A client takes any media on a standby's connection for a takeover, and publishes there. So
+     * a relay that believes itself the owner needs only two open connections. */
+    assert(!(acked && OWNS(i) && held[i] < changedAt && (SEVERAL(link[i]) || (packets & BIT(i)) && link[i])))
+  }
+  copy(w, blank); i = 0; j = 0; k = 0; ok = 0; waits = 0
+}
+
+/* ---- The application's steps: internal/api. Any one of its changes may be the one that is watched. ---- */
+
+#define CHANGE(guard, edit) \
+  :: d_step { (guard) && MAY_WRITE -> copy(w, stored[top]); edit } \
+  :: d_step { (guard) && MAY_CHANGE -> printf("this change is watched: "); copy(w, stored[top]); changedAt = top + 1; edit }
+
+inline deleteRoom() { printf("the room is deleted\n"); remakes++; w.life = 0; write(); closedAt = top }
+inline makeRoom() { printf("the room is made again\n"); open(); write() }
+inline restoreRoom() {
+  printf("the room is restored\n"); release(); open(); write();
+#ifdef RESTORE_AT_ONCE
+  acked = acked || changedAt == top
+#endif
+}
+
+proctype application() {
+end:
+  do :: atomic { if
+  :: d_step { stored[top].life && MAY_CHANGE -> printf("a member or the budget is changed\n"); copy(w, stored[top]); write(); changedAt = top }
+  CHANGE(stored[top].life && remakes < REMAKES, deleteRoom())
+  CHANGE(!stored[top].life, makeRoom())
+  CHANGE(closedAt && stored[top].epoch < EPOCHS, restoreRoom())
+  :: d_step { closedAt && MAY_WRITE ->
+       ok = 0;
+       for (i : closedAt .. top) { awaits(i, closedAt); ok = ok || !waits }
+#ifdef DELETE_AT_ONCE
+       ok = 1;
+#endif
+       if :: ok -> printf("the closed record is removed\n"); closedAt = 0; write() :: else fi }
+  fi; d_step { judge() } } od
+}
+
+/* ---- A relay's steps: internal/cluster and internal/signal ---- */
+
+inline forgetWords(forgetter) { for (j : 0 .. CLIENTS - 1) { LEFT(forgetter, j) = 0 } }
+
+inline apply(learner, later) {
+  if
+  :: later > held[learner] ->
+     copy(w, VIEW(learner)); held[learner] = later;
+#ifndef STALE_WORDS
+     if :: w.identity != VIEW(learner).identity -> forgetWords(learner) :: else fi;
+#endif
+     if
+     :: w.life != VIEW(learner).life || !SERVES(VIEW(learner), learner) ||
+        w.owner == learner && (w.epoch != VIEW(learner).epoch || !OWNS(learner)) ->
+        link[learner] = 0; packets = packets & ~BIT(learner)
+     :: else -> link[learner] = link[learner] & (OWNS(learner) -> VIEW(learner).clients : EVERYONE)
+     fi
+  :: else
+  fi
+}
+
+#define LEARN(v) d_step { v > held[r] && v <= top -> printf("relay %d applies revision %d\n", r, v); apply(r, v) }
+
+/* The owner has a standby open a connection with its clients. The call carries the record. */
+#define FOLLOWS(c) (c < CLIENTS && uses[c % CLIENTS] == r && told[c % CLIENTS] == VIEW(r).epoch -> BIT(c) : 0)
+#define FOLLOWERS (link[r] & (FOLLOWS(0) | FOLLOWS(1) | FOLLOWS(2)))
+#define MIRROR(s) \
+  d_step { OWNS(r) && (VIEW(r).standbys & BIT(s)) && (FOLLOWERS & ~link[s]) -> \
+    printf("owner %d mirrors its clients on %d\n", r, s); apply(s, held[r]); \
+    if :: VIEW(s).life == VIEW(r).life && VIEW(s).epoch == VIEW(r).epoch && (VIEW(s).standbys & BIT(s)) -> link[s] = link[s] | FOLLOWERS :: else fi }
+
+/* Whether the stored record is the one that a relay's plans were made by. */
+#ifdef STALE_CHORES
+#define SAME_RECORD (stored[top].identity && VIEW(r).identity)
+#else
+#define SAME_RECORD (stored[top].identity && stored[top].identity == VIEW(r).identity)
+#endif
+#define STILL_OWNS (SAME_RECORD && OWNS(r) && stored[top].owner == r && stored[top].epoch == VIEW(r).epoch)
+
+#ifdef FORMER_STANDS_BY
+#define FIT_TO_STAND_BY 1
+#else
+#define FIT_TO_STAND_BY !ok
+#endif
+#define LINEUP(s) \
+  d_step { MAY_WRITE && STILL_OWNS && s != r && lineups < LINEUPS -> \
+    copy(w, stored[top]); isFormer(s); \
+    if :: FIT_TO_STAND_BY -> printf("owner %d adds or drops the standby %d\n", r, s); w.standbys = w.standbys ^ BIT(s); lineups++; write() :: else fi }
+
+#define UNLIST(c) \
+  d_step { MAY_WRITE && STILL_OWNS && unlists < UNLISTS && (stored[top].clients & BIT(c)) -> \
+    printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); \
+    copy(w, stored[top]); w.clients = w.clients & ~BIT(c); write() }
+
+/* An entry goes on its relay's own word, or on that of its last client. The 3 s after that outlast every held packet. */
+inline tend() {
+  copy(w, stored[top]);
+  for (i : 1 .. EPOCHS - 1) {
+    for (j : 0 .. CLIENTS - 1) {
+      if :: STILL_OWNS && LEFT(r, j) > i -> w.former[i] = w.former[i] & ~BIT(j) :: else fi
+    }
+    if :: !FORMER_CLIENTS(w.former[i]) || FORMER_RELAY(w.former[i]) == r && i < VIEW(r).epoch -> w.former[i] = 0 :: else fi;
+    ok = ok || w.former[i] != stored[top].former[i]
+  }
+  if :: ok -> printf("relay %d takes former owners off, on its own or the clients' word\n", r); write() :: else fi
+}
+
+proctype relay(byte r) {
+end:
+  do :: atomic { if
+  :: LEARN(2) :: LEARN(3) :: LEARN(4) :: LEARN(5) :: LEARN(6) :: LEARN(7) :: LEARN(8) :: LEARN(9)
+  :: MIRROR(0) :: MIRROR(1) :: MIRROR(2)
+
+  /* A room changes hands only through the store. */
+  :: d_step { MAY_WRITE && (stored[top].standbys & BIT(r)) && stored[top].epoch < EPOCHS ->
+       printf("relay %d takes the room over\n", r); copy(w, stored[top]); retire();
+#ifdef FORMER_STANDS_BY
+       w.standbys = w.standbys | BIT(w.owner);
+#endif
+       w.owner = r; w.standbys = w.standbys & ~BIT(r); write() }
+  :: d_step { MAY_WRITE && stored[top].life && stored[top].owner != NONE && !SERVES(stored[top], r) && stored[top].epoch < EPOCHS ->
+       printf("relay %d takes the room's relays for dead, and releases it\n", r); copy(w, stored[top]); release(); write() }
+
+  :: d_step { MAY_WRITE && SAME_RECORD -> tend() }
+  :: LINEUP(0) :: LINEUP(1) :: LINEUP(2)
+  :: UNLIST(0) :: UNLIST(1)
+
+  /* A restart loses the connections, and reads the store. */
+  :: d_step { restarts < RESTARTS ->
+       printf("relay %d restarts\n", r); restarts++; link[r] = 0; packets = packets & ~BIT(r); forgetWords(r); held[r] = top }
+  fi; d_step { judge() } } od
+}
+
+/* ---- A client's steps. One that takes none is stranded. ---- */
+
+inline follow(route) {
+  for (j : 0 .. RELAYS - 1) {
+    if
+    :: HONEST(c) && (stay[c] != route.life || j == uses[c] && route.epoch > told[c] || !SERVES(route, j)) -> link[j] = link[j] & ~BIT(c)
+    :: else
+    fi
+  }
+  stay[c] = route.life; told[c] = route.epoch; uses[c] = route.owner
+}
+
+#define ROUTE(r) \
+  d_step { stay[c] && VIEW(r).life == stay[c] && VIEW(r).epoch > told[c] -> \
+    printf("client %d follows %d's route to epoch %d\n", c, r, VIEW(r).epoch); follow(VIEW(r)) }
+
+#define SWITCHED(r) \
+  d_step { uses[c] == r && OWNS(r) && VIEW(r).life == stay[c] && LEFT(r, c) < told[c] && told[c] > 1 -> \
+    printf("client %d tells %d that it has switched to epoch %d\n", c, r, told[c]); LEFT(r, c) = told[c] }
+
+#ifdef TOKEN_ALONE
+#define ADMITS_UNLISTED(r) (OWNS(r) && VIEW(r).life && (stay[c] != VIEW(r).life || VIEW(r).epoch >= told[c]))
+#else
+#define ADMITS_UNLISTED(r) 0
+#endif
+
+/* The owner stores the client before it lets it in. A room without an owner is placed at its first join. */
+#define JOIN(r) \
+  d_step { MAY_WRITE && stored[top].life && (stored[top].owner == r || stored[top].owner == NONE) && (stay[c] != stored[top].life || !(link[r] & BIT(c))) -> \
+    printf("client %d joins relay %d\n", c, r); copy(w, stored[top]); \
+    if :: w.owner == NONE -> w.owner = r; for (i : 0 .. RELAYS - 1) { isFormer(i); w.standbys = w.standbys | (i != r && FIT_TO_STAND_BY -> BIT(i) : 0) } :: else fi; \
+    w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c) } \
+  :: d_step { ADMITS_UNLISTED(r) && !(link[r] & BIT(c)) -> \
+    printf("client %d joins relay %d on its token alone\n", c, r); follow(VIEW(r)); link[r] = link[r] | BIT(c) }
+
+proctype client(byte c) {
+end:
+  do :: atomic { if
+  :: ROUTE(0) :: ROUTE(1) :: ROUTE(2)
+  :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
+  :: JOIN(0) :: JOIN(1) :: JOIN(2)
+  fi; d_step { judge() } } od
+}
+
+init {
+  d_step {
+    w.identity = 1; w.life = 1;
+#ifdef EARLIER
+    w.epoch = EPOCHS; w.owner = 1; write();
+    for (i : 0 .. CLIENTS - 1) { LEFT(1, i) = EPOCHS }
+    copy(w, blank); remakes = 1; write();
+#else
+    w.epoch = 1; w.owner = 0; w.standbys = BIT(1) | BIT(2); w.clients = EVERYONE >> LATE; write();
+    for (i : 0 .. CLIENTS - 1) { stay[i] = (w.clients >> i) & 1; told[i] = stay[i]; uses[i] = (stay[i] -> 0 : NONE) }
+#endif
+    for (i : 0 .. RELAYS - 1) { held[i] = 1; link[i] = stored[1].clients }
+    judge()
+  }
+  atomic {
+    run application(); run relay(0); run relay(1); run relay(2); run client(0); run client(1);
+    if :: CLIENTS > 2 -> run client(2) :: else fi
+  }
+}
