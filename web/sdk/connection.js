@@ -1,5 +1,6 @@
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
+import { withdraw } from "./withdrawn.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
@@ -26,6 +27,8 @@ export class Connection {
   #publisher = new Publisher();
   /** @type {Devices | undefined} only the owner's has any */
   #devices;
+  /** @type {WeakMap<RTCRtpReceiver, string>} whose track each has carried last */
+  #carried = new WeakMap();
   #negotiated = false;
   #closed = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
@@ -125,6 +128,11 @@ export class Connection {
     this.receivers = new Map();
     for (const { member, id, encodings } of offeredTracks(offer)) {
       const receivers = encodings.flatMap(({ mid }) => this.#transceiver(mid)?.receiver ?? []);
+      for (const receiver of receivers) {
+        const carries = `${id} of ${member}`;
+        if ((this.#carried.get(receiver) ?? carries) !== carries) withdraw(receiver); // the relay uses m-lines again
+        this.#carried.set(receiver, carries);
+      }
       this.receivers.set(member, { ...this.receivers.get(member), [id]: receivers });
     }
     return this.#peer.localDescription?.sdp;

@@ -58,6 +58,7 @@ export class Lesson extends Emitter {
   #microphone = new Device("microphone", (lost) => this.#devicesChanged(lost));
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
+  #allDevices = [this.#microphone, this.#camera, this.#screen];
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
 
   get state() {
@@ -103,6 +104,7 @@ export class Lesson extends Emitter {
       refused: ({ code, message }) => this.#end(new LessonError(code, message)),
     });
     this.#relays = relays;
+    for (const device of this.#allDevices) device.joining();
     this.#devicesChanged();
     relays.start(); // throws if the browser forbids the URL, as for http from an https page
 
@@ -122,7 +124,7 @@ export class Lesson extends Emitter {
   }
 
   /**
-   * Mutes, unmutes or switches the microphone, before or after joining.
+   * Mutes, unmutes or chooses the microphone, before or after joining.
    * @param {Source} source
    */
   setMicrophone(source) {
@@ -183,6 +185,7 @@ export class Lesson extends Emitter {
   }
 
   #relaysChanged() {
+    for (const device of this.#allDevices) device.noticeEnd();
     const relays = this.#relays;
     if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member);
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
@@ -208,7 +211,7 @@ export class Lesson extends Emitter {
     removeEventListener("pagehide", this.#onPageHide);
     this.#relays?.leave();
     this.#relays = undefined;
-    for (const device of [this.#microphone, this.#camera, this.#screen]) device.release();
+    for (const device of this.#allDevices) device.release();
     this.#setState("ended");
     this.#devicesChanged();
     this.#people.clear();

@@ -1,3 +1,7 @@
+import { latestFrame } from "./withdrawn.js";
+
+/** @import { TrackSource } from "./protocol.js" */
+
 /**
  * Keeps a media element playing one track after another.
  *
@@ -8,6 +12,8 @@
 export class Player {
   /** @type {MediaStreamTrack | null} */
   track = null;
+  /** @type {TrackSource | undefined} what the element has in it, which may lag behind `track` */
+  shows;
   #onBlocked;
   /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
   #awaited;
@@ -26,13 +32,17 @@ export class Player {
     }
   }
 
-  /** @param {MediaStreamTrack | null} track */
-  set(track) {
+  /**
+   * @param {MediaStreamTrack | null} track
+   * @param {TrackSource} [source]
+   */
+  set(track, source) {
     this.#awaited = undefined;
     if (track === this.track) return;
     this.track = track;
     const attach = () => {
       if (track !== this.track) return;
+      this.shows = source;
       this.element.srcObject = track && new MediaStream([track]);
       this.play();
     };
@@ -48,7 +58,7 @@ export class Player {
    */
   awaitsFrame(receiver) {
     if (receiver.track === this.track) return false;
-    const frame = receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+    const frame = latestFrame(receiver);
     if (this.#awaited?.receiver !== receiver) this.#awaited = { receiver, frame };
     return frame === undefined || frame === this.#awaited.frame;
   }

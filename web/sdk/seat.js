@@ -1,5 +1,6 @@
 import { Player } from "./player.js";
 import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
+import { holdsWithdrawn, withdraw } from "./withdrawn.js";
 
 /** @import { Receivers } from "./connection.js" */
 /** @import { Emit } from "./people.js" */
@@ -120,19 +121,24 @@ export class Seat {
   /** @param {Receivers} [receivers] */
   receive(receivers = {}) {
     const theirs = Object.values(receivers).flat();
+    /** @param {TrackSource} source */
+    const stopped = (source) => source !== "microphone" && !this.person.tracks[source].sending;
+    for (const [source, id] of this.#ids) if (stopped(source)) receivers[id]?.forEach(withdraw);
     /**
      * @param {Player<"audio" | "video">} player
      * @param {TrackSource} source
      */
     const play = (player, source) => {
       const [id, size] = [this.#ids.get(source), this.#size(source)];
-      if (size === "off") return player.set(null); // it still brings a packet now and then
-      const receiver = id && receivers[id]?.at(size === "small" ? -1 : 0);
+      if (player.shows && stopped(player.shows)) player.set(null);
+      if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
+      const offered = id && receivers[id]?.at(size === "small" ? -1 : 0);
+      const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
       const showsThem = theirs.some(({ track }) => track === player.track);
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
-      if (showsThem && (receiver ? source === "camera" && player.awaitsFrame(receiver) : player === this.#video)) return;
+      if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
       // A live track that is not theirs any more may be handed to someone else.
-      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null);
+      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null, receiver && source);
     };
     this.#announcing(() => {
       play(this.#audio, "microphone");

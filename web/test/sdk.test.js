@@ -109,6 +109,7 @@ test("the packed SDK on another origin", async (t) => {
       // The second fake camera gives depth images, which are not encoded.
       const [, , third] = (await navigator.mediaDevices.enumerateDevices()).filter(({ kind }) => kind === "videoinput");
       await lesson.setCamera(third.deviceId);
+      await lesson.setCamera(true);
       return [third.label, lesson.devices.camera?.label];
     });
     assert.equal(used, wanted);

@@ -49,6 +49,12 @@ async function join({ urls, token, layout }) {
     relay: () => lesson.relay,
     share: (/** @type {boolean} */ on) => lesson.setScreen(on && screen),
     camera: (/** @type {boolean} */ on) => lesson.setCamera(on),
+    /** The camera stays on, and sends no more frames. */
+    stall() {
+      const blank = document.createElement("canvas");
+      blank.getContext("2d");
+      return lesson.setCamera(blank.captureStream(0).getTracks()[0]);
+    },
     view: (/** @type {"microphone" | "camera" | "screen"} */ source, /** @type {Size | "auto"} */ size) => lesson.people[0].tracks[source].view(size),
     hears: () => Boolean(lesson.people[0].audio.srcObject),
     /** What the other person sends, and what moves in their `video` and in each track's element. */
@@ -140,8 +146,8 @@ test("tracks", async (t) => {
     await call(viewer, "view", "camera", "small");
     await until("the other encoding", () => receives(viewer, "video", 1), ([ssrc]) => ssrc !== large);
     await sees(viewer, CAMERA);
-    await call(sender, "camera", false);
-    const last = { sending: "", video: "still", tracks: "" };
+    await call(sender, "stall");
+    const last = { sending: "camera", video: "still", tracks: "" };
     await sees(viewer, last);
     await call(viewer, "view", "camera", "large");
     assert.deepEqual(await call(viewer, "sees"), last);

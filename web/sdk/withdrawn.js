@@ -1,0 +1,39 @@
+// Firefox keeps a receiver's last picture, and shows it in each element that is given the track. That picture may be
+// of a share that has stopped, or of the person who had the m-line before. See journal/withdrawn-pictures.md.
+
+/** Chromium keeps no picture, so waiting for a frame would only lose it, and a still screen may send no other. */
+const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
+/** A frame is listed among the receiver's sources a little before it is on the track. */
+const REACHES_TRACK_MS = 50;
+
+/** @type {WeakMap<RTCRtpReceiver, {frame?: number, replacedAt?: number}>} */
+const withdrawn = new WeakMap();
+
+/**
+ * The RTP timestamp of the latest frame, if there was one in the last 10 s.
+ * @param {RTCRtpReceiver} receiver
+ * @returns {number | undefined}
+ */
+export function latestFrame(receiver) {
+  return receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+}
+
+/**
+ * Notes that nothing which the receiver has had so far may be shown.
+ * @param {RTCRtpReceiver} receiver
+ */
+export function withdraw(receiver) {
+  if (MAY_KEEP_PICTURES && receiver.track.kind === "video") withdrawn.set(receiver, { frame: latestFrame(receiver) });
+}
+
+/**
+ * Whether an element that played the receiver now might show a withdrawn picture.
+ * @param {RTCRtpReceiver} receiver
+ */
+export function holdsWithdrawn(receiver) {
+  const held = withdrawn.get(receiver);
+  if (!held) return false;
+  const now = performance.now();
+  if ((latestFrame(receiver) ?? held.frame) !== held.frame) held.replacedAt ??= now;
+  return now - (held.replacedAt ?? now) < REACHES_TRACK_MS;
+}

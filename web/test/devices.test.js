@@ -1,0 +1,88 @@
+// What switches a device on and off, with the browser's capture played by the test.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Device } from "../sdk/devices.js";
+
+class FakeTrack extends EventTarget {
+  readyState = "live";
+  contentHint = "";
+
+  /** @param {string} label */
+  constructor(label) {
+    super();
+    this.label = label;
+  }
+
+  stop() {
+    this.readyState = "ended";
+  }
+}
+
+const ownTrack = () => /** @type {MediaStreamTrack} */ (/** @type {unknown} */ (new FakeTrack("own")));
+
+/** @type {FakeTrack[]} */
+const opened = [];
+Object.defineProperty(globalThis, "navigator", { value: { mediaDevices: {
+  /** @param {Record<string, {deviceId?: {exact: string}}>} constraints */
+  async getUserMedia({ audio, video }) {
+    const track = new FakeTrack((audio ?? video).deviceId?.exact ?? "default");
+    if (track.label === "gone") throw new DOMException("", "OverconstrainedError");
+    opened.push(track);
+    return { getTracks: () => [track] };
+  },
+} } });
+
+for (const kind of /** @type {const} */ (["microphone", "camera"])) {
+  /** @type {Record<string, (device: Device) => Promise<unknown>>} */
+  const waysOff = {
+    "was muted": (device) => device.set(true).then(() => device.set(false)),
+    "was muted while it opened": (device) => Promise.all([device.set(true), device.set(false)]),
+    "was off at the join": async (device) => device.joining(),
+    "was unplugged": async (device) => {
+      await device.set(true);
+      const track = /** @type {MediaStreamTrack} */ (device.track);
+      track.stop();
+      track.dispatchEvent(new Event("ended"));
+    },
+  };
+  for (const [way, turnOff] of Object.entries(waysOff)) {
+    test(`a ${kind} that ${way} stays off when another is chosen, and is that one when it goes on`, async () => {
+      opened.length = 0;
+      const device = new Device(kind, () => {});
+      await turnOff(device);
+      await device.set("second");
+      assert.deepEqual([device.track, opened.filter(({ readyState }) => readyState === "live")], [null, []]);
+      await device.set(true);
+      assert.equal(device.track?.label, "second");
+    });
+  }
+
+  test(`an id opens a ${kind} in the first calls before the join, and switches one that is on`, async () => {
+    const device = new Device(kind, () => {});
+    await assert.rejects(device.set("gone"), { code: `${kind}_missing` });
+    for (const id of ["second", "third"]) {
+      await device.set(id);
+      device.joining();
+      assert.equal(device.track?.label, id);
+    }
+    await assert.rejects(device.set("gone"), { code: `${kind}_missing` });
+    assert.equal(device.track?.label, "third");
+    for (const source of [false, "gone", true]) await device.set(source);
+    assert.equal(device.track?.label, "default");
+  });
+}
+
+for (const kind of /** @type {const} */ (["microphone", "camera", "screen"])) {
+  test(`the page's own ${kind} track goes off when it ends, and cannot be set again`, async () => {
+    /** @type {(string | undefined)[]} */
+    const changes = [];
+    const device = new Device(kind, (lost) => changes.push(lost?.code));
+    const track = ownTrack();
+    await device.set(track);
+    track.stop();
+    track.dispatchEvent(new Event("ended"));
+    assert.deepEqual([device.track, changes], [null, [undefined, kind === "screen" ? undefined : `${kind}_missing`]]);
+    await assert.rejects(device.set(track), { code: `${kind}_missing` });
+  });
+}

@@ -1,0 +1,114 @@
+// No element shows a picture that has been withdrawn, or that is someone else's.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium, firefox } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** @import { Browser } from "puppeteer-core" */
+/** @import { Lesson } from "../sdk/index.js" */
+/** @import { Member } from "./lib/cluster.js" */
+/** @typedef {"red" | "lime" | "blue"} Colour */
+
+/**
+ * Runs in a page, and joins. It notes each colour that the other person's `video` shows.
+ * @param {{urls: string[], token: string, camera?: Colour}} options
+ */
+async function join({ urls, token, camera }) {
+  /** @type {Lesson} */
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  const newPen = () => /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d", { willReadFrequently: true }));
+  const reader = newPen();
+  const seen = new Set();
+  function look() {
+    const video = lesson.people[0]?.video;
+    if (!video?.srcObject || video.readyState < video.HAVE_CURRENT_DATA) return "nothing";
+    reader.drawImage(video, 0, 0, 1, 1);
+    const pixel = reader.getImageData(0, 0, 1, 1).data;
+    return ["red", "lime", "blue"].find((_, channel) => pixel[channel] > 128) ?? "nothing";
+  }
+  setInterval(() => seen.add(look()), 10);
+  const remote = {
+    look,
+    alone: () => lesson.people.length === 0,
+    /** The colours since the last call. */
+    seen() {
+      const colours = [...seen].filter((colour) => colour !== "nothing");
+      seen.clear();
+      return colours;
+    },
+    /** @type {(source: "Camera" | "Screen", colour: Colour, afterMs: number) => Promise<void>} */
+    send(source, colour, afterMs) {
+      const pen = newPen();
+      const track = pen.canvas.captureStream(0).getTracks()[0];
+      setTimeout(() => setInterval(() => {
+        Object.assign(pen, { fillStyle: colour }).fillRect(0, 0, 300, 150);
+        /** @type {CanvasCaptureMediaStreamTrack} */ (track).requestFrame();
+      }, 100), afterMs);
+      return lesson[`set${source}`](track);
+    },
+    stopTrack: () => lesson.devices.screen?.stop(),
+    cameraOff: () => lesson.setCamera(false),
+  };
+  Object.assign(window, { remote });
+  if (camera) await remote.send("Camera", camera, 1500); // after the join and the others' offers
+  await lesson.join({ url: urls, token });
+}
+
+/** @type {(tab: Tab, name: string, ...args: unknown[]) => Promise<any>} */
+const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
+
+/** A source is announced this long before its first frame, which leaves time to show an old one. */
+const SLOW_START_MS = 500;
+
+test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async (t) => {
+  const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
+  /** @type {(browser: Browser, member: Member) => Promise<Tab>} */
+  async function enter(browser, { urls, token }) {
+    const tab = await Tab.open(browser, cluster.info.api);
+    await tab.page.evaluate(join, { urls, token });
+    return tab;
+  }
+  const { id, members } = await cluster.room({}, {});
+  const [viewer, first] = [await enter(fox, members[0]), await enter(chrome, members[1])];
+  const shows = (/** @type {Colour | "nothing"} */ wanted) => until(wanted, () => call(viewer, "look"), (colour) => colour === wanted);
+  /** @type {(sender: Tab, source: string, colour: Colour) => Promise<void>} */
+  async function showsOnly(sender, source, colour) {
+    await call(viewer, "seen");
+    await call(sender, "send", source, colour, SLOW_START_MS);
+    await shows(colour);
+    await sleep(50);
+    assert.deepEqual(await call(viewer, "seen"), [colour]);
+  }
+
+  await t.test("a screen goes when the page stops its track, and does not come back with the next share", async () => {
+    for (const colour of /** @type {const} */ (["red", "blue"])) {
+      await showsOnly(first, "Screen", colour);
+      await call(first, "stopTrack");
+      await shows("nothing");
+    }
+  });
+
+  await t.test("a camera goes when it is switched off", async () => {
+    await showsOnly(first, "Camera", "lime");
+    await call(first, "cameraOff");
+    await shows("nothing");
+    await showsOnly(first, "Camera", "red");
+  });
+
+  await t.test("a newcomer's element never shows the person who had the m-line", async () => {
+    await cluster.api("DELETE", `rooms/${id}/members/${members[1].id}`);
+    await until("them to leave", () => call(viewer, "alone"));
+    await cluster.api("PUT", `rooms/${id}/members/next`, { role: "student" });
+    const { urls, token } = await cluster.api("POST", `rooms/${id}/members/next/token`, {});
+    await call(viewer, "seen");
+    const next = await Tab.open(chrome, cluster.info.api);
+    await next.page.evaluate(join, { urls, token, camera: /** @type {Colour} */ ("blue") });
+    await shows("blue");
+    await sleep(50);
+    assert.deepEqual(await call(viewer, "seen"), ["blue"]);
+    await closeWithoutErrors([viewer, first, next]);
+  });
+});
