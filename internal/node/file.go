@@ -17,7 +17,7 @@ import (
 )
 
 // BeforeResolve is kong's hook. It adds the settings of the --config file, below
-// those of the command line and the environment.
+// those of the command line and, but for sharedWithCommands, the environment.
 func (s *Settings) BeforeResolve(ctx *kong.Context) error {
 	flags := map[string]*kong.Flag{}
 	for _, flag := range ctx.Selected().Flags {
@@ -42,12 +42,21 @@ func (s *Settings) BeforeResolve(ctx *kong.Context) error {
 	}
 	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		value, inFile := values[flag.Name]
-		if !inFile || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		forCommands := slices.Contains(sharedWithCommands, flag.Name) && !inEnvironment(flags["name"])
+		if !inFile || inEnvironment(flag) && !forCommands {
 			return nil, nil
 		}
 		return value, nil
 	}))
 	return nil
+}
+
+// sharedWithCommands are settings whose variables the admin commands read too. An operator's shell
+// has them name any node of any cluster, so they count as this node's only beside the node's name.
+var sharedWithCommands = []string{"url", "keys"}
+
+func inEnvironment(flag *kong.Flag) bool {
+	return slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
 }
 
 // parseSettings returns each value as it would stand on the command line. It
