@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,10 @@ import (
 )
 
 const backupVersion = 1
+
+// incompleteSuffix names the file that takes the other rooms when a record cannot be read.
+// The last complete backup may be the only sound copy of that record.
+const incompleteSuffix = ".incomplete"
 
 // backupFile is one JSON value, so a file that was cut short does not parse.
 type backupFile[Room any] struct {
@@ -36,16 +41,20 @@ func (c *backupCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	for _, key := range badKeys {
-		fmt.Fprintf(os.Stderr, "the record under %q cannot be read, so its room may be missing or out of date\n", key)
+	path := string(c.File)
+	var incomplete error
+	if len(badKeys) > 0 {
+		path += incompleteSuffix
+		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read, so their rooms may be missing from %s, or out of date",
+			c.File, badKeys, path)
 	}
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Rooms: rooms}
-	if err := backup.write(string(c.File)); err != nil {
-		return err
+	if err := backup.write(path); err != nil {
+		return errors.Join(incomplete, err)
 	}
-	return show(&c.Admin, map[string]int{"saved": len(backup.Rooms), "unreadable": len(badKeys)}, func(w io.Writer, _ map[string]int) {
-		fmt.Fprintf(w, "saved %d rooms to %s\n", len(backup.Rooms), c.File)
-	})
+	return errors.Join(incomplete, show(&c.Admin, map[string]int{"saved": len(backup.Rooms), "unreadable": len(badKeys)}, func(w io.Writer, _ map[string]int) {
+		fmt.Fprintf(w, "saved %d rooms to %s\n", len(backup.Rooms), path)
+	}))
 }
 
 func (c *backupCommand) read() (rooms []room.Room, badKeys []string, err error) {

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,7 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/brightbay/brightrelay/internal/api"
-
+	"github.com/brightbay/brightrelay/internal/node"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -82,5 +83,29 @@ func TestAClassroomLinkNamesEveryNode(t *testing.T) {
 	settings, err := url.ParseQuery(fragment)
 	if err != nil || page != token.URLs[0] || settings.Get("token") != token.Token || !slices.Equal(settings["url"], token.URLs) {
 		t.Errorf("the link is %s", classroomLink(token))
+	}
+}
+
+func TestAVariableThatTheAdminCommandsReadDoesNotOverrideANodesOwnFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "relay.yaml")
+	must(t, os.WriteFile(path, []byte("name: own\nurl: https://own\nkeys: /own"), 0o600))
+	serve := func() node.Settings {
+		var cli commands
+		_, err := kong.Must(&cli).Parse([]string{"serve", "--config", path})
+		must(t, err)
+		return cli.Serve.Settings
+	}
+	own := serve()
+	for field := range reflect.TypeFor[admin]().Fields() {
+		if name := field.Tag.Get("env"); name != "" {
+			t.Setenv(name, "other")
+		}
+	}
+	if got := serve(); !reflect.DeepEqual(got, own) {
+		t.Errorf("from an operator's shell: %+v", got)
+	}
+	t.Setenv("BRIGHTRELAY_NAME", "other")
+	if got := serve(); got.URL != "other" || got.Keys != "other" {
+		t.Errorf("where the environment describes the node: %+v", got)
 	}
 }

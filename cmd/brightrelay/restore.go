@@ -33,6 +33,11 @@ func (c *restoreCommand) Run() error {
 			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
 		}
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
+		total.Unreadable = append(total.Unreadable, result.Unreadable...)
+	}
+	if len(total.Unreadable) > 0 {
+		unreadable = errors.Join(unreadable, fmt.Errorf(
+			"the rooms %q were not restored, because their records in the store cannot be read: delete them, and restore again", total.Unreadable))
 	}
 	return errors.Join(unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)

@@ -59,8 +59,13 @@ func (roomsList) Run(parent *roomsCommand) error {
 			return err
 		}
 		all.Rooms, all.Next = append(all.Rooms, page.Rooms...), page.Next
+		all.Unreadable = append(all.Unreadable, page.Unreadable...)
 	}
-	return show(&parent.Admin, all, func(w io.Writer, all api.RoomPage) { printRooms(w, all.Rooms...) })
+	err := show(&parent.Admin, all, func(w io.Writer, all api.RoomPage) { printRooms(w, all.Rooms...) })
+	if len(all.Unreadable) > 0 {
+		err = errors.Join(err, fmt.Errorf("the list leaves out the rooms %q, because their records cannot be read", all.Unreadable))
+	}
+	return err
 }
 
 type roomsShow struct{ roomArg }

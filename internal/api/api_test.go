@@ -247,7 +247,7 @@ func TestRestoreAddsMissingRoomsAndUndoesNoRemoval(t *testing.T) {
 	must(t, err)
 	must(t, r.DeleteRoom(ctx, "lost"))
 	must(t, r.RemoveMember(ctx, "kept", "pupil"))
-	if result, err := r.Restore(ctx, backup); err != nil || result != (RestoreResult{Restored: 1, Kept: 1}) {
+	if result, err := r.Restore(ctx, backup); err != nil || result.Restored != 1 || result.Kept != 1 {
 		t.Errorf("got %+v, %v", result, err)
 	}
 	restored, _ := r.Room(ctx, "lost")

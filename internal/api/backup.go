@@ -59,13 +59,15 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	kept := map[string]bool{}
 	var result RestoreResult
-	for _, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
+	for i, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
 		if kept[record.ID] = record.Revision != 0 && !record.Closed; !kept[record.ID] {
 			record.Restore(saved[record.ID], s.Clock.Now())
 		}
 		return nil
 	}) {
 		switch {
+		case errors.Is(outcome.Err, store.ErrUnreadable): // it may be newer than the backup, so only a deletion ends it
+			result.Unreadable = append(result.Unreadable, ids[i])
 		case outcome.Err != nil:
 			return nil, outcome.Err
 		case kept[outcome.Room.ID]:

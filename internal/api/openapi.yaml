@@ -233,6 +233,7 @@ components:
       properties:
         rooms: {type: array, items: {$ref: "#/components/schemas/Room"}}
         next: {type: string, description: Absent on the last page.}
+        unreadable: {type: array, items: {type: string}, description: The IDs of rooms that were left out because their records cannot be read.}
     TokenRequest:
       type: object
       additionalProperties: false
@@ -327,6 +328,7 @@ components:
       properties:
         restored: {type: integer}
         kept: {type: integer, description: Rooms that exist and were left as they are.}
+        unreadable: {type: array, items: {type: string}, description: The IDs of rooms that were not restored because their stored records cannot be read. Delete them and restore again.}
     Error:
       type: object
       additionalProperties: false

@@ -42,6 +42,9 @@ func (s *server) listRooms(r *http.Request) (any, error) {
 			page.Rooms = append(page.Rooms, s.roomOf(record))
 		}
 	}
+	for _, key := range found.Unreadable {
+		page.Unreadable = append(page.Unreadable, store.RoomOf(key))
+	}
 	if found.More {
 		page.Next = found.Rooms[len(found.Rooms)-1].ID
 	}
@@ -82,6 +85,17 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		return created{s.roomOf(record)}, s.awaitApplied(r.Context(), record)
 	}
 	return s.roomOf(record), s.awaitApplied(r.Context(), record)
+}
+
+// deleteAnyRoom also deletes a room whose record cannot be read. No other call can change that one.
+func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
+	if answer, err := s.deleteRoom(r); !errors.Is(err, store.ErrUnreadable) {
+		return answer, err
+	}
+	if err := s.Store.CloseUnreadable(r.Context(), r.PathValue("room")); err != nil {
+		return nil, err
+	}
+	return s.deleteRoom(r)
 }
 
 // deleteRoom keeps the record, closed, until its relays have applied that. So a

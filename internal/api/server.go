@@ -55,7 +55,7 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/rooms":                                s.listRooms,
 		"PUT /v1/rooms/{room}":                         s.putRoom,
 		"GET /v1/rooms/{room}":                         s.getRoom,
-		"DELETE /v1/rooms/{room}":                      s.deleteRoom,
+		"DELETE /v1/rooms/{room}":                      s.deleteAnyRoom,
 		"PUT /v1/rooms/{room}/members/{member}":        s.putMember,
 		"DELETE /v1/rooms/{room}/members/{member}":     s.removeMember,
 		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,

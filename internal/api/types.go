@@ -48,6 +48,8 @@ type RoomChange struct {
 type RoomPage struct {
 	Rooms []Room `json:"rooms"`
 	Next  string `json:"next,omitempty"`
+	// Unreadable holds the IDs of rooms that were left out, because their records cannot be read.
+	Unreadable []string `json:"unreadable,omitempty"`
 }
 
 // TokenRequest asks for a token. Zero TTLSeconds means DefaultTokenTTL.
@@ -138,4 +140,6 @@ type BackupPage struct {
 type RestoreResult struct {
 	Restored int `json:"restored"`
 	Kept     int `json:"kept"`
+	// Unreadable holds the IDs of rooms that were not restored, because the store has a record of each that cannot be read.
+	Unreadable []string `json:"unreadable,omitempty"`
 }

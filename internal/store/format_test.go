@@ -141,3 +141,27 @@ func TestAnUnreadableRecordCostsOnlyItself(t *testing.T) {
 	m.await(t, first, second, third)
 	watchRelay(t, s, "r").await(t, first, second, third)
 }
+
+func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	m := watchRelay(t, s, "standby")
+	neighbour, before := put(t, s, "a", "first", "standby"), put(t, s, "b", "owner", "standby")
+	raw.put("rooms/b", `{"v":2}`)
+	raw.put("assigned/owner/b", `{"v":2}`)
+	raw.put("assigned/stray/b", `{"v":2}`)
+	for _, id := range []string{"a", "b", "missing"} {
+		must(t, s.CloseUnreadable(t.Context(), id))
+	}
+	closed := get(t, s, "b")
+	if !closed.Closed || !slices.Equal(closed.Relays(), before.Relays()) || !closed.Created.Equal(before.Created) {
+		t.Errorf("%+v was closed as %+v", before, closed)
+	}
+	m.await(t, neighbour, closed)
+	unreadable := s.Stats().Unreadable
+	for relay, want := range map[string]int{"owner": 1, "stray": 0} {
+		if held, err := s.Assigned(t.Context(), relay); err != nil || len(held) != want || s.Stats().Unreadable > unreadable {
+			t.Errorf("%s holds %v, %v", relay, held, err)
+		}
+	}
+}

@@ -73,7 +73,7 @@ type decoder[T any] func(*mvccpb.KeyValue) (T, error)
 
 func verify(kv *mvccpb.KeyValue) error {
 	if !checksum.Holds(kv.Key, kv.Value) {
-		return fmt.Errorf("store: %s does not match its checksum", kv.Key)
+		return fmt.Errorf("%w: %s does not match its checksum", ErrUnreadable, kv.Key)
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
 		return err
 	}
 	if err := into(checksum.Remove(kv.Value)); err != nil {
-		return fmt.Errorf("store: %s: %w", kv.Key, err)
+		return fmt.Errorf("%w: %s: %w", ErrUnreadable, kv.Key, err)
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ var (
 	ErrNotFound = errors.New("no such room")
 	// ErrUnavailable leaves it unknown whether a write took effect.
 	ErrUnavailable = errors.New("the store has no quorum, or cannot be reached")
+	// ErrUnreadable says that a record is damaged, or of a later version.
+	ErrUnreadable = errors.New("a stored record cannot be read")
 	// ErrCompacted says that a revision is too old to be read.
 	ErrCompacted = errors.New("the store no longer keeps that revision")
 )

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// RoomOf returns the ID in the key of a room's record.
+func RoomOf(key string) string { return strings.TrimPrefix(key, roomPrefix) }
+
+// CloseUnreadable puts a closed room in place of a record that cannot be read, so that it can be
+// deleted like any other. Its relays may still carry it by their own copies, so one of those says
+// whom the deletion must wait for. A record that can be read is left as it is.
+func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
+	key := roomPrefix + id
+	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, nil
+		}
+		if _, err := decodeRoom(current[0]); err == nil {
+			return nil, nil
+		}
+		copies, err := s.copiesOf(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		closed := room.New(id, time.Now())
+		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
+			closed = sound[0]
+		}
+		closed.Close()
+		value, err := closed.MarshalJSON()
+		writes := []*pb.RequestOp{putOp(key, value)}
+		for _, held := range copies {
+			if slices.Contains(closed.Relays(), holderOf(held)) {
+				writes = append(writes, putOp(string(held.Key), value))
+			} else {
+				writes = append(writes, deleteOp(string(held.Key)))
+			}
+		}
+		return writes, err
+	})
+	return err
+}
+
+// copiesOf asks each relay's part of the store, since the record cannot say who holds one.
+// It does not go by the registry, which leaves out relays that were forgotten.
+func (s *Store) copiesOf(ctx context.Context, id string) (copies []*mvccpb.KeyValue, _ error) {
+	for from := []byte(assignedPrefix); ; {
+		next, err := s.read(ctx, &pb.RangeRequest{Key: from, RangeEnd: prefixEnd(assignedPrefix), Limit: 1})
+		if err != nil || len(next.Kvs) == 0 {
+			return copies, err
+		}
+		relay := holderOf(next.Kvs[0])
+		held, err := s.read(ctx, &pb.RangeRequest{Key: []byte(assignedTo(relay) + id)})
+		if err != nil {
+			return nil, err
+		}
+		copies, from = append(copies, held.Kvs...), prefixEnd(assignedTo(relay))
+	}
+}
+
+func holderOf(held *mvccpb.KeyValue) string {
+	relay, _, _ := strings.Cut(strings.TrimPrefix(string(held.Key), assignedPrefix), "/")
+	return relay
+}
