@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -29,7 +28,7 @@ func TestARelayConfirmsOnlyWhatIsInForceThere(t *testing.T) {
 	asker, owner := start("asker"), start("owner")
 	asker.addrs["owner"] = owner.config.Heartbeats.LocalAddr().(*net.UDPAddr).AddrPort()
 	owner.mu.Lock()
-	owner.planner.Put(0, plan.RecordOf(room.Room{ID: "held", Owner: "owner", Revision: 5}))
+	owner.planner.Put(0, room.Room{ID: "held", Owner: "owner", Revision: 5})
 	owner.mu.Unlock()
 
 	for _, revision := range []int64{4, 5} {

@@ -17,7 +17,7 @@ var errNoStandby = errors.New("that relay cannot stand by for this room now")
 // mirrorRequest has the room's record, which may not have reached the standby by its watch.
 type mirrorRequest struct {
 	addressee
-	Record plan.Record   `json:"record"`
+	Record record        `json:"record"`
 	Mirror signal.Mirror `json:"mirror"`
 }
 
@@ -31,8 +31,9 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m signal.Mirror) (
 	asked, usable := mirrorRequest{addressee: addressee{standby}, Mirror: m}, false
 	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
 	c.with(func(p *plan.Planner, now time.Duration) {
-		asked.Record, usable = p.Record(m.Room)
-		usable = usable && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
+		r, held := p.Room(m.Room)
+		asked.Record = record{r, r.Revision}
+		usable = held && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
 	})
 	unlock()
 	if !usable {
@@ -45,12 +46,12 @@ func (c *Cluster) onMirror(asked mirrorRequest) (signal.Hosted, error) {
 	if !c.hasJoined() {
 		return signal.Hosted{}, errStarting
 	}
-	return c.config.Hub.Host(asked.Mirror, func() { c.apply(asked.Record) })
+	return c.config.Hub.Host(asked.Mirror, func() { c.apply(asked.Record.room()) })
 }
 
 // AskOwner implements signal.Directory. If it is lost, the client asks for a new connection.
 func (c *Cluster) AskOwner(roomID string) {
-	owner := ask(c, func(p *plan.Planner, _ time.Duration) string { r, _ := p.Record(roomID); return r.Room().Owner })
+	owner := ask(c, func(p *plan.Planner, _ time.Duration) string { r, _ := p.Room(roomID); return r.Owner })
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), detect.DeadAfter)
 		defer cancel()

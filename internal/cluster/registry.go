@@ -97,20 +97,20 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 // setRelays installs the registry, and routes again the rooms that name a changed relay.
 // That one may have restarted, and lost its standby sessions.
 func (c *Cluster) setRelays(entries map[string]store.Relay, changed []store.Relay) {
-	var rerouted []plan.Record
+	var rerouted []room.Room
 	c.with(func(p *plan.Planner, _ time.Duration) {
 		p.SetRelays(slices.Collect(maps.Values(entries)))
 		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok })
 		for _, id := range p.Rooms(func(r *room.Room) bool {
 			return slices.ContainsFunc(changed, func(entry store.Relay) bool { return entry.Name != c.name && r.Serves(entry.Name) })
 		}) {
-			record, _ := p.Record(id)
-			rerouted = append(rerouted, record)
+			r, _ := p.Room(id)
+			rerouted = append(rerouted, r)
 		}
 	})
-	inParallel(rerouted, func(record plan.Record) {
-		c.apply(record)
-		c.config.Hub.Remirror(record.Stored.ID)
+	inParallel(rerouted, func(r room.Room) {
+		c.apply(r)
+		c.config.Hub.Remirror(r.ID)
 	})
 }
 

@@ -29,6 +29,10 @@ import (
 // TickInterval is how often a Room needs Tick.
 const TickInterval = 5 * time.Millisecond
 
+// LongestHold is the age past which no copy of a packet is sent, whatever has held it up.
+// A removal is acknowledged on the strength of it, so every wait in the core must end sooner.
+const LongestHold = 4 * time.Second
+
 const (
 	ms = time.Millisecond
 

@@ -18,8 +18,8 @@ var paddingPayload = [maxPadding]byte{maxPadding - 1: maxPadding}
 
 // sendFirst sends a packet's first copy, which earns tokens.
 func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
-	transportSeq := d.path.NextNumber()
-	header, payload := d.compose(sub, sub.stream.packets.At(seq), transportSeq)
+	p, transportSeq := sub.stream.packets.At(seq), d.path.NextNumber()
+	header, payload := d.compose(sub, p, transportSeq)
 	size := udpSize(header, payload)
 	d.bucket.Earn(size)
 	d.totals.MediaBytes += uint64(size)
@@ -30,7 +30,12 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	if d.numbers(sub) {
 		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy)}, size)
 	}
-	d.transmit(now, header, payload, sub.index.of(seq), 0)
+	if now-p.Born() <= LongestHold {
+		d.transmit(now, header, payload, sub.index.of(seq), 0)
+	} else { // To the subscriber, it is lost on the way.
+		d.core.count(counter.DroppedQueued)
+		d.peer.Unsent(size)
+	}
 	sub.repair.OnSentFirst(now, seq, transportSeq)
 }
 

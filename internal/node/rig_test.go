@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -157,10 +158,15 @@ func makeRoom(t *testing.T, client *api.Client, id string, members ...string) ma
 }
 
 // placeRoom has a member dial until the room has a standby, and leaves nobody in it.
-func placeRoom(t *testing.T, client *api.Client, id, token string) (r api.Room) {
+func placeRoom(t *testing.T, client *api.Client, id, token string) api.Room {
+	t.Helper()
+	return placeRoomAs(t, client, id, joinAs(token))
+}
+
+func placeRoomAs(t *testing.T, client *api.Client, id string, join protocol.Join) (r api.Room) {
 	t.Helper()
 	eventually(t, "place the room", func(ctx context.Context) (err error) {
-		s := dial(t, client.URL, joinAs(token))
+		s := dial(t, client.URL, join)
 		s.next(protocol.TypeRoute)
 		_ = s.conn.CloseNow()
 		if r, err = client.Room(ctx, id); err == nil && r.Standby == "" {
@@ -221,7 +227,7 @@ func enter(t *testing.T, url string, join protocol.Join) (s *socket) {
 func (s *socket) send(m protocol.Message) { _ = wsjson.Write(s.t.Context(), s.conn, m) }
 
 // next returns the next message of a type, or the error that comes before it.
-func (s *socket) next(want protocol.Type) protocol.Message {
+func (s *socket) next(want ...protocol.Type) protocol.Message {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
@@ -230,7 +236,7 @@ func (s *socket) next(want protocol.Type) protocol.Message {
 		if err := wsjson.Read(ctx, s.conn, &m); err != nil {
 			s.t.Fatalf("no %s message: %v", want, err)
 		}
-		if m.Type == want || m.Type == protocol.TypeError {
+		if slices.Contains(want, m.Type) || m.Type == protocol.TypeError {
 			return m
 		}
 	}
@@ -256,6 +262,17 @@ func (s *socket) expectAlive() {
 	s.t.Helper()
 	s.send(protocol.Message{Type: protocol.TypePing, ID: 1})
 	s.expect(protocol.TypePong)
+}
+
+// expectNoEpochAbove checks the routes that have come so far.
+func (s *socket) expectNoEpochAbove(epoch uint64) {
+	s.t.Helper()
+	s.send(protocol.Message{Type: protocol.TypePing, ID: 1})
+	for m := (protocol.Message{}); m.Type != protocol.TypePong; {
+		if m = s.next(protocol.TypePong, protocol.TypeRoute); m.Error != nil || m.Route != nil && m.Route.Epoch > epoch {
+			s.t.Fatalf("at epoch %d, got %+v %+v", epoch, m.Error, m.Route)
+		}
+	}
 }
 
 // awaitEpoch returns the first route above an epoch.

@@ -125,3 +125,11 @@ func FuzzEncodingIsStable(f *testing.F) {
 		}
 	})
 }
+
+func TestAListedFormerOwnerCannotBeMadeAStandby(t *testing.T) {
+	r := Room{Owner: "a", Standby: "b", Epoch: 1, Clients: []string{"tutor/x"}}
+	r.Promote("b", 2)
+	if r.SetStandbys([]string{"a", "c"}); r.Standby != "c" || r.Serves("a") {
+		t.Errorf("standbys = %v", r.Standbys())
+	}
+}

@@ -42,6 +42,8 @@ type Directory interface {
 	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
 	// Complained says that a room's Presence has a complaint.
 	Complained(roomID string)
+	// Left takes the "leave" of a client that has no session here. It does not wait.
+	Left(roomID, client string)
 	// Mirror passes a Mirror to a standby's Hub.Host.
 	Mirror(ctx context.Context, standby string, m Mirror) (Hosted, error)
 	// AskOwner has the room's owner call Hub.Remirror. It does not wait.
@@ -115,11 +117,6 @@ func (h *Hub) Counters() map[string]uint64 {
 	return maps.Clone(h.counters)
 }
 
-// End ends a room's sessions. Clients then look for another relay.
-func (h *Hub) End(roomID, why string) {
-	h.with(roomID, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, why)) })
-}
-
 // Close ends every session.
 func (h *Hub) Close() {
 	h.closed.Store(true) // the standbys must keep their sessions
@@ -127,7 +124,7 @@ func (h *Hub) Close() {
 	ids := slices.Collect(maps.Keys(h.lessons))
 	h.mu.Unlock()
 	for _, id := range ids {
-		h.End(id, "the relay is stopping")
+		h.with(id, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
 	}
 }
 

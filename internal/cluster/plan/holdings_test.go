@@ -8,9 +8,9 @@ import (
 
 func TestHoldingsIgnoreRecordsThatArriveLate(t *testing.T) {
 	f := newFixture(2)
-	h, owned := f.rooms, RecordOf(room.Room{ID: "r", Owner: "n0", Standby: "n1", Clients: []string{"c"}, Revision: 5})
+	h, owned := f.rooms, room.Room{ID: "r", Owner: "n0", Standby: "n1", Clients: []string{"c"}, Revision: 5}
 	f.Put(f.now, owned)
-	f.Put(f.now, RecordOf(room.Room{ID: "r", Owner: "n1", Standby: "n0", Revision: 4}))
+	f.Put(f.now, room.Room{ID: "r", Owner: "n1", Standby: "n0", Revision: 4})
 	if h.owned != 1 || h.standbys != 0 || h.reserved != 2 || h.partners["n1"] != 1 {
 		t.Errorf("after an older record: %+v", h)
 	}

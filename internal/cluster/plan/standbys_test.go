@@ -201,3 +201,27 @@ func TestAFirstStandbyThatOnlyOthersHearStepsBackEvenForAColdOne(t *testing.T) {
 		t.Errorf("the first standby is %s", got)
 	}
 }
+
+func TestAFormerOwnerIsAStandbyOnlyOnceItIsOffTheList(t *testing.T) {
+	f, r := newFixture(3), running("r", 2, "n1", "n0", "n2")
+	if r.Promote("n0", 2); r.Serves("n1") {
+		t.Errorf("just after the takeover: %+v", r)
+	}
+	standsBy := func() bool {
+		f.write(r)
+		for range 2 * settleFor / UpkeepEvery {
+			f.upkeep()
+		}
+		if f.upkeep() > 0 {
+			t.Error("the record does not settle")
+		}
+		return f.room("r").Serves("n1")
+	}
+	if r.SecondStandby = "n1"; standsBy() { // as the last release wrote it
+		t.Errorf("while it is listed: %+v", f.room("r"))
+	}
+	r = f.room("r")
+	if DropFormer(&r, "n1", 2); !standsBy() {
+		t.Errorf("afterwards: %+v", f.room("r"))
+	}
+}

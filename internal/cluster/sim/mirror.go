@@ -47,7 +47,7 @@ func (h *hosted) callStandby(m *mirror) {
 			p.after(p.w.between(m.pause, 2*m.pause), func() { m.stale = m.stale || !m.warm; h.callStandby(m) })
 		}
 	}
-	record, held := p.planner.Record(h.record.ID)
+	r, held := p.planner.Room(h.record.ID)
 	if peers := p.planner.Peers; !held || peers.Verdict(p.now(), name) != detect.Alive && !peers.Unknown(p.now(), name) {
 		settle(false)
 		return
@@ -57,7 +57,7 @@ func (h *hosted) callStandby(m *mirror) {
 		if !peer.joined {
 			return false
 		}
-		there := peer.host(peer.apply(record).ID)
+		there := peer.host(peer.apply(r).ID)
 		return there.record.Epoch == epoch && slices.Contains(there.record.Standbys(), name) && there.seat(guests)
 	}, settle)
 }

@@ -14,6 +14,8 @@ const (
 	storeMembers = 3
 	// An election begins one to two of these after the leader is lost.
 	electionTimeout = 800 * ms
+	// failingDisk is a sync so slow that noticing a fault and one write take more than a second.
+	failingDisk = 450 * ms
 	// storeRetry is how often a request that cannot get through is tried again.
 	storeRetry = 50 * ms
 )
@@ -112,6 +114,14 @@ func (s *storeModel) read(p *process, within time.Duration, act func(), done fun
 
 func (s *storeModel) write(p *process, within time.Duration, act func(), done func(ok bool)) {
 	s.request(p, within, s.w.between(s.sync/2, 3*s.sync/2), act, done)
+}
+
+// slowWrites is the longest that so many writes take on disks that are failing, and zero on any others.
+func (s *storeModel) slowWrites(n time.Duration) time.Duration {
+	if s.sync < failingDisk {
+		return 0
+	}
+	return n * 3 * s.sync / 2
 }
 
 type result struct {
