@@ -31,11 +31,14 @@ const (
 type api struct {
 	urls     []string
 	key      string
+	keys     string // The key directory.
 	tls      *tls.Config
 	client   *http.Client
 	recorder *record.Recorder
 	// clocks holds how far each host's clock is ahead of ours. Without it, calls have no deadline.
 	clocks *sync.Map
+	// steady is shared by every change and read, and held while the store is rebuilt.
+	steady *sync.RWMutex
 }
 
 func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error) {
@@ -51,7 +54,7 @@ func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error)
 	config.RootCAs.AppendCertsFromPEM(authority)
 	key, _, _ := strings.Cut(string(lines), "\n")
 	client := &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}
-	return &api{urls, key, config, client, recorder, &sync.Map{}}, nil
+	return &api{urls, key, keys, config, client, recorder, &sync.Map{}, &sync.RWMutex{}}, nil
 }
 
 // call returns the status and the body, or zero if there was no answer.
@@ -87,6 +90,11 @@ func (a *api) call(ctx context.Context, method, url string, body any) (int, []by
 
 // insist repeats a call at one node after another. It returns nil if the call never succeeded.
 func (a *api) insist(ctx context.Context, method, path string, body any) (answer []byte, abandoned int) {
+	return a.insistUntil(ctx, method, path, body, func([]byte) bool { return false })
+}
+
+// insistUntil also gives up once enough says so of a refusal.
+func (a *api) insistUntil(ctx context.Context, method, path string, body any, enough func(refusal []byte) bool) (answer []byte, abandoned int) {
 	for turn := rand.N(len(a.urls)); ctx.Err() == nil; turn++ {
 		status, answer := a.call(ctx, method, a.urls[turn%len(a.urls)]+"/v1/"+path, body)
 		switch status {
@@ -95,6 +103,9 @@ func (a *api) insist(ctx context.Context, method, path string, body any) (answer
 		case 0:
 			abandoned++
 		case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+			if enough(answer) {
+				return nil, abandoned
+			}
 		default:
 			a.recorder.Mishap("%s %s was answered %d %s", method, path, status, answer)
 			sleep(ctx, time.Second)
@@ -117,8 +128,12 @@ type relayState struct {
 }
 
 func (a *api) relays(ctx context.Context) []relayState {
-	var list struct{ Relays []relayState }
 	answer, _ := a.insist(ctx, http.MethodGet, "relays", nil)
+	return parseRelays(answer)
+}
+
+func parseRelays(answer []byte) []relayState {
+	var list struct{ Relays []relayState }
 	_ = json.Unmarshal(answer, &list) // No answer, no relays.
 	return list.Relays
 }
@@ -126,7 +141,7 @@ func (a *api) relays(ctx context.Context) []relayState {
 // unready says why the first node that is not ready is not, or returns nothing.
 func (a *api) unready(ctx context.Context) string {
 	for _, url := range a.urls {
-		if status, why := a.call(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
+		if status, why := a.within(time.Second).call(ctx, http.MethodGet, url+"/readyz", nil); status != http.StatusOK {
 			return url + ": " + string(why)
 		}
 	}

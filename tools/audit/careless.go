@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A careless application sends so many changes, so far apart. The last go out as the longest fault ends.
-	carelessCalls = 16
+	// A careless application sends so many changes, so far apart.
+	carelessCalls = 8
 	carelessPause = 350 * time.Millisecond
+	// storeTime is how long a node tries to store a change.
+	storeTime = 2500 * time.Millisecond
 	// carelessTimeout outlasts a fault, and TCP's back-off after it.
 	carelessTimeout = 20 * time.Second
 )
@@ -25,48 +27,48 @@ const (
 type careless struct {
 	ctx     context.Context
 	school  *school
+	url     string
+	cut     bool
 	callers []*api
-	calls   sync.WaitGroup
+	// release is called before the fault ends.
+	release func()
 }
 
-// newCareless opens connections to every node, since a paused node completes no handshake. Each caller
+// newCareless opens its connections beforehand, since a paused node completes no handshake. Each caller
 // has a pool of its own: a shared pool keeps connections that never made a call, and those have a longer limit.
-func (s *school) newCareless(ctx context.Context) *careless {
-	c := &careless{ctx: ctx, school: s}
+func (s *school) newCareless(url string, cut bool) *careless {
+	c := &careless{ctx: s.ctx, school: s, url: url, cut: cut}
+	var opening sync.WaitGroup
 	for range carelessCalls {
 		caller := *s.api
 		caller.clocks, caller.client = nil, &http.Client{Timeout: carelessTimeout, Transport: &http.Transport{TLSClientConfig: s.api.tls}}
 		c.callers = append(c.callers, &caller)
-		for _, url := range s.api.urls {
-			c.calls.Go(func() { caller.call(ctx, http.MethodGet, url+"/v1/relays", nil) })
-		}
+		opening.Go(func() { caller.call(s.ctx, http.MethodGet, url+"/v1/relays", nil) })
 	}
-	c.calls.Wait()
+	opening.Wait()
 	return c
 }
 
-// send starts changes at a node that has just been paused or cut off. Call release before the fault ends.
-func (c *careless) send(url string, cut bool) (release func()) {
+// send starts changes at the node, which has just been paused or cut off.
+func (c *careless) send() {
 	var released record.Time
 	holding, cancel := context.WithCancel(c.ctx)
-	over := make(chan struct{})
 	for number, caller := range c.callers {
-		c.calls.Go(func() {
+		c.school.work.Go(func() {
+			defer caller.client.CloseIdleConnections()
 			if sleep(holding, repeatPause+time.Duration(number)*carelessPause); holding.Err() != nil {
 				return
 			}
-			held := c.makeRoom(caller, url)
-			<-over
-			held.To, held.Cut = released, cut
-			if held.From != 0 {
+			held := c.makeRoom(caller, c.url)
+			if <-holding.Done(); c.ctx.Err() == nil && held.From != 0 {
+				held.To, held.Cut = released, c.cut
 				c.verify(held)
 			}
 		})
 	}
-	return func() {
+	c.release = func() {
 		released = c.school.api.recorder.Now()
 		cancel()
-		close(over)
 	}
 }
 
@@ -85,7 +87,7 @@ func (c *careless) makeRoom(caller *api, url string) record.Held {
 // verify looks for the room once the node has had its time to store it.
 func (c *careless) verify(held record.Held) {
 	api := c.school.api
-	sleep(c.ctx, callTimeout)
+	sleep(c.ctx, storeTime)
 	for turn := 0; c.ctx.Err() == nil; turn++ {
 		if state, ok := api.read(c.ctx, api.urls[turn%len(api.urls)], held.Room); ok {
 			held.Stored = state.Budget != record.Budget{}
@@ -94,14 +96,4 @@ func (c *careless) verify(held record.Held) {
 		}
 		sleep(c.ctx, repeatPause)
 	}
-}
-
-// finish lets the calls end while the next fault begins.
-func (c *careless) finish() {
-	c.school.work.Go(func() {
-		c.calls.Wait()
-		for _, caller := range c.callers {
-			caller.client.CloseIdleConnections()
-		}
-	})
 }

@@ -1,217 +1,109 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"net/http"
-	"syscall"
-	"time"
+	"maps"
+	"slices"
 
 	"github.com/brightbay/brightrelay/tools/audit/lab"
+	"github.com/brightbay/brightrelay/tools/audit/record"
+	"github.com/brightbay/brightrelay/tools/audit/script"
 )
 
-// fault breaks a node and mends it again.
-type fault struct {
-	name   string
-	double bool
-	inject func(s *saboteur, node *lab.Node) error
+// faults records what a script's steps amount to. Blows are one fault until all are cured and every node is ready.
+// So which promises hold follows from what was done, and not from what the script's author meant.
+type faults struct {
+	recorder *record.Recorder
+	members  int
+	// fault is nil while the cluster is whole.
+	fault *record.Fault
+	// suspects are the nodes of which each alone would explain all its blows.
+	suspects []*lab.Node
+	inForce  map[ailment]bool
+	drains   map[*lab.Node]record.Time
+	// noQuorum is since when most of the store has been down, if it is.
+	noQuorum record.Time
 }
 
-// openers follow atNewStandby in each round. They draw from another source than faults, so that a new one changes no seed's other faults.
-var openers = []fault{
-	{"kill, damaged disk", false, restart(syscall.SIGKILL, lab.Damaged)},
-	{"kill all but one", true, (*saboteur).killOthers},
-	{"kill all, one disk damaged", true, killAll(func(*saboteur) lab.Disk { return lab.Damaged })},
-	{"kill, flipped bits", false, restart(syscall.SIGKILL, lab.Flipped)},
-	{"kill all, one disk with flipped bits", true, killAll(func(*saboteur) lab.Disk { return lab.Flipped })},
+// ailment is a node, and the word that will cure it.
+type ailment struct {
+	cure string
+	node *lab.Node
 }
 
-var faults = []fault{
-	{"kill, kept disk", false, restart(syscall.SIGKILL, lab.Kept)},
-	{"kill, old disk", false, restart(syscall.SIGKILL, lab.Old)},
-	{"kill, empty disk", false, restart(syscall.SIGKILL, lab.Empty)},
-	{"kill, back at once", false, (*saboteur).bounce},
-	{"kill, again as it rejoins", false, (*saboteur).killTwice},
-	{"SIGTERM", false, restart(syscall.SIGTERM, lab.Kept)},
-	{"drain", false, (*saboteur).drain},
-	{"pause", false, pause(3500, 6000)},
-	{"pause, wake in the takeover", false, pause(250, 900)},
-	{"starve", false, (*saboteur).starve},
-	{"cut from all", false, cut(true, true, lab.AnyPort, (*saboteur).outage)},
-	{"cut from the cluster", false, cut(true, false, lab.AnyPort, (*saboteur).outage)},
-	{"cut from people", false, cut(false, true, lab.AnyPort, (*saboteur).outage)},
-	{"cut from the store", false, cut(true, false, lab.StorePort, (*saboteur).outage)},
-	// Its connections outlive this one, and deliver late what they hold.
-	{"cut from the store, briefly", false, cut(true, false, lab.StorePort, func(s *saboteur) { s.wait(900, 3000) })},
-	{"cut from one peer", false, (*saboteur).cutPair},
-	{"kill, then another in the takeover", true, (*saboteur).killInTakeover},
-	{"kill, then another as it rejoins", true, (*saboteur).killInRejoin},
-	{"kill all, one disk bad", true, killAll((*saboteur).badDisk)},
+func newFaults(recorder *record.Recorder, members int) faults {
+	return faults{recorder: recorder, members: members, inForce: map[ailment]bool{}, drains: map[*lab.Node]record.Time{}}
 }
 
-// outage is either over during the takeover, or outlasts the 3 s in which people must resume.
-func (s *saboteur) outage() {
-	if s.random.IntN(4) == 0 {
-		s.wait(0, 900)
-	} else {
-		s.wait(3500, 6000)
-	}
-}
-
-func (s *saboteur) badDisk() lab.Disk { return pick(s.random, lab.Old, lab.Empty) }
-
-func restart(signal syscall.Signal, disk lab.Disk) func(*saboteur, *lab.Node) error {
-	return func(s *saboteur, node *lab.Node) error {
-		node.Stop(signal)
-		if disk == lab.Kept {
-			if err := node.KeepOldDisk(); err != nil {
-				return err
-			}
-		}
-		s.outage()
-		return node.Start(disk)
-	}
-}
-
-func pause(lowMS, highMS int) func(*saboteur, *lab.Node) error {
-	return func(s *saboteur, node *lab.Node) error {
-		node.Signal(syscall.SIGSTOP)
-		release := s.careless.send(node.URL, false)
-		s.wait(lowMS, highMS)
-		release()
-		node.Signal(syscall.SIGCONT)
-		return nil
-	}
-}
-
-// starve lets a node run for a small share of the time, in pauses too short to be taken for its death.
-func (s *saboteur) starve(node *lab.Node) error {
-	const period = 100 * time.Millisecond
-	percent := pick(s.random, 2, 5, 10)
-	fmt.Printf("%10s(%d%%)\n", "", percent)
-	running := period * time.Duration(percent) / 100
-	for range between(s.random, 3500, 6000) / period {
-		node.Signal(syscall.SIGSTOP)
-		time.Sleep(period - running)
-		node.Signal(syscall.SIGCONT)
-		time.Sleep(running)
-	}
-	return nil
-}
-
-// cut drops one direction or both. A port narrows the cut from the cluster to connections with that port.
-func cut(cluster, people bool, port int, last func(*saboteur)) func(*saboteur, *lab.Node) error {
-	return func(s *saboteur, node *lab.Node) error {
-		ways := pick(s.random, "in", "out", "both", "both")
-		fmt.Printf("%10s(%s)\n", "", ways)
-		in, out := ways != "out", ways != "in"
-		err := s.sever(node, ailment{cluster: cluster, people: people, in: in, out: out}, port)
-		release := func() {}
-		if people && in {
-			release = s.careless.send(node.URL, true)
-		}
-		last(s)
-		release()
-		return errors.Join(err, s.network.Heal())
-	}
-}
-
-func (s *saboteur) sever(node *lab.Node, a ailment, port int) error {
-	var err error
-	if a.people {
-		s.network.CutPeople(node, a.in, a.out)
-	}
-	if a.people && a.in {
-		err = s.network.CutApplication(node)
-	}
-	for _, peer := range s.allBut(node) {
-		if a.cluster && a.in {
-			err = errors.Join(err, s.network.Cut(peer, node, port))
-		}
-		if a.cluster && a.out {
-			err = errors.Join(err, s.network.Cut(node, peer, port))
+// blow is called just before a step breaks something.
+func (f *faults) blow(step script.Step, cure string, hit, suspects []*lab.Node) {
+	now := f.recorder.Now()
+	// What overlapping faults or torn rooms have left behind takes until the cluster is whole.
+	if before := f.fault; before == nil || before.Ready != 0 && before.Overlap == 0 {
+		f.end()
+		f.fault, f.suspects = &record.Fault{Span: record.Span{From: now}, Hurried: before != nil}, suspects
+		if before != nil {
+			f.fault.Torn = slices.Clone(before.Torn)
 		}
 	}
-	return err
-}
-
-func (s *saboteur) cutPair(node *lab.Node) error {
-	err := s.network.Part(node, s.other(node), lab.AnyPort)
-	s.wait(3500, 6000)
-	return errors.Join(err, s.network.Heal())
-}
-
-func (s *saboteur) drain(node *lab.Node) error {
-	s.school.api.insist(s.ctx, http.MethodPut, "relays/"+node.Name+"/drain", nil)
-	s.entry.Draining = s.during(func() {
-		s.wait(3500, 4000)
-		for _, room := range s.school.liveRooms {
-			s.school.api.read(s.ctx, node.URL, room)
+	fault := f.fault
+	fault.Blows, fault.Cured, fault.Ready = append(fault.Blows, record.Blow{At: now, Step: step.String()}), 0, 0
+	f.suspects = slices.DeleteFunc(slices.Clone(f.suspects), func(node *lab.Node) bool { return !slices.Contains(suspects, node) })
+	if len(f.suspects) == 0 && fault.Overlap == 0 {
+		fault.Overlap = now
+	}
+	for _, node := range hit {
+		if f.inForce[ailment{cure, node}] = true; !fault.Hit(node.Name) {
+			fault.Nodes = append(fault.Nodes, node.Name)
 		}
-		if status, _ := s.school.api.call(s.ctx, http.MethodGet, node.URL+"/readyz", nil); status == http.StatusOK {
-			s.school.api.recorder.Mishap("%s is ready while it drains", node.Name)
-		}
-	})
-	s.school.api.insist(s.ctx, http.MethodDelete, "relays/"+node.Name+"/drain", nil)
-	return nil
-}
-
-// bounce has a node back before the others can miss it.
-func (s *saboteur) bounce(node *lab.Node) error {
-	node.Stop(syscall.SIGKILL)
-	return node.Start(pick(s.random, lab.Kept, lab.Empty))
-}
-
-func (s *saboteur) killTwice(node *lab.Node) error {
-	if err := restart(syscall.SIGKILL, s.badDisk())(s, node); err != nil {
-		return err
 	}
-	s.wait(30, 600)
-	node.Stop(syscall.SIGKILL)
-	return node.Start(lab.Kept)
 }
 
-func (s *saboteur) killInTakeover(node *lab.Node) error {
-	second := s.other(node)
-	node.Stop(syscall.SIGKILL)
-	s.wait(300, 700)
-	second.Stop(syscall.SIGKILL)
-	s.outage()
-	return errors.Join(node.Start(s.badDisk()), second.Start(lab.Kept))
+// cured is called after a cure of one node, or with nil of all.
+func (f *faults) cured(cure string, node *lab.Node) {
+	maps.DeleteFunc(f.inForce, func(a ailment, _ bool) bool { return a.cure == cure && (node == nil || a.node == node) })
+	if f.fault != nil && f.fault.Cured == 0 && len(f.inForce) == 0 {
+		f.fault.Cured = f.recorder.Now()
+	}
 }
 
-func (s *saboteur) killInRejoin(node *lab.Node) error {
-	if err := restart(syscall.SIGKILL, s.badDisk())(s, node); err != nil {
-		return err
+func (f *faults) ready() {
+	if f.fault != nil && f.fault.Ready == 0 {
+		f.fault.Ready = f.recorder.Now()
 	}
-	s.wait(30, 600)
-	return restart(syscall.SIGKILL, lab.Kept)(s, s.other(node))
 }
 
-func (s *saboteur) killOthers(spared *lab.Node) error {
-	s.entry.Node, s.entry.Spared = "", spared.Name
-	for _, node := range s.allBut(spared) {
-		node.Stop(syscall.SIGKILL)
+func (f *faults) end() {
+	if f.fault != nil {
+		f.fault.To = f.recorder.Now()
+		f.recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, *f.fault) })
+		f.fault = nil
 	}
-	s.entry.NoQuorum = s.during(func() { s.wait(4000, 6000) })
-	var err error
-	for _, node := range s.allBut(spared) {
-		err = errors.Join(err, node.Start(lab.Kept))
-	}
-	return err
 }
 
-func killAll(bad func(*saboteur) lab.Disk) func(*saboteur, *lab.Node) error {
-	return func(s *saboteur, first *lab.Node) error {
-		for _, node := range s.nodes {
-			node.Stop(syscall.SIGKILL)
-		}
-		// The bad disk gets a head start, and so its best chance to win.
-		err := first.Start(bad(s))
-		for _, node := range s.allBut(first) {
-			s.wait(0, 1500)
-			err = errors.Join(err, node.Start(lab.Kept))
-		}
-		return err
+// noteQuorum is called after nodes may have been killed.
+func (f *faults) noteQuorum(nodes []*lab.Node) {
+	running := slices.DeleteFunc(slices.Clone(nodes[:f.members]), func(node *lab.Node) bool { return !node.Running() })
+	if f.noQuorum == 0 && len(running) <= f.members/2 {
+		f.noQuorum = f.recorder.Now()
 	}
+}
+
+// starting is called before a node starts.
+func (f *faults) starting(node *lab.Node) {
+	delete(f.drains, node)
+	if span := (record.Span{From: f.noQuorum, To: f.recorder.Now()}); span.From != 0 {
+		f.recorder.Edit(func(r *record.Record) { r.NoQuorum = append(r.NoQuorum, span) })
+		f.noQuorum = 0
+	}
+}
+
+func (f *faults) draining(node *lab.Node) { f.drains[node] = f.recorder.Now() }
+
+// undrained is called before a drain is ended, and reports whether there is one.
+func (f *faults) undrained(node *lab.Node) bool {
+	spell := record.Spell{Node: node.Name, Span: record.Span{From: f.drains[node], To: f.recorder.Now()}}
+	if delete(f.drains, node); spell.From != 0 {
+		f.recorder.Edit(func(r *record.Record) { r.Drains = append(r.Drains, spell) })
+	}
+	return f.inForce[ailment{"undrain", node}]
 }

@@ -2,9 +2,10 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -14,173 +15,196 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-const (
-	// lingering is how long someone who was removed goes on sending and listening.
-	lingering     = 1500 * time.Millisecond
-	guestsPerRoom = 2 // Ids are used again, since an old token must stay void even then.
-	fullRoom      = 8
-	plainEvery    = 4 // One seat in so many does not compress its WebSocket, and another names no tracks.
-)
+// lingering is how long most people go on sending and listening after a final error. The others never stop.
+const lingering = 1500 * time.Millisecond
 
-// lesson is a kind of room.
-type lesson struct {
+// kind is what a lesson is like.
+type kind struct {
 	size, videoBPS int
-	guests         bool // Someone more keeps being added and removed.
-	// harsh lessons have tight, changing budgets and links past the promised loss, to press on the limits.
+	// harsh lessons have tight budgets and links past the promised loss, to press on the limits. They are not timed.
 	harsh bool
 	// lossy lessons have the most loss that is promised on every link, and round trips of up to 200 ms.
 	lossy bool
-	// direct is how many follow the first release's protocol. Guests do if anyone does.
+	// direct is how many follow the first release's protocol.
 	direct int
 	muted  []peer.Muted
 }
 
-var lessons = []lesson{
-	{size: 2, videoBPS: 1_500_000, guests: true},
-	{size: 3, videoBPS: 600_000, lossy: true},
-	{size: 3, videoBPS: 1_500_000, direct: 3},
-	{size: 8, videoBPS: 200_000, direct: 3},
-	{size: 2, videoBPS: 1_500_000, harsh: true, direct: 1},
-	{size: 3, videoBPS: 600_000, guests: true, direct: 1},
-	{size: 3, videoBPS: 600_000, harsh: true, guests: true},
-	{size: 3, videoBPS: 600_000, lossy: true, muted: []peer.Muted{{Audio: true, Video: true}, {Audio: true, Video: true}}},
-	{size: 2, videoBPS: 600_000, lossy: true, muted: []peer.Muted{{Audio: true}, {Video: true}}},
+// kinds are in the order in which a round takes them. Their sizes make the relays' loads uneven.
+var kinds = []kind{
+	{size: 3, videoBPS: 300_000, lossy: true},
+	{size: 4, videoBPS: 100_000},
+	{size: 3, videoBPS: 300_000, harsh: true},
+	{size: 2, videoBPS: 1_500_000},
+	{size: 3, videoBPS: 100_000, direct: 2},
+	{size: 5, videoBPS: 100_000},
+	{size: 3, videoBPS: 100_000, lossy: true, muted: []peer.Muted{{Audio: true, Video: true}, {Video: true}}},
+	{size: 2, videoBPS: 100_000},
+	{size: 8, videoBPS: 100_000, direct: 1},
 }
 
-func (s *school) startLesson(ctx, wires context.Context, room string, kind lesson) {
-	if !kind.harsh && kind.size < fullRoom {
-		s.openRooms = append(s.openRooms, room)
+// lesson is a room with people in it.
+type lesson struct {
+	kind
+	room string
+	// making is held while the room is deleted and made again, and shared by all other changes.
+	// With the two below, it keeps the writes of one key from overlapping.
+	making                sync.RWMutex
+	budgeting, membership sync.Mutex
+
+	mu sync.Mutex
+	// values is what the room holds, and saved what it held at the round's backup.
+	values, saved map[string]record.Value
+	seats         []*seat
+	members       int
+}
+
+// seat is a client whose stay has not been ended.
+type seat struct {
+	*peer.Client
+	// token is the first, since the client replaces its own.
+	token string
+	leave context.CancelFunc
+	// stay is the place in the record's Stays, or -1.
+	stay int
+}
+
+func (l *lesson) present() []*seat {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.seats)
+}
+
+func (l *lesson) held() map[string]record.Value {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.values)
+}
+
+func (l *lesson) nextMember() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members++
+	return "m" + strconv.Itoa(l.members)
+}
+
+// tightBudget has so few tokens that any excess shows.
+func tightBudget(random *rand.Rand) record.Value {
+	return record.Value{Budget: record.Budget{
+		Ratio: pick(random, 0, 0.02, 0.08, 0.25), Burst: pick(random, 0, 1500, 4000, 8000), MaxAgeMS: pick(random, 60, 150, 400, 900),
+	}}
+}
+
+// firstValues draws what a new room holds. Its budget allows some resends.
+func (l *lesson) firstValues(random *rand.Rand) map[string]record.Value {
+	budget := record.DefaultBudget
+	if l.harsh || random.IntN(5) == 0 {
+		budget = record.Budget{Ratio: pick(random, 0.08, 0.25, 0.6), Burst: pick(random, 1500, 4000, 8000), MaxAgeMS: pick(random, 150, 400)}
 	}
-	for number := range kind.size {
-		client := s.seat(wires, kind, number < kind.direct)(record.Person{Room: room, Member: "m" + strconv.Itoa(number)})
-		client.Token = s.api.admit(ctx, client.Person)
-		if number < len(kind.muted) {
-			client.Habits.Muted = kind.muted[number]
-		}
-		if kind.lossy {
-			s.lossy = append(s.lossy, client)
-		}
-		if !kind.harsh {
-			client.Habits.OwnSSRCs = false // A direct client resumes in time only with presets.
-			s.regulars = append(s.regulars, client)
-		}
-		s.work.Go(func() { client.Run(ctx) })
+	values := map[string]record.Value{record.BudgetKey: {Budget: budget}}
+	for number := range l.size {
+		values["m"+strconv.Itoa(number+1)] = numberedName(random.Int())
 	}
-	if kind.guests {
-		seat, random := s.seat(wires, kind, kind.direct > 0), fork(s.random)
-		s.every(ctx, time.Second, func() {
-			s.hostGuest(ctx, seat(record.Person{Room: room, Member: "guest" + strconv.Itoa(random.IntN(guestsPerRoom))}), random)
-		})
+	return values
+}
+
+// change stores one value of a lesson, and reports whether that was acknowledged.
+func (s *school) change(l *lesson, key string, value record.Value) bool {
+	if !s.api.write(s.ctx, l.room, key, value) {
+		return false
 	}
-	if kind.harsh {
-		random := fork(s.random)
-		s.every(ctx, 3*time.Second, func() {
-			s.api.write(ctx, room, record.BudgetKey, record.Value{Budget: record.Budget{
-				Ratio: pick(random, 0, 0.02, 0.1, 0.25, 2), Burst: pick(random, 0, 1500, 8000, 200_000), MaxAgeMS: pick(random, 60, 150, 400, 900),
-			}})
-		})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.values[key] = value
+	return true
+}
+
+// gather starts a client for each member of a room that has just been made with these values.
+func (s *school) gather(l *lesson, values map[string]record.Value, random *rand.Rand) {
+	l.mu.Lock()
+	l.values = maps.Clone(values)
+	l.mu.Unlock()
+	patient := random.IntN(3) == 0
+	for place, member := range members(values) {
+		habits := peer.Habits{Direct: place < l.direct, Patient: patient}
+		if place < len(l.muted) {
+			habits.Muted = l.muted[place]
+		}
+		s.enter(l, member, habits, random)
 	}
 }
 
-// seat draws a link and habits, and returns a maker of clients that have them.
-func (s *school) seat(wires context.Context, kind lesson, direct bool) func(record.Person) *peer.Client {
-	shape := link.Shape{Loss: pick(s.random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(s.random, 5, 40)}
-	habits := peer.Habits{VideoBPS: kind.videoBPS, NACKInterval: 30 * time.Millisecond, Odd: s.random.IntN(3) == 0, Direct: direct, Stubborn: lingering}
-	habits.OwnSSRCs, habits.Plain = habits.Odd, len(s.links)%plainEvery == 1
-	if kind.lossy {
-		shape.Loss, shape.Delay = 0.15, between(s.random, 10, 100)
+// enter draws a link and the other habits for a member, and starts their client.
+func (s *school) enter(l *lesson, member string, habits peer.Habits, random *rand.Rand) *seat {
+	shape := link.Shape{Loss: pick(random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(random, 5, 40)}
+	habits.VideoBPS, habits.NACKInterval = l.videoBPS, 30*time.Millisecond
+	habits.Odd, habits.Plain, habits.Stubborn = random.IntN(3) == 0, random.IntN(4) == 0, pick(random, lingering, lingering, lingering, time.Hour)
+	if l.lossy {
+		shape.Loss, shape.Delay = 0.15, between(random, 10, 100)
 	}
-	if kind.harsh {
-		shape.Loss, shape.DownBPS = pick(s.random, 0.05, 0.15, 0.2), pick(s.random, 0, 0, 2_000_000)
-		// The slow intervals put NACKs on both sides of the age limit.
-		habits.NACKInterval, habits.Greedy = time.Duration(pick(s.random, 10, 100, 370))*time.Millisecond, s.random.IntN(2) == 0
+	if l.harsh {
+		shape.Loss, shape.DownBPS = pick(random, 0.05, 0.15, 0.2), pick(random, 0, 0, 2_000_000)
+		// The slow intervals put NACKs on both sides of the age limit. The first member asks for everything.
+		habits.NACKInterval, habits.Greedy = time.Duration(pick(random, 10, 100, 370))*time.Millisecond, len(l.present()) == 0
+		habits.Direct, habits.OwnSSRCs = random.IntN(4) == 0, habits.Odd
 	}
-	access := link.New(wires, shape, s.random.Uint64())
-	dialer := peer.Dialer{Local: s.attach(len(s.links), access), TLS: s.api.tls, Compress: len(s.links)%plainEvery != 0}
-	s.links = append(s.links, access)
-	return func(who record.Person) *peer.Client {
-		slog.Debug("seat", "who", who, "link", shape, "habits", habits, "compress", dialer.Compress)
-		return &peer.Client{Person: who, Habits: habits, Dialer: dialer, Link: access, Recorder: s.api.recorder, URLs: s.api.urls}
-	}
-}
-
-// hostGuest lets someone in, removes them in mid-call, and then keeps trying their token.
-func (s *school) hostGuest(ctx context.Context, guest *peer.Client, random *rand.Rand) {
-	token := s.api.admit(ctx, guest.Person)
+	access, compress := link.New(s.wires, shape, random.Uint64()), random.IntN(4) != 0
+	token := s.api.token(s.ctx, l.room, member)
 	if token == "" {
-		return
+		return nil
 	}
-	guest.Token = token
-	visit, end := context.WithCancel(ctx)
-	var visiting sync.WaitGroup
-	visiting.Go(func() { guest.Run(visit) })
-	defer visiting.Wait()
-	defer end()
-
-	sleep(ctx, between(random, 500, 4000))
-	if !s.api.write(ctx, guest.Room, guest.Member, record.Value{}) {
-		return
+	who := record.Person{Room: l.room, Member: member, Since: s.api.recorder.Now()}
+	slog.Debug("seat", "who", who, "link", shape, "habits", habits, "compress", compress)
+	stay, leave := context.WithCancel(s.ctx)
+	taken := &seat{token: token, leave: leave, stay: -1, Client: &peer.Client{
+		Person: who, Habits: habits, Link: access, Recorder: s.api.recorder, URLs: s.api.urls, Token: token,
+		Dialer: peer.Dialer{Local: s.wire(access), TLS: s.api.tls, Compress: compress},
+	}}
+	if !l.harsh {
+		s.api.recorder.Edit(func(r *record.Record) {
+			taken.stay = len(r.Stays)
+			r.Stays = append(r.Stays, record.Stay{Person: who, Late: r.Measured.From != 0, Direct: habits.Direct, Muted: habits.Muted.Kinds()})
+		})
 	}
-	select {
-	case s.removals <- guest.Room:
-	default:
-	}
-	s.keepReplaying(ctx, guest.Person, token)
-	sleep(ctx, lingering)
+	l.mu.Lock()
+	l.seats = append(l.seats, taken)
+	l.mu.Unlock()
+	s.work.Go(func() { taken.Run(stay) })
+	return taken
 }
 
-// startShortLessons makes one room after another, lets a pair into it, and deletes it in mid-call.
-// So faults also meet rooms whose relays are only reserved, and first joins.
-func (s *school) startShortLessons(ctx, wires context.Context) {
-	kind, members := lesson{videoBPS: 200_000}, []string{"m0", "m1"}
-	seats := []func(record.Person) *peer.Client{s.seat(wires, kind, false), s.seat(wires, kind, s.random.IntN(2) == 0)}
-	random, count := fork(s.random), 0
-	s.every(ctx, time.Second, func() {
-		count++
-		room, tokens := fmt.Sprintf("%sshort%d", s.prefix, count), map[record.Person]string{}
-		if s.api.createRoom(ctx, room) != nil {
-			return
-		}
-		visit, end := context.WithCancel(ctx)
-		defer end()
-		for i, member := range members {
-			client := seats[i](record.Person{Room: room, Member: member})
-			if client.Token = s.api.admit(ctx, client.Person); client.Token == "" {
-				return
+// dismiss stops timing people, and waiting for them. Their clients go on.
+func (s *school) dismiss(l *lesson, seats ...*seat) {
+	l.mu.Lock()
+	l.seats = slices.DeleteFunc(l.seats, func(taken *seat) bool { return slices.Contains(seats, taken) })
+	l.mu.Unlock()
+	s.api.recorder.Edit(func(r *record.Record) {
+		for _, taken := range seats {
+			if taken.stay >= 0 && r.Stays[taken.stay].To == 0 {
+				r.Stays[taken.stay].To = s.api.recorder.Now()
 			}
-			tokens[client.Person] = client.Token
-			s.work.Go(func() { client.Run(visit) })
 		}
-		sleep(ctx, between(random, 0, 3000))
-		s.api.readEverywhere(ctx, room)
-		if !s.api.write(ctx, room, record.BudgetKey, record.Value{}, members...) {
-			return
-		}
-		for who, token := range tokens {
-			s.keepReplaying(ctx, who, token)
-		}
-		sleep(ctx, lingering)
-		s.api.readEverywhere(ctx, room)
 	})
 }
 
-func (s *school) keepReplaying(ctx context.Context, who record.Person, token string) {
+// keepReplaying tries a void token at every node, again and again.
+func (s *school) keepReplaying(void *seat) {
 	for _, url := range s.api.urls {
 		s.work.Go(func() {
-			for _, wait := range []int{0, 1, 2, 4, 8} {
-				sleep(ctx, time.Duration(wait)*time.Second)
-				s.replay(ctx, who, url, token)
+			for _, wait := range []int{0, 2, 4, 8, 16} {
+				sleep(s.ctx, time.Duration(wait)*time.Second)
+				s.replay(void, url)
 			}
 		})
 	}
 }
 
-func (s *school) replay(ctx context.Context, who record.Person, url, token string) {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+func (s *school) replay(void *seat, url string) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
 	defer cancel()
-	replay := record.Replay{Person: who, URL: url, At: s.api.recorder.Now()}
+	replay := record.Replay{Person: void.Person, URL: url, At: s.api.recorder.Now()}
 	var answered bool
-	if replay.Welcomed, answered = (peer.Dialer{TLS: s.api.tls}).Knock(ctx, url, token); answered {
+	if replay.Welcomed, answered = (peer.Dialer{TLS: s.api.tls}).Knock(ctx, url, void.token); answered {
 		s.api.recorder.Edit(func(r *record.Record) { r.Replays = append(r.Replays, replay) })
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -20,29 +19,33 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
 	"github.com/brightbay/brightrelay/tools/audit/record"
+	"github.com/brightbay/brightrelay/tools/audit/script"
 )
 
 const (
 	exitViolation    = 1
 	exitInconclusive = 2
+	// fewestLessons include a harsh one, without which the limits would not be pressed.
+	fewestLessons = 3
 	// overtime bounds the start, the last fault and its recovery.
 	overtime = 150 * time.Second
 )
 
 type options struct {
-	Binary   string        `default:"bin/brightrelay" type:"path" help:"The program to audit."`
-	Seed     uint64        `default:"1" help:"Decides the links, the clients' habits and the faults."`
-	Duration time.Duration `default:"8m" help:"How long to keep starting faults."`
-	Nodes    int           `default:"3" enum:"3,4,5" help:"With 4, one is not a member of the store."`
-	Rooms    int           `default:"9" help:"Lessons with people in them."`
-	Fault    []string      `sep:"none" placeholder:"NAME" help:"Make only this fault, or the family hurried, drills or partial. May be repeated."`
-	Keep     string        `type:"path" placeholder:"DIR" help:"Keep the logs, disks and record in this new directory."`
-	Judge    string        `type:"existingfile" placeholder:"FILE" help:"Only judge a kept record."`
+	Binary  string `default:"bin/brightrelay" type:"path" help:"The program to audit."`
+	Seed    uint64 `default:"1" help:"That of the first round. It decides the script, the links and the clients' habits."`
+	Rounds  uint64 `default:"1" help:"How many to play, each with the next seed."`
+	Jobs    int    `default:"1" help:"How many to play at once. Each needs two cores."`
+	Script  string `help:"Play this in place of the seed's script."`
+	Lessons int    `default:"8" help:"How many each round has."`
+	Keep    string `type:"path" placeholder:"DIR" help:"Keep each round's logs, disks and record in this directory, also if it passes."`
+	Judge   string `type:"existingfile" placeholder:"FILE" help:"Only judge a kept record."`
 
-	Cluster []string      `placeholder:"URL" help:"Audit these running nodes. Make the faults yourself, one at a time."`
-	Keys    string        `type:"path" placeholder:"DIR" help:"Their key directory."`
-	Transit time.Duration `default:"20ms" help:"The longest round trip to them."`
-	Overlap bool          `help:"Your faults overlap, so resuming has no time limit."`
+	Cluster  []string      `placeholder:"URL" help:"Audit these running nodes. Make the faults yourself, one at a time."`
+	Duration time.Duration `default:"8m" help:"For how long."`
+	Keys     string        `type:"path" placeholder:"DIR" help:"Their key directory."`
+	Transit  time.Duration `default:"20ms" help:"The longest round trip to them."`
+	Overlap  bool          `help:"Your faults overlap, so resuming has no time limit."`
 
 	Capture  string   `type:"path" placeholder:"FILE" help:"Only write to this new file when packets enter and leave this machine, until a signal."`
 	Captured []string `type:"existingfile" placeholder:"FILE" help:"With --judge, take the ages of resends from these captures."`
@@ -61,28 +64,23 @@ func main() {
 
 // Validate is called by kong.
 func (o *options) Validate() error {
-	if o.Rooms < 2 {
-		return errors.New("--rooms must be 2 or more")
+	if o.Lessons < fewestLessons || o.Rounds < 1 || o.Jobs < 1 {
+		return fmt.Errorf("--lessons must be %d or more, and --rounds and --jobs 1 or more", fewestLessons)
 	}
 	if len(o.Captured) > 0 && o.Judge == "" {
 		return errors.New("--captured needs --judge")
 	}
-	names := []string{atNewStandby.name, atStalledStandby.name}
-	for _, f := range slices.Concat(openers, faults) {
-		names = append(names, f.name)
+	_, err := script.Parse(o.Script)
+	return err
+}
+
+// round gives the script that a seed is played with.
+func (o *options) round(seed uint64) script.Script {
+	if o.Script == "" {
+		return script.Draw(seed)
 	}
-	for _, p := range slices.Concat(hurried, drills, partial) {
-		names = append(names, p.name)
-	}
-	for _, name := range o.Fault {
-		for _, p := range families[name] {
-			o.Fault = append(o.Fault, p.name)
-		}
-		if families[name] == nil && !slices.Contains(names, name) {
-			return fmt.Errorf("--fault must be hurried, drills, partial or one of %q", names)
-		}
-	}
-	return nil
+	round, _ := script.Parse(o.Script) // Validate has tried that.
+	return round
 }
 
 func (o *options) run() (int, error) {
@@ -93,7 +91,7 @@ func (o *options) run() (int, error) {
 		return 0, o.capture()
 	}
 	if len(o.Cluster) == 0 && !lab.Inside() {
-		return lab.Isolate()
+		return o.playRounds()
 	}
 	dir, err := o.workDir()
 	if err != nil {
@@ -123,7 +121,7 @@ func (o *options) run() (int, error) {
 			return
 		}
 		err = r.Save(filepath.Join(dir, "record"))
-		fmt.Printf("Seed %d. The logs and the record are in %s\n", o.Seed, dir)
+		fmt.Println("The logs and the record are in", dir)
 	})
 	return code, err
 }
@@ -157,7 +155,7 @@ func (o *options) workDir() (string, error) {
 	if o.Keep == "" {
 		return os.MkdirTemp("", "brightrelay-audit-")
 	}
-	return o.Keep, os.Mkdir(o.Keep, 0o700)
+	return o.Keep, errors.Join(os.MkdirAll(filepath.Dir(o.Keep), 0o700), os.Mkdir(o.Keep, 0o700))
 }
 
 func report(r *record.Record) int {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,19 +19,25 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/lab"
 	"github.com/brightbay/brightrelay/tools/audit/link"
 	"github.com/brightbay/brightrelay/tools/audit/record"
+	"github.com/brightbay/brightrelay/tools/audit/script"
 )
 
-// joinTime lets the first keyframes arrive before gaps count.
-const joinTime = 2 * time.Second
+const (
+	// joinTime lets the first keyframes arrive before gaps count.
+	joinTime = 1500 * time.Millisecond
+	// operationPause is the time between two operations on a cluster whose faults are made by someone else.
+	operationPause = 6 * time.Second
+)
 
 // observeLab starts a cluster and breaks it.
 func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder, error) {
-	recorder := record.NewRecorder(0)
+	recorder, round := record.NewRecorder(0), o.round(o.Seed)
+	fmt.Printf("Seed %d: %v\n", o.Seed, round)
 	network, err := lab.NewNetwork()
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := lab.StartCluster(network, o.Binary, dir, o.Nodes, recorder)
+	nodes, err := lab.StartCluster(network, o.Binary, dir, round.Nodes, round.Members, recorder)
 	if err != nil {
 		return nil, err
 	}
@@ -42,9 +49,15 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 	if err != nil {
 		return nil, err
 	}
-	load := &school{api: api, attach: network.Attach, prefix: "room"}
-	err = o.hold(ctx, load, func() error {
-		return (&saboteur{ctx: ctx, school: load, network: network, nodes: nodes, random: fork(load.random), only: o.Fault}).run(time.Now().Add(o.Duration))
+	load := &school{api: api, attach: network.Attach, prefix: "room", binary: o.Binary, backup: filepath.Join(dir, "backup.json")}
+	keepOldDisks := func() (err error) {
+		for _, node := range nodes {
+			err = errors.Join(err, node.KeepOldDiskLive())
+		}
+		return err
+	}
+	err = o.hold(ctx, load, keepOldDisks, func(random *rand.Rand) error {
+		return (&player{school: load, network: network, nodes: nodes, random: random}).play(round)
 	})
 	for _, node := range nodes {
 		node.Stop(syscall.SIGKILL)
@@ -72,10 +85,12 @@ func (o *options) observeCluster(ctx context.Context, _ string) (*record.Recorde
 		api: api, attach: func(int, *link.Link) netip.Addr { return local },
 		prefix: fmt.Sprintf("audit-%x-", rand.Uint32()),
 	}
-	err = o.hold(ctx, load, func() error {
+	err = o.hold(ctx, load, func() error { return nil }, func(random *rand.Rand) error {
 		fmt.Println("Everyone has joined. The run began at", time.Now().Add(-recorder.Now()).UTC().Format(time.RFC3339Nano))
-		sleep(ctx, o.Duration)
-		load.awaitWhole(ctx, "the run")
+		for until := time.Now().Add(o.Duration); time.Now().Before(until) && ctx.Err() == nil; sleep(ctx, operationPause) {
+			load.operate(script.Step{pick(random, "join", "join", "remove", "remove", "budget", "remake"), "0-3"}, random)
+		}
+		load.awaitWhole()
 		recorder.Edit(func(r *record.Record) { r.Overlap = o.Overlap })
 		return nil
 	})
@@ -99,39 +114,39 @@ func addressTowards(node string) (netip.Addr, error) {
 }
 
 // hold keeps the school open while trouble runs, and then reads every room from every node.
-func (o *options) hold(ctx context.Context, load *school, trouble func() error) error {
-	api := load.api
-	load.random, load.removals = rand.New(rand.NewPCG(o.Seed, 0)), make(chan string)
+// prepared is called once the lessons' rooms are stored, and before anyone joins.
+func (o *options) hold(ctx context.Context, load *school, prepared func() error, trouble func(*rand.Rand) error) error {
+	api, random := load.api, rand.New(rand.NewPCG(o.Seed, 1))
 	if !await(ctx, recoveryLimit, func() bool { return api.unready(ctx) == "" }) {
 		return errors.New("the cluster did not become ready")
 	}
 	open, closeSchool := context.WithCancel(ctx)
 	defer closeSchool()
-	if err := load.open(open, ctx, o.Rooms); err != nil {
+	load.ctx, load.wires = open, ctx
+	if err := load.prepare(o.Lessons, random); err != nil {
+		return err
+	}
+	if err := errors.Join(prepared(), load.open(random)); err != nil {
 		return err
 	}
 	if !await(ctx, recoveryLimit, func() bool { return len(load.unsettled()) == 0 }) {
-		return errors.New("not everyone could join")
+		return fmt.Errorf("not everyone could join: %v", load.unsettled())
 	}
 	sleep(ctx, joinTime)
-	from := api.recorder.Now()
-	err := errors.Join(trouble(), ctx.Err())
-	api.recorder.Edit(func(r *record.Record) {
-		r.Measured = record.Span{From: from, To: api.recorder.Now()}
-		for _, client := range load.regulars {
-			r.Regulars = append(r.Regulars, client.Person)
-			if client.Habits.Direct {
-				r.Direct = append(r.Direct, client.Person)
-			}
-			for kind, muted := range map[record.Kind]bool{record.Audio: client.Habits.Muted.Audio, record.Video: client.Habits.Muted.Video} {
-				if muted {
-					r.Muted = append(r.Muted, record.Track{Person: client.Person, Kind: kind})
-				}
-			}
-		}
-	})
+	api.recorder.Edit(func(r *record.Record) { r.Measured.From = api.recorder.Now() })
+	err := errors.Join(trouble(random), ctx.Err())
+	end := api.recorder.Now()
 	closeSchool()
 	load.work.Wait()
+	api.recorder.Edit(func(r *record.Record) {
+		r.Measured.To = end
+		for i := range r.Stays {
+			r.Stays[i].From, r.Stays[i].To = r.Measured.From, min(cmp.Or(r.Stays[i].To, end), end)
+		}
+	})
+	if errors.Is(err, errBroken) {
+		return nil
+	}
 	for _, room := range load.rooms {
 		api.readEverywhere(ctx, room)
 	}

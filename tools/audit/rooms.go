@@ -3,16 +3,13 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"math/rand/v2"
+	"maps"
 	"net/http"
 	"strconv"
 	"sync"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
-
-var defaultBudget = record.Budget{Ratio: 0.6, Burst: 512 << 10, MaxAgeMS: 400}
 
 // Numbered values tell a read which write it saw.
 func numberedName(n int) record.Value { return record.Value{Name: record.NamePrefix + strconv.Itoa(n)} }
@@ -35,35 +32,64 @@ func callFor(room, key string, value record.Value) (method, path string, body an
 	return http.MethodPut, path + "/members/" + key, map[string]string{"name": value.Name}
 }
 
-// write repeats a change, and reports whether it was acknowledged. Deleting a room also removes its members.
-func (a *api) write(ctx context.Context, room, key string, value record.Value, members ...string) bool {
+// write repeats a change, and reports whether it was acknowledged.
+func (a *api) write(ctx context.Context, room, key string, value record.Value) bool {
 	method, path, body := callFor(room, key, value)
-	write := record.Write{Room: room, Key: key, Value: value, Began: a.recorder.Now()}
+	write := a.attempt(ctx, method, path, body, false)
+	a.note(write, room, map[string]record.Value{key: value}, nil)
+	return write.Acked != 0
+}
+
+// create makes a room that holds these values, in place of one that held the former.
+func (a *api) create(ctx context.Context, room string, values, former map[string]record.Value) bool {
+	people := []map[string]string{}
+	for _, member := range members(values) {
+		people = append(people, map[string]string{"id": member, "name": values[member].Name})
+	}
+	write := a.attempt(ctx, http.MethodPut, "rooms/"+room, map[string]any{"members": people, "budget": values[record.BudgetKey].Budget}, false)
+	a.note(write, room, values, former)
+	return write.Acked != 0
+}
+
+// delete ends a room that holds these values. If hasty, it is content to hear that the deletion is stored.
+func (a *api) delete(ctx context.Context, room string, values map[string]record.Value, hasty bool) {
+	a.note(a.attempt(ctx, http.MethodDelete, "rooms/"+room, nil, hasty), room, nil, values)
+}
+
+func (a *api) attempt(ctx context.Context, method, path string, body any, hasty bool) record.Write {
+	a.steady.RLock()
+	defer a.steady.RUnlock()
+	write := record.Write{Began: a.recorder.Now()}
 	var answer []byte
-	if answer, write.Abandoned = a.insist(ctx, method, path, body); answer != nil {
+	answer, write.Abandoned = a.insistUntil(ctx, method, path, body, func(refusal []byte) bool {
+		var why struct{ Code string }
+		write.GivenUp = hasty && json.Unmarshal(refusal, &why) == nil && why.Code == "pending"
+		return write.GivenUp
+	})
+	if answer != nil {
 		write.Acked = a.recorder.Now()
 	}
-	for _, write.Key = range append(members, key) {
-		a.recorder.Edit(func(r *record.Record) { r.Writes = append(r.Writes, write) })
-	}
-	return answer != nil
+	return write
 }
 
-func (a *api) createRoom(ctx context.Context, room string) error {
-	answer, _ := a.insist(ctx, http.MethodPut, "rooms/"+room, nil)
-	if answer == nil || !a.write(ctx, room, record.BudgetKey, record.Value{Budget: defaultBudget}) {
-		return fmt.Errorf("room %s could not be made", room)
-	}
-	return nil
+// note records one call as a write of each value, and as the end of each former value that it lacks.
+func (a *api) note(write record.Write, room string, values, former map[string]record.Value) {
+	keys := map[string]record.Value{}
+	maps.Copy(keys, former)
+	maps.Copy(keys, values)
+	a.recorder.Edit(func(r *record.Record) {
+		for key := range keys {
+			write.Room, write.Key, write.Value = room, key, values[key]
+			r.Writes = append(r.Writes, write)
+		}
+	})
 }
 
-// admit adds a member and returns their token, or nothing if ctx ended first.
-func (a *api) admit(ctx context.Context, who record.Person) string {
+// token returns nothing if ctx ended first.
+func (a *api) token(ctx context.Context, room, member string) string {
 	var grant struct{ Token string }
-	if a.write(ctx, who.Room, who.Member, numberedName(rand.Int())) {
-		answer, _ := a.insist(ctx, http.MethodPost, "rooms/"+who.Room+"/members/"+who.Member+"/token", nil)
-		_ = json.Unmarshal(answer, &grant) // No answer, no token.
-	}
+	answer, _ := a.insist(ctx, http.MethodPost, "rooms/"+room+"/members/"+member+"/token", nil)
+	_ = json.Unmarshal(answer, &grant) // No answer, no token.
 	return grant.Token
 }
 
@@ -76,6 +102,8 @@ type roomState struct {
 
 // read asks one node for a room, and reports whether it answered.
 func (a *api) read(ctx context.Context, url, room string) (state roomState, ok bool) {
+	a.steady.RLock()
+	defer a.steady.RUnlock()
 	read := record.Read{Room: room, URL: url, Values: map[string]record.Value{}}
 	read.From = a.recorder.Now()
 	status, answer := a.call(ctx, http.MethodGet, url+"/v1/rooms/"+room, nil)
@@ -89,7 +117,7 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 	}
 	a.recorder.Edit(func(r *record.Record) {
 		r.Reads = append(r.Reads, read)
-		r.Routes = append(r.Routes, record.Route{At: read.To, Room: room, Owner: state.Owner, Epoch: state.Epoch})
+		r.Routes = append(r.Routes, record.Route{At: read.To, Since: read.From, Room: room, Owner: state.Owner, Epoch: state.Epoch})
 	})
 	return state, true
 }

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/link"
@@ -15,9 +17,8 @@ import (
 )
 
 const (
-	ledgers     = 4 // Rooms that only the API uses.
-	ledgerPause = 40 * time.Millisecond
-	readPause   = 15 * time.Millisecond
+	ledgerPause = 120 * time.Millisecond
+	readPause   = 60 * time.Millisecond
 	scrapePause = 500 * time.Millisecond
 	stallLimit  = 100 * time.Millisecond
 	// hastyTimeout leaves calls behind on a paused or cut node, where they may yet take effect.
@@ -28,69 +29,89 @@ const (
 
 // school is the load: people in lessons, and an application that keeps changing and reading rooms.
 type school struct {
-	api    *api
-	attach func(number int, access *link.Link) netip.Addr
-	random *rand.Rand
-	prefix string
-	work   sync.WaitGroup
+	// Everyone stops when ctx ends, and the links when wires does.
+	ctx, wires context.Context
+	api        *api
+	attach     func(number int, access *link.Link) netip.Addr
+	prefix     string
+	// binary makes and restores the file backup. Without it there is none.
+	binary, backup string
+	work           sync.WaitGroup
+	// unfinished counts the operations that are under way.
+	unfinished atomic.Int64
 
-	rooms, liveRooms []string
-	// openRooms have regulars, and space for one more.
-	openRooms []string
-	links     []*link.Link
-	// lossy are the regulars on the worst links for which resuming is promised.
-	regulars, lossy []*peer.Client
-	names           int
-	// removals gets a room each time that a guest's removal from it is acknowledged, if anyone is listening.
-	removals chan string
+	rooms   []string
+	lessons []*lesson
+
+	mu    sync.Mutex
+	links []*link.Link
 }
 
-// open makes the rooms and starts everyone. They stop when ctx ends, and the links when wires does.
-func (s *school) open(ctx, wires context.Context, count int) error {
-	for number := range count + ledgers {
-		room := fmt.Sprintf("%s%d", s.prefix, number)
-		if err := s.api.createRoom(ctx, room); err != nil {
-			return err
+// prepare makes the lessons' rooms, and backs them up.
+func (s *school) prepare(count int, random *rand.Rand) error {
+	for number := range count {
+		l := &lesson{kind: kinds[number%len(kinds)], room: fmt.Sprint(s.prefix, number)}
+		l.saved, l.members = l.firstValues(random), l.size
+		if !s.api.create(s.ctx, l.room, l.saved, nil) {
+			return fmt.Errorf("room %s could not be made", l.room)
 		}
-		s.rooms = append(s.rooms, room)
-		if number < count {
-			s.liveRooms = append(s.liveRooms, room)
-			s.startLesson(ctx, wires, room, lessons[number%len(lessons)])
-		} else {
-			s.startLedger(ctx, room, []time.Duration{callTimeout, hastyTimeout}[number%2])
-		}
+		s.lessons, s.rooms = append(s.lessons, l), append(s.rooms, l.room)
 	}
-	// A room that nobody touches is the one that a wrong clock would expire.
-	idle := s.prefix + "idle"
-	if err := s.api.createRoom(ctx, idle); err != nil {
-		return err
+	if s.binary != "" && s.command("backup", s.backup) == 0 {
+		return errors.New("no backup could be made")
 	}
-	s.rooms = slices.Insert(s.rooms, 0, idle)
-	if err := s.startStrays(ctx); err != nil {
-		return err
-	}
-	s.startShortLessons(ctx, wires)
-	for _, url := range s.api.urls {
-		s.every(ctx, readPause, func() { s.api.read(ctx, url, s.rooms[rand.N(len(s.rooms))]) })
-	}
-	for _, relay := range s.api.relays(ctx) {
-		s.every(ctx, scrapePause, func() { s.api.scrape(ctx, relay) })
-	}
-	s.watchForStalls(ctx)
 	return nil
 }
 
-func (s *school) uniqueName(stem string) string {
-	s.names++
-	return fmt.Sprint(stem, s.names)
+// open starts the people and the application. The order in which lessons begin decides where they are placed.
+func (s *school) open(random *rand.Rand) error {
+	for _, number := range random.Perm(len(s.lessons)) {
+		s.gather(s.lessons[number], s.lessons[number].saved, fork(random))
+	}
+	// A room that nobody touches is the one that a wrong clock would expire.
+	err := errors.Join(s.makeRoom(s.prefix+"idle"), s.startStrays())
+	for number, timeout := range []time.Duration{callTimeout, hastyTimeout} {
+		room := fmt.Sprint(s.prefix, "ledger", number)
+		err = errors.Join(err, s.makeRoom(room))
+		s.startLedger(room, timeout)
+	}
+	for _, url := range s.api.urls {
+		s.every(readPause, func() { s.api.read(s.ctx, url, s.rooms[rand.N(len(s.rooms))]) })
+	}
+	for _, relay := range s.api.relays(s.ctx) {
+		s.every(scrapePause, func() { s.api.within(time.Second).scrape(s.ctx, relay) })
+	}
+	s.watchForStalls()
+	return err
 }
 
-func (s *school) every(ctx context.Context, interval time.Duration, do func()) {
-	s.work.Go(func() { peer.Every(ctx, interval, do) })
+// makeRoom makes one that only the API uses.
+func (s *school) makeRoom(room string) error {
+	s.rooms = append(s.rooms, room)
+	if !s.api.create(s.ctx, room, map[string]record.Value{record.BudgetKey: {Budget: record.DefaultBudget}}, nil) {
+		return fmt.Errorf("room %s could not be made", room)
+	}
+	return nil
+}
+
+func (s *school) every(interval time.Duration, do func()) {
+	s.work.Go(func() { peer.Every(s.ctx, interval, do) })
+}
+
+func (s *school) trace(what, detail string) {
+	slog.Debug(what, "at", s.api.recorder.Now().Round(time.Millisecond), "detail", detail)
+}
+
+// wire gives the address of someone behind a link.
+func (s *school) wire(access *link.Link) netip.Addr {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.links = append(s.links, access)
+	return s.attach(len(s.links), access)
 }
 
 // startLedger has three writers change one room at once, so that a lost update shows.
-func (s *school) startLedger(ctx context.Context, room string, timeout time.Duration) {
+func (s *school) startLedger(room string, timeout time.Duration) {
 	writer := s.api.within(timeout)
 	for key, value := range map[string]func(int) record.Value{
 		record.BudgetKey: numberedBudget,
@@ -103,18 +124,18 @@ func (s *school) startLedger(ctx context.Context, room string, timeout time.Dura
 		},
 	} {
 		count := 0
-		s.every(ctx, 3*ledgerPause, func() {
+		s.every(3*ledgerPause, func() {
 			count++
-			writer.write(ctx, room, key, value(count))
-			sleep(ctx, rand.N(ledgerPause))
+			writer.write(s.ctx, room, key, value(count))
+			sleep(s.ctx, rand.N(ledgerPause))
 		})
 	}
 }
 
 // watchForStalls notes when the audit itself was not running, as its timings then mean nothing.
-func (s *school) watchForStalls(ctx context.Context) {
+func (s *school) watchForStalls() {
 	last := s.api.recorder.Now()
-	s.every(ctx, 5*time.Millisecond, func() {
+	s.every(5*time.Millisecond, func() {
 		now := s.api.recorder.Now()
 		if stall := (record.Span{From: last, To: now}); now-last > stallLimit {
 			s.api.recorder.Edit(func(r *record.Record) { r.Stalls = append(r.Stalls, stall) })
@@ -123,42 +144,46 @@ func (s *school) watchForStalls(ctx context.Context) {
 	})
 }
 
-// unsettled lists the regulars who are not connected to the owner and all its standbys.
+// unsettled lists those who are timed, and are not connected to the owner and all its standbys.
 func (s *school) unsettled() (people []record.Person) {
-	for _, client := range s.regulars {
-		if !client.Standing().Settled {
-			people = append(people, client.Person)
+	for _, l := range s.lessons {
+		for _, taken := range l.present() {
+			if !l.harsh && !taken.Standing().Settled {
+				people = append(people, taken.Person)
+			}
 		}
 	}
 	return people
 }
 
-// awaitWhole reports whether every node became ready, and every regular settled, in time.
-func (s *school) awaitWhole(ctx context.Context, after string) bool {
+// awaitWhole reports whether every node became ready, and everyone settled, in time.
+func (s *school) awaitWhole() bool {
 	var lacking string
 	steady := func() bool {
-		unsettled, unready := s.unsettled(), s.api.unready(ctx)
+		unsettled, unready := s.unsettled(), s.api.unready(s.ctx)
 		if len(unsettled) == 0 && unready == "" {
 			return true
 		}
-		lacking = fmt.Sprintf("at %v, unsettled %v, %s", s.api.recorder.Now(), unsettled, unready)
+		lacking = fmt.Sprintf("unsettled %v, %s", unsettled, unready)
 		return false
 	}
-	whole := await(ctx, recoveryLimit, func() bool {
+	whole := await(s.ctx, recoveryLimit, func() bool {
 		if !steady() {
 			return false
 		}
-		sleep(ctx, noticeTime)
+		sleep(s.ctx, noticeTime)
 		return steady()
 	})
-	if !whole && ctx.Err() == nil {
-		s.api.recorder.Mishap("not whole %v after %q: %s", recoveryLimit, after, lacking)
+	if !whole && s.ctx.Err() == nil {
+		s.api.recorder.Mishap("not whole %v after every fault had ended: %s", recoveryLimit, lacking)
 	}
 	return whole
 }
 
 // storm takes every link down at once.
 func (s *school) storm(length time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, access := range s.links {
 		access.Up.Outage(length)
 		access.Down.Outage(length)

@@ -6,10 +6,9 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// removal is when the first removal of a session's member after it opened was acknowledged.
-func (t *trial) removal(session *record.Session) record.Time {
-	writes := t.writes[register{session.Room, session.Member}]
-	for _, write := range possible(writes, record.Span{From: session.Opened, To: never}) {
+// removal is when the first removal of a member after they got their token was acknowledged.
+func (t *trial) removal(who record.Person) record.Time {
+	for _, write := range possible(t.writes[register{who.Room, who.Member}], record.Span{From: who.Since, To: never}) {
 		if write.Value.Name == "" {
 			return write.Acked
 		}
@@ -17,27 +16,32 @@ func (t *trial) removal(session *record.Session) record.Time {
 	return never
 }
 
+// anyRemoved reports whether a removal was acknowledged, so that the checks of removals must have had work.
+func (t *trial) anyRemoved() bool {
+	return slices.ContainsFunc(t.Sessions, func(s *record.Session) bool { return t.removal(s.Person) < t.Measured.To })
+}
+
 // removed wants no media to or from a member once their removal is acknowledged.
 func (t *trial) removed() *Check {
-	c := &Check{Name: "removed", Unit: "sessions of removed members"}
+	c := &Check{Name: "removed", Unit: "sessions of removed members", optional: !t.anyRemoved()}
 	removals := map[*record.Session]record.Time{}
 	for _, session := range t.Sessions {
-		if removals[session] = t.removal(session); removals[session] != never {
+		if removals[session] = t.removal(session.Person); removals[session] != never {
 			c.Checked++
 		}
 	}
 	for _, session := range t.Sessions {
 		for _, packet := range session.Received {
 			sent, source := t.published[packet.ID], t.sources[packet.SSRC]
-			if sent == nil || !isMedia(packet) {
+			if sent == nil || !isMedia(packet) || t.outdated(session.Relay, packet.At) {
 				continue
 			}
 			if packet.At > removals[session]+t.Transit {
-				c.fail(packet.At, "%s sent media to %v, %v after the removal", session.Relay, session.Person, packet.At-removals[session])
+				c.fail(packet.At, "%s sent media to %v, %v after %s", session.Relay, session.Person, packet.At-removals[session], t.describeRemoval(session.Person))
 				break
 			}
 			if sent.born > removals[source]+t.Transit {
-				c.fail(packet.At, "%s forwarded what %v sent %v after the removal", session.Relay, source.Person, sent.born-removals[source])
+				c.fail(packet.At, "%s forwarded what %v sent %v after %s", session.Relay, source.Person, sent.born-removals[source], t.describeRemoval(source.Person))
 				break
 			}
 		}
@@ -45,8 +49,21 @@ func (t *trial) removed() *Check {
 	return c
 }
 
+func (t *trial) describeRemoval(who record.Person) string {
+	what, own := "their removal", t.lifeAt(who.Room, who.Since)
+	for _, write := range t.writes[register{who.Room, record.BudgetKey}] {
+		if write.Value == (record.Value{}) && write.Acked == t.removal(who) {
+			what = "the room's deletion"
+		}
+	}
+	if own.number > 0 {
+		what += ", under a room id that had been used before"
+	}
+	return what
+}
+
 func (t *trial) tokens() *Check {
-	c := &Check{Name: "tokens", Unit: "tries of a void token", Checked: len(t.Replays)}
+	c := &Check{Name: "tokens", Unit: "tries of a void token", Checked: len(t.Replays), optional: !t.anyRemoved()}
 	for _, replay := range t.Replays {
 		if replay.Welcomed {
 			c.fail(replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
@@ -57,10 +74,9 @@ func (t *trial) tokens() *Check {
 
 // attached wants no relay to give a removed member a socket for a connection that they had before.
 func (t *trial) attached() *Check {
-	c := &Check{Name: "attached", Unit: "tries by a removed member"}
+	c := &Check{Name: "attached", Unit: "tries by a removed member", optional: true}
 	for _, attach := range t.Attaches {
-		writes := possible(t.writes[register{attach.Room, attach.Member}], record.Span{From: attach.At, To: attach.At})
-		if len(writes) == 0 || writes[0].Value.Name != "" {
+		if attach.At <= t.removal(attach.Person) {
 			continue // The removal was not yet acknowledged.
 		}
 		if c.Checked++; attach.Welcomed {
@@ -70,15 +86,17 @@ func (t *trial) attached() *Check {
 	return c
 }
 
-// admitted wants no stay to be ended but by its member's removal, or its room's deletion.
+// admitted wants no stay to be ended but by its member's removal, its room's deletion, or the same member's later device.
 func (t *trial) admitted() *Check {
 	c := &Check{Name: "admitted", Unit: "sessions", Checked: len(t.Sessions)}
 	for _, refusal := range t.Refusals {
-		if refusal.Code == "replaced" && slices.Contains(t.Doubled, refusal.Person) {
+		if refusal.Code == "replaced" && slices.ContainsFunc(t.Sessions, func(s *record.Session) bool {
+			return s.Room == refusal.Room && s.Member == refusal.Member && s.Since > refusal.Since && s.Since < refusal.At
+		}) {
 			continue
 		}
 		key := map[string]string{"removed": refusal.Member, "no_room": record.BudgetKey}[refusal.Code]
-		writes := possible(t.writes[register{refusal.Room, key}], record.Span{From: refusal.At, To: refusal.At})
+		writes := possible(t.writes[register{refusal.Room, key}], record.Span{From: refusal.Since, To: refusal.At})
 		if !slices.ContainsFunc(writes, func(w record.Write) bool { return w.Value == record.Value{} }) {
 			c.fail(refusal.At, "%v was sent away with %q", refusal.Person, refusal.Code)
 		}

@@ -35,7 +35,7 @@ func (t *trial) age() *Check {
 	for _, session := range t.Sessions {
 		eachCopy(session, func(packet *record.Packet, resend bool) {
 			sent := t.published[packet.ID]
-			if !resend || sent == nil {
+			if !resend || sent == nil || t.outdated(session.Relay, packet.At) {
 				return
 			}
 			c.Checked++

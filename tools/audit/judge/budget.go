@@ -26,12 +26,13 @@ func (t *trial) budget() *Check {
 			// What the real network lost may all have been media.
 			next := charge{at: packet.At, media: int(packet.Unseen) * largestPacket}
 			unseen += int(packet.Unseen)
-			if resend {
+			if resend && !t.outdated(session.Relay, packet.At) {
 				next.resent = int(packet.Size)
 			} else if isMedia(*packet) {
 				next.media += int(packet.Size)
 			}
-			charges[session.Person] = append(charges[session.Person], next)
+			member := record.Person{Room: session.Room, Member: session.Member} // All their devices share it.
+			charges[member] = append(charges[member], next)
 		})
 	}
 	closest := 0.0

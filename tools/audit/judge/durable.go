@@ -24,7 +24,7 @@ func (t *trial) stored() *Check {
 
 // voided wants a change that was given up to stay without effect, once a later one is acknowledged.
 func (t *trial) voided() *Check {
-	c := &Check{Name: "voided", Unit: "changes that were given up"}
+	c := &Check{Name: "voided", Unit: "changes that were given up", optional: true}
 	for _, write := range t.Writes {
 		if write.GivenUp {
 			c.Checked++
@@ -36,15 +36,15 @@ func (t *trial) voided() *Check {
 
 // quorum wants no change to be acknowledged while most of the store is down.
 func (t *trial) quorum() *Check {
-	c := &Check{Name: "quorum", Unit: "changes tried without one"}
-	for _, fault := range t.Faults {
+	c := &Check{Name: "quorum", Unit: "changes tried without one", optional: true}
+	for _, span := range t.NoQuorum {
 		for _, write := range t.Writes {
 			tried := record.Span{From: write.Began, To: cmp.Or(write.Acked, never)}
-			if fault.NoQuorum.To == 0 || write.GivenUp || !fault.NoQuorum.Overlaps(tried) {
+			if write.GivenUp || !span.Overlaps(tried) {
 				continue
 			}
-			if c.Checked++; fault.NoQuorum.Holds(tried) {
-				c.fail(write.Acked, "a change to %s of %s was acknowledged with only %s running", write.Key, write.Room, fault.Spared)
+			if c.Checked++; span.Holds(tried) {
+				c.fail(write.Acked, "a change to %s of %s was acknowledged with most of the store down", write.Key, write.Room)
 			}
 		}
 	}
@@ -53,7 +53,7 @@ func (t *trial) quorum() *Check {
 
 // held wants a node to refuse a change without a deadline that its pause or a cut has held up.
 func (t *trial) held() *Check {
-	c := &Check{Name: "held", Unit: "changes held up by a pause or a cut"}
+	c := &Check{Name: "held", Unit: "changes held up by a pause or a cut", optional: true}
 	for _, held := range t.Held {
 		lay, limit, by := held.To-held.From, pauseLimit, "pause"
 		if held.Cut {

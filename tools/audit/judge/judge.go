@@ -22,6 +22,8 @@ type Check struct {
 	Checked, Violations int
 	Examples            []string
 	Note                string
+	// optional says that a round need not exercise it. All others must have something to check.
+	optional bool
 }
 
 func (c *Check) fail(at record.Time, format string, args ...any) {
@@ -45,6 +47,9 @@ type trial struct {
 	streams   [][]*original
 	sources   map[uint32]*record.Session
 	writes    map[register][]record.Write
+	feeds     map[feed][]showing
+	moves     map[string][]move
+	epochs    *Check
 }
 
 // Judge runs every check.
@@ -52,39 +57,21 @@ func Judge(r *record.Record) Verdict {
 	t := &trial{Record: r}
 	t.indexPackets()
 	t.indexWrites()
-	checks := []func() *Check{
-		t.identical, t.nonces, t.budget, t.age, t.lateCounted,
-		t.stored, t.voided, t.removed, t.tokens, t.admitted, t.oneOwner,
-		t.keyframeFirst, t.recovery,
+	t.indexFeeds()
+	t.indexMoves()
+	results := []*Check{
+		t.identical(), t.nonces(), t.budget(), t.age(), t.lateCounted(),
+		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.oneOwner(),
+		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(),
 	}
 	if !t.Overlap {
-		checks = append(checks, func() *Check { return t.resume("resume", false) })
+		results = append(results, t.resume("resume", false), t.resume("direct", true))
 	}
-	if !t.Overlap && len(t.Direct) > 0 {
-		checks = append(checks, func() *Check { return t.resume("direct", true) })
-	}
-	// Only some of the pauses and cuts hold changes up. The audit's own long pause always must.
-	longPause := slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Kind == "pause" && !f.Hurried })
-	if len(t.Held) > 0 || longPause && t.Transit == 0 {
-		checks = append(checks, t.held)
-	}
-	if len(t.Attaches) > 0 {
-		checks = append(checks, t.attached)
-	}
-	// A short run may lack the one fault that each of these is about.
-	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.NoQuorum.To != 0 }) {
-		checks = append(checks, t.quorum)
-	}
-	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Draining.To != 0 }) {
-		checks = append(checks, t.drained)
-	}
-	if slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Away.To != 0 }) {
-		checks = append(checks, t.pending)
-	}
-	for _, check := range checks {
-		result := check()
-		t.Checks = append(t.Checks, result)
-		if result.Checked == 0 {
+	for _, result := range results {
+		if result.Checked == 0 && result.Violations == 0 && result.optional {
+			continue
+		}
+		if t.Checks = append(t.Checks, result); result.Checked == 0 {
 			t.doubt("%s had nothing to check", result.Name)
 		}
 	}
@@ -96,6 +83,20 @@ func Judge(r *record.Record) Verdict {
 
 func (t *trial) doubt(format string, args ...any) {
 	t.Doubts = append(t.Doubts, fmt.Sprintf(format, args...))
+}
+
+// failUnlessStalled is for what a stall of the whole machine would also cause.
+func (t *trial) failUnlessStalled(c *Check, span record.Span, format string, args ...any) {
+	if t.stalled(span) > 0 {
+		t.doubt(format+", but the audit was stalled", args...)
+	} else {
+		c.fail(span.From, format, args...)
+	}
+}
+
+// outdated reports whether a relay could not yet know that its store had been replaced.
+func (t *trial) outdated(relay string, at record.Time) bool {
+	return slices.ContainsFunc(t.Outdated, func(s record.Spell) bool { return s.Node == relay && s.From <= at && at <= s.To })
 }
 
 // stalled is how long the audit did not run within span.

@@ -2,135 +2,11 @@ package judge
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
-
-const ms = time.Millisecond
-
-var (
-	ann   = record.Person{Room: "r", Member: "ann"}
-	bob   = record.Person{Room: "r", Member: "bob"}
-	guest = record.Person{Room: "r", Member: "guest"}
-	tight = record.Value{Budget: record.Budget{Ratio: 0.5, Burst: 1000, MaxAgeMS: 400}}
-)
-
-// The sessions of lesson, by their place in the record.
-const (
-	annOld = iota
-	bobOld
-	annNew
-	bobNew
-	guestOld
-)
-
-// stream sends a 1,000-byte packet every 100 ms, and delivers and plays each.
-func stream(from, to *record.Session, ssrc uint32, kind record.Kind, span record.Span) {
-	for at, seq := span.From, uint16(0); at < span.To; at, seq = at+100*ms, seq+1 {
-		packet := record.Packet{ID: record.ID{SSRC: ssrc, Seq: seq}, At: at, Size: 1000, Kind: kind, StartsKey: seq == 0, Content: uint64(seq)}
-		from.Sent = append(from.Sent, packet)
-		packet.At += ms
-		to.Received = append(to.Received, packet)
-		to.Played = append(to.Played, record.Play{At: at + 20*ms, SSRC: ssrc, Kind: kind})
-	}
-}
-
-// lesson is a faultless record: a guest is removed at 3 s, the relay dies at 5 s, and another plays from 6 s.
-func lesson() *record.Record {
-	r := &record.Record{
-		Measured: record.Span{From: 1000 * ms, To: 12000 * ms},
-		Regulars: []record.Person{ann, bob},
-		Sessions: []*record.Session{
-			{Person: ann, Relay: "old"}, {Person: bob, Relay: "old"},
-			{Person: ann, Relay: "new"}, {Person: bob, Relay: "new"}, {Person: guest, Relay: "old"},
-		},
-		Writes: []record.Write{
-			{Room: "r", Key: record.BudgetKey, Value: tight, Began: 1 * ms, Acked: 2 * ms},
-			{Room: "r", Key: "guest", Value: record.Value{Name: "G"}, Began: 1 * ms, Acked: 2 * ms},
-			{Room: "r", Key: "guest", Began: 2900 * ms, Acked: 3000 * ms},
-			{Room: "g", Key: "ghost", Value: record.Value{Name: "G"}, Began: 4000 * ms, GivenUp: true},
-			{Room: "g", Key: "ghost", Began: 4300 * ms, Acked: 4400 * ms},
-		},
-		Held: []record.Held{
-			{Span: record.Span{From: 5000 * ms, To: 6000 * ms}, Status: 503},
-			{Span: record.Span{From: 5100 * ms, To: 6000 * ms}, Status: 201, Stored: true},
-			{Span: record.Span{From: 3100 * ms, To: 6000 * ms}, Cut: true, Status: 201, Stored: true},
-		},
-		Refusals: []record.Refusal{{Person: guest, At: 2950 * ms, Code: "removed"}},
-		Replays:  []record.Replay{{Person: guest, At: 3100 * ms}},
-		Routes:   []record.Route{{Room: "r", Epoch: 1, Owner: "old"}, {Room: "r", Epoch: 2, Owner: "new"}},
-		Faults:   []record.Fault{{Kind: "kill", Node: "old", Span: record.Span{From: 5000 * ms, To: 7000 * ms}}},
-		Scrapes:  []record.Scrape{{Relay: "old", LateNACKs: 1}},
-	}
-	for _, session := range r.Sessions {
-		session.Opened = 10 * ms
-	}
-	read(r, 2000*ms, "G")
-	readGhost(r, 4350*ms)
-	ssrc := uint32(0)
-	for _, pair := range [][2]int{{annOld, bobOld}, {bobOld, annOld}, {annNew, bobNew}, {bobNew, annNew}} {
-		span := record.Span{From: 1000 * ms, To: 5000 * ms}
-		if pair[0] >= annNew {
-			span = record.Span{From: 6000 * ms, To: 12000 * ms}
-		}
-		for _, kind := range []record.Kind{record.Video, record.Audio} {
-			ssrc++
-			stream(r.Sessions[pair[0]], r.Sessions[pair[1]], ssrc, kind, span)
-		}
-	}
-	resend(r.Sessions[bobOld], 0, 400*ms)
-	return r
-}
-
-// resend repeats a session's packet at an age.
-func resend(session *record.Session, index int, age time.Duration) *record.Packet {
-	packet := session.Received[index]
-	packet.At += age - ms
-	session.Received = append(session.Received, packet)
-	return &session.Received[len(session.Received)-1]
-}
-
-func read(r *record.Record, at record.Time, guestName string) {
-	r.Reads = append(r.Reads, record.Read{Room: "r", Span: record.Span{From: at, To: at + ms},
-		Values: map[string]record.Value{record.BudgetKey: tight, "guest": {Name: guestName}}})
-}
-
-func readGhost(r *record.Record, at record.Time) {
-	r.Reads = append(r.Reads, record.Read{Room: "g", Span: record.Span{From: at, To: at + ms}, Values: map[string]record.Value{"ghost": {Name: "G"}}})
-}
-
-func silence(session *record.Session, kind record.Kind, from, to record.Time) {
-	session.Played = slices.DeleteFunc(session.Played, func(p record.Play) bool { return p.Kind == kind && p.At > from && p.At < to })
-}
-
-// visit makes bob someone who began to play at a time.
-func visit(r *record.Record, from record.Time) {
-	r.Regulars, r.Visits = []record.Person{ann}, []record.Visit{{Person: bob, Relay: "old", Span: record.Span{From: from, To: r.Measured.To}}}
-}
-
-// hurry adds a second fault at 6 s.
-func hurry(r *record.Record, node string) {
-	r.Faults[0].To = 6000 * ms
-	r.Faults = append(r.Faults, record.Fault{Kind: "kill", Node: node, Hurried: true, Span: record.Span{From: 6000 * ms, To: 10000 * ms}})
-}
-
-// keepAway keeps the dead relay away, and has a change to a room wait.
-func keepAway(r *record.Record, room string, wait time.Duration) {
-	r.Faults[0].Away = record.Span{From: 5000 * ms, To: 40000 * ms}
-	r.Writes = append(r.Writes, record.Write{Room: room, Key: "other", Began: 5100 * ms, Acked: 5100*ms + wait})
-}
-
-func failed(v Verdict) (names []string) {
-	for _, check := range v.Checks {
-		if check.Violations > 0 {
-			names = append(names, check.Name)
-		}
-	}
-	return names
-}
 
 func TestAFaultlessRecordPasses(t *testing.T) {
 	if v := Judge(lesson()); v.Violated() || len(v.Doubts) > 0 {
@@ -150,12 +26,14 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "other"}, Relay: "old", Received: r.Sessions[bobOld].Received[:1]})
 		}},
 		{"nonces", "a repeat encrypted anew", func(_ *record.Record, s *record.Session) { resend(s, 20, 50*ms).Wire++ }},
-		{"budget", "a short window in a thrifty run", func(_ *record.Record, s *record.Session) {
+		{"budget", "a short window in a thrifty run", func(r *record.Record, s *record.Session) {
+			tighten(r)
 			resend(s, 30, 10*ms)
 			resend(s, 30, 11*ms)
 		}},
 		{"budget", "a burst on each relay", func(r *record.Record, s *record.Session) {
-			r.Writes[0].Value.Budget.Ratio, r.Reads = 0, nil
+			tighten(r)
+			r.Writes[0].Value.Budget.Ratio = 0
 			resend(r.Sessions[bobNew], 0, 10*ms)
 		}},
 		{"budget", "tokens kept through a change", func(r *record.Record, s *record.Session) {
@@ -201,61 +79,93 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"admitted", "any other final error", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "full" }},
 		{"admitted", "replaced, with no second device", func(r *record.Record, _ *record.Session) { r.Refusals[0].Code = "replaced" }},
 		{"one owner", "two in an epoch", func(r *record.Record, _ *record.Session) { r.Routes[1].Epoch = 1 }},
-		{"quorum", "an acknowledgement without one", func(r *record.Record, _ *record.Session) {
-			r.Faults[0].NoQuorum = record.Span{From: 4200 * ms, To: 4500 * ms}
+		{"removed", "media after the room's deletion", func(r *record.Record, _ *record.Session) {
+			remake(r, false)
+			endAt(r, 8300)
 		}},
+		{"removed", "media after a room was made over its pending deletion", func(r *record.Record, _ *record.Session) {
+			remake(r, true)
+			endAt(r, 9200)
+		}},
+		{"removed", "media from a relay that has had time to notice a rebuild", func(r *record.Record, _ *record.Session) {
+			remake(r, true)
+			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 11000)}}
+		}},
+		{"admitted", "replaced by an earlier device", func(r *record.Record, _ *record.Session) {
+			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "r", Member: "guest", Since: 3 * ms}})
+			r.Refusals[0].Code = "replaced"
+		}},
+		{"admitted", "sent away for a deletion before their token", func(r *record.Record, _ *record.Session) {
+			remake(r, false)
+			endAt(r, 8000)
+			r.Refusals[0] = record.Refusal{Person: record.Person{Room: "r", Member: "ann", Since: 9100 * ms}, At: 9500 * ms, Code: "no_room"}
+		}},
+		{"quorum", "an acknowledgement without one", func(r *record.Record, _ *record.Session) { r.NoQuorum = []record.Span{span(4200, 4500)} }},
 		{"drained", "a lesson that stays", func(r *record.Record, _ *record.Session) {
-			r.Faults[0].Draining = record.Span{From: 5000 * ms, To: 9000 * ms}
+			r.Drains = []record.Spell{{Node: "old", Span: span(5000, 9000)}}
 			read(r, 8600*ms, "")
 			r.Reads[len(r.Reads)-1].Owner = "old"
 		}},
+		{"moves", "a war of takeovers", func(r *record.Record, _ *record.Session) { moveTo(r, 6000, "old", "third", "new") }},
+		{"bystanders", "a move for another relay's fault", func(r *record.Record, _ *record.Session) {
+			strike(r, 8000, 11000, "fourth")
+			moveTo(r, 9000, "third")
+		}},
+		{"bystanders", "a move to a relay that is still at fault", func(r *record.Record, _ *record.Session) {
+			strike(r, 8000, 11000, "third")
+			moveTo(r, 9000, "third")
+		}},
+		{"bystanders", "a short silence", func(r *record.Record, _ *record.Session) {
+			strike(r, 8000, 11000, "third")
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 9100*ms)
+		}},
 		{"resume", "silence on the one relay that was spared", func(r *record.Record, _ *record.Session) {
-			r.Faults = append(r.Faults, record.Fault{Kind: "kill others", Double: true, Spared: "new", Span: record.Span{From: 8000 * ms, To: 12000 * ms}})
+			strike(r, 8000, 12000, "old", "third")
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		}},
 		{"resume", "a late picture", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Video, 0, 8000*ms) }},
-		{"resume", "a frozen picture on the relay that was hit", func(r *record.Record, _ *record.Session) {
-			r.Faults = append(r.Faults, record.Fault{Kind: "pause", Node: "new", Span: record.Span{From: 8000 * ms, To: 9000 * ms}})
-			silence(r.Sessions[bobNew], record.Video, 8000*ms, 11500*ms)
-		}},
-		{"resume", "a frozen picture after a long pause to copy a disk", func(r *record.Record, _ *record.Session) {
-			r.Copies = []record.Copy{{Node: "new", Span: record.Span{From: 8100 * ms, To: 8400 * ms}}}
-			silence(r.Sessions[bobNew], record.Video, 8100*ms, 11500*ms)
-		}},
-		{"resume", "a late move after a pause to copy a disk", func(r *record.Record, _ *record.Session) {
-			r.Faults, r.Copies = nil, []record.Copy{{Node: "old", Span: record.Span{From: 5000 * ms, To: 5600 * ms}}}
+		{"resume", "a late sound under a tight budget", func(r *record.Record, _ *record.Session) {
+			tighten(r)
 			silence(r.Sessions[bobNew], record.Audio, 0, 8000*ms)
 		}},
-		{"resume", "silence, with a pause to copy a disk before it is too long", func(r *record.Record, _ *record.Session) {
-			r.Copies = []record.Copy{{Node: "new", Span: record.Span{From: 10000 * ms, To: 10600 * ms}}}
-			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		{"resume", "a frozen picture on the relay that was hit", func(r *record.Record, _ *record.Session) {
+			strike(r, 8000, 9000, "new")
+			silence(r.Sessions[bobNew], record.Video, 8000*ms, 11500*ms)
 		}},
 		{"resume", "a late picture, with another fault before it is due", func(r *record.Record, _ *record.Session) {
-			r.Faults = append(r.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 7500 * ms, To: 9000 * ms}})
+			strike(r, 7500, 9000, "third")
 			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
+		}},
+		{"resume", "a late picture, with the same cut again before it is due", func(r *record.Record, _ *record.Session) {
+			r.Faults[0].Blows = append(r.Faults[0].Blows, record.Blow{At: 6500 * ms})
+			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
 		}},
 		{"resume", "one frame from the new relay, and then a freeze", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Video, 6050*ms, 11000*ms)
 		}},
 		{"resume", "no sound ever again", func(r *record.Record, _ *record.Session) { silence(r.Sessions[bobNew], record.Audio, 0, never) }},
+		{"resume", "no sound ever again, though overlapping faults have healed", func(r *record.Record, _ *record.Session) {
+			r.Faults[0].Overlap = 5000 * ms
+			silence(r.Sessions[bobNew], record.Audio, 0, never)
+		}},
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		}},
-		{"resume", "silence that was too long before a double fault came", func(r *record.Record, _ *record.Session) {
-			r.Faults = append(r.Faults, record.Fault{Kind: "kill all", Double: true, Span: record.Span{From: 10500 * ms, To: 12000 * ms}})
+		{"resume", "silence that was too long before overlapping faults came", func(r *record.Record, _ *record.Session) {
+			strike(r, 10500, 12000, "new", "third")
 			silence(r.Sessions[bobNew], record.Audio, 7200*ms, 11500*ms)
 		}},
 		{"resume", "a late sound from someone whose camera is off", func(r *record.Record, _ *record.Session) {
-			r.Muted = []record.Track{{Person: ann, Kind: record.Video}}
+			r.Stays[0].Muted = []record.Kind{record.Video}
 			silence(r.Sessions[bobNew], record.Audio, 0, 8000*ms)
 		}},
-		{"resume", "someone who had just joined, and never saw a picture", func(r *record.Record, _ *record.Session) {
-			visit(r, 4990*ms)
+		{"resume", "a latecomer who never saw a picture", func(r *record.Record, _ *record.Session) {
+			r.Stays[1].Late = true
 			silence(r.Sessions[bobOld], record.Video, 0, never)
 			silence(r.Sessions[bobNew], record.Video, 0, never)
 		}},
-		{"resume", "a late picture of someone who had just joined", func(r *record.Record, _ *record.Session) {
-			visit(r, 4990*ms)
+		{"resume", "a late picture of a latecomer", func(r *record.Record, _ *record.Session) {
+			r.Stays[1].Late = true
 			silence(r.Sessions[annNew], record.Video, 0, 8000*ms)
 		}},
 		{"resume", "late after a fault on the new owner", func(r *record.Record, _ *record.Session) {
@@ -267,13 +177,14 @@ func TestEveryCheckCanFail(t *testing.T) {
 			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
 		}},
 		{"direct", "a late picture", func(r *record.Record, _ *record.Session) {
-			r.Direct = []record.Person{ann}
+			r.Stays[0].Direct = true
 			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)
 		}},
-		{"pending", "a lesson that waits for a dead relay", func(r *record.Record, _ *record.Session) { keepAway(r, "r", 30001*ms) }},
-		{"pending", "a wait for someone who vanished", func(r *record.Record, _ *record.Session) {
-			r.Drills = []record.Drill{{Room: "d", Cast: "one vanishes", Deserted: true}}
-			keepAway(r, "d", 30001*ms)
+		{"pending", "a wait that outlasts the fault", func(r *record.Record, _ *record.Session) {
+			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: 5100 * ms, Acked: 17001 * ms})
+		}},
+		{"pending", "a change that is never acknowledged", func(r *record.Record, _ *record.Session) {
+			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: -time.Minute})
 		}},
 		{"attached", "a socket attached after the removal", func(r *record.Record, _ *record.Session) {
 			r.Attaches = []record.Replay{{Person: guest, At: 3001 * ms, Welcomed: true}}
@@ -288,9 +199,6 @@ func TestEveryCheckCanFail(t *testing.T) {
 		}},
 		{"keyframe", "a stale packet", func(r *record.Record, _ *record.Session) { r.Sessions[bobNew].Received[5].At += 4000 * ms }},
 		{"recovery", "a mishap", func(r *record.Record, _ *record.Session) { r.Mishaps = []record.Mishap{{What: "exit"}} }},
-		{"recovery", "a change pending for ever", func(r *record.Record, _ *record.Session) {
-			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: -time.Minute})
-		}},
 	}
 	shown := map[string]bool{}
 	for _, c := range cases {
@@ -310,39 +218,55 @@ func TestEveryCheckCanFail(t *testing.T) {
 	}
 }
 
-func TestAGapIsNotChargedToTheWrongFault(t *testing.T) {
-	double, lossy := lesson(), lesson()
-	double.Faults = append(double.Faults,
-		record.Fault{Kind: "cut", Node: "new", Span: record.Span{From: 7100 * ms, To: 8000 * ms}},
-		record.Fault{Kind: "kill all", Double: true, Span: record.Span{From: 8001 * ms, To: 12000 * ms}})
-	silence(double.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
-	lossy.Faults = append(lossy.Faults, record.Fault{Kind: "kill", Node: "third", Span: record.Span{From: 8200 * ms, To: 9000 * ms}})
-	silence(lossy.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
-	for name, r := range map[string]*record.Record{"just before a double fault": double, "a freeze on a sound relay": lossy} {
-		if v := Judge(r); v.Violated() {
-			t.Errorf("%s:\n%v", name, v)
-		}
-	}
-}
-
 func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*record.Record){
 		"no picture from a camera that is off": func(r *record.Record) {
-			r.Muted = []record.Track{{Person: ann, Kind: record.Video}}
+			r.Stays[0].Muted = []record.Kind{record.Video}
 			silence(r.Sessions[bobNew], record.Video, 0, never)
+		},
+		"a late picture under a tight budget": func(r *record.Record) {
+			tighten(r)
+			silence(r.Sessions[bobNew], record.Video, 0, 9000*ms)
+		},
+		"a freeze on a sound relay": func(r *record.Record) {
+			strike(r, 8200, 9000, "third")
+			silence(r.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
 		},
 		"3 s from a fault on the new owner": func(r *record.Record) {
 			hurry(r, "new")
 			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
 		},
+		"a third fault just after two moves": func(r *record.Record) {
+			moveTo(r, 5600, "third")
+			hurry(r, "third")
+			silence(r.Sessions[bobNew], record.Audio, 0, 10000*ms)
+		},
 		"a direct client in a hurried fault": func(r *record.Record) {
 			hurry(r, "new")
-			r.Direct = []record.Person{ann}
+			r.Stays[0].Direct = true
 			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
 		},
-		"a wait for a relay that everyone stayed on": func(r *record.Record) {
-			r.Drills = []record.Drill{{Room: "d", Cast: "all stay"}}
-			keepAway(r, "d", 41*time.Second)
+		"silence and many moves while faults overlap": func(r *record.Record) {
+			strike(r, 8000, 12000, "new", "third")
+			moveTo(r, 9000, "old", "new", "old", "new")
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		},
+		"silence in a room whose people are cut apart": func(r *record.Record) {
+			strike(r, 8000, 12000, "third").Torn = []string{"r"}
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
+		},
+		"evening out to a relay that has returned": func(r *record.Record) {
+			strike(r, 8000, 11000, "third")
+			moveTo(r, 9000, "old")
+		},
+		"a wait for as long as a fault lasts": func(r *record.Record) {
+			r.Faults[0] = fault("old", 5000, 45000)
+			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: 5100 * ms, Acked: 50000 * ms})
+		},
+		"media while a deletion is pending, and the same epoch in the next room": func(r *record.Record) {
+			remake(r, true)
+			endAt(r, 8950)
+			r.Routes = append(r.Routes, record.Route{At: 9500 * ms, Since: 9100 * ms, Room: "r", Epoch: 1, Owner: "third"})
 		},
 		"a socket attached before the acknowledgement": func(r *record.Record) {
 			r.Attaches = []record.Replay{{Person: guest, At: 2999 * ms, Welcomed: true}}
@@ -353,14 +277,6 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 		if v := Judge(r); v.Violated() {
 			t.Errorf("%s:\n%v", name, v)
 		}
-	}
-}
-
-func TestAPauseThatHeldNoChangeUpIsNoPass(t *testing.T) {
-	r := lesson()
-	r.Held, r.Faults[0].Kind = nil, "pause"
-	if v := Judge(r); !slices.Contains(v.Doubts, "held had nothing to check") {
-		t.Error(v)
 	}
 }
 
@@ -390,46 +306,25 @@ func TestACaptureTellsALateRelayFromASlowNetwork(t *testing.T) {
 	}
 }
 
-func TestAMoveIsNeedlessUnlessAFaultHitTheOwner(t *testing.T) {
-	for node, want := range map[string]int{"old": 0, "third": 1} {
-		r := lesson()
-		r.Routes[1].At, r.Faults[0].Node = 5500*ms, node
-		if got, _ := (&trial{Record: r}).movesWithoutFault(); len(got) != want {
-			t.Errorf("after a fault on %s: needless moves %q, want %d", node, got, want)
-		}
-	}
-}
-
-func TestACopyExplainsOnlyAMoveThatItCanHaveCaused(t *testing.T) {
-	for name, c := range map[string]struct {
-		node     string
-		from, to record.Time
-		explains bool
-	}{
-		"a long pause of the owner":   {"old", 5100 * ms, 5400 * ms, true},
-		"a short one":                 {"old", 5100 * ms, 5340 * ms, false},
-		"one that had only begun":     {"old", 5400 * ms, 6400 * ms, false},
-		"one long before":             {"old", 1000 * ms, 2400 * ms, false},
-		"a long pause of its standby": {"new", 5100 * ms, 5400 * ms, false},
+func TestAWeakRoundIsInconclusive(t *testing.T) {
+	for name, weaken := range map[string]func(*record.Record){
+		"empty":            func(r *record.Record) { *r = record.Record{} },
+		"an empty capture": func(r *record.Record) { r.Captures = [][]record.Sighting{nil} },
+		"stalled":          func(r *record.Record) { r.Stalls = []record.Span{span(2000, 3000)} },
+		"late in a stall": func(r *record.Record) {
+			r.Stalls = []record.Span{span(7000, 7150)}
+			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)
+		},
+		"a move after a stall": func(r *record.Record) {
+			r.Stalls = []record.Span{span(8500, 8650)}
+			strike(r, 8000, 11000, "fourth")
+			moveTo(r, 9000, "third")
+		},
+		"a removal, and no try of its token": func(r *record.Record) { r.Replays = nil },
+		"a fault, and nobody left to time":   func(r *record.Record) { r.Stays[0].To = 4000 * ms },
 	} {
 		r := lesson()
-		r.Routes[1].At, r.Faults[0].Node = 5500*ms, "third"
-		r.Copies = []record.Copy{{Node: c.node, Span: record.Span{From: c.from, To: c.to}}}
-		v := Judge(r)
-		counted, listed := strings.Contains(v.String(), "disks moved 1"), strings.Contains(v.String(), "5.500s r left old for new")
-		if v.Violated() || counted != c.explains || listed == c.explains {
-			t.Errorf("%s:\n%v", name, v)
-		}
-	}
-}
-
-func TestAWeakRunIsInconclusive(t *testing.T) {
-	stalled, excused, blind := lesson(), lesson(), lesson()
-	blind.Captures = [][]record.Sighting{nil}
-	stalled.Stalls = []record.Span{{From: 2000 * ms, To: 3000 * ms}}
-	excused.Stalls = []record.Span{{From: 7000 * ms, To: 7150 * ms}}
-	silence(excused.Sessions[bobNew], record.Video, 0, 8000*ms)
-	for name, r := range map[string]*record.Record{"empty": {}, "stalled": stalled, "late in a stall": excused, "an empty capture": blind} {
+		weaken(r)
 		if v := Judge(r); v.Violated() || len(v.Doubts) == 0 {
 			t.Errorf("%s:\n%v", name, v)
 		}

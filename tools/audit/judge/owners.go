@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,86 +12,165 @@ import (
 const (
 	// drainLimit is the 3 s for which a standby waits, and time to store its takeover.
 	drainLimit = 3500 * time.Millisecond
-	// fatalPause is the shortest that can cost a node its rooms: 350 ms of silence, less the time between two pings.
-	fatalPause = 250 * time.Millisecond
+	// mostMoves allows for one fault a move away, another if the first choice was poor, and one back to even out.
+	mostMoves = 3
+	// noticeable is a silence that the links' own loss does not make. Their longest outage is 300 ms.
+	noticeable = time.Second
 )
 
-func (t *trial) oneOwner() *Check {
-	c := &Check{Name: "one owner", Unit: "epochs"}
-	owners := map[record.Route]string{}
-	for _, route := range t.Routes {
-		if route.Owner == "" {
+// life is one room of those that have had an id.
+type life struct {
+	room   string
+	number int
+}
+
+// lifeAt counts the room's deletions until then.
+func (t *trial) lifeAt(room string, at record.Time) life {
+	l := life{room: room}
+	writes := t.writes[register{room, record.BudgetKey}]
+	for i := 1; i+1 < len(writes); i++ {
+		if writes[i].Value == (record.Value{}) && writes[i+1].Began <= at {
+			l.number++
+		}
+	}
+	return l
+}
+
+// move is the first word of a room's new owner. The first of a life is from nobody.
+type move struct {
+	at       record.Time
+	from, to string
+}
+
+// indexMoves also finds the epochs that have two owners.
+func (t *trial) indexMoves() {
+	t.moves, t.epochs = map[string][]move{}, &Check{Name: "one owner", Unit: "epochs"}
+	type epoch struct {
+		life
+		number int64
+	}
+	owners, newest := map[epoch]string{}, map[life]record.Route{}
+	for _, route := range slices.SortedStableFunc(slices.Values(t.Routes), func(a, b record.Route) int { return cmp.Compare(a.At, b.At) }) {
+		l := t.lifeAt(route.Room, route.Since)
+		if route.Owner == "" || l != t.lifeAt(route.Room, route.At) {
 			continue
 		}
-		epoch := record.Route{Room: route.Room, Epoch: route.Epoch}
-		if owner, known := owners[epoch]; !known {
-			c.Checked++
+		if owner, known := owners[epoch{l, route.Epoch}]; !known {
+			t.epochs.Checked++
 		} else if owner != route.Owner {
-			c.fail(route.At, "epoch %d of %s has the owners %s and %s", route.Epoch, route.Room, owner, route.Owner)
+			t.epochs.fail(route.At, "epoch %d of %s has the owners %s and %s", route.Epoch, route.Room, owner, route.Owner)
 		}
-		owners[epoch] = route.Owner
-	}
-	if len(t.Faults)+len(t.Copies) > 0 {
-		needless, byCopy := t.movesWithoutFault()
-		c.Note = fmt.Sprintf("; %d lessons left a relay that no fault hit", len(needless))
-		// A run that passes keeps no record, so this is all that is left to trace them by.
-		c.Examples = append(c.Examples, needless[:min(len(needless), examples)]...)
-		var longest time.Duration
-		for _, pause := range t.Copies {
-			longest = max(longest, pause.To-pause.From)
-		}
-		if longest > 0 {
-			c.Note += fmt.Sprintf("; pauses of up to %.3f s to copy disks moved %d", longest.Seconds(), byCopy)
+		owners[epoch{l, route.Epoch}] = route.Owner
+		if former := newest[l]; route.Epoch > former.Epoch {
+			newest[l] = route
+			t.moves[route.Room] = append(t.moves[route.Room], move{route.At, former.Owner, route.Owner})
 		}
 	}
+}
+
+func (t *trial) oneOwner() *Check { return t.epochs }
+
+// ownerAt is the newest owner of a room that anyone had been told of.
+func (t *trial) ownerAt(room string, at record.Time) (owner string) {
+	for _, m := range t.moves[room] {
+		if m.at <= at {
+			owner = m.to
+		}
+	}
+	return owner
+}
+
+func (t *trial) movesIn(room string, span record.Span) []move {
+	return slices.DeleteFunc(slices.Clone(t.moves[room]), func(m move) bool { return m.from == "" || m.at < span.From || m.at > span.To })
+}
+
+func (t *trial) ownersIn(room string, span record.Span) []string {
+	owners := []string{t.ownerAt(room, span.From)}
+	for _, m := range t.movesIn(room, span) {
+		owners = append(owners, m.to)
+	}
+	return owners
+}
+
+// eachLessonAlone visits each timed lesson with each fault that it met alone.
+func (t *trial) eachLessonAlone(visit func(room string, f record.Fault)) {
+	for _, f := range t.Faults {
+		for room := range t.moves {
+			if f.Alone(room) && slices.ContainsFunc(t.Stays, func(s record.Stay) bool { return s.Room == room && s.Overlaps(f.Span) }) {
+				visit(room, f)
+			}
+		}
+	}
+}
+
+// fewMoves wants a room to move only a few times for one fault.
+func (t *trial) fewMoves() *Check {
+	c := &Check{Name: "moves", Unit: "lessons under one fault", optional: true}
+	most := 0
+	t.eachLessonAlone(func(room string, f record.Fault) {
+		c.Checked++
+		moves := t.movesIn(room, f.Span)
+		if most = max(most, len(moves)); len(moves) > mostMoves {
+			t.failUnlessStalled(c, f.Span, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
+		}
+	})
+	c.Note = fmt.Sprintf("; at most %d", most)
 	return c
 }
 
-// movesWithoutFault lists the needless moves, and counts those that the audit's own pauses caused.
-// They are no violation: no promise says that a room stays.
-func (t *trial) movesWithoutFault() (needless []string, byCopy int) {
-	last := map[string]record.Route{}
-	for _, route := range t.Routes {
-		former := last[route.Room]
-		if route.Epoch <= former.Epoch || !t.hasRegulars(route.Room) {
+// bystanders wants a lesson on a sound relay neither to move nor to fall silent for another relay's fault.
+// A relay that has returned may take it to even out.
+func (t *trial) bystanders() *Check {
+	c := &Check{Name: "bystanders", Unit: "lessons on a sound relay", optional: true}
+	t.eachLessonAlone(func(room string, f record.Fault) {
+		// One that the fault before has only just moved may still be resuming.
+		if f.Hit(t.ownerAt(room, f.From)) || f.Hurried && len(t.movesIn(room, record.Span{From: f.From - ResumeLimit, To: f.From + drainTime})) > 0 {
+			return
+		}
+		c.Checked++
+		still := record.Span{From: f.From - drainTime, To: f.To}
+		if moves := t.movesIn(room, f.Span); len(moves) > 0 {
+			m := moves[0]
+			if still.To = m.at; !f.Hit(m.from) && !t.hasReturned(m.to, m.at) {
+				t.failUnlessStalled(c, record.Span{From: m.at - ResumeLimit, To: m.at}, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
+			}
+		}
+		if name, g, found := t.silence(room, still); found && !f.Hit(g.last.relay) {
+			t.failUnlessStalled(c, g.span(), "%v for %v on %s (%s)", name, (g.next.at - g.last.at).Round(time.Millisecond), g.last.relay, f.Blows[0].Step)
+		}
+	})
+	return c
+}
+
+// silence finds a sound that had been playing, and stopped for a noticeable time within span.
+func (t *trial) silence(room string, span record.Span) (feed, gap, bool) {
+	for name, showings := range t.feeds {
+		if name.to.Room != room || name.kind != record.Audio {
 			continue
 		}
-		last[route.Room] = route
-		moment := record.Span{From: route.At - ResumeLimit, To: route.At}
-		explains := func(f record.Fault) bool { return f.Overlaps(moment) && (f.Double || f.Node == former.Owner) }
-		switch {
-		case former.Owner == "" || !t.Measured.Overlaps(record.Span{From: route.At, To: route.At}) || slices.ContainsFunc(t.Faults, explains):
-		case t.hitByCopy(former.Owner, moment):
-			byCopy++
-		default:
-			needless = append(needless, fmt.Sprintf("%.3fs %s left %s for %s, which is only counted", route.At.Seconds(), route.Room, former.Owner, route.Owner))
+		for _, g := range gaps(showings[1:], noticeable) {
+			if g.next.at-g.last.at > noticeable && span.Holds(record.Span{From: g.last.at, To: g.last.at + noticeable}) {
+				return name, g, true
+			}
 		}
 	}
-	return needless, byCopy
+	return feed{}, gap{}, false
 }
 
-// hitByCopy reports whether the audit's own pause of a node had become a fault within span.
-// Such pauses are kept apart from Faults, which would restart the clock of a gap.
-func (t *trial) hitByCopy(node string, span record.Span) bool {
-	return slices.ContainsFunc(t.Copies, func(pause record.Copy) bool {
-		fatal := record.Span{From: pause.From + fatalPause, To: pause.To}
-		return pause.Node == node && fatal.From <= fatal.To && fatal.Overlaps(span)
-	})
-}
-
-func (t *trial) hasRegulars(room string) bool {
-	return slices.ContainsFunc(t.Regulars, func(p record.Person) bool { return p.Room == room })
+func (t *trial) hasReturned(node string, at record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Hit(node) && f.Cured != 0 && f.Cured <= at })
 }
 
 // drained wants a relay that drains to give its lessons up. One that kept them would pass every other check.
 func (t *trial) drained() *Check {
-	c := &Check{Name: "drained", Unit: "reads of a lesson after a drain"}
-	for _, fault := range t.Faults {
-		due := record.Span{From: fault.Draining.From + drainLimit, To: fault.Draining.To}
+	c := &Check{Name: "drained", Unit: "reads of a lesson after a drain", optional: true}
+	for _, drain := range t.Drains {
+		due := record.Span{From: drain.From + drainLimit, To: drain.To}
 		for _, read := range t.Reads {
-			if due.Holds(read.Span) && t.hasRegulars(read.Room) {
-				if c.Checked++; read.Owner == fault.Node {
-					c.fail(read.From, "%s still owns %s after %v of its drain", read.Owner, read.Room, read.From-fault.Draining.From)
+			timed := func(s record.Stay) bool { return s.Room == read.Room && s.Holds(drain.Span) }
+			if due.Holds(read.Span) && slices.ContainsFunc(t.Stays, timed) && !t.overlapped(read.Room, drain.Span) {
+				if c.Checked++; read.Owner == drain.Node {
+					c.fail(read.From, "%s still owns %s after %v of its drain", read.Owner, read.Room, read.From-drain.From)
 				}
 			}
 		}

@@ -3,42 +3,50 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// PendingLimit is the promised wait for a relay that does not come back, in a room that someone has followed to the next.
-const PendingLimit = 30 * time.Second
+// PendingLimit is how long a change may wait while no fault is in force and every node is ready.
+// It allows for one call that was lost in the fault, and for the wait after a former owner's clients have left.
+const PendingLimit = 10 * time.Second
 
-// pending judges the changes that were tried while a node was kept away for longer than that.
+// pending lets a change wait for as long as a fault lasts, and wants it acknowledged soon afterwards.
 func (t *trial) pending() *Check {
-	c := &Check{Name: "pending", Unit: "changes while a node stayed away"}
-	drills, slowest := map[string]record.Drill{}, map[string]time.Duration{}
-	for _, drill := range t.Drills {
-		drills[drill.Room] = drill
+	c := &Check{Name: "pending", Unit: "changes"}
+	var calm []record.Span
+	from := -never
+	for _, f := range t.Faults {
+		calm, from = append(calm, record.Span{From: from, To: f.From}), cmp.Or(f.Ready, never)
 	}
-	for _, fault := range t.Faults {
-		for _, write := range t.Writes {
-			tried := record.Span{From: write.Began, To: cmp.Or(write.Acked, t.Measured.To)}
-			drill, lesson := drills[write.Room], t.hasRegulars(write.Room)
-			if fault.Away.To == 0 || !fault.Away.Overlaps(tried) || drill.Cast == "" && !lesson {
-				continue
-			}
-			cast, took := cmp.Or(drill.Cast, "lessons"), tried.To-max(tried.From, fault.From)
-			slowest[cast] = max(slowest[cast], took)
-			if !lesson && !drill.Deserted {
-				continue
-			}
-			if c.Checked++; took > PendingLimit {
-				c.fail(write.Began, "a change to %s of %s (%s) was pending for %v (%s)", write.Key, write.Room, cast, took.Round(time.Millisecond), fault.Kind)
+	if t.Transit == 0 { // Others' faults are not on record.
+		calm = append(calm, record.Span{From: from, To: never})
+	}
+	var longest, longestCalm time.Duration
+	for _, write := range t.Writes {
+		if write.GivenUp {
+			continue
+		}
+		c.Checked++
+		tried := record.Span{From: write.Began, To: cmp.Or(write.Acked, t.Measured.To)}
+		longest = max(longest, tried.To-tried.From)
+		for _, span := range calm {
+			took := min(span.To, tried.To) - max(span.From, tried.From)
+			if longestCalm = max(longestCalm, took); took > PendingLimit {
+				c.fail(write.Began, "a change to %s of %s was not acknowledged for %v without a fault", write.Key, write.Room, took.Round(time.Millisecond))
 			}
 		}
 	}
-	for _, cast := range slices.Sorted(maps.Keys(slowest)) {
-		c.Note += fmt.Sprintf("; %s %.1f s", cast, slowest[cast].Seconds())
+	c.Note = fmt.Sprintf("; the slowest took %.1f s, and %.1f s without a fault", longest.Seconds(), longestCalm.Seconds())
+	return c
+}
+
+// recovery wants the cluster to mend itself.
+func (t *trial) recovery() *Check {
+	c := &Check{Name: "recovery", Unit: "faults and changes", Checked: len(t.Faults) + len(t.Writes), Note: fmt.Sprintf("; %d faults", len(t.Faults))}
+	for _, mishap := range t.Mishaps {
+		c.fail(mishap.At, "%s", mishap.What)
 	}
 	return c
 }

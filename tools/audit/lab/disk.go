@@ -119,6 +119,7 @@ func (n *Node) prepare(disk Disk) error {
 	switch disk {
 	case Old:
 		return copyDir(n.data+".old", n.data)
+	case Kept: // Also if none is named.
 	case Empty:
 		return errors.Join(os.RemoveAll(n.data), os.Mkdir(n.data, 0o700))
 	case Damaged:
@@ -129,7 +130,7 @@ func (n *Node) prepare(disk Disk) error {
 			return damage(path)
 		})
 	case Flipped:
-		if n.embedsStore {
+		if n.EmbedsStore {
 			return flipNames(filepath.Join(n.data, "store", "etcd", "member", "snap", "db"))
 		}
 	}

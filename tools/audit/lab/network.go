@@ -2,15 +2,12 @@
 package lab
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,18 +20,11 @@ const peoplePrefix = "10.201.0.0/16"
 // takes a detour through their link, so the kernel's own retransmission meets the loss.
 type Network struct {
 	links sync.Map // From a person's address to their *link.Link.
-	cuts  []string
-	stall atomic.Pointer[stall]
-}
-
-// stall is a time in which no TCP passes between a person and a node.
-type stall struct {
-	person, node netip.Addr
-	until        time.Time
-}
-
-func (s *stall) drops(from, to netip.Addr) bool {
-	return s != nil && (from == s.person && to == s.node || from == s.node && to == s.person) && time.Now().Before(s.until)
+	// poor has a *link.Link for each node whose traffic with the others takes the detour too.
+	poor sync.Map
+	// barriers holds each barrier in force, with whether Unside ends it, and not Heal.
+	barriers sync.Map
+	rules    []string
 }
 
 // NewNetwork builds the router. It must run inside Isolate.
@@ -96,86 +86,37 @@ func (n *Network) detour(tunnel *os.File) {
 			continue
 		}
 		from, to := netip.AddrFrom4([4]byte(packet[12:])), netip.AddrFrom4([4]byte(packet[16:]))
-		if n.stall.Load().drops(from, to) {
-			continue
-		}
 		arrive := func(lost bool) {
 			if !lost {
 				_, _ = tunnel.Write(packet[:size]) // One more loss does no harm.
 			}
 		}
-		if access, ok := n.links.Load(from); ok {
-			access.(*link.Link).Up.Carry(to, size, arrive)
-		} else if access, ok := n.links.Load(to); ok {
-			access.(*link.Link).Down.Carry(from, size, arrive)
+		if lane, relay := n.laneFor(from, to); lane != nil {
+			lane.Carry(link.Path{Relay: relay, TCP: true}, size, arrive)
+		} else {
+			arrive(false) // It was on its way when the network healed.
 		}
 	}
+}
+
+func (n *Network) laneFor(from, to netip.Addr) (lane *link.Lane, relay netip.Addr) {
+	for _, links := range []*sync.Map{&n.links, &n.poor} {
+		if access, ok := links.Load(from); ok {
+			return access.(*link.Link).Up, to
+		}
+		if access, ok := links.Load(to); ok {
+			return access.(*link.Link).Down, from
+		}
+	}
+	return nil, relay
 }
 
 // Attach gives the person with this number an address behind a link.
 func (n *Network) Attach(number int, access *link.Link) netip.Addr {
 	address := netip.AddrFrom4([4]byte{10, 201, byte(1 + number/200), byte(1 + number%200)})
+	access.Up.Barred, access.Down.Barred = n.barred(address, true), n.barred(address, false)
 	n.links.Store(address, access)
 	return address
-}
-
-// CutPeople silently drops what a node gets from people, what it sends them, or both.
-func (n *Network) CutPeople(node *Node, inbound, outbound bool) {
-	for _, access := range n.links.Range {
-		if inbound {
-			access.(*link.Link).Up.Cut(node.Address)
-		}
-		if outbound {
-			access.(*link.Link).Down.Cut(node.Address)
-		}
-	}
-}
-
-// Stall drops a person's TCP to and from a node for a while, and leaves their media alone.
-func (n *Network) Stall(person netip.Addr, node *Node, length time.Duration) {
-	n.stall.Store(&stall{person, node.Address, time.Now().Add(length)})
-}
-
-// Cut silently drops what one node sends to another, from or to a port.
-func (n *Network) Cut(from, to *Node, port int) error {
-	between := fmt.Sprintf("from %v to %v", from.Address, to.Address)
-	if port == AnyPort {
-		return n.drop(between)
-	}
-	return errors.Join(n.drop(fmt.Sprint(between, " sport ", port)), n.drop(fmt.Sprint(between, " dport ", port)))
-}
-
-// PartBy cuts two nodes from each other for "tcp" or "udp" alone.
-func (n *Network) PartBy(a, b *Node, protocol string) error {
-	const selector = "from %v to %v ipproto %s"
-	return errors.Join(n.drop(fmt.Sprintf(selector, a.Address, b.Address, protocol)), n.drop(fmt.Sprintf(selector, b.Address, a.Address, protocol)))
-}
-
-// Part cuts two nodes from each other, both ways.
-func (n *Network) Part(a, b *Node, port int) error {
-	return errors.Join(n.Cut(a, b, port), n.Cut(b, a, port))
-}
-
-// CutApplication silently holds back the API calls to a node, which TCP then delivers late.
-func (n *Network) CutApplication(node *Node) error {
-	return n.drop(fmt.Sprintf("from %v to %v", node.Address.Prev(), node.Address))
-}
-
-func (n *Network) drop(selector string) error {
-	rule := "pref 5 " + selector + " blackhole"
-	n.cuts = append(n.cuts, rule)
-	return ip("", "rule add "+rule)
-}
-
-// Heal ends every cut.
-func (n *Network) Heal() error {
-	n.CutPeople(&Node{}, true, true)
-	var script strings.Builder
-	for _, rule := range n.cuts {
-		script.WriteString("rule del " + rule + "\n")
-	}
-	n.cuts = nil
-	return ip("", script.String())
 }
 
 func (n *Network) addHost(name string, number int) (netip.Addr, error) {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,9 +19,8 @@ import (
 
 // The ports on which nodes talk to each other.
 const (
-	AnyPort   = 0
-	PeerPort  = 7441
-	StorePort = 7442
+	peerPort  = 7441
+	storePort = 7442
 )
 
 // stopLimit is the default --drain-timeout, and time to exit.
@@ -30,18 +30,20 @@ const stopLimit = 35 * time.Second
 type Node struct {
 	Name, URL, LogFile string
 	Address            netip.Addr
+	EmbedsStore        bool
 
-	args        []string
-	data        string
-	embedsStore bool
-	recorder    *record.Recorder
-	process     *os.Process
-	exited      chan struct{}
-	doomed      atomic.Bool
+	args     []string
+	data     string
+	recorder *record.Recorder
+	process  *os.Process
+	exited   chan struct{}
+	doomed   atomic.Bool
+	// feed ends a starvation, and is nil without one.
+	feed func()
 }
 
-// StartCluster makes keys in dir/keys and starts count nodes. The store is on three of them, or on five.
-func StartCluster(network *Network, binary, dir string, count int, recorder *record.Recorder) ([]*Node, error) {
+// StartCluster makes keys in dir/keys and starts count nodes. The store is on the first few.
+func StartCluster(network *Network, binary, dir string, count, inStore int, recorder *record.Recorder) ([]*Node, error) {
 	var nodes []*Node
 	var hosts, members []string
 	for number := 1; number <= count; number++ {
@@ -50,14 +52,14 @@ func StartCluster(network *Network, binary, dir string, count int, recorder *rec
 		if err != nil {
 			return nil, err
 		}
-		embedsStore := number <= 3 || count == 5
+		embedsStore := number <= inStore
 		nodes = append(nodes, &Node{
 			Name: name, Address: address, URL: "https://" + netip.AddrPortFrom(address, 7440).String(), recorder: recorder,
-			data: filepath.Join(dir, name), LogFile: filepath.Join(dir, name+".log"), embedsStore: embedsStore,
+			data: filepath.Join(dir, name), LogFile: filepath.Join(dir, name+".log"), EmbedsStore: embedsStore,
 		})
 		hosts = append(hosts, address.String())
 		if embedsStore {
-			members = append(members, name+"="+netip.AddrPortFrom(address, StorePort).String())
+			members = append(members, name+"="+netip.AddrPortFrom(address, storePort).String())
 		}
 	}
 	keys := filepath.Join(dir, "keys")
@@ -110,6 +112,7 @@ func (n *Node) Start(disk Disk) error {
 func (n *Node) Stop(signal syscall.Signal) {
 	n.doomed.Store(true)
 	_ = n.process.Signal(signal) // An early exit is already on record.
+	n.Wake()
 	select {
 	case <-n.exited:
 	case <-time.After(stopLimit):
@@ -117,6 +120,57 @@ func (n *Node) Stop(signal syscall.Signal) {
 		n.Signal(syscall.SIGKILL)
 		<-n.exited
 	}
+}
+
+// Running reports whether the node has been started, and has not ended since.
+func (n *Node) Running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// AllowExit makes it no mishap if the node ends by itself.
+func (n *Node) AllowExit() { n.doomed.Store(true) }
+
+// Starve lets the node run for a share of the time, as a CPU quota would, in pauses too short to be taken for its death.
+func (n *Node) Starve(percent int) {
+	const period = 100 * time.Millisecond
+	n.Wake()
+	running := period * time.Duration(percent) / 100
+	var fed atomic.Bool
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		for !fed.Load() {
+			n.Signal(syscall.SIGSTOP)
+			time.Sleep(period - running)
+			n.Signal(syscall.SIGCONT)
+			time.Sleep(running)
+		}
+	})
+	n.feed = func() {
+		fed.Store(true)
+		starving.Wait()
+	}
+}
+
+// Wake ends a pause or a starvation, of the node or of its store member.
+func (n *Node) Wake() {
+	if n.feed != nil {
+		n.feed()
+		n.feed = nil
+	}
+	n.Signal(syscall.SIGCONT)
+}
+
+// Pause stops the node and its store member until Wake.
+func (n *Node) Pause() {
+	if n.feed != nil {
+		n.Wake()
+	}
+	n.Signal(syscall.SIGSTOP)
 }
 
 // Signal pauses or wakes the node and its store member.

@@ -31,7 +31,7 @@ func (n *Node) member() (dir string, pid int) {
 	return "", 0
 }
 
-// SignalMember pauses or wakes the node's store member alone, as a disk that does not answer would.
+// SignalMember reaches the node's store member alone. A pause of it is like a disk that does not answer.
 func (n *Node) SignalMember(signal syscall.Signal) {
 	if dir, pid := n.member(); dir != "" {
 		_ = syscall.Kill(pid, signal) // It may have ended.

@@ -30,20 +30,17 @@ func New(ctx context.Context, shape Shape, seed uint64) *Link {
 	return &Link{Up: newLane(ctx, shape, 0, seed), Down: newLane(ctx, shape, shape.DownBPS, ^seed)}
 }
 
-// Confine loses everything but what passes to and from one relay. The zero address ends that.
-func (l *Link) Confine(relay netip.Addr) {
-	for _, lane := range []*Lane{l.Up, l.Down} {
-		lane.mu.Lock()
-		lane.confinedTo = relay
-		lane.mu.Unlock()
-	}
+// Path is where a packet goes or comes from, and how.
+type Path struct {
+	Relay netip.Addr
+	TCP   bool
 }
-
-// Vanish loses everything from now on.
-func (l *Link) Vanish() { l.Confine(netip.IPv4Unspecified()) }
 
 // Lane is one direction of a link.
 type Lane struct {
+	// Barred says which paths are cut just now. It may be nil, and is set before the first packet.
+	Barred func(Path) bool
+
 	shape Shape
 	bps   int
 	line  chan delivery
@@ -53,7 +50,6 @@ type Lane struct {
 	random               *rand.Rand
 	losing               bool
 	busyUntil, downUntil time.Time
-	cutFrom, confinedTo  netip.Addr
 }
 
 type delivery struct {
@@ -81,16 +77,16 @@ func newLane(ctx context.Context, shape Shape, bps int, seed uint64) *Lane {
 	return lane
 }
 
-// Carry takes a packet to or from relay. It calls arrive for every packet, in order, lost or not.
-func (l *Lane) Carry(relay netip.Addr, size int, arrive func(lost bool)) {
-	due, lost := l.fate(relay, size)
+// Carry takes a packet to or from a relay. It calls arrive for every packet, in order, lost or not.
+func (l *Lane) Carry(path Path, size int, arrive func(lost bool)) {
+	due, lost := l.fate(path, size)
 	select {
 	case l.line <- delivery{due, lost, arrive}:
 	case <-l.done:
 	}
 }
 
-func (l *Lane) fate(relay netip.Addr, size int) (due time.Time, lost bool) {
+func (l *Lane) fate(path Path, size int) (due time.Time, lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.losing {
@@ -99,7 +95,7 @@ func (l *Lane) fate(relay netip.Addr, size int) (due time.Time, lost bool) {
 		l.losing = l.random.Float64() < l.shape.Loss/(1-l.shape.Loss)/meanBurst
 	}
 	now := time.Now()
-	cut := relay == l.cutFrom || l.confinedTo.IsValid() && relay != l.confinedTo
+	cut := l.Barred != nil && l.Barred(path)
 	if l.losing || now.Before(l.downUntil) || cut || l.busyUntil.Sub(now) > queueLimit {
 		return now, true
 	}
@@ -117,11 +113,4 @@ func (l *Lane) Outage(length time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.downUntil = time.Now().Add(length)
-}
-
-// Cut loses everything to or from one relay. The zero address ends the cut.
-func (l *Lane) Cut(relay netip.Addr) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.cutFrom = relay
 }

@@ -2,7 +2,6 @@ package link
 
 import (
 	"math"
-	"net/netip"
 	"testing"
 )
 
@@ -12,7 +11,7 @@ func TestLossHasItsRateAndComesInBursts(t *testing.T) {
 	var losses, bursts float64
 	before := false
 	for range packets {
-		_, lost := lane.fate(netip.IPv6Loopback(), 1000)
+		_, lost := lane.fate(Path{}, 1000)
 		if lost {
 			losses++
 		}

@@ -44,6 +44,17 @@ type Muted struct {
 	Video bool `json:"video_muted"`
 }
 
+// Kinds lists them.
+func (m Muted) Kinds() (kinds []record.Kind) {
+	if m.Audio {
+		kinds = append(kinds, record.Audio)
+	}
+	if m.Video {
+		kinds = append(kinds, record.Video)
+	}
+	return kinds
+}
+
 // Client is one stay of one person.
 type Client struct {
 	record.Person
@@ -128,7 +139,7 @@ func (c *Client) note(e event) bool {
 	s.opened = true
 	switch e.Type {
 	case "route":
-		seen := record.Route{At: now, Room: c.Room, Owner: e.Route.Owner.ID, Epoch: e.Route.Epoch}
+		seen := record.Route{At: now, Since: c.Since, Room: c.Room, Owner: e.Route.Owner.ID, Epoch: e.Route.Epoch}
 		c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
 	case "welcome":
 		s.relay = e.Relay

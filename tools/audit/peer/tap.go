@@ -86,7 +86,7 @@ func (t *tap) receive() {
 		}
 		datagram := slices.Clone(buffer[:size])
 		t.note(datagram, false, t.recorder.At(capture.Stamp(control)))
-		t.link.Down.Carry(from.Addr(), size, func(lost bool) {
+		t.link.Down.Carry(link.Path{Relay: from.Addr()}, size, func(lost bool) {
 			if lost {
 				return
 			}
@@ -140,7 +140,7 @@ func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
 	if isDTLS(datagram) {
 		t.keys.watch(datagram, true)
 	}
-	t.link.Up.Carry(relay.AddrPort().Addr().Unmap(), len(b), func(lost bool) {
+	t.link.Up.Carry(link.Path{Relay: relay.AddrPort().Addr().Unmap()}, len(b), func(lost bool) {
 		var at record.Time
 		if !lost {
 			if _, err := t.socket.WriteToUDP(datagram, relay); err == nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -16,16 +17,7 @@ type Record struct {
 	Began time.Time
 	// Measured runs from when everyone had joined until they began to leave.
 	Measured Span
-	// Regulars stay throughout, with the links and budgets for which resuming is promised.
-	Regulars []Person
-	// Direct are the regulars who follow the first release's protocol.
-	Direct []Person
-	// Muted are the tracks on which regulars send nothing.
-	Muted  []Track
-	Visits []Visit
-	Drills []Drill
-	// Doubled are the people with a second device, which may replace the first.
-	Doubled []Person
+	Stays    []Stay
 	// Transit is the longest round trip on the real network. When it is zero the
 	// network is private, and what a socket sent has certainly arrived.
 	Transit time.Duration
@@ -41,7 +33,11 @@ type Record struct {
 	Reads    []Read
 	Held     []Held
 	Faults   []Fault
-	Copies   []Copy
+	// NoQuorum is when most of the store was certainly down, and Drains when a node was certainly told to drain.
+	NoQuorum []Span
+	Drains   []Spell
+	// Outdated is when a relay was left running on a store that had been replaced, and could not yet know.
+	Outdated []Spell
 	Scrapes  []Scrape
 	Stalls   []Span
 	Mishaps  []Mishap
@@ -58,29 +54,32 @@ func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
 // Holds reports whether o lies within s.
 func (s Span) Holds(o Span) bool { return s.From <= o.From && o.To <= s.To }
 
-// Person is a member of a room.
-type Person struct{ Room, Member string }
+// Spell is a time in which something held for one node.
+type Spell struct {
+	Span
+	Node string
+}
+
+// Person is one device of a member of a room.
+type Person struct {
+	Room, Member string
+	// Since is when it got its token. That tells it from others under the same ids.
+	Since Time
+}
 
 func (p Person) String() string { return p.Room + "/" + p.Member }
 
-// Track is a person's sound or picture.
-type Track struct {
-	Person
-	Kind Kind
-}
-
-// Visit is the stay of someone who joined just before a fault, from when they were playing on Relay.
-type Visit struct {
+// Stay is the time for which someone should have had sound and pictures: until they left, or their removal began.
+// Only those on links for which resuming is promised have one.
+type Stay struct {
 	Person
 	Span
-	Relay string
-}
-
-// Drill is a room whose people were made to stay behind or vanish when its owner failed.
-type Drill struct {
-	Room, Cast string
-	// Deserted says that someone followed the takeover, so that changes must not wait for the others for long.
-	Deserted bool
+	// Late says that they joined in mid-round. They are timed from the first thing that they played.
+	Late bool
+	// Direct says that they follow the first release's protocol.
+	Direct bool
+	// Muted are the kinds that they do not send.
+	Muted []Kind
 }
 
 // Session is one PeerConnection to one relay.
@@ -136,7 +135,8 @@ type Play struct {
 
 // Route is a relay's word on who owns a room.
 type Route struct {
-	At          Time
+	// Since is a time at which the room that this is about existed. Its id may have been used before, or again.
+	At, Since   Time
 	Room, Owner string
 	Epoch       int64
 }
@@ -158,6 +158,9 @@ type Replay struct {
 
 // NamePrefix starts every display name, so that logs and disks can be searched for them.
 const NamePrefix = "Pupil No. "
+
+// DefaultBudget is that of a new room. Pictures are promised to resume under it.
+var DefaultBudget = Budget{Ratio: 0.6, Burst: 512 << 10, MaxAgeMS: 400}
 
 // BudgetKey is the Key of a room's budget. Every other key is a member's id.
 const BudgetKey = "(budget)"
@@ -182,7 +185,7 @@ type Write struct {
 	Began, Acked Time
 	// Abandoned counts the tries that got no answer.
 	Abandoned int
-	// GivenUp says that there was one try, and that its deadline passed without an acknowledgement.
+	// GivenUp says that it was not repeated: its one try had passed its deadline, or it was a deletion that was pending.
 	GivenUp bool
 }
 
@@ -204,26 +207,32 @@ type Read struct {
 	Values           map[string]Value
 }
 
-// Fault lasts from its injection until the cluster is whole again.
+// Fault lasts from its first blow until the cluster is whole again, or until the next begins.
 type Fault struct {
 	Span
-	Kind, Moment, Node string
-	// Double says that more than one node was out, so only safety is promised.
-	Double bool
-	// Hurried says that it did not wait for direct clients to connect to a standby, so they have no time limit.
+	Blows []Blow
+	// Nodes are those that it hit. All others are sound.
+	Nodes []string
+	// Overlap is when it stopped being one node's fault, if it did. From then on resuming has no time limit.
+	Overlap Time
+	// Cured is when the last blow had been undone, and Ready when every node then said that it was ready.
+	Cured, Ready Time
+	// Hurried says that it did not wait for clients to connect to their standbys.
 	Hurried bool
-	// Away is when Node was kept out for longer than a change may be pending.
-	Away Span
-	// Spared is the one node that was left running, if all others were killed. Its calls must go on.
-	Spared string
-	// NoQuorum is when most of the store was certainly down, and Draining when Node was certainly told to drain.
-	NoQuorum, Draining Span
+	// Torn are the rooms whose people were cut from more than the one node, or could not move their room.
+	Torn []string
 }
 
-// Copy is the audit's own pause of a node, to copy its disk before the first fault.
-type Copy struct {
-	Span
-	Node string
+// Hit reports whether a blow struck this node.
+func (f Fault) Hit(node string) bool { return slices.Contains(f.Nodes, node) }
+
+// Alone reports whether a room met only one fault.
+func (f Fault) Alone(room string) bool { return f.Overlap == 0 && !slices.Contains(f.Torn, room) }
+
+// Blow is a step of a script that broke something.
+type Blow struct {
+	At   Time
+	Step string
 }
 
 // Scrape is one reading of a relay's counters.

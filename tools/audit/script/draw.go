@@ -1,0 +1,225 @@
+package script
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// Times here are in seconds.
+const (
+	// Longest bounds the sum of a round's waits.
+	Longest = 40.0
+	// outlast is long enough for a late resume to show before the fault ends.
+	outlast = 3.5
+	// settling is about what `whole` takes, which a round's length allows for.
+	settling = 2.0
+)
+
+// drawing is a script in the making. It is a row of episodes, each of which ends with every fault cured.
+type drawing struct {
+	Script
+	random *rand.Rand
+	left   float64
+	// events are those of the present episode, in any order.
+	events []event
+	// badDisks is how many more disks the episode may spoil.
+	badDisks int
+}
+
+type event struct {
+	at   float64
+	step string
+}
+
+// Draw gives the round of a seed.
+func Draw(seed uint64) Script {
+	d := &drawing{random: rand.New(rand.NewPCG(seed, 0))}
+	d.Nodes, d.Members = pick(d, 3, 3, 3, 4, 4, 5, 5, 6), 3
+	if d.Nodes >= 5 && d.chance(0.5) {
+		d.Members = 5
+	}
+	d.left = pick(d, Longest/2, Longest, Longest)
+	overlapping := pick(d, 0, 0, 0.5, 1) // The share of episodes. Half of the rounds have one fault at a time.
+	for d.left > 2*outlast {
+		switch d.badDisks = 1; {
+		case d.chance(0.1 * overlapping):
+			d.rebuild()
+		case d.chance(overlapping):
+			d.overlap()
+		default:
+			d.single()
+		}
+		d.endEpisode()
+	}
+	if !slices.ContainsFunc(d.Steps, func(s Step) bool { return slices.Contains([]string{"chg", "remove", "remake", "restore"}, s.Word()) }) {
+		d.add("chg")
+	}
+	return d.Script
+}
+
+func pick[T any](d *drawing, choices ...T) T { return choices[d.random.IntN(len(choices))] }
+
+func (d *drawing) chance(share float64) bool { return d.random.Float64() < share }
+
+func (d *drawing) between(low, high float64) float64 { return low + d.random.Float64()*(high-low) }
+
+func (d *drawing) add(steps ...string) {
+	for _, step := range steps {
+		d.Steps = append(d.Steps, strings.Fields(step))
+	}
+}
+
+func (d *drawing) at(when float64, steps ...string) {
+	for _, step := range steps {
+		d.events = append(d.events, event{when, step})
+	}
+}
+
+func (d *drawing) wait(length float64) {
+	if length = float64(int(min(length, d.left)*100)) / 100; length > 0 {
+		d.add(fmt.Sprint("w ", length))
+		d.left -= length
+	}
+}
+
+// endEpisode writes the events out in their order, and draws what comes before the next.
+func (d *drawing) endEpisode() {
+	slices.SortStableFunc(d.events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
+	for i, e := range d.events {
+		if i > 0 {
+			d.wait(e.at - d.events[i-1].at)
+		}
+		d.add(e.step)
+	}
+	d.events = nil
+	if d.chance(0.2) { // The next fault gives clients no time to prepare.
+		d.add("ready", "aim")
+		return
+	}
+	d.add("whole")
+	if d.left -= settling; d.left > 3*outlast && d.chance(0.4) { // The next meets rooms whose ids have a past.
+		d.add(pick(d, "remake", "remake", "restore"))
+		d.wait(d.between(1, 3))
+		d.add("whole")
+	}
+	d.add("aim")
+}
+
+// length is that of an episode: over during the takeover, past the time to resume, or past every timer.
+func (d *drawing) length() float64 {
+	medium := d.between(outlast, 2*outlast)
+	return min(d.left-1, pick(d, d.between(0.05, 1), medium, medium, medium, d.between(2*outlast, 16), d.between(24, Longest)))
+}
+
+// single is one node's fault. It may have two stages, such as a pause from which the node wakes into a cut.
+func (d *drawing) single() {
+	node, length := pick(d, "R", "R", "R", "L", "L", "S", "A"), d.length()
+	if d.chance(0.1) {
+		d.inflict(d.orderlyStop(node), 0, min(length, 2*outlast))
+		d.operate(min(length, 2*outlast))
+		return
+	}
+	d.divide(node, length)
+	if d.chance(0.2) {
+		turn := d.between(0, length)
+		d.inflict(d.anyFault(node), 0, d.between(turn, length))
+		d.inflict(d.anyFault(node), turn, length)
+	} else {
+		d.inflict(d.anyFault(node), 0, length)
+	}
+	d.operate(length)
+}
+
+// overlap is several faults at once.
+func (d *drawing) overlap() {
+	length := max(d.length(), outlast)
+	switch d.random.IntN(8) {
+	case 0, 1:
+		d.partition(length)
+	case 2:
+		d.restartMany(min(length, 2*outlast))
+		length = min(length, 2*outlast)
+	case 3:
+		d.inflict(d.storeTrouble("*"), 0, d.between(length/2, length))
+		d.inflict(d.anyFault(pick(d, "R", "A")), d.between(0, length/2), length)
+	default:
+		targets := pick(d, []string{"R", "S", "L", "A"}, []string{"A", "B", "C", "R"}, []string{"L", "R", "A", "B"})[:pick(d, 2, 2, 3, 4)]
+		d.divide(targets[0], length)
+		from := 0.0
+		for _, node := range targets {
+			d.inflict(d.anyFault(node), from, pick(d, length, d.between(from, length)))
+			from = min(length, from+pick(d, 0, d.between(0.2, 1), d.between(0, length/2)))
+		}
+	}
+	d.operate(length)
+}
+
+// partition splits the nodes in two.
+func (d *drawing) partition(length float64) {
+	side := "ABCDEF"[:d.Nodes/2+d.random.IntN(2)]
+	d.divide(side, length)
+	d.inflict(fault{begin: []string{"cut " + side + " *" + d.traffic()}, cure: "heal", flaps: true}, 0, length)
+}
+
+// restartMany kills most nodes or all, or as many as the store can spare. A bad disk starts first, which is its best chance to win.
+func (d *drawing) restartMany(length float64) {
+	letters, spoilt := "ABCDEF"[:d.Nodes-d.random.IntN(2)], 1
+	if d.Members == 5 && d.chance(0.3) {
+		letters, spoilt = "AB", 2
+	}
+	d.at(0, "kill "+letters)
+	d.at(length/2, "up "+letters[:spoilt]+d.disk())
+	for _, node := range letters[spoilt:] {
+		d.at(d.between(length/2, length), "up "+string(node))
+	}
+}
+
+// rebuild plays the runbook for a lost quorum. A relay may be forgotten meanwhile, or a disk of the earlier store turn up later.
+func (d *drawing) rebuild() {
+	for range d.random.IntN(3) { // Elections put the earlier store's terms ahead.
+		d.add("kill *", "up *", "ready")
+	}
+	d.add("whole")
+	d.left -= 2 * settling
+	if d.Nodes > d.Members && d.chance(0.5) {
+		node := fmt.Sprint(d.Nodes)
+		d.at(0, "side "+node+" bbbb,nnbb", "rebuild "+node)
+		d.at(1, "chg")
+		d.at(outlast, "heal", "unside")
+		return
+	}
+	d.at(0, "rebuild")
+	d.at(1, "chg")
+	if member := fmt.Sprint(1 + d.random.IntN(d.Members)); d.chance(0.7) {
+		d.at(2, "kill "+pick(d, "*", member+"A", member), "up "+member+" old", "up *")
+	}
+}
+
+// divide may cut some clients from these nodes, and others from the rest. One lesson in each few is left whole, and so is timed.
+func (d *drawing) divide(side string, length float64) {
+	if d.chance(0.5) {
+		return
+	}
+	mixes := []string{"nnnn"}
+	for range 3 {
+		mixes = append(mixes, pick(d, "ffbb", "ffbb", "nnbb", "fbbb", "bbbb", "bbbb", "nnnd", "nndd", "nnnf", "nfff", "ffff"))
+	}
+	d.at(0, "side "+side+" "+strings.Join(mixes, ","))
+	d.at(length, "unside")
+}
+
+// operate draws what the application and the people do, from just before an episode's first fault until its end.
+func (d *drawing) operate(length float64) {
+	if d.chance(0.25) {
+		d.at(-d.between(0, 0.5), pick(d, "join", "join", "storm"))
+	}
+	for range pick(d, 1, 1, 2, 3) {
+		when := pick(d, -d.between(0, 0.05), d.between(0, min(length, 3)), d.between(0, min(length, 3)), d.between(0, length))
+		spread := pick(d, "", " 0-1", " 0-3")
+		d.at(when, pick(d, "chg"+spread, "chg"+spread, "remove"+spread, "remove"+spread, "remove"+spread, "budget"+spread,
+			"remake"+spread, "restore", "join", "rejoin", "leave"))
+	}
+}

@@ -1,0 +1,235 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/judge"
+	"github.com/brightbay/brightrelay/tools/audit/lab"
+	"github.com/brightbay/brightrelay/tools/audit/link"
+	"github.com/brightbay/brightrelay/tools/audit/record"
+	"github.com/brightbay/brightrelay/tools/audit/script"
+)
+
+// cures gives the word that undoes each blow at a node.
+var cures = map[string]string{
+	"kill": "up", "term": "up", "drain": "undrain", "lose": "heal", "lag": "heal",
+	"stop": "cont", "stopchild": "cont", "killchild": "cont", "starve": "cont", "fill": "cont",
+}
+
+// strike plays a step that breaks something, or cures it.
+func (p *player) strike(step script.Step) (err error) {
+	word, nodes := step.Word(), []*lab.Node(nil)
+	if word != "cut" && word != "drop" {
+		nodes = p.named(step.Arg(1), "")
+	}
+	switch word {
+	case "cut", "drop":
+		return p.sever(step)
+	case "side":
+		p.side(step, nodes)
+		return nil
+	case "rebuild":
+		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, fork(p.random))
+	case "heal":
+		p.releaseCareless(true)
+		defer p.cured(word, nil)
+		return p.network.Heal()
+	case "unside":
+		p.network.Unside()
+		p.cured(word, nil)
+		return nil
+	}
+	if word == "stop" {
+		defer p.prepareCareless(nodes, false)()
+	}
+	if cure, isBlow := cures[word]; isBlow {
+		p.blow(step, cure, nodes, sole(nodes))
+	}
+	for _, node := range nodes {
+		err = errors.Join(err, p.strikeNode(step, node))
+	}
+	p.noteQuorum(p.nodes)
+	return err
+}
+
+func (p *player) strikeNode(step script.Step, node *lab.Node) error {
+	word := step.Word()
+	if cures[word] == "" {
+		defer p.cured(word, node)
+	}
+	switch word {
+	case "up":
+		if node.Running() {
+			return nil
+		}
+		p.faults.starting(node)
+		return node.Start(lab.Disk(step.Arg(2)))
+	case "lose":
+		return p.network.Impair(p.wires, node, p.nodes, link.Shape{Loss: float64(step.Number(2)) / 100})
+	case "lag":
+		return p.network.Impair(p.wires, node, p.nodes, link.Shape{Delay: time.Duration(step.Number(2)) * time.Millisecond})
+	}
+	if !node.Running() {
+		return nil
+	}
+	switch word {
+	case "kill":
+		node.Stop(syscall.SIGKILL)
+	case "term":
+		node.Stop(syscall.SIGTERM)
+	case "killchild":
+		node.SignalMember(syscall.SIGKILL)
+	case "stop":
+		node.Pause()
+	case "stopchild":
+		node.SignalMember(syscall.SIGSTOP)
+	case "starve":
+		node.Starve(step.Number(2))
+	case "fill":
+		node.FillDisk(true)
+	case "cont":
+		p.releaseCareless(false)
+		node.Wake()
+		node.FillDisk(false)
+	case "drain":
+		p.drain(node)
+	case "undrain":
+		if p.faults.undrained(node) {
+			p.setDrain(http.MethodDelete, node)
+		}
+	}
+	return nil
+}
+
+// sole gives the node whose fault this is, if it is only one's.
+func sole(nodes []*lab.Node) []*lab.Node {
+	if len(nodes) == 1 {
+		return nodes
+	}
+	return nil
+}
+
+func (p *player) sever(step script.Step) (err error) {
+	from, to := p.named(step.Arg(1), step.Arg(2)), p.named(step.Arg(2), step.Arg(1))
+	traffic, bothWays := step.Arg(3), step.Word() == "cut"
+	if step.Arg(1) == "c" || step.Arg(2) == "c" {
+		nodes, inbound := slices.Concat(from, to), step.Arg(1) == "c"
+		if (inbound || bothWays) && traffic != "udp" {
+			defer p.prepareCareless(nodes, true)()
+		}
+		p.blow(step, "heal", nodes, sole(nodes))
+		for _, node := range nodes {
+			if err = errors.Join(err, p.network.DropPeople(node, inbound, traffic)); bothWays {
+				err = errors.Join(err, p.network.DropPeople(node, !inbound, traffic))
+			}
+		}
+		return err
+	}
+	// A node that is cut from all others is the one at fault. Otherwise nobody can tell which end is.
+	hit, suspects := slices.Concat(from, to), slices.Concat(sole(from), sole(to))
+	if len(suspects) == 1 && !slices.ContainsFunc(p.nodes, func(node *lab.Node) bool { return !slices.Contains(hit, node) }) {
+		hit = suspects
+	}
+	p.blow(step, "heal", hit, suspects)
+	return p.network.Drop(from, to, traffic, bothWays)
+}
+
+// side gives each lesson a mix in turn. Its last letter is for the last person, who is the next to be removed.
+func (p *player) side(step script.Step, side []*lab.Node) {
+	p.blow(step, "unside", side, sole(side))
+	others, mixes := p.named("*", step.Arg(1)), strings.Split(step.Arg(2), ",")
+	for place, number := range p.random.Perm(len(p.lessons)) {
+		l := p.lessons[number]
+		seats := l.present()
+		mix := strings.Repeat(mixes[place%len(mixes)][:1], len(seats)) + mixes[place%len(mixes)]
+		mix = mix[len(mix)-len(seats):]
+		for i, taken := range seats {
+			switch mix[i] {
+			case 'b':
+				p.network.Side(taken.Dialer.Local, others, "")
+			case 'f':
+				p.network.Side(taken.Dialer.Local, side, "")
+			case 'd':
+				p.network.Side(taken.Dialer.Local, p.nodes, "tcp")
+			}
+		}
+		p.trace("side", l.room+" "+mix)
+		// It takes two members to move a room at any time, and one of those may yet be removed or leave.
+		if far := strings.Count(mix, "f"); strings.ContainsAny(mix, "bd") || far > 0 && far < min(3, len(mix)) {
+			p.fault.Torn = append(p.fault.Torn, l.room)
+		}
+	}
+}
+
+func (p *player) drain(node *lab.Node) {
+	if !p.setDrain(http.MethodPut, node) {
+		return
+	}
+	p.faults.draining(node)
+}
+
+func (p *player) setDrain(method string, node *lab.Node) bool {
+	ctx, cancel := context.WithTimeout(p.ctx, recoveryLimit)
+	defer cancel()
+	answer, _ := p.api.insist(ctx, method, "relays/"+node.Name+"/drain", nil)
+	return answer != nil
+}
+
+// replaceStore stops every node, moves each store aside, and starts them again. A relay that is spared is cut off instead.
+func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
+	p.blow(step, "up", p.nodes, nil)
+	err := p.network.Drop(spared, p.nodes, "", true)
+	for _, node := range spared {
+		p.blow(step, "heal", spared, nil)
+		node.AllowExit()
+		p.outdated = &record.Spell{Node: node.Name, Span: record.Span{From: p.api.recorder.Now()}}
+	}
+	rest := p.named("*", step.Arg(1))
+	for _, node := range rest {
+		node.Stop(syscall.SIGKILL)
+	}
+	for _, node := range rest {
+		err = errors.Join(err, node.KeepOldDisk(), node.Start(lab.Empty))
+	}
+	for _, node := range p.nodes {
+		p.cured("up", node)
+	}
+	return err
+}
+
+// restartOutdated gives a relay that has just met a new store the time to notice. It may exit, and is then started again.
+func (p *player) restartOutdated() error {
+	if p.outdated == nil {
+		return nil
+	}
+	spell, node := *p.outdated, p.called(p.outdated.Node)
+	exited := await(p.ctx, judge.PendingLimit, func() bool { return !node.Running() })
+	spell.To, p.outdated = p.api.recorder.Now(), nil
+	p.api.recorder.Edit(func(r *record.Record) { r.Outdated = append(r.Outdated, spell) })
+	if exited {
+		return node.Start(lab.Kept)
+	}
+	return nil
+}
+
+// prepareCareless opens connections to a node that is about to fail alone, and returns what sends changes on them.
+func (p *player) prepareCareless(nodes []*lab.Node, cut bool) (send func()) {
+	if p.fault != nil || len(nodes) != 1 {
+		return func() {}
+	}
+	p.careless = p.newCareless(nodes[0].URL, cut)
+	return p.careless.send
+}
+
+func (p *player) releaseCareless(cut bool) {
+	if p.careless != nil && p.careless.cut == cut {
+		p.careless.release()
+		p.careless = nil
+	}
+}
