@@ -46,6 +46,39 @@ func TestALessonThatLostItsRelaysIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestALessonThatHasBegunIsNotRefusedOnceItsListsAreEmpty(t *testing.T) {
+	leave := func(r *room.Room) { dropDeparted(r, room.Presence{}, noon) }
+	for name, c := range map[string]struct {
+		history func(*room.Room)
+		want    error
+	}{
+		"all have left":              {leave, nil},
+		"the room has been released": {func(r *room.Room) { leave(r); r.Release() }, nil},
+		"they left a relay that kept no such fact": {func(r *room.Room) {
+			r.Owner, r.Standby, r.Clients, r.Used = "old", "n0", nil, noon
+			r.Promote("n0", 2)
+		}, nil},
+		"that was yesterday's lesson": {func(r *room.Room) { dropDeparted(r, room.Presence{}, noon.Add(-24*time.Hour)) }, ErrFull},
+		"only the API has used it":    {func(r *room.Room) { r.Clients, r.Used = nil, noon }, ErrFull},
+	} {
+		r := running("r", 2, "n0")
+		c.history(&r)
+		if _, err := full().admit(r); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestALessonThatHasBegunIsNotRefusedThroughADrainingRelay(t *testing.T) {
+	f := newFixture(3)
+	f.Stop(f.now)
+	f.report("n1", func(r *detect.Report) { r.Reserved = 3200 })
+	f.report("n2", func(r *detect.Report) { r.Reserved = 3100 })
+	if r, err := f.admit(room.Room{ID: "r", Attended: noon}); err != nil || r.Owner != "n2" {
+		t.Errorf("got %v, on %q", err, r.Owner)
+	}
+}
+
 func TestSpaceThatIsOnlyPromisedIsWaitedFor(t *testing.T) {
 	f := full()
 	f.Remove(f.now, "first", 9)
