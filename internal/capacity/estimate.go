@@ -10,9 +10,9 @@ import (
 
 // A price is the share of a core that one stream of a pair takes.
 const (
-	// targetBusy is the share of its cores that a full relay's shards use at their slowest.
-	// A shard gets more efficient as it saturates, so frames come late only with a third more load.
-	targetBusy = 0.85
+	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
+	// The rest is for heartbeats, signalling and handshakes, and for a core that slows down.
+	targetBusy = 0.75
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice = targetBusy / 260
 	// Lessons that cost less than leastPrice send little, which says nothing of the next ones.
@@ -20,16 +20,17 @@ const (
 	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
 	// memoryWeighs as much as this many measured streams on each shard, so that a few thin ones prove little.
 	memoryWeighs = 100
-	// Shards teach a price from this share of their cores on, and are believed after about learnsIn.
-	teachesFrom = 0.4
-	learnsIn    = 3 * time.Second
-	// A core takes up to this much longer while another tenant works on its other thread, and lessons let
-	// in at its best moments stay through its worst. So time is kept for one core to slow down, as far as
-	// the worst price that has been seen. That starts as the prior, and fades in forgetsIn.
-	slowdown  = 0.75
-	forgetsIn = 10 * time.Minute
+	// mostOverhead is the share of a core that ticks and joins may take, however few streams there are.
+	mostOverhead = 0.1
+	// learnsIn is how soon a price is believed.
+	learnsIn = 3 * time.Second
 	// From nearlyFull on, even a moment's price counts, or a full relay would let more in at each lull.
-	nearlyFull = 0.7
+	// That price fades in forgetsIn.
+	nearlyFull = 0.65
+	forgetsIn  = time.Minute
+	// A core takes up to this much longer while another tenant works on its other thread.
+	// Cores seldom do so together, so time is kept for one.
+	slowdown = 0.75
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
@@ -43,10 +44,19 @@ func (l Lessons) asPairs() float64 { return (l.Streams + l.People) / 2 }
 
 // Usage is what some shards spend, and what they carry for it. Videos that are paused for lack of CPU are left out.
 type Usage struct {
-	// CPU is in cores. It is the threads' own time, so it does not grow while
-	// handshakes or other processes keep them from running.
+	// CPU is in cores, of time that they Worked.
 	CPU float64
 	Lessons
+}
+
+// Worked is how much of a window a shard's work took. It leaves out waits for a processor, so it does not grow
+// while handshakes or other processes run. Unlike the thread's CPU time, it includes what a hypervisor or
+// interrupts took from that work, since that time is not spare.
+func Worked(window, awake, cpu, queued time.Duration) time.Duration {
+	if window > 2*Window {
+		return cpu // the process was paused, which says nothing of a price
+	}
+	return max(cpu, awake-queued)
 }
 
 // Follow moves a running mean toward what was measured over some time.
@@ -69,35 +79,41 @@ type Estimator struct {
 
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
-	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice, worst: priorPrice}
+	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice}
 }
 
 // Capacity takes the usage of all shards, and their lessons as they would be with every member present.
-// It returns those lessons' streams, plus as many streams of pairs as the rest of the time would pay for.
+// It returns those lessons' streams, plus as many more like them as the rest of the time would pay for.
 // An error in the price thus matters less and less as the relay fills.
 func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
 	e.learn(min(now-e.at, smoothing), u)
 	e.at = now
 	weight := memoryWeighs * e.shards
-	price := (u.CPU + weight*e.usual) / (u.asPairs() + weight)
-	if u.CPU < teachesFrom*e.cores {
-		price = min(price, e.usual) // ticks and joins make a few streams seem dear
-	}
+	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
 	atSlowest := func(cost, worst float64) float64 { return min(max(cost, worst), cost*(1+slowdown/max(1, e.cores))) }
 	spare := targetBusy*e.cores - atSlowest(u.CPU, e.worst*u.asPairs())
 	awaited := booked.asPairs() - u.asPairs()
 	free := spare/atSlowest(price, e.worst) - awaited
-	return max(0, int(math.Round(booked.Streams+free)))
+	// The slack is a share of this figure, and a dead neighbour's lessons are like these. A lone class proves no mix.
+	mix := (booked.Streams + weight/4) / (booked.asPairs() + weight/4)
+	return max(0, int(math.Round(booked.Streams+free*mix)))
+}
+
+// bounded returns the price nearest to a guess that a measure allows. Streams cost at most all
+// of the time, and at least what overhead cannot explain. So any load teaches something.
+func (e *Estimator) bounded(guess float64, u Usage) float64 {
+	if u.asPairs() < 1 {
+		return guess
+	}
+	overhead := mostOverhead * max(0, e.cores-u.CPU/targetBusy) // it is part of a full relay's price
+	return min(max(guess, (u.CPU-overhead)/u.asPairs()), u.CPU/u.asPairs())
 }
 
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
-	if u.CPU < teachesFrom*e.cores {
-		return
-	}
-	price := min(max(u.CPU/u.asPairs(), leastPrice), mostPrice)
-	approach(&e.usual, price, elapsed, learnsIn)
-	approach(&e.worst, price, elapsed, forgetsIn)
-	if e.worst = max(e.worst, e.usual); u.CPU >= nearlyFull*e.cores {
-		e.worst = max(e.worst, price)
+	plausible := func(price float64) float64 { return min(max(price, leastPrice), mostPrice) }
+	approach(&e.usual, plausible(e.bounded(e.usual, u)), elapsed, learnsIn)
+	approach(&e.worst, min(e.worst, e.bounded(e.usual, u)), elapsed, forgetsIn)
+	if u.CPU >= nearlyFull*e.cores && u.asPairs() >= 1 {
+		e.worst = max(e.worst, min(u.CPU/u.asPairs(), mostPrice))
 	}
 }

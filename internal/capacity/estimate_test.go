@@ -10,6 +10,7 @@ import (
 type relay struct {
 	*Estimator
 	price float64 // of a pair's stream, in truth
+	share float64 // of its capacity, up to which it admits
 	now   time.Duration
 
 	booked, playing Lessons
@@ -20,7 +21,7 @@ type relay struct {
 
 func newRelay(cores int, price float64) *relay {
 	const joinTakes = 4 // windows
-	return &relay{Estimator: NewEstimator(float64(cores), cores), price: price, joining: make([]Lessons, joinTakes)}
+	return &relay{Estimator: NewEstimator(float64(cores), cores), price: price, share: 1, joining: make([]Lessons, joinTakes)}
 }
 
 func (l *Lessons) add(o Lessons) { l.Streams, l.People = l.Streams+o.Streams, l.People+o.People }
@@ -41,7 +42,7 @@ func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
 		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
 			if r.capacity = r.Capacity(r.now, r.usage, r.booked); n == 0 {
 				break
-			} else if int(r.booked.Streams+room.Streams) > r.capacity {
+			} else if r.booked.Streams+room.Streams > r.share*float64(r.capacity) {
 				refused++
 			} else {
 				r.booked.add(room)
@@ -132,17 +133,69 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 	}
 }
 
-func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
+func TestTimeIsKeptForASlowSpellOnlyOnceOneHasBeenSeen(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
-	r := newRelay(1, fast)
-	r.offer(3000, 2, 30*time.Second)
-	wary := r.booked.Streams
-	if r.price = slow; r.cpu() > 1 {
-		t.Errorf("%v streams need %.2f of a slow core", wary, r.cpu())
+	r := newRelay(1, slow)
+	r.offer(1000, 2, 10*time.Second)
+	r.price = fast
+	r.offer(1000, 2, 10*time.Second)
+	if r.price = slow; r.cpu() > 0.85 {
+		t.Errorf("%v streams need %.2f of a slow core", r.booked.Streams, r.cpu())
 	}
 	r.price = fast
-	if r.offer(3000, 2, time.Hour); r.cpu() < 0.8 {
-		t.Errorf("a core that was fast for an hour is only %.2f busy", r.cpu())
+	if r.offer(3000, 2, 10*time.Minute); r.cpu() < 0.72 {
+		t.Errorf("a core that was fast for ten minutes is only %.2f busy", r.cpu())
+	}
+}
+
+// With two thirds of the capacity for new lessons, as in a cluster of three.
+func TestNoLessonIsRefusedWhileTheRelayIsFarFromItsLimit(t *testing.T) {
+	for _, cores := range []int{1, 4} {
+		for _, price := range []float64{0.0015, 0.0022, 0.003} {
+			for _, size := range []int{2, 4, 8} {
+				r := newRelay(cores, price)
+				r.share = 2.0 / 3
+				r.offer(1200*cores/size/size, size, 30*time.Second)
+				if busy := r.cpu() / float64(cores); busy < 0.42 || busy > 0.56 {
+					t.Errorf("%d cores at %v, rooms of %d: %.2f busy, and the limit is 0.5", cores, price, size, busy)
+				}
+			}
+		}
+	}
+}
+
+func TestThePriceIsLearntAtAnyLoad(t *testing.T) {
+	for _, price := range []float64{0.0015, 0.005} {
+		r := newRelay(8, price)
+		r.booked = Lessons{1.6 / price, 1.6 / price}
+		r.playing = r.booked
+		r.wait(time.Minute)
+		r.booked, r.playing = Lessons{}, Lessons{}
+		r.wait(time.Minute)
+		if share := float64(r.capacity) * price / (8 * targetBusy); share < 0.8 || share > 1.2 {
+			t.Errorf("after a quarter of its time at %v, an idle relay has the capacity %d", price, r.capacity)
+		}
+	}
+}
+
+func TestTutorsWhoWaitAloneLeaveSpaceForClasses(t *testing.T) {
+	r := newRelay(1, 0.0015)
+	r.share, r.booked, r.playing = 2.0/3, Lessons{3 * 56, 3 * 8}, Lessons{0, 3}
+	r.wait(time.Minute)
+	if refused := r.offer(4, 8, 20*time.Second); refused > 0 {
+		t.Errorf("%d classes were refused", refused)
+	}
+}
+
+func TestStolenTimeIsWorkAndWaitingIsNot(t *testing.T) {
+	for name, c := range map[string]struct{ window, awake, cpu, queued, want time.Duration }{
+		"stolen": {Window, 90 * ms, 60 * ms, 0, 90 * ms},
+		"queued": {Window, 90 * ms, 60 * ms, 35 * ms, 60 * ms},
+		"paused": {time.Second, time.Second, 60 * ms, 0, 60 * ms},
+	} {
+		if got := Worked(c.window, c.awake, c.cpu, c.queued); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
 	}
 }
 

@@ -26,3 +26,6 @@ func (b Behind) After(late, interval time.Duration) Behind {
 
 // Starved reports whether the shard runs too seldom to carry its calls.
 func (b Behind) Starved() bool { return b >= Behind(starvedAt) }
+
+// Deprived reports whether a process that is behind got so little of its cores that its own load is not the cause.
+func Deprived(used, cores float64) bool { return used < cores/2 }

@@ -18,6 +18,8 @@ type Load struct {
 	Cores float64
 	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
 	Overloaded bool
+	// Starved says that it runs too seldom because it is not given its cores, and not because it has used them up.
+	Starved bool
 }
 
 // Load never waits for a shard.
@@ -28,7 +30,9 @@ func (e *Engine) Load() Load {
 		all.CPU += s.shared.cpu.Load()
 		all.Streams += s.shared.carriedStreams.Load()
 		all.People += s.shared.carriedPeople.Load()
-		load.Overloaded = load.Overloaded || s.shared.shed.Load() > 0 || capacity.Behind(s.shared.behind.Load()).Starved()
+		behind := capacity.Behind(s.shared.behind.Load()).Starved()
+		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
+		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
@@ -41,14 +45,16 @@ func (r *Room) Shard() int { return r.shard.index }
 
 // meter measures a shard, window by window. It belongs to the shard's thread.
 type meter struct {
-	from, cpuAt time.Duration // when the window began, by the clock and by the thread's CPU time
-	slept       time.Duration
-	ticks       int
-	wokeAt      time.Duration
-	pressure    capacity.Pressure
-	usage       capacity.Usage
-	shedder     capacity.Shedder
-	rooms       []capacity.Room // in step with shard.active
+	from     time.Duration // when the window began
+	clocks   cpuClocks
+	used     cpuTimes // by then
+	slept    time.Duration
+	ticks    int
+	wokeAt   time.Duration
+	pressure capacity.Pressure
+	usage    capacity.Usage
+	shedder  capacity.Shedder
+	rooms    []capacity.Room // in step with shard.active
 }
 
 // noteSleep counts a sleep that was to last until a time. Any longer was spent waiting for the processor.
@@ -63,8 +69,13 @@ func (s *shard) noteSleep(start, until, end time.Duration) {
 // endWindow publishes what the shard has used, and pauses or resumes videos.
 func (s *shard) endWindow(now time.Duration) {
 	m := &s.meter
-	elapsed, cpuAt := now-m.from, threadCPU()
-	measured := capacity.Usage{CPU: float64(cpuAt-m.cpuAt) / float64(elapsed)}
+	elapsed, used := now-m.from, m.clocks.read()
+	worked := capacity.Worked(elapsed, elapsed-m.slept, used.thread-m.used.thread, used.queued-m.used.queued)
+	if !m.clocks.knowsQueueing() {
+		worked = used.thread - m.used.thread
+	}
+	measured := capacity.Usage{CPU: float64(worked) / float64(elapsed)}
+	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
 		seen := capacity.Room{People: r.peers, Limit: r.media.VideoLimit()}
@@ -81,7 +92,7 @@ func (s *shard) endWindow(now time.Duration) {
 	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
 	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy}, m.rooms)
 	s.limitVideos(m.rooms)
-	m.from, m.cpuAt, m.slept, m.ticks = now, cpuAt, 0, 0
+	m.from, m.used, m.slept, m.ticks = now, used, 0, 0
 }
 
 func (s *shard) limitVideos(plan []capacity.Room) {

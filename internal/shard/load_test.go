@@ -28,10 +28,31 @@ func TestAShardWithoutTimePausesVideoKeepsAudioAndRecovers(t *testing.T) {
 	r.until("the overload to show", func() bool {
 		return r.engine.Load().Overloaded && r.engine.Status()[0].Shed > 0 && r.counted(RoomsShed) > 0
 	})
+	r.until("time that was lost at work to count as used", func() bool { return !s.meter.clocks.knowsQueueing() || s.shared.cpu.Load() > 0.5 })
 	r.hears(b, a)
 	s.call(func() { crowding = false })
 	awaitEvent(VideoResumed)
 	r.until("the overload to end", func() bool { return !r.engine.Load().Overloaded })
+}
+
+func TestOnlyAShardThatIsBehindWithoutUsingItsCoreIsStarved(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.engine.shards[0]
+	s.call(func() {
+		for _, c := range []struct {
+			shed    int64
+			behind  time.Duration
+			used    float64
+			starved bool
+		}{{2, 0, 0.1, false}, {0, time.Second, 0.9, false}, {0, time.Second, 0.1, true}} {
+			s.shared.shed.Store(c.shed)
+			s.shared.behind.Store(int64(c.behind))
+			s.shared.processCPU.Store(c.used * r.engine.cores)
+			if load := r.engine.Load(); !load.Overloaded || load.Starved != c.starved {
+				t.Errorf("%+v: %+v", c, load)
+			}
+		}
+	})
 }
 
 func TestBookedClassesLeaveMoreCapacityThanBookedPairs(t *testing.T) {

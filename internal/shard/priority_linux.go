@@ -9,9 +9,11 @@ const priorityLead = 10
 // raisePriority puts the calling thread ahead of the collector, the store and
 // signalling, if the system allows that. Lowering those instead needs no
 // privilege, but would put heartbeats behind every other process too.
-func raisePriority() {
+func raisePriority() error {
 	const nicest = 20 // the system call returns this less the nice value
-	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid()); err == nil {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nicest-priority-priorityLead)
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+	if err != nil {
+		return err
 	}
+	return unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nicest-priority-priorityLead)
 }

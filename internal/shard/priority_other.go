@@ -2,4 +2,4 @@
 
 package shard
 
-func raisePriority() {}
+func raisePriority() error { return nil }

@@ -5,9 +5,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
 )
@@ -32,9 +29,12 @@ func TuneRuntime(shards int) {
 	tuned = true
 }
 
-// threadCPU is the processor time that the calling thread has used.
-func threadCPU() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // fails only for an unknown clock
-	return time.Duration(used.Nano())
+// raisePriority puts the calling shard's thread first, or says once why it cannot.
+func (e *Engine) raisePriority() {
+	if err := raisePriority(); err != nil {
+		e.priorityRefused.Do(func() {
+			e.log.Info("the shards run at normal priority, so a crowd of joins can delay media",
+				"err", err, "fix", "LimitNICE=-10 for systemd, or --ulimit nice=30 for Docker")
+		})
+	}
 }

@@ -9,13 +9,16 @@ type Report struct {
 	// Storeless is how long it has gone without an answer from the store.
 	Storeless time.Duration `json:"storeless,omitempty"`
 	Draining  bool          `json:"draining,omitempty"`
-	// Overloaded says that it has too little CPU for its calls.
-	Overloaded bool `json:"starved,omitempty"`
+	// Starved says that something else keeps it from running often enough to carry its calls.
+	// A relay that is only short of CPU for its own load is not: it sheds video in place.
+	Starved bool `json:"starved,omitempty"`
+	// Away is the share of the last moments in which it stood still.
+	Away float64 `json:"away,omitempty"`
 	// Deaf says that it has lost touch with most of its clients.
 	Deaf bool `json:"deaf,omitempty"`
-	// Shunned says that it was lately overloaded, or could not be reached by clients.
+	// Shunned says that it was lately starved or long overloaded, or could not be reached by clients.
 	Shunned bool `json:"shunned,omitempty"`
-	// Crowded names a room that it would give away, to relieve a shard far busier than its others.
+	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.
 	Crowded string `json:"crowded,omitempty"`
 
 	// Reserved counts the streams that its running rooms would have with every member present,

@@ -11,7 +11,7 @@ import (
 )
 
 func draining(r *detect.Report)   { r.Draining = true }
-func overloaded(r *detect.Report) { r.Overloaded = true }
+func overloaded(r *detect.Report) { r.Starved = true }
 
 func TestADrainIsPacedAndStopsAtTheStandbysCapacity(t *testing.T) {
 	f := newFixture(3)
@@ -62,10 +62,10 @@ func TestADrainWaitsForClientsToConnect(t *testing.T) {
 func TestOverloadIsNotPassedInACircle(t *testing.T) {
 	f := newFixture(3)
 	f.standBy(1)
-	f.health.Overloaded = true
+	f.health.Starved = true
 	f.report("n1", overloaded)
-	f.health.Overloaded = false
-	if r := f.Report(f.now + 500*time.Millisecond); !r.Overloaded || r.Limit != 0 || f.takeFor(500*time.Millisecond, nil) > 0 {
+	f.health.Starved = false
+	if r := f.Report(f.now + 500*time.Millisecond); !r.Starved || r.Limit != 0 || f.takeFor(500*time.Millisecond, nil) > 0 {
 		t.Errorf("a moment's relief ended its own overload: %+v", r)
 	}
 }
@@ -149,7 +149,7 @@ func TestOnlyARelayThatHasBeenSoundEvensOut(t *testing.T) {
 	}{
 		"took the rooms on": {func(*fixture) {}, 4},
 		"stalled":           {func(f *fixture) { f.now += time.Second }, 29},
-		"overloaded":        {func(f *fixture) { f.Tick(f.now, Health{Overloaded: true}) }, 59},
+		"overloaded":        {func(f *fixture) { f.Tick(f.now, Health{Starved: true}) }, 59},
 	} {
 		f := newFixture(3)
 		test.trouble(f)

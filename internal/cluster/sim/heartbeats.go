@@ -16,9 +16,9 @@ const (
 
 func (p *process) tick() {
 	health := plan.Health{
-		Stall: p.stall(), Overloaded: p.overloaded(), Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
+		Stall: p.stall(), Starved: p.overloaded(), Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
 	}
-	if health.Overloaded {
+	if health.Starved {
 		p.overloadedAt = p.w.now
 	}
 	for _, ping := range p.planner.Tick(p.now(), health) {

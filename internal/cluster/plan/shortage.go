@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+)
+
+// A relay that is short of CPU for its own load sheds video in place, since each move costs both relays more
+// CPU than the room does in seconds. Only one that is starved by something else is drained at once.
+const (
+	// shortageLasts bridges the brief relief that losing the first rooms, or pausing the first videos, brings.
+	shortageLasts = time.Second
+	// shedsAloneFor is how long a relay sheds before it offers rooms. That outlasts a dead neighbour's handshakes.
+	shedsAloneFor = 5 * time.Second
+
+	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
+	leastAbsence = 30 * time.Millisecond
+	// awayOver is as long as starvation takes to show.
+	awayOver = 500 * time.Millisecond
+	// A relay that is away for less than seldomAway keeps time. From mostlyAway on, any relay that does is better.
+	seldomAway, mostlyAway = 0.2, 0.5
+)
+
+// shortage is what a relay has seen of its own lack of CPU.
+type shortage struct {
+	// away is measured on the heartbeats' ticks, which run also on a relay without lessons.
+	away float64
+	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
+	tickAt, starvedAt, shedAt, graveAt time.Duration
+	sheddingSince                      time.Duration
+}
+
+func (s *shortage) tick(now time.Duration, health Health) {
+	if gap := now - s.tickAt; s.tickAt != 0 && gap > 0 {
+		var lost float64
+		if late := gap - detect.TickEvery; late >= leastAbsence {
+			lost = float64(late) / float64(gap)
+		}
+		s.away = lost + (s.away-lost)*math.Exp(-float64(gap)/float64(awayOver))
+	}
+	if s.tickAt = now; health.Starved {
+		s.starvedAt = now
+	}
+	if slices.ContainsFunc(health.Shed, func(streams int) bool { return streams > 0 }) {
+		if now-s.shedAt >= shortageLasts {
+			s.sheddingSince = now
+		}
+		s.shedAt = now
+	}
+	if health.Starved || s.sheddingLasts(now) {
+		s.graveAt = now
+	}
+}
+
+func (s *shortage) starved(now time.Duration) bool { return now-s.starvedAt < shortageLasts }
+
+func (s *shortage) present(now time.Duration) bool {
+	return now-max(s.starvedAt, s.shedAt) < shortageLasts
+}
+
+func (s *shortage) sheddingLasts(now time.Duration) bool {
+	return s.shedAt == s.tickAt && s.shedAt != 0 && now-s.sheddingSince >= shedsAloneFor
+}
+
+// sound reports whether this relay keeps time, and has not been short at all for a while.
+func (s *shortage) sound(now time.Duration) bool {
+	return s.away < seldomAway && now-max(s.starvedAt, s.shedAt) >= shunFor
+}
+
+// betterOff reports whether this relay has shown that it would serve a starved peer's lessons better. One that was
+// lately short itself may only seem so for being empty, so it relieves only a peer that hardly runs.
+func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
+	return !s.present(now) && s.away < seldomAway && (now-s.graveAt >= shunFor || peer.Away >= mostlyAway)
+}

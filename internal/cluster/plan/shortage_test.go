@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+// offers returns the rooms that n0 offers its standbys in some time.
+func (f *fixture) offers(d time.Duration) map[string]bool {
+	offered := map[string]bool{}
+	for range d / UpkeepEvery {
+		if f.upkeep(); f.Report(f.now).Crowded != "" {
+			offered[f.Report(f.now).Crowded] = true
+		}
+	}
+	return offered
+}
+
+func TestARelayShedsInPlaceAndThenOffersARoomASecond(t *testing.T) {
+	f := newFixture(3)
+	for i := range 100 {
+		f.write(running(fmt.Sprint(i), 2, "n0", "n1", "n2"))
+	}
+	f.health.Shed = []int{20}
+	early := f.offers(4 * time.Second)
+	if r := f.Report(f.now); r.Starved || r.Shunned || r.Limit != 0 || len(early) > 0 {
+		t.Errorf("after 4 s it offers %v, and reports %+v", early, r)
+	}
+	f.offers(2 * time.Second)
+	if later := f.offers(10 * time.Second); len(later) < 9 || len(later) > 11 || !f.Report(f.now).Shunned {
+		t.Errorf("in 10 s it offers %d rooms", len(later))
+	}
+	f.health.Shed = []int{0}
+	f.offers(time.Second)
+	if after := f.offers(5 * time.Second); len(after) > 0 {
+		t.Errorf("it sheds no more, and offers %v", after)
+	}
+}
+
+func TestARelayThatHasJustShedVideoTakesNoRoomForLoad(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(5)
+	f.Tick(f.now, Health{Shed: []int{2}})
+	f.report("n1", func(r *detect.Report) { r.Crowded = "3" })
+	if early := f.takeFor(58*time.Second, nil); early > 0 || f.takeFor(3*time.Second, nil) != 1 {
+		t.Errorf("took %d early, or none later", early)
+	}
+}
+
+// Each stands still for some of every 100 ms, as under a quota.
+func TestOnlyARelayThatKeepsTimeRelievesAStarvedOne(t *testing.T) {
+	for stopped, want := range map[time.Duration]int{0: 5, 25 * time.Millisecond: 5, 50 * time.Millisecond: 0, 75 * time.Millisecond: 0} {
+		f, taken := newFixture(3), 0
+		f.standBy(5)
+		for period := range 100 {
+			if period == 10 {
+				f.reports["n1"] = detect.Report{Starved: true, Away: 0.6}
+			}
+			f.now += stopped
+			taken += f.takeFor(100*time.Millisecond-stopped, nil)
+		}
+		if taken != want {
+			t.Errorf("stopped for %v: took %d", stopped, taken)
+		}
+	}
+}
+
+func TestARelayThatWasJustStarvedRelievesOnlyOneThatHardlyRuns(t *testing.T) {
+	for away, want := range map[float64]int{0.1: 0, 0.9: 5} {
+		f := newFixture(3)
+		f.standBy(5)
+		f.Tick(f.now, Health{Starved: true})
+		f.report("n1", func(r *detect.Report) { r.Starved, r.Away = true, away })
+		if taken := f.takeFor(10*time.Second, map[string]room.Presence{}); taken != want {
+			t.Errorf("from one that is away for %v, it took %d", away, taken)
+		}
+	}
+}
+
+func TestTheLastRelayNeedsAClientAsItsWitness(t *testing.T) {
+	for _, standbys := range [][]string{{"n0", "n2"}, {"n2", "n0"}} {
+		f := newFixture(3)
+		f.write(running("complains", 2, "n1", standbys...))
+		f.write(running("quiet", 2, "n1", standbys...))
+		clear(f.reports)
+		alone := f.takeFor(5*time.Second, nil)
+		f.Complained(f.now, "complains")
+		if witnessed := f.takeFor(time.Second, nil); alone > 0 || witnessed != 2 {
+			t.Errorf("standbys %v: took %d alone, and %d on a complaint", standbys, alone, witnessed)
+		}
+	}
+}
