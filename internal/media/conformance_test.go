@@ -184,9 +184,9 @@ func TestSomeoneMadeATutorInMidLessonIsPausedLast(t *testing.T) {
 	last.SetTutor(true)
 	down := &p.viewer.down
 	for range 5 {
-		down.allocator.Shed(p.now, allocate.Link{Usable: allocate.UsualVideo, Demand: down.allocator.Demand(), Backlog: time.Second})
+		down.allocator.Shed(p.now, allocate.Link{Usable: allocate.UsualVideo, Backlog: time.Second})
 	}
-	if down.subscriptionTo(21).claim.Paused() || !down.subscriptionTo(videoSSRC).claim.Paused() {
+	if down.subscriptionTo(21).claim.Rung() == allocate.Paused || down.subscriptionTo(videoSSRC).claim.Rung() != allocate.Paused {
 		t.Error("the tutor was paused before the student")
 	}
 }

@@ -30,7 +30,7 @@ type downlink struct {
 	sentAt        time.Duration // the last packet of any kind
 	peer          *Peer
 	core          *Core
-	subscriptions []*subscription // those that are shown
+	subscriptions []*subscription // those in the send loop
 
 	pacer     pacer.Pacer
 	rush      bwe.Rush
@@ -44,7 +44,7 @@ type downlink struct {
 	backlog    time.Duration // longestWait, as of the last upkeep
 	opening    bool          // a picture has yet to appear
 	totals     PeerStats
-	unshown    []*subscription
+	claims     []*claim
 }
 
 func (d *downlink) init(p *Peer) {
@@ -121,7 +121,7 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 func (d *downlink) sendVideo(now time.Duration) {
 	repairs := d.dueRepairs(now)
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
-		repairs = d.sendRepairs(now, repairs, born)
+		repairs = d.sendRepairs(now, repairs, born-sub.repair.Lead())
 		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
 		if held || !d.pacer.Open() {
 			d.dueAt = now
@@ -135,7 +135,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 
 // videoAfter stays with a stream unless there is a backlog, which keeps its run whole.
 func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscription, time.Duration) {
-	if d.repair.Waited <= maxGather+TickInterval {
+	if d.repair.Waited <= maxGather+TickInterval && !last.stream.small {
 		if p := last.nextGathered(now); p != nil {
 			return last, p.Born()
 		}
@@ -156,7 +156,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 		if p == nil {
 			continue
 		}
-		rank := p.Born()
+		rank := p.Born() - sub.repair.Lead()
 		if d.repair.Short && sub.stream.source.Tutor() {
 			rank -= tutorLead
 		}

@@ -38,7 +38,7 @@ func (d *downlink) afterNews(now time.Duration) {
 	}
 	d.repair.Congested = d.estimator.Congested()
 	if d.estimator.ConcludeProbe(now, &d.path) {
-		d.resumeOrProbe(now)
+		d.raiseOrProbe(now, true)
 	}
 	for _, sub := range d.subscriptions {
 		if sub.flowing && d.numbers(sub) && sub.index.lostAfterReport() {

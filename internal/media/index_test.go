@@ -141,7 +141,8 @@ func TestTurningATrackOffAndOnNeverRepeatsANonceAndStaysDecryptable(t *testing.T
 			}
 			v.view(track.Off)
 			gap := gaps[v.random.IntN(len(gaps))]
-			if got, most := v.play(gap), int(gap/TickInterval)*hastyPerTick/keepInStep+1; got > most {
+			withheld := int(gap/TickInterval) * hastyPerTick
+			if got, most := v.play(gap), withheld/keepInStep+withheld/refreshAfter+1; got > most { // a keyframe is one packet here
 				t.Fatalf("%d packets of the %s came in %v while it was off", got, v.id, gap)
 			}
 		}

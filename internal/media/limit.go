@@ -1,6 +1,10 @@
 package media
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+)
 
 // VideoLimit says whose video a room forwards. Audio always flows.
 type VideoLimit uint8
@@ -19,26 +23,41 @@ func (r *Room) LimitVideo(limit VideoLimit) { r.videoLimit = limit }
 // VideoLimit is the limit in force.
 func (r *Room) VideoLimit() VideoLimit { return r.videoLimit }
 
-func (l VideoLimit) withholds(tutor bool) bool { return l == NoVideo || l == TutorVideo && !tutor }
+// ceiling is the highest rung that a video may have.
+func (l VideoLimit) ceiling(tutor bool) allocate.Rung {
+	if l == NoVideo || l == TutorVideo && !tutor {
+		return allocate.Paused
+	}
+	return allocate.Top
+}
 
 // obeyVideoLimit brings the peer's videos in line with its room's limit and its own role.
 func (p *Peer) obeyVideoLimit(now time.Duration) {
+	changed := false
 	for _, s := range p.up.videos {
-		if withheld := p.room.videoLimit.withholds(p.config.Tutor); s.source.Withheld() != withheld {
-			s.withhold(now, withheld)
+		if ceiling := p.room.videoLimit.ceiling(p.config.Tutor); s.source.Ceiling() != ceiling {
+			s.setCeiling(ceiling)
+			changed = true
 		}
+	}
+	if !changed {
+		return
+	}
+	for _, viewer := range p.room.peers {
+		for _, c := range viewer.down.claims {
+			if c.from == p && c.viewed() {
+				c.Follow(now)
+			}
+		}
+		viewer.down.measureDemand(now)
 	}
 }
 
-func (s *stream) withhold(now time.Duration, withheld bool) {
-	if s.source.Withhold(withheld); withheld {
+func (s *stream) setCeiling(ceiling allocate.Rung) {
+	if s.source.SetCeiling(ceiling); s.source.Withheld() {
 		s.requests.Cancel()
 		s.brokenAt = max(s.brokenAt, s.gaps.Abandon(&s.packets)) // The publisher is not told of them as lost.
 	} else {
 		s.up.peer.reports.hurry()
-	}
-	for _, sub := range s.subscriptions {
-		sub.claim.Follow(now)
-		sub.down.measureDemand(now)
 	}
 }

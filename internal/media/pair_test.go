@@ -14,6 +14,7 @@ type recorder struct {
 	mediaBytes, resentBytes, resends int
 	latestExpiry                     time.Duration
 	desynced                         bool
+	needs                            track.Needs
 	pauses                           []bool
 }
 
@@ -31,7 +32,8 @@ func (*recorder) SendRTCP([]byte) {}
 func (r *recorder) VideoPaused(_ *Peer, _ track.Source, paused bool) {
 	r.pauses = append(r.pauses, paused)
 }
-func (r *recorder) Desynced() { r.desynced = true }
+func (r *recorder) NeedsChanged(needs track.Needs) { r.needs = needs }
+func (r *recorder) Desynced()                      { r.desynced = true }
 
 const (
 	videoSSRC   = 11

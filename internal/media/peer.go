@@ -30,9 +30,11 @@ type Output interface {
 	// has a non-zero expires, after which it must not leave the socket.
 	SendRTP(header, payload []byte, index uint64, expires time.Duration)
 	SendRTCP(packet []byte)
-	// VideoPaused says that a track stopped, or started again, for lack of bandwidth or under a VideoLimit.
+	// VideoPaused says that every encoding of a track stopped, or that one started again, for lack of bandwidth or under a VideoLimit.
 	// A pause also ends when the track is no longer viewed.
 	VideoPaused(from *Peer, id track.Source, paused bool)
+	// NeedsChanged gives the peer's own encodings that anybody needs. It need not send the rest.
+	NeedsChanged(needs track.Needs)
 	// Desynced says that only a new connection can make this peer's media flow again.
 	Desynced()
 }
@@ -109,17 +111,12 @@ func (p *Peer) Leave() {
 	if p.room == nil {
 		return
 	}
-	for _, s := range p.up.streams {
-		for len(s.subscriptions) > 0 {
-			s.subscriptions[0].end()
-		}
+	for _, c := range p.down.claims {
+		c.end()
 	}
-	for len(p.down.subscriptions) > 0 {
-		p.down.subscriptions[0].end()
-	}
-	p.down.unshown, p.room.peers = nil, without(p.room.peers, p)
+	p.down.claims, p.room.peers = nil, without(p.room.peers, p)
 	for _, other := range p.room.peers {
-		other.down.forgetStreamsOf(p)
+		other.down.forgetTracksOf(p)
 	}
 	p.room = nil
 }

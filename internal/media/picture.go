@@ -11,11 +11,11 @@ import (
 
 // watchPicture must follow whatever may leave a video stopped, and each upkeep.
 func (sub *subscription) watchPicture(now time.Duration) {
-	if !sub.stream.video || sub.flowing || sub.hasKeyframe(now) {
+	if !sub.stream.video || !sub.sought() || sub.flowing || sub.hasKeyframe(now) {
 		return
 	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || now-sub.stoppedAt > maxWrapWait {
-		sub.Doubt(now, keyframe.Certain)
+		sub.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }
 
@@ -23,7 +23,7 @@ func (sub *subscription) watchPicture(now time.Duration) {
 func (sub *subscription) watchOpening(now time.Duration) {
 	up, down, maxAge := sub.stream.up.link, &sub.down.path, sub.down.peer.room.budget.MaxAge
 	if keyframe.TooFewTries(down.Down.Share(), down.RTT(), maxAge) || keyframe.TooFewTries(up.Up.Share(), up.RTT(), maxAge) {
-		sub.Doubt(now, keyframe.Certain) // Waiting to see each keyframe fail would halve the tries.
+		sub.need(now, keyframe.Need{Risk: keyframe.Certain}) // Waiting to see each keyframe fail would halve the tries.
 	}
 }
 
@@ -39,12 +39,14 @@ func (sub *subscription) onKeyframeRequest(now time.Duration) {
 
 // Doubt takes the chance that the subscriber will never have a packet since the newest keyframe.
 func (sub *subscription) Doubt(now time.Duration, risk float64) {
-	sub.need(now, keyframe.Need{Risk: risk})
+	if !sub.patient() {
+		sub.need(now, keyframe.Need{Risk: risk})
+	}
 }
 
 func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 	d := sub.down
-	if sub.claim.Paused() || d.path.Dark() {
+	if !sub.sought() || d.path.Dark() {
 		return
 	}
 	if !d.peer.newcomer(now) {
@@ -61,13 +63,23 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 
 // doubt takes a packet that the uplink is unlikely to repair.
 func (s *stream) doubt(now time.Duration, seq int64) {
-	if s.video && seq > s.keyframes.Newest() && len(s.subscriptions) > 0 {
+	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() {
 		s.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }
 
 func (s *stream) need(now time.Duration, need keyframe.Need) keyframe.Answer {
-	answer := s.requests.Weigh(now, need, len(s.subscriptions))
+	answer := s.requests.Weigh(now, need, s.viewers())
 	s.up.dueAt = min(s.up.dueAt, s.requests.DueAt())
 	return answer
+}
+
+// viewers is how many would get a keyframe.
+func (s *stream) viewers() (viewers int) {
+	for _, sub := range s.subscriptions {
+		if sub.sought() {
+			viewers++
+		}
+	}
+	return viewers
 }

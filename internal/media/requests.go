@@ -15,23 +15,32 @@ func (u *uplink) sendRequests(now time.Duration) {
 	packet := u.peer.beginRequests()
 	empty := len(packet)
 	publisher := repair.Publisher{
-		MaxAge: u.peer.room.budget.MaxAge, RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
+		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
 		Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
 	}
 	for _, s := range u.streams {
+		publisher.MaxAge = s.askFor()
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
 		s.doubt(now, requests.Doubted)
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
 		if repair.Bursty(u.link.Up.Expected()) && !publisher.Congested && !s.source.Withheld() {
-			packet = u.appendNACK(now, packet, s, s.gaps.Tail(now, u.heardAt, s.packets.End(), s.source.Rate(), u.core.seqs))
+			packet = u.appendNACK(now, packet, s, s.tail(now))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}
 	if len(packet) > empty {
 		u.peer.sendRTCP(now, packet)
 	}
+}
+
+// tail is the packets that should have come by now, though no gap shows them missing.
+func (s *stream) tail(now time.Duration) repair.Requests {
+	if s.small {
+		return s.gaps.Overdue(now, s.packets.AdvancedAt(), s.packets.End(), s.up.core.seqs)
+	}
+	return s.gaps.Tail(now, s.up.heardAt, s.packets.End(), s.source.Rate(), s.up.core.seqs)
 }
 
 func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, requests repair.Requests) []byte {

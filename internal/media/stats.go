@@ -3,6 +3,7 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 )
 
@@ -35,10 +36,6 @@ func (p *Peer) Stats() PeerStats {
 	stats.Loss, stats.UplinkLoss = d.path.Down.Share(), p.up.link.Up.Share()
 	stats.Down, stats.Up = d.path.Down.Total(), p.up.link.Up.Total()
 	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
-	for _, sub := range d.subscriptions {
-		if sub.claim.Paused() {
-			stats.PausedStreams++
-		}
-	}
+	stats.PausedStreams = d.allocator.Count(allocate.Paused)
 	return stats
 }

@@ -37,6 +37,7 @@ const (
 type stream struct {
 	up            *uplink
 	video         bool
+	small         bool // its track has a larger encoding
 	ssrc          uint32
 	codec         *codec.Codec
 	packets       history.Log
@@ -113,7 +114,9 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		return
 	}
 	for _, sub := range s.subscriptions {
-		sub.down.dueAt = 0
+		if sub.role > idle || !s.small { // A small encoding is an idle rung of most viewers.
+			sub.down.dueAt = 0
+		}
 	}
 }
 

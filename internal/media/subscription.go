@@ -3,65 +3,93 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 )
 
-// freshKeyframe is the age up to which a subscriber starts on a keyframe that
-// has already come, and needs no other.
-const freshKeyframe = 300 * ms
+const (
+	// freshKeyframe is the age up to which a subscriber starts on a keyframe that
+	// has already come, and needs no other.
+	freshKeyframe = 300 * ms
+	// playsAfter is when a keyframe is taken to have arrived, if no report has said either way.
+	playsAfter = time.Second
+)
 
 // subscription is one stream as one subscriber gets it. It decides where the stream
-// starts and stops. Its exported methods are what repair, allocate and feedback call back.
+// starts and stops. Its exported methods are what repair and feedback call back.
 type subscription struct {
 	// Each tick reads the first 64 bytes, which are one cache line.
 	stream *stream
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
-	viewing viewing
+	role    role
+	listed  bool // in the send loop
 	repair  repair.Track
 	down    *downlink
 	index   indexes
 
 	sentPackets, sentOctets uint32
 
-	claim     allocate.Claim
-	brokenAt  int64 // the newest packet that the subscriber will never have
-	stoppedAt time.Duration
-	viewer    keyframe.Viewer
+	claim    *claim
+	brokenAt int64 // the newest packet that the subscriber will never have
+	viewer   keyframe.Viewer
+	// When it last took a role, started and stopped.
+	castAt, startedAt, stoppedAt time.Duration
+	// decoded is about the last number that the subscriber's decoder has had, or zero.
+	decoded, refreshFrom int64
 }
 
-func (d *downlink) newSubscription(s *stream) *subscription {
-	sub := &subscription{down: d, stream: s, viewer: s.requests.NewViewer()}
-	sub.repair = d.repair.NewTrack(repair.Stream{Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Numbered: d.numbers(sub)}, sub)
+func (c *claim) newSubscription(s *stream) *subscription {
+	d := c.down
+	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer()}
+	sub.repair = d.repair.NewTrack(repair.Stream{
+		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Numbered: d.numbers(sub),
+	}, sub)
 	return sub
 }
 
-// begin puts the subscription in the send loop.
-func (sub *subscription) begin(now time.Duration) {
-	s, d := sub.stream, sub.down
-	sub.viewing, sub.brokenAt, sub.stoppedAt = shown, max(sub.brokenAt, s.brokenAt), now
-	s.subscriptions = append(s.subscriptions, sub)
-	d.subscriptions = append(d.subscriptions, sub)
-	d.allocator.Add(&sub.claim, &s.source, sub)
-	sub.claim.Follow(now)
-	d.measureDemand(now)
-	d.dueAt = 0
+// setRole starts or stops the subscription. It is in the send loop while it may be sent to, or is a rung.
+func (sub *subscription) setRole(now time.Duration, to role) {
+	if listed := to > idle || sub.claim.hasRung(sub); listed && !sub.listed {
+		sub.list()
+	} else if !listed && sub.listed {
+		sub.unlist()
+	}
+	if to == sub.role {
+		return
+	}
+	if to <= idle || !sub.flowing {
+		sub.stop(now)
+	}
+	sub.role, sub.castAt = to, now
 	sub.watchPicture(now)
 }
 
-func (sub *subscription) detach() {
-	sub.stream.subscriptions = without(sub.stream.subscriptions, sub)
-	sub.down.subscriptions = without(sub.down.subscriptions, sub)
-	sub.down.allocator.Remove(&sub.claim)
+func (sub *subscription) list() {
+	s, d := sub.stream, sub.down
+	sub.listed, sub.brokenAt, d.dueAt = true, max(sub.brokenAt, s.brokenAt), 0
+	s.subscriptions = append(s.subscriptions, sub)
+	d.subscriptions = append(d.subscriptions, sub)
 }
 
-func (sub *subscription) end() {
-	sub.detach()
-	sub.repair.Close()
+func (sub *subscription) unlist() {
+	sub.listed = false
+	sub.repair.Spoil(0, sub.repair.Next())
+	sub.stream.subscriptions = without(sub.stream.subscriptions, sub)
+	sub.down.subscriptions = without(sub.down.subscriptions, sub)
+}
+
+// sought reports whether the stream is worth a keyframe to this subscriber.
+func (sub *subscription) sought() bool {
+	return sub.role == chosen || sub.role == leaving && sub.stream.small
+}
+
+// plays reports whether the subscriber has the keyframe that the flow started on.
+func (sub *subscription) plays(now time.Duration) bool {
+	sent := !sub.stream.keyframes.Has(sub.repair.Next())
+	return sub.flowing && (sent && now-sub.startedAt > playsAfter || sub.repair.HasWholeKeyframe())
 }
 
 // next returns the packet to forward next, or nil. It passes over those that the uplink lacks.
@@ -71,6 +99,9 @@ func (sub *subscription) next(now time.Duration) *history.Packet {
 	}
 	packets := &sub.stream.packets
 	for seq := sub.repair.Next(); seq < packets.End(); seq++ {
+		if sub.role == refreshing && !sub.stream.keyframes.Has(seq) {
+			return nil
+		}
 		if seq < packets.First() {
 			sub.down.core.Counters[counter.DroppedQueued] += uint64(packets.First() - seq)
 			sub.Break(now, packets.First()-1)
@@ -106,7 +137,7 @@ func (sub *subscription) start(now time.Duration) bool {
 	s := sub.stream
 	from := s.packets.End() - 1
 	switch {
-	case sub.claim.Paused():
+	case sub.role <= idle:
 		return false
 	case s.video && sub.hasKeyframe(now):
 		from = s.keyframes.Newest()
@@ -121,7 +152,7 @@ func (sub *subscription) start(now time.Duration) bool {
 		sub.down.peer.desync()
 		return false
 	}
-	sub.flowing = true
+	sub.flowing, sub.startedAt = true, now
 	sub.skipTo(from)
 	return true
 }
@@ -174,45 +205,18 @@ func (sub *subscription) Break(now time.Duration, seq int64) {
 // stop ends the flow after the packets that have been sent.
 func (sub *subscription) stop(now time.Duration) { sub.flowing, sub.stoppedAt = false, now }
 
-func (sub *subscription) StoppedAt() time.Duration { return sub.stoppedAt }
-
-func (sub *subscription) OnPaused(now time.Duration, paused bool) {
-	if paused {
-		sub.stop(now)
-		sub.down.core.count(counter.StreamsPaused)
-	}
-	sub.watchPicture(now)
-	sub.tellPaused(paused)
-}
-
-func (sub *subscription) tellPaused(paused bool) {
-	sub.down.peer.config.Output.VideoPaused(sub.stream.up.peer, sub.stream.id, paused)
-}
-
 // watchRepairs must follow whatever may make a repair due outside a tick.
 func (sub *subscription) watchRepairs() { sub.down.dueAt = min(sub.down.dueAt, sub.repair.DueAt()) }
 
 func (sub *subscription) upkeep(now time.Duration) {
-	sub.repair.Upkeep()
-	if sub.flowing || !sub.stream.video {
+	if sub.repair.Upkeep(); sub.role == withdrawn {
 		return
 	}
-	sub.watchPicture(now)
-	sub.keepInStep(now)
-}
-
-// keepInStep sends a stopped stream's newest packet, if the subscriber's SRTP would otherwise lose count.
-func (sub *subscription) keepInStep(now time.Duration) {
-	packets := &sub.stream.packets
-	newest := packets.End() - 1
-	if !sub.index.behind(newest) || newest < sub.repair.Next() || !packets.Has(newest) {
-		return
+	if sub.stream.video {
+		sub.refresh(now)
+		sub.watchPicture(now)
 	}
-	if packets.Bytes(packets.At(newest)) != nil && sub.index.reach(newest) {
-		sub.skipTo(newest)
-		sub.down.sendFirst(now, sub, newest)
-		sub.repair.Spoil(newest, newest+1)
-		sub.brokenAt = newest
-		sub.watchRepairs()
+	if !sub.flowing && (sub.stream.video || sub.role == idle) {
+		sub.keepInStep(now)
 	}
 }

@@ -16,13 +16,8 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.path.Upkeep(now)
 	d.repair.Upkeep(d.totals.MediaBytes)
 	d.watchOpenings(now)
-	for _, sub := range d.subscriptions {
-		sub.upkeep(now)
-	}
-	for _, sub := range d.unshown {
-		if sub.repair.Upkeep(); sub.viewing == hidden {
-			sub.keepInStep(now)
-		}
+	for _, c := range d.claims {
+		c.upkeep(now)
 	}
 	d.measureDemand(now)
 	d.backlog = d.longestWait(now)
@@ -35,7 +30,7 @@ func (d *downlink) watchOpenings(now time.Duration) {
 	largest := 0
 	for _, sub := range d.subscriptions {
 		s := sub.stream
-		if !sub.repair.StillOpening(d.peer.newcomer(now)) || sub.claim.Paused() || !s.source.Sending() {
+		if !sub.repair.StillOpening(d.peer.newcomer(now)) || sub.role != chosen || !s.source.Sending() {
 			continue
 		}
 		d.opening, largest = true, max(largest, s.keyframes.Bytes())
@@ -47,7 +42,7 @@ func (d *downlink) watchOpenings(now time.Duration) {
 func (d *downlink) measureDemand(now time.Duration) {
 	d.repair.Demand, d.peakDemand = d.allocator.Demand(), 0
 	for _, sub := range d.subscriptions {
-		if s := sub.stream; !sub.claim.Paused() {
+		if s := sub.stream; sub.role > idle && (sub.flowing || sub.role == chosen) {
 			d.peakDemand += max(s.source.Demand(), unit.RateOf(s.recentKeyframe(now), keyframeTime))
 		}
 	}
@@ -58,7 +53,7 @@ func (d *downlink) measureDemand(now time.Duration) {
 func (d *downlink) longestWait(now time.Duration) time.Duration {
 	var waited time.Duration
 	for _, sub := range d.subscriptions {
-		if sub.stream.video && sub.flowing && sub.next(now) != nil {
+		if sub.stream.video && sub.flowing && sub.role == chosen && sub.next(now) != nil {
 			waited = max(waited, now-sub.next(now).Born())
 		}
 	}
@@ -68,7 +63,7 @@ func (d *downlink) longestWait(now time.Duration) time.Duration {
 func (d *downlink) link() allocate.Link {
 	e := &d.estimator
 	return allocate.Link{
-		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Demand: d.repair.Demand, Backlog: d.backlog,
+		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Backlog: d.backlog,
 		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.HasRival(), Measured: d.path.Reports(),
 	}
 }
@@ -78,18 +73,20 @@ func (d *downlink) allocate(now time.Duration) {
 	if d.allocator.Shed(now, link) {
 		d.measureDemand(now)
 	}
-	d.resumeOrProbe(now)
+	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable)
 	d.repair.Short = d.allocator.Short()
 }
 
-// resumeOrProbe resumes a paused video if there is room for it, and otherwise looks for some.
-func (d *downlink) resumeOrProbe(now time.Duration) {
+// raiseOrProbe raises a video if there is room for it, and otherwise looks for some. proven says that a probe has just passed.
+func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 	link := d.link()
-	switch resumed, waiting, needed := d.allocator.Resume(now, link); {
-	case resumed:
+	link.Proven = proven
+	switch raised, needed := d.allocator.Raise(now, link); {
+	case raised:
 		d.measureDemand(now)
-	case waiting && d.path.Overdue() <= 0 && d.estimator.ProbeFor(now, needed*link.Estimate/link.Usable):
+	case needed > 0 && d.path.Overdue() <= 0 && d.estimator.ProbeFor(now, needed*link.Estimate/link.Usable):
+		d.allocator.OnProbe(now)
 		d.dueAt = 0
 	}
 }

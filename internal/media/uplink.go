@@ -26,6 +26,8 @@ type uplink struct {
 	estimator bwe.Uplink
 	link      *meter.Link
 	rateLimit meter.Allowance
+	needs     track.Needs
+	needsTold bool
 }
 
 func (u *uplink) init(p *Peer) {
@@ -36,9 +38,9 @@ func (u *uplink) init(p *Peer) {
 		offered, _ := track.Find(p.config.Offered, t.Source)
 		for i, e := range t.Encodings {
 			s := &stream{
-				up: u, id: t.Source, video: t.Source.Video(), codec: codec.Named(t.Codec),
+				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, codec: codec.Named(t.Codec),
 				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX,
-				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, p.config.Tutor),
+				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, i > 0, p.config.Tutor),
 			}
 			if u.streams = append(u.streams, s); s.video {
 				u.videos = append(u.videos, s)
@@ -108,34 +110,36 @@ func (u *uplink) upkeep(now time.Duration) {
 		s.upkeep(now)
 	}
 	u.estimator.Upkeep(now, u.link.RTT())
+	u.tellNeeds(now)
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.
 // A publisher takes one limit for all its videos, so one that nobody watches counts as what it sends.
 func (u *uplink) limit() unit.Rate {
 	var watched, others unit.Rate
+	least := allocate.Unlimited
 	for _, s := range u.videos {
-		if len(s.subscriptions) > 0 && s.source.Sending() && !s.source.Withheld() {
-			watched += s.limit()
+		limit, voted := s.limit()
+		if least = min(least, limit); voted && s.source.Sending() && !s.source.Withheld() {
+			watched += limit
 		} else {
 			others += s.source.Demand()
 		}
 	}
 	limit := watched + others
 	if watched == 0 {
-		limit = allocate.Unlimited
-		for _, s := range u.videos {
-			limit = min(limit, s.limit())
-		}
+		limit = least
 	}
 	return min(u.estimator.ForMedia(), limit)
 }
 
-// limit is the most that a video's viewers can take.
-func (s *stream) limit() unit.Rate {
-	shares := make([]unit.Rate, 0, 8) // a full class stays on the stack
+// limit is the most that a video's viewers can take, and whether any of them has a say in it.
+func (s *stream) limit() (_ unit.Rate, voted bool) {
+	votes := make([]allocate.Vote, 0, 8) // a full class stays on the stack
 	for _, sub := range s.subscriptions {
-		shares = append(shares, sub.claim.Share())
+		if sub.claim.viewed() {
+			votes = sub.claim.AppendVote(votes, &s.source)
+		}
 	}
-	return s.source.Limit(shares)
+	return s.source.Elect(votes), len(votes) > 0
 }

@@ -4,19 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/track"
-)
-
-// viewing is what a subscriber has asked of a stream. A subscription outlives every change of it,
-// because it holds the stream's SRTP indexes on that connection.
-type viewing uint8
-
-const (
-	// withdrawn is sent nothing, since the subscriber does not expect its SSRC.
-	withdrawn viewing = iota
-	// hidden is sent only the rare packet that keeps the subscriber's SRTP in step.
-	hidden
-	shown
 )
 
 // View says how large p shows one of another peer's tracks. It gets nothing of a track until
@@ -27,72 +16,73 @@ func (p *Peer) View(now time.Duration, from *Peer, id track.Source, size track.S
 	}
 }
 
-// ViewEncodings is View for a subscriber whose encodings have been chosen. It ignores those of other peers.
+// ViewEncodings is View for a subscriber who has listed the encodings that it accepts. It ignores
+// those of other peers. A view is only a ceiling, so repeating it undoes no choice of the relay's.
 func (p *Peer) ViewEncodings(now time.Duration, from *Peer, views []track.View) {
 	if p.room == nil || from.room != p.room || from == p {
 		return
 	}
-	// The old encoding of a track ends first, so that news of a pause is of the new one.
-	for _, v := range views {
-		if sub := p.down.anySubscriptionTo(v.SSRC); sub != nil && v.Size == track.Off && sub.stream.up.peer == from {
-			sub.hide(now, hidden)
+	for _, t := range from.config.Tracks {
+		p.down.viewTrack(now, from, t, views)
+	}
+}
+
+func (d *downlink) viewTrack(now time.Duration, from *Peer, t track.Track, views []track.View) {
+	var c *claim
+	var view allocate.View
+	adaptive := false
+	for _, e := range t.Encodings {
+		i := slices.IndexFunc(views, func(v track.View) bool { return v.SSRC == e.SSRC })
+		if i < 0 {
+			continue
+		}
+		v, s := views[i], from.up.streamOf(e.SSRC)
+		if c == nil {
+			c = d.claimOn(s)
+		}
+		c.accept(s)
+		switch adaptive = v.Adaptive; {
+		case view.Top == nil && v.Size != track.Off:
+			view.Top, view.SmallTile = &s.source, v.Size == track.Small
+		case view.Top != nil && (v.Adaptive || v.Size == track.Covered):
+			view.Low, view.Covered = &s.source, v.Size == track.Covered
 		}
 	}
-	for _, v := range views {
-		if s := from.up.streamOf(v.SSRC); s != nil && v.Size != track.Off {
-			p.down.show(now, s, v.Size)
-		}
+	if c != nil {
+		c.setView(now, view, adaptive)
 	}
 }
 
 // Withdraw stops an encoding whose SSRC the peer no longer expects. It may be viewed again.
 // If SRTP cannot then bridge the gap, the peer is Desynced.
 func (p *Peer) Withdraw(now time.Duration, ssrc uint32) {
-	if sub := p.down.anySubscriptionTo(ssrc); sub != nil {
-		sub.hide(now, withdrawn)
-	}
-}
-
-func (d *downlink) anySubscriptionTo(ssrc uint32) *subscription {
-	if i := slices.IndexFunc(d.unshown, func(sub *subscription) bool { return sub.stream.ssrc == ssrc }); i >= 0 {
-		return d.unshown[i]
-	}
-	return d.subscriptionTo(ssrc)
-}
-
-func (d *downlink) show(now time.Duration, s *stream, size track.Size) {
-	sub := d.anySubscriptionTo(s.ssrc)
-	if sub == nil {
-		sub = d.newSubscription(s)
-	}
-	if sub.viewing != shown {
-		d.unshown = without(d.unshown, sub)
-		sub.begin(now)
-	}
-	sub.claim.SetSmall(size == track.Small)
-}
-
-// hide takes a subscription out of the send loop.
-func (sub *subscription) hide(now time.Duration, as viewing) {
-	if d := sub.down; sub.viewing == shown {
-		if sub.claim.Paused() {
-			sub.tellPaused(false)
+	for _, c := range p.down.claims {
+		for _, sub := range c.subscriptions {
+			if sub.stream.ssrc == ssrc {
+				c.withdraw(now, sub)
+			}
 		}
-		sub.stop(now)
-		sub.repair.Spoil(0, sub.repair.Next())
-		sub.detach()
-		d.unshown = append(d.unshown, sub)
-		d.measureDemand(now)
 	}
-	sub.viewing = as
 }
 
-// forgetStreamsOf drops what is left of the subscriptions to a peer who leaves.
-func (d *downlink) forgetStreamsOf(gone *Peer) {
-	d.unshown = slices.DeleteFunc(d.unshown, func(sub *subscription) bool {
-		if sub.stream.up.peer == gone {
-			sub.repair.Close()
+// claimOn returns the claim on a stream's track, which lasts as long as both peers.
+func (d *downlink) claimOn(s *stream) *claim {
+	for _, c := range d.claims {
+		if c.from == s.up.peer && c.id == s.id {
+			return c
 		}
-		return sub.stream.up.peer == gone
+	}
+	c := &claim{down: d, from: s.up.peer, id: s.id}
+	d.claims = append(d.claims, c)
+	return c
+}
+
+// forgetTracksOf ends the claims on a peer who leaves.
+func (d *downlink) forgetTracksOf(gone *Peer) {
+	d.claims = slices.DeleteFunc(d.claims, func(c *claim) bool {
+		if c.from == gone {
+			c.end()
+		}
+		return c.from == gone
 	})
 }

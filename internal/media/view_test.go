@@ -107,7 +107,7 @@ func TestAViewerGetsTheEncodingsThatItShowsAndOnlyTheyAreAskedForKeyframes(t *te
 			t.Errorf("%+v: asked %v, saw %v", c, asked, seen)
 		}
 	}
-	if p.presenter.Leave(); len(p.viewer.down.unshown)+len(p.viewer.down.subscriptions) > 0 {
+	if p.presenter.Leave(); len(p.viewer.down.claims)+len(p.viewer.down.subscriptions) > 0 {
 		t.Error("the viewer keeps the streams of someone who has left")
 	}
 }
@@ -155,7 +155,7 @@ func TestAPublishersLimitIsWhatItsViewersCanTakeOfAllItsVideos(t *testing.T) {
 	p.play()
 	const usable = unit.Mbps
 	allocator := &p.viewer.down.allocator
-	allocator.Shed(p.now, allocate.Link{Usable: usable, Demand: 2 * usable})
+	allocator.Shed(p.now, allocate.Link{Usable: unit.Kbps})
 	allocator.ShareOut(usable)
 	// The encodings that nobody watches neither lift the limit nor take from the others' shares.
 	unwatched := p.presenter.up.streamOf(smallCamera).source.Demand() + p.presenter.up.streamOf(otherScreen).source.Demand()

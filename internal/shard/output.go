@@ -49,5 +49,7 @@ func (o output) VideoPaused(from *media.Peer, id track.Source, paused bool) {
 	o.emit(Event{Kind: kind, From: from.ID(), Track: id})
 }
 
+func (o output) NeedsChanged(needs track.Needs) { o.emit(Event{Kind: NeedsChanged, Needs: needs}) }
+
 // Desynced leaves the closing until the core has returned.
 func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/lab/cast"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -76,8 +77,15 @@ func (c *connection) subscribe(from *connection) {
 	p := c.person
 	for _, t := range from.tracks {
 		size := p.standin.Size(from.person.standin, t.Source)
+		views := t.Views(size)
+		if p.lesson.Rooms.Media.Client == scenario.SDK { // It shows whichever encoding has the newest frame.
+			size = track.Covered
+			for i := range views {
+				views[i].Adaptive = true
+			}
+		}
 		c.endpoint.View(t, size, p.standin.Receive)
-		c.peer.View(p.lesson.relayNow(), from.peer, t.Source, size)
+		c.peer.ViewEncodings(p.lesson.relayNow(), from.peer, views)
 	}
 }
 
@@ -142,6 +150,10 @@ func (c *connection) SendRTCP(packet []byte) {
 
 // VideoPaused matters only to the resume promise, which needs a cluster.
 func (c *connection) VideoPaused(*media.Peer, track.Source, bool) {}
+
+func (c *connection) NeedsChanged(needs track.Needs) {
+	c.person.standin.SetNeeds(c.person.lesson.now, needs)
+}
 
 func (c *connection) Desynced() {
 	c.person.lesson.counts[desynced]++

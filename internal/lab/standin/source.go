@@ -31,6 +31,8 @@ const (
 const (
 	// openingBps is the SDK's limit on a connection's first frame.
 	openingBps = 550_000
+	// linger is how long the SDK goes on sending an encoding that nobody needs.
+	linger = 3 * time.Second
 	// encodeJitter is how much the time to capture and encode a frame varies on a machine that is not busy.
 	encodeJitter = 2 * time.Millisecond
 	// Below this share of its full rate, it encodes fewer lines, which makes keyframes smaller.
@@ -93,20 +95,37 @@ type encoding struct {
 	log            frameLog
 	keyframeWanted bool
 	deafUntil      time.Duration
+	restsFrom      time.Duration // when it stops because nobody needs it, or zero
 }
 
-func (e *encoding) restart() { e.keyframeWanted, e.deafUntil = true, 0 }
+func (e *encoding) restart() { e.keyframeWanted, e.deafUntil, e.restsFrom = true, 0, 0 }
+
+// SetNeeds has a Browser send only those of a camera's two encodings that somebody needs.
+func (p *Person) SetNeeds(now time.Duration, needs track.Needs) {
+	if !p.camera.media.Browser || len(p.camera.encoders) < 2 {
+		return
+	}
+	for i, e := range p.camera.encoders {
+		switch needed := needs.Has(track.Camera, i); {
+		case needed && e.restsFrom != 0:
+			e.keyframeWanted, e.restsFrom = e.keyframeWanted || now >= e.restsFrom, 0
+		case !needed && e.restsFrom == 0:
+			e.restsFrom = now + linger
+		}
+	}
+}
 
 // sendEncoded makes a frame, which is a keyframe if one is wanted.
 func (p *Person) sendEncoded(now time.Duration, e *encoding, timestamp uint32, size, page int) {
-	key := e.keyframeWanted
+	resting := e.restsFrom != 0 && now >= e.restsFrom
+	key := e.keyframeWanted && !resting
 	e.keyframeWanted = false
 	if key && e.stream.Encoding == 0 && p.room.measured.contains(now) {
 		p.room.tally.Keyframes++
 	}
 	packets := (size + maxPayload - 1) / maxPayload
 	number := e.log.add(sentFrame{at: now, bytes: int32(size), page: int32(page), packets: uint16(packets), key: key})
-	if p.sink == nil {
+	if p.sink == nil || resting {
 		return
 	}
 	for i := range packets {

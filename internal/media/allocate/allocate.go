@@ -1,19 +1,23 @@
-// Package allocate shares out a subscriber's link when it is too small for its media. It keeps
-// audio, then the tutor's video, then what else fits, and says how far publishers should slow down.
+// Package allocate shares out a subscriber's link when it is too small for its media.
+//
+// A viewer has one Claim on each track. The track's encodings are the claim's rungs, and the view
+// is its ceiling. The link, the tokens and the relay's CPU each lower the rung. All of a link's
+// claims make one ladder: audio, then each video's lowest rung by priority, and then the top rungs
+// by priority. The link keeps the steps that fit, and says how far publishers should slow down.
 package allocate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 const (
 	ms = time.Millisecond
 
-	// A link that is too small for its media loses a stream once video has waited pauseAfter.
+	// A link that is too small for its media loses a rung once video has waited pauseAfter.
 	pauseAfter = 250 * ms
 	// shortDeficit is the media that must have failed to fit before publishers are slowed.
 	shortDeficit = 40 * ms
@@ -21,41 +25,55 @@ const (
 	// are a crowd's. Whoever still has the full rate must slow down too, or keep it at the others' cost.
 	recurringWithin = 8 * time.Second
 	crowdedGain     = 1.1
-	// pauseDeficit keeps a passing squeeze, met with a backlog, from pausing anything.
+	// pauseDeficit keeps a passing squeeze, met with a backlog, from lowering anything.
 	pauseDeficit = 150 * ms
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
 	resumeMargin = 1.15
-	// minPause keeps a stream from flickering.
-	minPause = 300 * ms
+	// A probe that fails delays the audio. While everyone moves, the rest between probes doubles up to longestRest.
+	shortestRest, longestRest = 500 * ms, 8 * time.Second
 )
 
 // Link is the state of a subscriber's link.
 type Link struct {
 	Estimate unit.Rate
 	Usable   unit.Rate     // the part of it that repair leaves for media
-	Demand   unit.Rate     // as Allocator.Demand last gave it
 	Backlog  time.Duration // the age of the oldest video that has not been sent
 
 	Outage, Congested bool
 	Rival             bool // the congestion is someone else's
 	Measured          bool // the subscriber sends reports
+	Proven            bool // a probe has just passed
 }
 
 // Allocator shares out one link. The zero Allocator has no claims.
 type Allocator struct {
-	claims []*Claim // in the order of subscribing
+	claims []*Claim // by priority as of the last sort, and then in the order of subscribing
 	short  bool
 	// deficit is the media that has not fitted since the link was last large enough.
 	deficit time.Duration
 	// recurring says that the last congestion came soon after the one before.
 	recurring   bool
 	congestedAt time.Duration
+
+	probedAt, rest time.Duration
 }
 
-// Add makes c the claim of a flow from a source.
-func (a *Allocator) Add(c *Claim, source *Source, flow Flow) {
-	*c = Claim{source: source, flow: flow, share: Unlimited}
+// Add makes c the claim of a flow. It starts on the top rung, and Follow must come next.
+func (a *Allocator) Add(c *Claim, view View, flow Flow) {
+	*c = Claim{rung: Top, allowed: Top, view: view, flow: flow, share: Unlimited}
 	a.claims = append(a.claims, c)
+}
+
+// SetView changes a claim's ceiling, and Follow must come next. What the link has refused stays refused.
+func (a *Allocator) SetView(c *Claim, view View) {
+	switch {
+	case c.allowed == Paused:
+	case view.Low == nil:
+		c.allowed = Top
+	case a.short && view.Low == c.view.Top:
+		c.allowed = Low // A tile that grows must find room like any other.
+	}
+	c.view = view
 }
 
 // Remove ends a claim.
@@ -66,12 +84,20 @@ func (a *Allocator) Remove(c *Claim) {
 // Short reports whether publishers are being asked to slow down.
 func (a *Allocator) Short() bool { return a.short }
 
-// Demand is the rate of the streams that are not paused.
+// Count is how many claims are on a rung.
+func (a *Allocator) Count(r Rung) (count int) {
+	for _, c := range a.claims {
+		if c.rung == r {
+			count++
+		}
+	}
+	return count
+}
+
+// Demand is the rate of the rungs in force.
 func (a *Allocator) Demand() (demand unit.Rate) {
 	for _, c := range a.claims {
-		if !c.Paused() {
-			demand += c.source.demand(a.short)
-		}
+		demand += c.sum(c.rung, func(s *Source) unit.Rate { return s.demand(a.short) })
 	}
 	return demand
 }
@@ -81,88 +107,126 @@ func (a *Allocator) OnCongestion(now time.Duration) {
 	a.recurring, a.congestedAt = a.congestedAt != 0 && now-a.congestedAt < recurringWithin, now
 }
 
-// Shed pauses the videos that have not fitted for some time, and reports whether there
-// were any. Call it at each upkeep, then Resume, and then ShareOut.
-func (a *Allocator) Shed(now time.Duration, l Link) (paused bool) {
-	if l.Demand <= l.Usable || l.Outage {
+// Shed lowers the videos that have not fitted for some time, and reports whether there
+// were any. Call it at each upkeep, then Raise, and then ShareOut.
+func (a *Allocator) Shed(now time.Duration, l Link) (lowered bool) {
+	var load unit.Rate
+	for _, c := range a.claims {
+		load += c.cost(now, c.rung, a.short)
+	}
+	if load <= l.Usable || l.Outage {
 		a.deficit = 0
 	} else {
-		a.deficit += time.Duration(float64(unit.Upkeep) * float64(1-l.Usable/l.Demand))
+		a.deficit += time.Duration(float64(unit.Upkeep) * float64(1-l.Usable/load))
 		a.short = a.short || a.deficit > shortDeficit
-		for a.deficit > pauseDeficit && l.Backlog > pauseAfter && l.Demand > l.Usable && a.pauseOne(now) {
-			l.Demand, paused = a.Demand(), true
-		}
+		lowered = a.deficit > pauseDeficit && l.Backlog > pauseAfter && a.fit(now, l.Usable)
 	}
-	if l.Congested && a.recurring && l.Estimate < l.Demand*crowdedGain {
+	if l.Congested && a.recurring && l.Estimate < load*crowdedGain {
 		a.short = true
 	}
-	return paused
+	return lowered
 }
 
-// pauseOne pauses the video of the lowest priority, and of several the one that came last.
-func (a *Allocator) pauseOne(now time.Duration) bool {
-	var least *Claim
-	for _, c := range a.claims {
-		if c.source.wantsLink() && !c.Paused() && (least == nil || c.priority() <= least.priority()) {
-			least = c
-		}
-	}
-	if least != nil {
-		least.setPaused(now, byLink, true)
-	}
-	return least != nil
+func (a *Allocator) sort() {
+	slices.SortStableFunc(a.claims, func(x, y *Claim) int { return cmp.Compare(y.priority(), x.priority()) })
 }
 
-// Resume resumes a paused video if there is room for it. If one goes on waiting,
-// needed is the usable rate that would make room.
-func (a *Allocator) Resume(now time.Duration, l Link) (resumed, waiting bool, needed unit.Rate) {
-	next := a.nextToResume()
-	if next == nil || now-next.flow.StoppedAt() < minPause {
-		return false, false, 0
+// fit climbs the ladder, and takes away each step for which there is no room left.
+func (a *Allocator) fit(now time.Duration, room unit.Rate) (lowered bool) {
+	a.sort()
+	for _, c := range a.claims {
+		if !c.view.Top.video {
+			room -= c.cost(now, Top, a.short)
+		}
 	}
-	needed = (l.Demand + next.source.demand(a.short)) * resumeMargin
-	if l.Usable >= needed && (!l.Congested || l.Rival) || !l.Measured {
-		next.setPaused(now, byLink, false)
-		return true, false, 0
+	keep := func(c *Claim, cost unit.Rate, otherwise Rung) {
+		if cost <= max(0, room) {
+			room -= cost
+			return
+		}
+		c.lower(now, otherwise)
+		lowered = true
 	}
-	return false, true, needed
+	for _, c := range a.claims {
+		if c.view.Top.video && c.rung != Paused {
+			keep(c, c.cost(now, c.bottom(), a.short), Paused)
+		}
+	}
+	for _, c := range a.claims {
+		if c.rung > c.bottom() {
+			keep(c, c.cost(now, Top, a.short)-c.cost(now, Low, a.short), Low)
+		}
+	}
+	return lowered
 }
 
-func (a *Allocator) nextToResume() (next *Claim) {
-	for _, c := range a.claims {
-		if c.paused == byLink && (next == nil || c.priority() > next.priority()) {
-			next = c
-		}
+// Raise takes the first step of the ladder for which there is room. If one goes on
+// waiting and a probe is due, needed is the least usable rate that would make room.
+func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.Rate) {
+	if l.Proven {
+		a.rest = 0
 	}
-	return next
-}
-
-// ShareOut sets what each publisher should send for all to fit, while the link is short.
-func (a *Allocator) ShareOut(usable unit.Rate) {
-	if !a.short {
-		return
+	if !a.holdsBack() {
+		return false, 0
 	}
-	var weights unit.Rate
-	for _, c := range a.claims {
-		if s := c.source; !s.video {
-			usable -= s.Demand()
-		} else if s.wantsLink() {
-			weights += s.weight()
-		}
-	}
-	limited := false
-	for _, c := range a.claims {
-		if s := c.source; s.wantsLink() {
-			c.share = usable * bwe.FillShare * s.weight() / weights
-			limited = limited || c.share < UsualVideo*resumeMargin
-		} else { // It starts at what it would get.
-			c.share = usable * bwe.FillShare * s.weight() / (weights + s.weight())
-		}
-	}
-	if !limited {
+	a.sort()
+	largeWaits := false
+	for _, sharpens := range [...]bool{false, true} {
 		for _, c := range a.claims {
-			c.share = Unlimited
+			next, due := c.nextRung(now)
+			if next == Paused || next > c.bottom() != sharpens {
+				continue
+			}
+			// A small encoding may pass a large video that waits, but another large one would only take its room.
+			large := !sharpens && !c.sourceOf(next).small
+			passes := large && largeWaits
+			if largeWaits = largeWaits || large; passes || !due {
+				continue
+			}
+			need := a.roomFor(now, c, next) * resumeMargin
+			if !l.Measured {
+				c.raise(now, next)
+				return true, 0
+			}
+			// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that.
+			if l.Usable >= need && (!l.Congested || l.Rival) && (!sharpens || l.Proven) {
+				c.raise(now, next)
+				a.fit(now, l.Usable)
+				return true, 0
+			}
+			if !sharpens || now >= a.probedAt+a.rest {
+				needed = min(need, cmp.Or(needed, need))
+			}
 		}
 	}
-	a.short = limited || a.nextToResume() != nil
+	return false, needed
+}
+
+// OnProbe takes the start of one.
+func (a *Allocator) OnProbe(now time.Duration) {
+	a.probedAt, a.rest = now, min(max(2*a.rest, shortestRest), longestRest)
+}
+
+// holdsBack reports whether the link or the tokens keep any claim from a rung.
+func (a *Allocator) holdsBack() bool {
+	return slices.ContainsFunc(a.claims, func(c *Claim) bool {
+		next, _ := c.nextRung(0)
+		return next != Paused
+	})
+}
+
+// roomFor is the cost of a step, and of those in force that do not come after it on the ladder. The rest would give way.
+func (a *Allocator) roomFor(now time.Duration, c *Claim, next Rung) unit.Rate {
+	room, sharpens := c.cost(now, next, a.short), next > c.bottom()
+	for _, other := range a.claims {
+		kept, ahead := other.rung, !other.view.Top.video || other.priority() >= c.priority()
+		switch {
+		case other == c, !sharpens && !ahead:
+			continue
+		case !sharpens || !ahead:
+			kept = min(kept, other.bottom())
+		}
+		room += other.cost(now, kept, a.short)
+	}
+	return room
 }

@@ -9,14 +9,29 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
+// sending returns a camera's encoding that has been measured.
+func sending(rate unit.Rate, small, tutor bool) *Source {
+	source := NewSource(track.Camera, small, tutor)
+	source.SetNeeded(true)
+	send(&source, rate, meter.Spans)
+	return &source
+}
+
+func send(source *Source, rate unit.Rate, spans int) {
+	for range spans {
+		source.Add(int(rate.BytesIn(unit.Upkeep)))
+		source.Upkeep(0)
+	}
+}
+
 // oneCamera returns an Allocator that is short, since its camera does not fit.
 func oneCamera(backlog time.Duration) (*Allocator, *Source) {
 	var a Allocator
-	source := NewSource(track.Camera, false)
+	source := NewSource(track.Camera, false, false)
 	source.Add(1000)
-	a.Add(new(Claim), &source, namedFlow{changes: new([]string)})
+	a.Add(new(Claim), View{Top: &source}, namedFlow{changes: new([]string)})
 	for range 3 {
-		a.Shed(0, Link{Usable: unit.Kbps, Demand: a.Demand(), Backlog: backlog})
+		a.Shed(0, Link{Usable: unit.Kbps, Backlog: backlog})
 	}
 	return &a, &source
 }
@@ -33,7 +48,7 @@ func TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue(t *testing.T) {
 	} {
 		a, _ := oneCamera(time.Second)
 		link := Link{Usable: 9 * unit.Mbps, Measured: true, Congested: c.congested, Rival: c.rival}
-		if resumed, _, _ := a.Resume(c.after, link); resumed != c.want {
+		if resumed, _ := a.Raise(c.after, link); resumed != c.want {
 			t.Errorf("%s: resumed is %v", name, resumed)
 		}
 	}
@@ -41,14 +56,8 @@ func TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue(t *testing.T) {
 
 func TestAPublisherThatWasSlowedCountsAtItsNewRateWithinHalfASecond(t *testing.T) {
 	a, source := oneCamera(0)
-	send := func(rate unit.Rate, spans int) {
-		for range spans {
-			source.Add(int(rate.BytesIn(unit.Upkeep)))
-			source.Upkeep(0)
-		}
-	}
-	send(1400*unit.Kbps, meter.Spans)
-	send(400*unit.Kbps, 4)
+	send(source, 1400*unit.Kbps, meter.Spans)
+	send(source, 400*unit.Kbps, 4)
 	if demand := a.Demand(); demand > 500*unit.Kbps {
 		t.Errorf("it counts as %v", demand)
 	}
@@ -56,8 +65,8 @@ func TestAPublisherThatWasSlowedCountsAtItsNewRateWithinHalfASecond(t *testing.T
 
 func TestAPassingSqueezePausesNothingButALastingOneDoes(t *testing.T) {
 	a, _ := oneCamera(0)
-	a.Shed(0, Link{Usable: 9 * unit.Mbps, Demand: a.Demand()})
-	squeeze := Link{Usable: a.Demand() * 0.8, Demand: a.Demand(), Backlog: 300 * ms}
+	a.Shed(0, Link{Usable: 9 * unit.Mbps})
+	squeeze := Link{Usable: a.Demand() * 0.8, Backlog: 300 * ms}
 	lasted := time.Duration(0)
 	for ; !a.Shed(0, squeeze) && lasted < time.Minute; lasted += unit.Upkeep {
 	}
@@ -69,9 +78,10 @@ func TestAPassingSqueezePausesNothingButALastingOneDoes(t *testing.T) {
 func TestOnlyAQueueThatRecursSlowsPublishersWhoseMediaJustFits(t *testing.T) {
 	for apart, want := range map[time.Duration]bool{3 * time.Second: true, 20 * time.Second: false} {
 		var a Allocator
+		a.Add(new(Claim), View{Top: sending(unit.Mbps, false, false)}, nil)
 		a.OnCongestion(time.Minute)
 		a.OnCongestion(time.Minute + apart)
-		a.Shed(time.Minute+apart, Link{Estimate: 1050 * unit.Kbps, Usable: 1050 * unit.Kbps, Demand: unit.Mbps, Congested: true})
+		a.Shed(time.Minute+apart, Link{Estimate: 1050 * unit.Kbps, Usable: 1050 * unit.Kbps, Congested: true})
 		if a.Short() != want {
 			t.Errorf("with queues %v apart, short is %v", apart, a.Short())
 		}

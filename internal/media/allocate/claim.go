@@ -1,84 +1,180 @@
 package allocate
 
 import (
-	"math"
-	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
-// Unlimited is the share of a link that has room for everything.
-const Unlimited = unit.Rate(math.MaxFloat64)
+const (
+	// minPause keeps a stream from flickering.
+	minPause = 300 * ms
+	// Each return to the top rung costs everyone who is on it a keyframe. So a claim that falls again
+	// within onTrial of rising stays low for twice as long, from shortestStay up to longestStay.
+	onTrial                   = 15 * time.Second
+	shortestStay, longestStay = time.Second, 32 * time.Second
+	// startsWithin is how long a publisher may take to start an encoding that it is asked for.
+	startsWithin = time.Second
+	// A video that loses starvedBreaks chains for lack of tokens, each within starvedWithin of the last, is lowered.
+	starvedBreaks = 3
+	starvedWithin = 4 * time.Second
+)
+
+// Rung is how much of a track a viewer is sent.
+type Rung uint8
+
+// The rungs, from the lowest.
+const (
+	Paused Rung = iota
+	Low         // a smaller encoding than the view asks for
+	Top         // what the view asks for
+)
+
+// View is the most that a viewer asks of a track, and what it would take instead.
+type View struct {
+	Top *Source
+	Low *Source // or nil
+	// Covered asks for Low beside Top.
+	Covered bool
+	// SmallTile says that the video is shown small, whatever encodings it has.
+	SmallTile bool
+}
 
 // Flow is the forwarding that a Claim stands for.
 type Flow interface {
-	// OnPaused comes whenever Claim.Paused changes.
-	OnPaused(now time.Duration, paused bool)
-	// StoppedAt is when it last stopped, for any reason.
-	StoppedAt() time.Duration
+	// OnRung comes whenever Claim.Rung changes.
+	OnRung(now time.Duration, was Rung)
 }
 
-// causes is a set of reasons not to send a video.
-type causes uint8
-
-const (
-	byLink   causes = 1 << iota // it does not fit
-	bySource                    // it is withheld
-)
-
-// Claim is one stream's part of one link.
+// Claim is one track's part of one link.
 type Claim struct {
-	paused causes
-	small  bool
-	source *Source
-	flow   Flow
-	share  unit.Rate
+	rung    Rung // in force: the lower of allowed and the source's ceiling
+	allowed Rung // by the link and the tokens
+	view    View
+	flow    Flow
+	share   unit.Rate
+
+	loweredAt, raisedAt time.Duration
+	stay                time.Duration // on the low rung
+
+	starved   int
+	starvedAt time.Duration
 }
 
-// Paused reports whether the stream must not be sent.
-func (c *Claim) Paused() bool { return c.paused != 0 }
+// Rung is what must be sent.
+func (c *Claim) Rung() Rung { return c.rung }
 
-// SetSmall says whether the viewer shows the video in a small tile.
-func (c *Claim) SetSmall(small bool) { c.small = small }
+// Gets reports whether an encoding must be sent.
+func (c *Claim) Gets(s *Source) bool {
+	switch {
+	case c.rung == Paused:
+		return false
+	case s == c.view.Low:
+		return c.rung == Low || c.view.Covered
+	}
+	return s == c.view.Top && c.rung == Top
+}
+
+// Shown is the encoding that the viewer is meant to show, unless it is Paused.
+func (c *Claim) Shown() *Source { return c.sourceOf(c.rung) }
+
+// Awaits reports whether an encoding is the one that the claim will resume on, once the link has room.
+func (c *Claim) Awaits(s *Source) bool {
+	return c.allowed == Paused && !s.Withheld() && s == c.sourceOf(c.bottom())
+}
+
+// Follow takes a change of the source's ceiling.
+func (c *Claim) Follow(now time.Duration) {
+	was, ceiling := c.rung, c.view.Top.ceiling
+	if ceiling == Low {
+		ceiling = c.bottom()
+	}
+	if c.rung = min(c.allowed, ceiling); c.rung != was {
+		c.flow.OnRung(now, was)
+	}
+}
+
+// OnStarved takes a chain of the top rung that broke for lack of tokens. The low rung
+// has a tenth of the packets to lose, and its keyframes cost the other viewers little.
+func (c *Claim) OnStarved(now time.Duration) {
+	if now-c.starvedAt > starvedWithin {
+		c.starved = 0
+	}
+	if c.starved, c.starvedAt = c.starved+1, now; c.starved >= starvedBreaks && c.rung > c.bottom() {
+		c.lower(now, Low)
+	}
+}
+
+func (c *Claim) lower(now time.Duration, to Rung) {
+	if c.allowed == Top {
+		if c.stay = min(2*c.stay, longestStay); now-c.raisedAt > onTrial || c.stay == 0 {
+			c.stay = shortestStay
+		}
+	}
+	c.allowed, c.loweredAt, c.starved = to, now, 0
+	c.Follow(now)
+}
+
+func (c *Claim) raise(now time.Duration, to Rung) {
+	c.allowed, c.raisedAt = to, now
+	c.Follow(now)
+}
+
+// nextRung is the one that the link keeps the claim from, and whether it may be tried by now.
+func (c *Claim) nextRung(now time.Duration) (next Rung, due bool) {
+	switch ceiling := c.view.Top.ceiling; {
+	case c.allowed == Paused && ceiling != Paused:
+		return c.bottom(), now-c.loweredAt >= minPause
+	case c.allowed == Low && ceiling == Top:
+		return Top, now-c.loweredAt >= c.stay
+	}
+	return Paused, false
+}
+
+// bottom is the lowest rung on which the video moves.
+func (c *Claim) bottom() Rung {
+	if c.view.Low != nil {
+		return Low
+	}
+	return Top
+}
+
+func (c *Claim) sourceOf(r Rung) *Source {
+	if r == Low {
+		return c.view.Low
+	}
+	return c.view.Top
+}
+
+// sum adds up a rate over the encodings of a rung.
+func (c *Claim) sum(r Rung, rate func(*Source) unit.Rate) (sum unit.Rate) {
+	if r == Top {
+		sum = rate(c.view.Top)
+	}
+	if r == Low || r == Top && c.view.Covered {
+		sum += rate(c.view.Low)
+	}
+	return sum
+}
+
+// cost is the room that a rung takes, or would.
+func (c *Claim) cost(now time.Duration, r Rung, slowed bool) unit.Rate {
+	starting := now-max(c.raisedAt, c.loweredAt) < startsWithin && c.view.Low != nil
+	return c.sum(r, func(s *Source) unit.Rate {
+		if !s.sending && (starting || !s.needed && !c.Gets(s)) {
+			return s.expected()
+		}
+		return s.load(slowed)
+	})
+}
 
 // priority orders the videos that a short link keeps: a tutor's before a student's,
 // then a screen before a camera, and then a large tile before a small one.
 func (c *Claim) priority() (priority int) {
-	for _, ahead := range [...]bool{c.source.tutor, c.source.screen, !c.small} {
+	for _, ahead := range [...]bool{c.view.Top.tutor, c.view.Top.screen, !c.view.SmallTile} {
 		if priority *= 2; ahead {
 			priority++
 		}
 	}
 	return priority
-}
-
-// Share is the rate that this link has room for.
-func (c *Claim) Share() unit.Rate { return c.share }
-
-// Follow pauses the stream if its source is withheld, and ends such a pause if not.
-func (c *Claim) Follow(now time.Duration) { c.setPaused(now, bySource, c.source.withheld) }
-
-func (c *Claim) setPaused(now time.Duration, cause causes, paused bool) {
-	was := c.Paused()
-	if c.paused &^= cause; paused {
-		c.paused |= cause
-	}
-	if c.Paused() != was {
-		c.flow.OnPaused(now, paused)
-	}
-}
-
-// Limit is the most that a source should send, given its viewers' shares, which it sorts. That is
-// what the better half of them can take, so one weak student does not spoil the picture for a class.
-func (s *Source) Limit(shares []unit.Rate) unit.Rate {
-	switch {
-	case s.withheld:
-		return bwe.MinPublish
-	case len(shares) == 0:
-		return Unlimited
-	}
-	slices.Sort(shares)
-	return max(shares[len(shares)/2], bwe.MinPublish)
 }

@@ -15,17 +15,15 @@ type namedFlow struct {
 	changes *[]string
 }
 
-func (f namedFlow) OnPaused(time.Duration, bool) { *f.changes = append(*f.changes, f.name) }
-func (namedFlow) StoppedAt() time.Duration       { return 0 }
+func (f namedFlow) OnRung(time.Duration, Rung) { *f.changes = append(*f.changes, f.name) }
 
 func TestSmallTilesOfStudentsArePausedFirstAndTheTutorsScreenLast(t *testing.T) {
 	var a Allocator
 	var changes []string
 	add := func(name string, of track.Source, tutor, small bool) {
-		source, claim := NewSource(of, tutor), new(Claim)
-		source.Add(1000)
-		a.Add(claim, &source, namedFlow{name, &changes})
-		claim.SetSmall(small)
+		source, claim := NewSource(of, false, tutor), new(Claim)
+		send(&source, UsualVideo, 1000)
+		a.Add(claim, View{Top: &source, SmallTile: small}, namedFlow{name, &changes})
 	}
 	add("small student", track.Camera, false, true)
 	add("student", track.Camera, false, false)
@@ -35,15 +33,15 @@ func TestSmallTilesOfStudentsArePausedFirstAndTheTutorsScreenLast(t *testing.T) 
 	add("tutor", track.Camera, true, false)
 	want := []string{"small student", "student", "student's screen", "small tutor", "tutor", "tutor's screen"}
 
-	for range 10 {
-		a.Shed(time.Minute, Link{Usable: unit.Kbps, Demand: a.Demand(), Backlog: time.Second})
+	for usable := a.Demand(); usable > 0; usable -= 10 * unit.Kbps {
+		a.Shed(time.Minute, Link{Usable: usable, Backlog: time.Second})
 	}
 	if !slices.Equal(changes, want) {
 		t.Errorf("paused %q", changes)
 	}
 	changes = nil
 	for range want {
-		a.Resume(time.Minute, Link{})
+		a.Raise(time.Hour, Link{})
 	}
 	if slices.Reverse(want); !slices.Equal(changes, want) {
 		t.Errorf("resumed %q", changes)

@@ -9,27 +9,35 @@ import (
 )
 
 const (
-	// UsualVideo and usualAudio are the link rates of the service's usual media. They
-	// stand in for a stream's own until it has been measured.
-	UsualVideo = 1600 * unit.Kbps
-	usualAudio = 90 * unit.Kbps
+	// These are the link rates of the service's usual media. They stand in for a
+	// stream's own until it has been measured.
+	UsualVideo  = 1600 * unit.Kbps
+	usualSmall  = 120 * unit.Kbps
+	usualScreen = 300 * unit.Kbps
+	usualAudio  = 90 * unit.Kbps
 	// idleAfter is the silence that shows a stream to be turned off. A still screen sends a frame a second.
 	idleAfter = 1500 * ms
 	// recentSpans is how many upkeep intervals show a publisher's new rate.
 	recentSpans = 3
+	// screenMemory evens out a screen's pages, each of which is a burst of up to 3 s and no evidence of a rate.
+	screenMemory = 6 * time.Second
 )
 
-// Source is what one published stream asks of its viewers' links.
+// Source is what one published encoding asks of its viewers' links.
 type Source struct {
 	video, screen, tutor bool
+	small                bool
 	sending              bool
-	withheld             bool
+	needed, rested       bool // rested: it has ever been silent for not being needed
+	ceiling              Rung
+	limit                unit.Rate // that its publisher is told
+	mean                 unit.Rate // over screenMemory
 	meter                meter.Rate
 }
 
-// NewSource returns one that has sent nothing, and so asks for nothing.
-func NewSource(of track.Source, tutor bool) Source {
-	return Source{video: of.Video(), screen: of == track.Screen, tutor: tutor}
+// NewSource returns one that has sent nothing, and so asks for nothing. small says that the track has a larger encoding.
+func NewSource(of track.Source, small, tutor bool) Source {
+	return Source{video: of.Video(), screen: of == track.Screen, small: small, tutor: tutor, needed: true, ceiling: Top, limit: Unlimited}
 }
 
 // Tutor reports whether the stream goes before others.
@@ -41,20 +49,27 @@ func (s *Source) SetTutor(tutor bool) { s.tutor = tutor }
 // Sending reports whether the stream is turned on.
 func (s *Source) Sending() bool { return s.sending }
 
-// Withheld reports whether the stream is kept from every viewer.
-func (s *Source) Withheld() bool { return s.withheld }
+// SetNeeded says whether its publisher is asked for it. The silence of one that is not says nothing of its rate.
+func (s *Source) SetNeeded(needed bool) { s.needed = needed }
 
-// Withhold changes that. Each Claim on the source must then Follow.
-func (s *Source) Withhold(withheld bool) {
-	if s.withheld = withheld; !withheld {
-		s.meter = meter.Rate{} // What it sent while it was slowed says nothing of what it will.
+// Ceiling is the highest rung that any viewer gets.
+func (s *Source) Ceiling() Rung { return s.ceiling }
+
+// Withheld reports whether the stream is kept from every viewer.
+func (s *Source) Withheld() bool { return s.ceiling == Paused }
+
+// SetCeiling changes the Ceiling. Each Claim on the source must then Follow.
+func (s *Source) SetCeiling(ceiling Rung) {
+	if s.Withheld() { // What it sent while it was slowed says nothing of what it will.
+		s.meter, s.limit = meter.Rate{}, Unlimited
 	}
+	s.ceiling = ceiling
 }
 
 // Add takes a packet's size on a link, and reports whether the stream has just been turned on.
 func (s *Source) Add(linkBytes int) (woke bool) {
 	if woke = !s.sending; woke {
-		s.sending, s.meter = true, meter.Rate{}
+		s.sending, s.meter, s.mean = true, meter.Rate{}, usualScreen
 	}
 	s.meter.Add(linkBytes)
 	return woke
@@ -63,7 +78,9 @@ func (s *Source) Add(linkBytes int) (woke bool) {
 // Upkeep takes the time since the stream's newest packet came.
 func (s *Source) Upkeep(silent time.Duration) {
 	s.meter.Roll()
+	s.mean += (s.meter.Rate() - s.mean).Times(float64(unit.Upkeep) / float64(screenMemory))
 	s.sending = s.sending && silent < idleAfter
+	s.rested = s.rested || !s.sending && !s.needed
 }
 
 // Rate is what the stream has lately sent.
@@ -76,10 +93,21 @@ func (s *Source) Demand() unit.Rate {
 		return 0
 	case s.meter.Rolled() >= meter.Spans/2:
 		return s.meter.Rate()
-	case s.video:
-		return UsualVideo
 	}
-	return usualAudio
+	return s.expected()
+}
+
+// expected is the rate at which the stream would start.
+func (s *Source) expected() unit.Rate {
+	switch {
+	case !s.video:
+		return usualAudio
+	case s.small:
+		return usualSmall
+	case s.rested: // Its publisher has had time to hear of its limit, which a newcomer has not.
+		return min(UsualVideo, s.limit)
+	}
+	return UsualVideo
 }
 
 // demand is Demand, or sooner what it has fallen to if the publisher is being slowed.
@@ -90,8 +118,16 @@ func (s *Source) demand(slowed bool) unit.Rate {
 	return s.Demand()
 }
 
-// wantsLink reports whether the stream is a video that takes a share of its viewers' links.
-func (s *Source) wantsLink() bool { return s.video && s.sending && !s.withheld }
+// load is the room that the stream takes on a link in the long run.
+func (s *Source) load(slowed bool) unit.Rate {
+	if s.screen && s.sending {
+		return s.mean
+	}
+	return s.demand(slowed)
+}
+
+// on reports whether the stream flows, or would if it were asked for.
+func (s *Source) on() bool { return !s.Withheld() && (s.sending || !s.needed) }
 
 func (s *Source) weight() unit.Rate {
 	if s.tutor {

@@ -36,6 +36,7 @@ const (
 	KeyframesRequested
 	KeyframeRequestsLimited
 	ChainsBroken
+	StreamsLowered // to a smaller encoding than the view asks for
 	StreamsPaused
 	Outages
 	Congestions
@@ -75,6 +76,7 @@ var names = [Len]string{
 	KeyframesRequested:      "keyframes_requested",
 	KeyframeRequestsLimited: "keyframe_requests_limited",
 	ChainsBroken:            "chains_broken",
+	StreamsLowered:          "streams_lowered",
 	StreamsPaused:           "streams_paused",
 	Outages:                 "outages",
 	Congestions:             "congestions",

@@ -14,6 +14,8 @@ import (
 const (
 	// audioLead makes up for audio's earlier deadline.
 	audioLead = 130 * ms
+	// smallLead is for a small encoding. It takes little of the link, and is what moves while a large one waits.
+	smallLead = 300 * ms
 	// A copy that may not be needed takes the link from those that are. It waits
 	// blindHandicap, less if it is likelier to be needed than not, riskHandicap more
 	// each time that its risk falls by e, and half as long again as new video is waiting.
@@ -55,6 +57,17 @@ func (t *Track) Need(seq int64) (need Need, reserve int) {
 	return None, 0
 }
 
+// Lead is how much sooner than a large video's the track's packets leave a queue.
+func (t *Track) Lead() time.Duration {
+	switch {
+	case !t.stream.Video:
+		return audioLead
+	case t.stream.Small:
+		return smallLead
+	}
+	return 0
+}
+
 // Sort puts the due packets of a link's tracks in the order of sending.
 func Sort(due []Due) {
 	slices.SortStableFunc(due, func(a, b Due) int { return cmp.Compare(a.Rank, b.Rank) })
@@ -81,11 +94,8 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 			}
 		}
 		t.lookAgain(due, seq)
-		if !t.stream.Video {
-			rank -= audioLead
-		}
 		if due <= now && len(list) < cap(list) {
-			list = append(list, Due{Seq: seq, Rank: rank, Track: track})
+			list = append(list, Due{Seq: seq, Rank: rank - t.Lead(), Track: track})
 		}
 	}
 	return list

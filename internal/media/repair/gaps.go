@@ -22,9 +22,13 @@ const (
 	quietUntil = 200 * ms
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
-	// upstreamDoubt is the age at which a missing packet is less likely to come
-	// than a keyframe is to be needed.
+	// upstreamDoubt is the age at which a missing packet is less likely to come than a
+	// keyframe is to be needed. A higher age limit puts it off until doubtLead before that.
 	upstreamDoubt = 300 * ms
+	doubtLead     = 100 * ms
+	// smallOverdue is just over a small encoding's frame interval. After smallQuietUntil it is taken to be off.
+	smallOverdue    = 80 * ms
+	smallQuietUntil = 400 * ms
 )
 
 // Publisher is what is known of the link of someone who is asked for packets.
@@ -126,7 +130,7 @@ func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs
 			r.Seqs = append(r.Seqs, uint16(gap.seq))
 			gap.askAge = (age + repeat).Truncate(ms)
 		}
-		if age > min(upstreamDoubt, from.MaxAge) {
+		if age > min(max(upstreamDoubt, from.MaxAge-doubtLead), from.MaxAge) {
 			r.Doubted = gap.seq
 		}
 		r.NextAt = min(r.NextAt, born+gap.askAge, now+unit.Upkeep/2)
@@ -150,6 +154,23 @@ func (g *Gaps) Tail(now, heardAt time.Duration, end int64, rate unit.Rate, seqs 
 	default:
 		const usualPacket = 1100
 		for i := range min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed) {
+			seqs = append(seqs, uint16(end+i))
+			g.askedAhead = max(g.askedAhead, end+i+1)
+		}
+		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
+	}
+}
+
+// Overdue is Tail for a small encoding, whose newest packet came at lastAt. It has about one packet
+// in a frame, so a gap would show only a frame later, and one burst of loss can take two frames.
+func (g *Gaps) Overdue(now, lastAt time.Duration, end int64, seqs []uint16) Requests {
+	switch quiet := now - lastAt; {
+	case quiet > smallQuietUntil:
+		return Requests{Seqs: seqs, NextAt: unit.Never}
+	case quiet < smallOverdue:
+		return Requests{Seqs: seqs, NextAt: lastAt + smallOverdue}
+	default:
+		for i := range int64(quiet/smallOverdue) + 1 {
 			seqs = append(seqs, uint16(end+i))
 			g.askedAhead = max(g.askedAhead, end+i+1)
 		}

@@ -39,7 +39,7 @@ func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
 	if l.path.Overdue() > hedgeSilence && !l.path.Outage() {
 		risk = 1
 	}
-	left := l.PlayDeadline(t.born(seq)) - now
+	left := l.budget.Deadline(t.born(seq)) - now
 	t.flow.Doubt(now, risk*math.Exp(-float64(left)/l.odds.fading))
 }
 
@@ -49,6 +49,12 @@ func (t *Track) giveUp(now time.Duration, seq int64) {
 	if t.stream.Video {
 		t.flow.Break(now, seq)
 	}
+}
+
+// TakeStarved reports whether a chain has broken for lack of tokens since the last call.
+func (t *Track) TakeStarved() (starved bool) {
+	starved, t.starved = t.starved, false
+	return starved
 }
 
 // debt is a stream's lost video so far, from the first such packet.
@@ -83,6 +89,7 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
 	}
 	l.counts[why]++
+	t.starved = t.starved || video && why == counter.RefusedBudget
 	t.giveUp(now, seq)
 	return true
 }

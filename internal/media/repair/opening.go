@@ -24,7 +24,7 @@ func (l *Link) KeepForKeyframe(bytes int) {
 // StillOpening reports whether the track is a newcomer's video that has had no whole keyframe.
 // Call it at each upkeep. Once false, it stays so.
 func (t *Track) StillOpening(newcomer bool) bool {
-	t.opening = t.opening && newcomer && !t.hasWholeKeyframe()
+	t.opening = t.opening && newcomer && !t.HasWholeKeyframe()
 	return t.opening
 }
 
@@ -47,7 +47,8 @@ func (t *Track) keptFrom(seq int64, reserve int) int {
 	return max(reserve, t.link.openingTokens)
 }
 
-func (t *Track) hasWholeKeyframe() bool {
+// HasWholeKeyframe reports whether the subscriber is known to have one of the recent keyframes.
+func (t *Track) HasWholeKeyframe() bool {
 	spans := t.stream.Keyframes.Spans()
 	return slices.ContainsFunc(spans[:], t.hasWhole)
 }

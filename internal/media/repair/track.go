@@ -23,6 +23,7 @@ type Stream struct {
 	Packets   *history.Log
 	Keyframes *keyframe.Recent
 	Video     bool
+	Small     bool // its track has a larger encoding
 	Numbered  bool // its packets carry transport-wide numbers
 }
 
@@ -36,6 +37,7 @@ type Track struct {
 	link    *Link
 	stream  Stream
 	flow    Flow
+	starved bool // a chain has broken for lack of tokens, since TakeStarved
 	opening bool // a newcomer's video, until a keyframe has arrived whole
 }
 

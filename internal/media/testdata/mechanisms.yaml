@@ -530,8 +530,8 @@
   test: TestAStarvedLinkRegrowsFastUnlessItsPublishersHaveYetToSlowDown
 - name: resume-probe
   file: upkeep.go
-  text: "waiting && d.path"
-  with: "false && waiting && d.path"
+  text: "needed > 0 && d.path"
+  with: "false && needed > 0 && d.path"
   package: scenarios
   test: TestUntunedLinks/^rtts$
 - name: probe-short
@@ -559,7 +559,7 @@
   package: internal/media/allocate
   test: TestAPassingSqueezePausesNothingButALastingOneDoes
 - name: min-pause
-  file: allocate/allocate.go
+  file: allocate/claim.go
   text: "minPause = 300"
   with: "minPause = 0"
   package: internal/media/allocate

@@ -1,8 +1,9 @@
 # A class of four with one student on 2.5 Mbit/s, and one whose tutor has only small tiles
 # on 1 Mbit/s. Everyone should move.
+name: small-downlink
 duration: 30s
 warmup: 10s
-media: {client: sdk, adapts: true}
+media: {client: sdk, adapts: true, small_video: 100kbps}
 links:
   home: {down: 2.5Mbps}
   village: {down: 1Mbps}

@@ -1,4 +1,5 @@
 # With an age limit of a second, nearly every loss can be repaired, so nearly no keyframe is needed.
+name: patient-budget
 duration: 50s
 budget: {max_age: 1s}
 media: {client: sdk, adapts: true}

@@ -1,0 +1,89 @@
+package allocate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// This file is how far publishers are asked to slow down, which is tried before any rung is lowered.
+
+// Unlimited is the share of a link that has room for everything.
+const Unlimited = unit.Rate(math.MaxFloat64)
+
+const (
+	// leastLarge is the rate under which a large encoding is little better than the small one.
+	leastLarge = 350 * unit.Kbps
+	// decentVideo is the rate down to which other viewers give way to one who would lose the picture.
+	decentVideo = 600 * unit.Kbps
+)
+
+// ShareOut sets what each publisher should send for all to fit, while the link is short.
+func (a *Allocator) ShareOut(usable unit.Rate) {
+	if !a.short {
+		return
+	}
+	var weights, small unit.Rate
+	for _, c := range a.claims {
+		switch s := c.view.Top; {
+		case !s.video:
+			usable -= s.Demand()
+		case s.small: // A publisher slows its large encodings first, so a small one takes what it takes.
+			small += s.Demand()
+		case s.on():
+			if weights += s.weight(); c.view.Covered {
+				small += c.view.Low.Demand()
+			}
+		}
+	}
+	limited, room := false, usable*bwe.FillShare-small
+	for _, c := range a.claims {
+		if s := c.view.Top; s.video && !s.small && s.on() {
+			c.share = room * s.weight() / weights
+			limited = limited || c.share < UsualVideo*resumeMargin
+		} else { // It starts at what it would get.
+			c.share = room * s.weight() / (weights + s.weight())
+		}
+	}
+	if !limited {
+		for _, c := range a.claims {
+			c.share = Unlimited
+		}
+	}
+	a.short = limited || a.holdsBack()
+}
+
+// Vote is what one viewer can take of a large encoding.
+type Vote struct {
+	share    unit.Rate
+	stranded bool // it has no lower rung
+}
+
+// AppendVote appends the claim's, unless the source is not its top rung or it is better off on the low one.
+func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
+	if on != c.view.Top || on.small || c.view.Low != nil && c.share < leastLarge {
+		return votes
+	}
+	return append(votes, Vote{share: c.share, stranded: c.view.Low == nil})
+}
+
+// Elect sets and returns the most that a source should send, given its viewers' votes, which it sorts.
+// That is what the better half of them can take, so one weak student does not spoil the picture for a
+// class. It goes lower, as far as decentVideo, for the other half of a tie or a viewer with no lower rung.
+func (s *Source) Elect(votes []Vote) unit.Rate {
+	slices.SortFunc(votes, func(a, b Vote) int { return cmp.Compare(a.share, b.share) })
+	s.limit = Unlimited
+	for i, v := range votes {
+		if i == len(votes)/2 || v.share >= decentVideo && (v.stranded || i == (len(votes)-1)/2) {
+			s.limit = max(v.share, bwe.MinPublish)
+			break
+		}
+	}
+	if s.Withheld() {
+		s.limit = bwe.MinPublish
+	}
+	return s.limit
+}

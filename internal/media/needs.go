@@ -1,0 +1,37 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// tellNeeds tells the publisher which of its encodings anybody needs, at first and whenever that changes.
+func (u *uplink) tellNeeds(now time.Duration) {
+	var needs track.Needs
+	for _, s := range u.streams {
+		// After a takeover the viewers arrive one by one, and must not find their pictures turned off.
+		needed := !s.video || !s.small && u.peer.newcomer(now) || slices.ContainsFunc(s.subscriptions, (*subscription).needs)
+		if s.source.SetNeeded(needed); needed {
+			needs = needs.With(s.id, s.rank())
+		}
+	}
+	if needs != u.needs || !u.needsTold {
+		u.needs, u.needsTold = needs, true
+		u.peer.config.Output.NeedsChanged(needs)
+	}
+}
+
+// needs reports whether the subscriber is sent the stream, or is waiting for room to resume on it.
+func (sub *subscription) needs() bool {
+	return sub.role >= leaving || sub.claim.viewed() && sub.claim.Awaits(&sub.stream.source)
+}
+
+// rank is the encoding's place among its track's.
+func (s *stream) rank() int {
+	if s.small {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,59 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/keyframe"
+)
+
+// The relay never renumbers, so a stream that a viewer is not sent runs away from it. After half a cycle
+// of numbers, both its SRTP and its packet buffer would take new packets for old ones. Any packet keeps
+// SRTP in step, but Firefox's buffer follows only frames that it has decoded. journal/srtp-rollover.md has the trials.
+const (
+	halfCycle = 1 << 15
+	// From refreshAfter numbers behind, a viewer gets the next keyframe that comes anyway. From
+	// refreshBy, two minutes of the usual video, one is asked for. That leaves four tries, refreshRetry apart.
+	refreshAfter = 12_000
+	refreshBy    = 21_000
+	refreshRetry = 3000
+)
+
+// keepInStep sends a stopped stream's newest packet, if the subscriber's SRTP would otherwise lose count.
+func (sub *subscription) keepInStep(now time.Duration) {
+	packets := &sub.stream.packets
+	newest := packets.End() - 1
+	if !sub.index.behind(newest) || newest < sub.repair.Next() || !packets.Has(newest) {
+		return
+	}
+	if packets.Bytes(packets.At(newest)) != nil && sub.index.reach(newest) {
+		sub.skipTo(newest)
+		sub.down.sendFirst(now, sub, newest)
+		sub.repair.Spoil(newest, newest+1)
+		sub.brokenAt = newest
+		sub.watchRepairs()
+	}
+}
+
+// refresh sends an idle video's viewer a whole keyframe now and then. Call it at each upkeep.
+func (sub *subscription) refresh(now time.Duration) {
+	s := sub.stream
+	end := s.packets.End()
+	switch behind := end - sub.decoded; {
+	case sub.role >= leaving:
+		if sub.flowing {
+			sub.decoded = sub.repair.Next()
+		}
+	case sub.role == idle:
+		if sub.decoded != 0 && behind >= refreshAfter && end >= sub.refreshFrom && !s.source.Withheld() {
+			sub.setRole(now, refreshing)
+		}
+	case sub.plays(now):
+		sub.decoded = sub.repair.Next()
+		sub.setRole(now, idle)
+	case sub.startedAt >= sub.castAt && !sub.flowing || s.source.Withheld():
+		sub.refreshFrom = end + refreshRetry
+		sub.setRole(now, idle)
+	case !sub.flowing && behind >= refreshBy && behind < halfCycle && s.source.Sending() && !sub.down.path.Dark():
+		s.need(now, keyframe.Need{Risk: keyframe.Certain, Viewer: sub.viewer})
+	}
+}
