@@ -3,6 +3,7 @@ import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./people.js";
 import { Relays } from "./relays.js";
+import { StillTracks } from "./still.js";
 
 /** @import { Source } from "./devices.js" */
 /** @import { PeopleEvents } from "./people.js" */
@@ -59,6 +60,7 @@ export class Lesson extends Emitter {
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
   #allDevices = [this.#microphone, this.#camera, this.#screen];
+  #stills = new StillTracks();
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
 
   get state() {
@@ -169,7 +171,8 @@ export class Lesson extends Emitter {
 
   /** @param {LessonError} [lost] */
   #devicesChanged(lost) {
-    this.#relays?.publish(this.devices);
+    const published = this.#stills.replace(this.devices);
+    this.#relays?.publish(published);
     this.#people.updateMe(this.devices);
     if (lost) this.emit("deviceerror", lost);
   }
