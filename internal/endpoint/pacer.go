@@ -42,11 +42,13 @@ func (e *Endpoint) pace(now time.Duration) time.Duration {
 		var size int
 		if len(p.resends) > 0 {
 			size = e.resendVideo(now, p.resends[0].of, p.resends[0].n)
+			e.rate.resent += float64(size)
 			p.resends = p.resends[:copy(p.resends, p.resends[1:])]
 		} else {
 			size = e.sendNext(now, e.nextInTurn())
 			p.queuedBytes -= size
 		}
+		e.rate.sent += float64(size)
 		bps := e.rate.allowed
 		if e.config.Browser {
 			bps = e.rate.limit // however far that is above what it sends

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"math"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -17,8 +18,10 @@ const (
 	// estimateHeadroom stops the estimate where it no longer changes anything.
 	estimateHeadroom = 2
 
-	// videoShare is how much of a limit goes to the video's payload. Resends come on top.
+	// videoShare is how much of a limit goes to the video's payload. A plain client's resends come on top.
 	videoShare = 0.89
+	// Chromium takes the share of its recent video that was resends from its encoders, up to mostResent.
+	mostResent, resentMemory = 0.5, 500 * time.Millisecond
 	// encoderTimeout is how long a video keeps its share of the rate without a frame.
 	encoderTimeout = 2 * time.Second
 )
@@ -35,6 +38,8 @@ type rateControl struct {
 	allowed float64 // that, up to the full rate
 	payload float64 // for all the videos together
 	videos  [2]videoRate
+
+	sent, resent float64 // bytes of video, fading
 
 	updated, decreased time.Duration
 }
@@ -61,7 +66,8 @@ func (r *rateControl) update(now time.Duration) {
 	if r.loss <= lowLoss {
 		r.estimate = min(estimateHeadroom*r.full, r.estimate*(1+growthPerSecond*(now-r.updated).Seconds()))
 	}
-	r.updated = now
+	fade := math.Exp(-float64(now-r.updated) / float64(resentMemory))
+	r.sent, r.resent, r.updated = r.sent*fade, r.resent*fade, now
 	r.limit = r.estimate
 	if r.remb > 0 {
 		r.limit = max(leastBps, min(r.limit, r.remb))
@@ -90,7 +96,9 @@ func (e *Endpoint) adapt(now time.Duration) {
 	if !e.config.Adapts {
 		return
 	}
-	e.rate.update(now)
+	if e.rate.update(now); e.config.Browser {
+		e.rate.payload *= 1 - min(e.rate.resent/(e.rate.sent+1), mostResent)
+	}
 	for i := range e.rate.videos {
 		// Two videos share evenly, up to their full rates, however little one of them uses.
 		v, other, share := &e.rate.videos[i], e.rate.videos[1-i], e.rate.payload

@@ -14,9 +14,11 @@ const (
 	extensionsSize = 12
 	rtxWrapperSize = 2
 
-	// Chromium keeps a packet for a second, or three round trips if that is longer.
-	historyTime       = time.Second
-	historyRoundTrips = 3
+	// Chromium keeps a packet for a second, or three round trips if that is longer. Among
+	// the newest historyPackets, it keeps one for historyGrace times as long.
+	historyPackets, historyGrace = 600, 3
+	historyTime                  = time.Second
+	historyRoundTrips            = 3
 
 	// resendMargin is added to the round trip that must pass between two resends.
 	resendMargin = 5 * time.Millisecond
@@ -27,15 +29,20 @@ func (e *Endpoint) store(now time.Duration, o *outgoing, timestamp uint32, paylo
 		e.stats.Malformed++
 		return nil
 	}
-	p := o.store(now, e.historyTime(), timestamp, payload)
+	p := o.store(now, e.historyTime(o, o.oldest), timestamp, payload)
 	if p == nil {
 		e.stats.QueueOverflows++
 	}
 	return p
 }
 
-func (e *Endpoint) historyTime() time.Duration {
-	return max(historyTime, historyRoundTrips*e.stats.RTT)
+// historyTime is how long a packet is kept.
+func (e *Endpoint) historyTime(o *outgoing, n int64) time.Duration {
+	keep := max(historyTime, historyRoundTrips*e.stats.RTT)
+	if o.unsent-n < historyPackets {
+		return historyGrace * keep
+	}
+	return keep
 }
 
 // WriteVideo queues one VP8 packet of at most MaxPayload bytes, for Tick to send.
@@ -91,7 +98,7 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 	}
 	for seq := range nack.NACKed {
 		n := wire.Extend(o.unsent, seq)
-		if n < o.oldest || n >= o.unsent || now-o.packet(n).sentAt > e.historyTime() {
+		if n < o.oldest || n >= o.unsent || now-o.packet(n).sentAt > e.historyTime(o, n) {
 			e.stats.NACKedTooOld++
 			continue
 		}

@@ -54,17 +54,17 @@ func TestPacerSpeedsUpToEmptyItsQueueInTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestVideoIsResentAsRTXAtMostOnceARoundTripForASecond(t *testing.T) {
+func TestVideoIsResentAsRTXAtMostOnceARoundTripForThreeSeconds(t *testing.T) {
 	r := newRig(t, endpoint.Config{FirstSeq: new(uint16(65535))})
 	r.learnRTT(100 * ms)
 	r.WriteVideo(r.now, camera, 0, false, keyStart)
 	r.WriteVideo(r.now, camera, 0, true, middle)
-	for range 100 {
+	for range 200 {
 		r.wait(20 * ms)
 		r.nack(own.Video, 0)
 	}
 	resends := r.rtp[2:]
-	if len(resends) != 9 {
+	if len(resends) != 25 {
 		t.Fatalf("%d resends", len(resends))
 	}
 	for i, s := range resends {

@@ -29,8 +29,9 @@ import (
 // TickInterval is how often a Room needs Tick.
 const TickInterval = 5 * time.Millisecond
 
-// LongestHold is the age past which no copy of a packet is sent, whatever has held it up.
-// A removal is acknowledged on the strength of it, so every wait in the core must end sooner.
+// LongestHold is how long after a publisher's newest packet any of its packets may be sent, whatever
+// has held them up. A removal is acknowledged on the strength of it. It must be no less than the highest
+// age limit that a budget may have. A screen's packets may wait longer, but only while their publisher sends.
 const LongestHold = 4 * time.Second
 
 const (

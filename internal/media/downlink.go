@@ -42,6 +42,7 @@ type downlink struct {
 
 	peakDemand unit.Rate     // of the streams that are not paused, with room to send their keyframes in time
 	backlog    time.Duration // longestWait, as of the last upkeep
+	overdue    time.Duration // the same, less what a screen may wait
 	opening    bool          // a picture has yet to appear
 	totals     PeerStats
 	claims     []*claim
@@ -121,7 +122,7 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 func (d *downlink) sendVideo(now time.Duration) {
 	repairs := d.dueRepairs(now)
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
-		repairs = d.sendRepairs(now, repairs, born-sub.repair.Lead())
+		repairs = d.sendRepairs(now, repairs, sub.turn(now, born))
 		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
 		if held || !d.pacer.Open() {
 			d.dueAt = now
@@ -156,7 +157,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 		if p == nil {
 			continue
 		}
-		rank := p.Born() - sub.repair.Lead()
+		rank := sub.turn(now, p.Born())
 		if d.repair.Short && sub.stream.source.Tutor() {
 			rank -= tutorLead
 		}

@@ -56,7 +56,7 @@ func (p *Peer) obeyVideoLimit(now time.Duration) {
 func (s *stream) setCeiling(ceiling allocate.Rung) {
 	if s.source.SetCeiling(ceiling); s.source.Withheld() {
 		s.requests.Cancel()
-		s.brokenAt = max(s.brokenAt, s.gaps.Abandon(&s.packets)) // The publisher is not told of them as lost.
+		s.brokenAt = max(s.brokenAt, s.gaps.Abandon(&s.packets, s.packets.End())) // The publisher is not told of them as lost.
 	} else {
 		s.up.peer.reports.hurry()
 	}

@@ -207,6 +207,7 @@ func TestAgeOfADroppedPacketIsNotResetByARepeatOfAnEarlierOne(t *testing.T) {
 		p.seq++
 	}
 	p.publish(true)
+	p.publisher.up.videos[0].midFrame = true // or its quiet would be no sign of loss
 	before, dropped := p.now, p.seq+1
 	p.room.Tick(p.now + 2*repair.QuietAfter)
 	p.now += 100 * ms

@@ -139,6 +139,7 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 		return
 	}
 	p.down.path.Heard(arrival)
+	p.up.estimator.OnBeside(wire.LinkSize(len(compound)))
 	for len(compound) > 0 {
 		packet, rest, ok := wire.NextRTCP(compound)
 		if !ok {

@@ -30,7 +30,8 @@ func (sub *subscription) watchOpening(now time.Duration) {
 // onKeyframeRequest takes the subscriber's own word, unless a keyframe has just gone to it.
 func (sub *subscription) onKeyframeRequest(now time.Duration) {
 	newest := sub.stream.keyframes.Newest()
-	if !sub.flowing || sub.stream.packets.Has(newest) && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
+	justSent := sub.stream.packets.Has(newest) && now-sub.stream.keyframes.At() < sub.down.peer.room.budget.MaxAge+hindsight
+	if !sub.flowing || sub.pageUnderWay(now) || justSent && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
 		sub.down.core.count(counter.KeyframeRequestsLimited)
 		return
 	}
@@ -63,7 +64,7 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 
 // doubt takes a packet that the uplink is unlikely to repair.
 func (s *stream) doubt(now time.Duration, seq int64) {
-	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() {
+	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() && s.worthWaiting() == 0 {
 		s.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }

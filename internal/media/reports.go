@@ -18,6 +18,8 @@ const (
 	limitRepeats = 3
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
+	// limitLeap is the least rise that is sent early.
+	limitLeap = 1.25
 	// senderReportSize is that of a report, its name and an echo.
 	senderReportSize = 28 + 20 + 24
 )
@@ -68,7 +70,7 @@ func (p *Peer) sendReports(now time.Duration) {
 		r.hurry()
 	}
 	interval := reportInterval
-	if r.urgent > 0 {
+	if r.urgent > 0 || limit > r.limit*limitLeap {
 		interval = limitInterval
 	}
 	if r.sentAt != 0 && now-r.sentAt < interval {

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/counter"
@@ -16,17 +17,24 @@ func (u *uplink) sendRequests(now time.Duration) {
 	empty := len(packet)
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
-		Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
+		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
 	}
 	for _, s := range u.streams {
-		publisher.MaxAge = s.askFor()
+		publisher.MaxAge, publisher.Video = s.askFor(), s.video
+		brokenAt := s.brokenAt
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
+		if s.brokenAt > brokenAt && s.isScreen() {
+			s.dropSpoiled(now)
+		}
 		s.doubt(now, requests.Doubted)
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
 		if repair.Bursty(u.link.Up.Expected()) && !publisher.Congested && !s.source.Withheld() {
 			packet = u.appendNACK(now, packet, s, s.tail(now))
+		}
+		if s.isScreen() && s.midFrame && !s.source.Withheld() {
+			packet = u.appendNACK(now, packet, s, s.gaps.Rest(now, &s.packets, publisher.RTT, screenAskFor, u.core.seqs))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}
@@ -40,7 +48,15 @@ func (s *stream) tail(now time.Duration) repair.Requests {
 	if s.small {
 		return s.gaps.Overdue(now, s.packets.AdvancedAt(), s.packets.End(), s.up.core.seqs)
 	}
+	if !s.midFrame && !s.up.speaking() {
+		return repair.Requests{NextAt: unit.Never}
+	}
 	return s.gaps.Tail(now, s.up.heardAt, s.packets.End(), s.source.Rate(), s.up.core.seqs)
+}
+
+// speaking reports whether audio was coming when the publisher was last heard. Without it, quiet between two frames is no sign of loss.
+func (u *uplink) speaking() bool {
+	return slices.ContainsFunc(u.streams, func(s *stream) bool { return !s.video && u.heardAt-s.packets.AdvancedAt() < unit.Upkeep })
 }
 
 func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, requests repair.Requests) []byte {
@@ -53,6 +69,10 @@ func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, request
 }
 
 func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
+	if s.keyframeUnderWay(now) {
+		u.dueAt = min(u.dueAt, now+unit.Upkeep/2)
+		return packet
+	}
 	due, fresh := s.requests.Due(now, u.link.Down.Expected(), s.source.Sending())
 	if u.dueAt = min(u.dueAt, s.requests.DueAt()); !due {
 		return packet

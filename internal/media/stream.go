@@ -45,6 +45,8 @@ type stream struct {
 	source        allocate.Source
 	run           openRun
 	keyframes     keyframe.Recent
+	midFrame      bool          // its newest packet ends no frame
+	partialSince  time.Duration // of a screen: from when some frame has been incomplete, or zero
 
 	id track.Source
 	// The SSRCs of its resends, from the publisher and to the subscribers.
@@ -104,6 +106,10 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)
 	if seq == s.packets.End()-1 {
 		s.run.add(seq, len(bytes), h.Marker)
+		s.midFrame = !h.Marker
+	}
+	if s.isScreen() {
+		s.followPage(now)
 	}
 	if s.video && seq > s.keyframes.Newest() && s.codec.StartsKeyframe(h.Payload(bytes)) {
 		s.keyframes.Begin(now, seq, h.Timestamp)
@@ -135,7 +141,7 @@ func (s *stream) wake(now time.Duration) {
 func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	skipped, gap := int(seq-s.packets.End()), history.Missing
 	switch {
-	case skipped > maxGap || skipped > outageGap && now-s.packets.AdvancedAt() > outagePastRepair:
+	case skipped > maxGap || skipped > outageGap && now-s.packets.AdvancedAt() > max(outagePastRepair, s.worthWaiting()):
 		s.writeOff(now, seq)
 		skipped = 0
 	case skipped > 0 && s.source.Withheld():
@@ -195,7 +201,11 @@ func (s *stream) broke(now time.Duration, seq int64) {
 
 func (s *stream) upkeep(now time.Duration) {
 	s.source.Upkeep(now - s.packets.AdvancedAt())
-	s.packets.ForgetBefore(now - s.up.peer.room.budget.MaxAge - hindsight)
+	known := s.up.peer.room.budget.MaxAge
+	if s.isScreen() {
+		known = max(known, screenQueued)
+	}
+	s.packets.ForgetBefore(now - known - hindsight)
 	if s.staleRun > maxStaleRun {
 		s.up.peer.desync()
 	}

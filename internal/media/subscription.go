@@ -39,6 +39,7 @@ type subscription struct {
 	castAt, startedAt, stoppedAt time.Duration
 	// decoded is about the last number that the subscriber's decoder has had, or zero.
 	decoded, refreshFrom int64
+	behindAt             time.Duration // when a page of a screen was last late
 }
 
 func (c *claim) newSubscription(s *stream) *subscription {
@@ -128,6 +129,9 @@ func (sub *subscription) next(now time.Duration) *history.Packet {
 // patience is how long a packet may wait for its first send: longer behind a
 // keyframe, or one too large for the link to take in time would never get through.
 func (sub *subscription) patience(now time.Duration) time.Duration {
+	if sub.stream.isScreen() {
+		return screenQueued
+	}
 	seconds := float64(sub.stream.recentKeyframe(now)) / sub.down.estimator.Estimate().BytesIn(time.Second)
 	return min(maxQueued+time.Duration(seconds*float64(time.Second)), longestQueued)
 }
@@ -214,6 +218,7 @@ func (sub *subscription) upkeep(now time.Duration) {
 	}
 	if sub.stream.video {
 		sub.refresh(now)
+		sub.watchPage(now)
 		sub.watchPicture(now)
 	}
 	if !sub.flowing && (sub.stream.video || sub.role == idle) {

@@ -20,7 +20,7 @@ func (d *downlink) upkeep(now time.Duration) {
 		c.upkeep(now)
 	}
 	d.measureDemand(now)
-	d.backlog = d.longestWait(now)
+	d.backlog, d.overdue = d.longestWait(now)
 	d.allocate(now)
 }
 
@@ -49,21 +49,25 @@ func (d *downlink) measureDemand(now time.Duration) {
 	d.estimator.Expect(now, d.repair.Demand)
 }
 
-// longestWait is the age of the oldest video that has not been sent.
-func (d *downlink) longestWait(now time.Duration) time.Duration {
-	var waited time.Duration
+// longestWait is the age of the oldest video that has not been sent. overdue leaves out what a screen may wait on a link that is large enough.
+func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration) {
 	for _, sub := range d.subscriptions {
-		if sub.stream.video && sub.flowing && sub.role == chosen && sub.next(now) != nil {
-			waited = max(waited, now-sub.next(now).Born())
+		if !sub.stream.video || sub.role != chosen {
+			continue
 		}
+		wait := sub.waiting(now)
+		if waited = max(waited, wait); sub.stream.isScreen() {
+			wait -= screenBacklog
+		}
+		overdue = max(overdue, wait)
 	}
-	return waited
+	return waited, overdue
 }
 
 func (d *downlink) link() allocate.Link {
 	e := &d.estimator
 	return allocate.Link{
-		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Backlog: d.backlog,
+		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Backlog: d.overdue,
 		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.HasRival(), Measured: d.path.Reports(),
 	}
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
@@ -58,6 +59,11 @@ func (u *uplink) streamOf(ssrc uint32) *stream {
 	return nil
 }
 
+// advancedSince reports whether the publisher has sent anything new since then.
+func (u *uplink) advancedSince(then time.Duration) bool {
+	return slices.ContainsFunc(u.streams, func(s *stream) bool { return s.packets.AdvancedAt() >= then })
+}
+
 // streamFor returns a packet's stream or nil, and whether the packet is RTX.
 func (u *uplink) streamFor(h wire.RTP) (_ *stream, wrapped bool) {
 	for _, s := range u.streams {
@@ -91,10 +97,12 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		return
 	case wrapped:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
-			u.estimator.OnResent(size)
 			s.receive(now, original, h, keep, true)
 		}
 	default:
+		if !s.video {
+			u.estimator.OnBeside(size)
+		}
 		newest := s.packets.End()
 		if s.receive(now, bytes, h, keep, false); !s.video && s.packets.End() == newest {
 			return // A plain resend may repeat its first send time.
@@ -130,7 +138,7 @@ func (u *uplink) limit() unit.Rate {
 	if watched == 0 {
 		limit = least
 	}
-	return min(u.estimator.ForMedia(), limit)
+	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(), limit)
 }
 
 // limit is the most that a video's viewers can take, and whether any of them has a say in it.

@@ -52,8 +52,9 @@ func (p *Person) sendScreen(now time.Duration) {
 	}
 	p.sendEncoded(now, &s.encoding, timestamp, size, len(s.turns))
 	// A canvas gives frames only while it is drawn on, so a later request for a keyframe goes unanswered.
+	// The SDK repeats its last frame.
 	const drawnFor = 3 * time.Second
-	if s.canvas && s.due > p.present.From+drawnFor {
+	if s.canvas && !p.camera.media.Browser && s.due > p.present.From+drawnFor {
 		s.due = Never
 	}
 }

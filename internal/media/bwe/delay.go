@@ -37,6 +37,7 @@ const (
 type delayMeter struct {
 	queue time.Duration
 	least time.Duration // the same, with no allowance for jitter
+	last  time.Duration // what the last packet alone waited, with no allowance
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -54,7 +55,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	least := m.recent.add(sent, waited, queueSpan)
-	m.least = least
+	m.least, m.last = least, waited
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
 	slack := jitterGain * max(0, m.jitter-usualJitter)
@@ -65,7 +66,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.busy = stretch{}
 	case follows && gap >= 0:
 		if m.busy.arriving > busyMemory {
-			m.busy = stretch{m.busy.bytes / 2, m.busy.sending / 2, m.busy.arriving / 2}
+			m.busy.halve()
 		}
 		m.busy.add(size, sent-m.lastSent, gap)
 	}
@@ -83,6 +84,8 @@ func (s *stretch) add(bytes int, sending, arriving time.Duration) {
 	s.sending += sending
 	s.arriving += arriving
 }
+
+func (s *stretch) halve() { *s = stretch{s.bytes / 2, s.sending / 2, s.arriving / 2} }
 
 // carries is the rate that the bottleneck has for a sender of this usual rate, if
 // the stretch is long enough to tell. Over so short a time, the delivered rate

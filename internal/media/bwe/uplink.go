@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -8,17 +9,34 @@ import (
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
+// journal/uplink.md has the measurements behind these.
 const (
 	// MinPublish is the least that a publisher is told to send.
 	MinPublish = 150 * unit.Kbps
 	// MaxPublish is the most: the service's 1.5 Mbit/s with its audio and 15% of resends, twice over.
 	MaxPublish = 4 * unit.Mbps
+	// PublisherPace is how much faster than its limit a browser sends a large frame.
+	PublisherPace = 2.5
+
+	// uplinkFill is the part of an uplink that its publisher is asked to fill. The rest drains what a large frame leaves.
+	uplinkFill = 0.92
+	// ample is the estimate of a link that has shown no limit.
+	ample = MaxPublish / uplinkFill
+	// usualBeside stands in for audio and feedback until they have been measured.
+	usualBeside = 100 * unit.Kbps
 
 	// uplinkQueue is the queue that shows an uplink to be too small. A keyframe
 	// with resends behind it makes half of that on an ample link.
 	uplinkQueue = 60 * ms
 	// standingSpan is longer than any jitter holds up every packet.
 	standingSpan = 100 * ms
+	// provingQueue shows that the rate which trains of packets have measured is a limit.
+	provingQueue = 25 * ms
+	// returnTime is how soon the estimate is back at that rate once a queue has gone.
+	returnTime = 500 * ms
+	// creep is its growth a second above that rate, which jitter can make too low. On a link
+	// that is full, it builds provingQueue so slowly that nothing overflows.
+	creep = 0.02
 )
 
 // Uplink estimates a publisher's uplink from the send times in its packets.
@@ -26,35 +44,60 @@ const (
 // sees its own loss takes it for congestion.
 type Uplink struct {
 	controller
-	standing         minimum
-	lead             time.Duration // roughly, of the publisher's clock
-	received, resent meter.Rate
+	standing minimum
+	lead     time.Duration // roughly, of the publisher's clock
+	trains   trainMeter
+	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
+	received meter.Rate
+	beside   meter.Rate // audio and feedback
 }
 
 // NewUplink returns one that has found no limit.
 func NewUplink() Uplink {
-	return Uplink{controller: controller{estimate: MaxPublish / FillShare, tolerated: uplinkQueue}}
+	return Uplink{controller: controller{estimate: ample, tolerated: uplinkQueue}}
 }
 
 // Inherit starts from the Estimate that another relay had found.
 func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) {
-	u.limit(now, estimate/FillShare)
+	u.limit(now, estimate/uplinkFill)
 	u.updatedAt = now
 }
 
 // Estimate is the most that the publisher should send.
-func (u *Uplink) Estimate() unit.Rate { return min(max(u.pace()*FillShare, MinPublish), MaxPublish) }
-
-// ForMedia is the Estimate less the resends, which a browser sends on top of its limit.
-func (u *Uplink) ForMedia() unit.Rate {
-	if u.Estimate() == MaxPublish { // No limit is known, and a first keyframe's resends would seem to use it all.
+func (u *Uplink) Estimate() unit.Rate {
+	if u.pace() >= ample {
 		return MaxPublish
 	}
-	return max(u.Estimate()-u.resent.Rate(), MinPublish)
+	return max(u.pace()*uplinkFill, MinPublish)
 }
 
-// OnResent takes the size of a packet that OnPacket also gets.
-func (u *Uplink) OnResent(size int) { u.resent.Add(size) }
+// Link is the link's own rate, or one that nothing fills while that is unknown.
+func (u *Uplink) Link() unit.Rate { return cmp.Or(u.link, 10*MaxPublish) }
+
+// Queue is the wait at the link's bottleneck.
+func (u *Uplink) Queue() time.Duration { return u.delay.queue }
+
+// Congested reports a queue that resends would only lengthen.
+func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*uplinkQueue }
+
+// ForVideo is the Estimate less the audio and the feedback, which a browser sends on top of its limit. It takes its
+// resends out of the limit, but they come in bursts, so a link with this loss gets as much room again.
+func (u *Uplink) ForVideo(loss float64) unit.Rate {
+	if u.Estimate() == MaxPublish { // No limit is known.
+		return MaxPublish
+	}
+	beside := u.beside.Rate()
+	if u.beside.Rolled() < meter.Spans/2 {
+		beside = usualBeside
+	}
+	room := u.Estimate().Times(1-min(loss, meter.WorstChance)) - beside
+	// Under this limit, not even a burst with its resends can outrun the link. Less would only hold a page up.
+	burstProof := (u.link*uplinkFill - beside) / PublisherPace
+	return min(max(room, burstProof, MinPublish), MaxPublish)
+}
+
+// OnBeside takes the size on the link of any audio or RTCP packet.
+func (u *Uplink) OnBeside(size int) { u.beside.Add(size) }
 
 // OnPacket takes a packet's arrival, its abs-send-time and its size on the link.
 func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
@@ -65,22 +108,34 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
 	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
 	u.received.Add(size)
+	u.trains.add(sent, now, u.delay.last, size)
 }
-
-// Congested reports a queue that resends would only lengthen.
-func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*uplinkQueue }
 
 // Upkeep judges the queue.
 func (u *Uplink) Upkeep(now, rtt time.Duration) {
-	u.resent.Roll()
+	u.beside.Roll()
 	if u.received.Roll(); u.received.Rate() == 0 { // What was last seen of a muted publisher's link no longer holds.
 		u.delay.queue = 0
 	}
+	u.link = u.trains.rate(now)
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
 		u.followQueue(now, rtt, min(delivered, u.estimate), 0, measured)
+	case u.delay.queue > provingQueue && u.estimate > u.Link():
+		u.limit(now, u.link)
 	case u.clear():
-		u.estimate = min(u.estimate+u.regrowth(now).Times(elapsed.Seconds()), MaxPublish/FillShare)
+		u.estimate = min(u.grown(now, elapsed), ample)
 	}
+}
+
+// grown is the estimate after a time with no queue.
+func (u *Uplink) grown(now, elapsed time.Duration) unit.Rate {
+	switch {
+	case u.link == 0:
+		return u.estimate + u.regrowth(now).Times(elapsed.Seconds())
+	case u.estimate < u.link:
+		return min(u.estimate+u.link.Times(float64(elapsed)/float64(returnTime)), u.link)
+	}
+	return u.estimate.Times(1 + creep*elapsed.Seconds())
 }

@@ -76,6 +76,7 @@ const (
 type Policy struct {
 	wanted    bool
 	nextAt    time.Duration
+	arrivedAt time.Duration
 	askedAt   time.Duration
 	echoes    int
 	idleGap   time.Duration // added to the wait, since the video has sent nothing
@@ -117,12 +118,18 @@ func (p *Policy) Cancel() { p.wanted, p.echoes = false, 0 }
 // Arrived takes the first packet of a keyframe.
 func (p *Policy) Arrived(now time.Duration) {
 	p.Cancel()
+	p.arrivedAt = now
 	p.nextAt = max(p.askedAt+keyframeGap, now+keyframeGap/2)
 }
 
 // Wake takes a video's first packet after a silence.
 func (p *Policy) Wake(now time.Duration) {
 	p.idleGap, p.nextAt = 0, min(p.nextAt, max(now, p.askedAt+keyframeGap+requestEchoGap))
+}
+
+// Unanswered reports whether the next request would repeat one of the last so much time.
+func (p *Policy) Unanswered(now, within time.Duration) bool {
+	return p.wanted && p.echoes == 0 && p.askedAt > p.arrivedAt && now-p.askedAt < within
 }
 
 // DueAt is when to call Due.

@@ -20,6 +20,16 @@ const (
 	QuietAfter = 26 * ms
 	quietLoss  = 0.04
 	quietUntil = 200 * ms
+	// The resends that are under way may fill the round trip, and windowQueue of the link's buffer.
+	windowQueue = 40 * ms
+	leastWindow = 3
+	usualPacket = 1100
+	// congestedRepeat is how often a congested one is asked again, for a packet that is worth so long a wait.
+	congestedRepeat = 400 * ms
+	// RestAfter is longer than any pause of a pacer within a frame. Each number that is then
+	// asked for is restStride times as far ahead as the last, so that a few span a whole page.
+	RestAfter  = 100 * ms
+	restStride = 3
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
 	// upstreamDoubt is the age at which a missing packet is less likely to come than a
@@ -34,7 +44,10 @@ const (
 // Publisher is what is known of the link of someone who is asked for packets.
 type Publisher struct {
 	MaxAge, RTT time.Duration
-	Loss        float64 // in the worse direction
+	Queue       time.Duration // at the link's bottleneck
+	Loss        float64       // in the worse direction
+	Rate        unit.Rate     // the link's own
+	Video       bool
 	Congested   bool
 	KnowsRTT    bool // a report has let it measure its round trip
 }
@@ -42,10 +55,12 @@ type Publisher struct {
 // repeat is the time between two NACKs for one of so many missing packets.
 func (p Publisher) repeat(missing int) time.Duration {
 	if p.Congested {
-		return p.MaxAge // More resends would only lengthen the queue that lost them.
+		return min(p.MaxAge, congestedRepeat) // More resends would only lengthen the queue that lost them.
 	}
 	repeat := p.RTT + upstreamRepeat
-	if p.Loss > meter.Lossy {
+	if p.Queue > windowQueue { // The last resend may still be in it.
+		repeat += p.Queue
+	} else if p.Loss > meter.Lossy {
 		repeat = min(repeat, upstreamRepeat+time.Duration(missing)*repeatPerMissing)
 	}
 	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
@@ -54,11 +69,21 @@ func (p Publisher) repeat(missing int) time.Duration {
 	return repeat
 }
 
+// window is how many missing packets, from the oldest, are asked for at a time. A browser resends at
+// more than twice its limit, so asking for more than the link holds would only lose them again.
+func (p Publisher) window() int {
+	if !p.Video {
+		return MaxNACKed
+	}
+	return max(leastWindow, int(p.Rate.BytesIn(max(0, p.RTT-p.Queue)+windowQueue)/usualPacket))
+}
+
 // Gaps is the packets of one stream that its publisher is asked for. The zero Gaps has none.
 type Gaps struct {
-	missing    int
-	gaps       []gap // in rising order, and some may have come since
-	askedAhead int64 // numbers below this were asked for before they came
+	missing     int
+	gaps        []gap // in rising order, and some may have come since
+	restAskedAt time.Duration
+	askedAhead  int64 // numbers below this were asked for before they came
 }
 
 type gap struct {
@@ -77,6 +102,9 @@ func (g *Gaps) Add(first, end int64) {
 	g.missing += int(end - first)
 }
 
+// Missing is how many packets are being asked for.
+func (g *Gaps) Missing() int { return g.missing }
+
 // Fill takes the arrival of a packet that was Missing.
 func (g *Gaps) Fill() { g.missing-- }
 
@@ -86,10 +114,10 @@ func (g *Gaps) Clear() (missing int) {
 	return missing
 }
 
-// Abandon stops asking for anything, and returns the newest number that it gave up, or zero.
-func (g *Gaps) Abandon(packets *history.Log) (newest int64) {
+// Abandon stops asking for the numbers below end, and returns the newest number that it gave up, or zero.
+func (g *Gaps) Abandon(packets *history.Log, end int64) (newest int64) {
 	for _, gap := range g.gaps {
-		if g.missing > 0 && isMissing(packets, gap.seq) {
+		if g.missing > 0 && gap.seq < end && isMissing(packets, gap.seq) {
 			packets.Abandon(gap.seq)
 			newest = gap.seq
 			g.missing--
@@ -115,7 +143,8 @@ func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs
 	if g.missing == 0 {
 		return r
 	}
-	repeat, open := from.repeat(g.missing), g.gaps[:0]
+	window := min(from.window(), MaxNACKed)
+	repeat, open := from.repeat(min(g.missing, window)), g.gaps[:0]
 	for _, gap := range g.gaps {
 		if !isMissing(packets, gap.seq) {
 			continue
@@ -126,9 +155,11 @@ func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs
 			giveUp(now, gap.seq)
 			continue
 		}
-		if age >= gap.askAge && age < from.MaxAge && len(r.Seqs) < MaxNACKed {
-			r.Seqs = append(r.Seqs, uint16(gap.seq))
-			gap.askAge = (age + repeat).Truncate(ms)
+		if age < from.MaxAge {
+			if window--; window >= 0 && age >= gap.askAge {
+				r.Seqs = append(r.Seqs, uint16(gap.seq))
+				gap.askAge = (age + repeat).Truncate(ms)
+			}
 		}
 		if age > min(max(upstreamDoubt, from.MaxAge-doubtLead), from.MaxAge) {
 			r.Doubted = gap.seq
@@ -152,7 +183,6 @@ func (g *Gaps) Tail(now, heardAt time.Duration, end int64, rate unit.Rate, seqs 
 	case quiet < QuietAfter:
 		return Requests{Seqs: seqs, NextAt: heardAt + QuietAfter}
 	default:
-		const usualPacket = 1100
 		for i := range min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed) {
 			seqs = append(seqs, uint16(end+i))
 			g.askedAhead = max(g.askedAhead, end+i+1)
@@ -176,6 +206,23 @@ func (g *Gaps) Overdue(now, lastAt time.Duration, end int64, seqs []uint16) Requ
 		}
 		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
 	}
+}
+
+// Rest appends to seqs some numbers that would show how much is lost of a frame whose end has not come.
+// A still screen may send nothing for seconds that would show it. A publisher ignores those that it has not used.
+func (g *Gaps) Rest(now time.Duration, packets *history.Log, rtt, askFor time.Duration, seqs []uint16) Requests {
+	if now-packets.AdvancedAt() > askFor {
+		return Requests{Seqs: seqs, NextAt: unit.Never}
+	}
+	if due := max(packets.AdvancedAt()+RestAfter, g.restAskedAt+max(rtt, RestAfter)); now < due {
+		return Requests{Seqs: seqs, NextAt: due}
+	}
+	for ahead := int64(1); ahead <= MaxNACKed; ahead *= restStride {
+		seqs = append(seqs, uint16(packets.End()-1+ahead))
+		g.askedAhead = max(g.askedAhead, packets.End()+ahead)
+	}
+	g.restAskedAt = now
+	return Requests{Seqs: seqs, NextAt: now + RestAfter}
 }
 
 // AskedAhead reports whether Tail has asked for a number, so that its packet may be a repeat.

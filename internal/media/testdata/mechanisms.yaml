@@ -282,12 +282,6 @@
   with: "standingSpan = 100000"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^thin-uplinks$
-- name: up-resends
-  file: bwe/uplink.go
-  text: "u.Estimate()-u.resent.Rate()"
-  with: "u.Estimate()"
-  package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^thin-uplinks$
 - name: up-inherited
   file: peer.go
   text: "config.UplinkBps > 0"
@@ -326,8 +320,8 @@
   test: TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn
 - name: kf-request-filter
   file: picture.go
-  text: "|| sub.stream.packets.Has(newest)"
-  with: "|| false && sub.stream.packets.Has(newest)"
+  text: "|| justSent &&"
+  with: "|| false && justSent &&"
   package: internal/media
   test: TestAViewersRequestIsPassedOnUnlessAKeyframeHasJustGoneToIt
 - name: kf-patience

@@ -1,0 +1,51 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// A rate rests on leastTrain bytes, which a first keyframe has. The sums are halved at trainMemory.
+	leastTrain  = 8_000
+	trainMemory = 80_000
+	// longestOnWire is a full packet's time on a link of 100 kbit/s. A longer gap is a stall.
+	longestOnWire = 100 * ms
+	// trainExpiry is how long a rate is believed with no new evidence.
+	trainExpiry = 30 * time.Second
+	// rushGain times the known rate is fast enough to show whether a link has grown.
+	rushGain = 1.5
+)
+
+// trainMeter measures a link's own rate, whatever the media's. A sender's frames leave in bursts,
+// and a packet that has caught up with the one ahead arrives its own time on the wire behind it.
+type trainMeter struct {
+	train                 stretch
+	lastSent, lastArrival time.Duration
+	lastWaited            time.Duration
+	measuredAt            time.Duration
+}
+
+// add takes a packet, and how long it took beyond the least delay.
+func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
+	sending, arriving := sent-m.lastSent, arrived-m.lastArrival
+	rate := m.rate(arrived)
+	caughtUp := sending <= m.lastWaited || rate != 0 && rate.Times(rushGain).BytesIn(sending) < float64(size)
+	if caughtUp && sending >= 0 && arriving >= 0 && arriving < longestOnWire {
+		if m.train.bytes > trainMemory {
+			m.train.halve()
+		}
+		m.train.add(size, sending, arriving)
+		m.measuredAt = arrived
+	}
+	m.lastSent, m.lastArrival, m.lastWaited = sent, arrived, waited
+}
+
+// rate is zero while it is unknown.
+func (m *trainMeter) rate(now time.Duration) unit.Rate {
+	if m.train.bytes < leastTrain || m.train.arriving <= 0 || now-m.measuredAt > trainExpiry {
+		return 0
+	}
+	return unit.RateOf(m.train.bytes, m.train.arriving)
+}
