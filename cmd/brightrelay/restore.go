@@ -25,11 +25,12 @@ func (c *restoreCommand) Run() error {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
 	var total api.RestoreResult
+	var pending error
 	for rooms := range slices.Chunk(sound, api.MaxRestoreRooms) {
-		result, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
-			return client.Restore(ctx, api.BackupPage{Rooms: rooms})
-		})
-		if err != nil {
+		result, err := c.restorePage(rooms)
+		if api.CodeOf(err) == api.CodePending { // one relay must not keep the other pages from the store
+			pending = err
+		} else if err != nil {
 			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
 		}
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
@@ -39,9 +40,23 @@ func (c *restoreCommand) Run() error {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
 			"the rooms %q were not restored, because their records in the store cannot be read: delete them, and restore again", total.Unreadable))
 	}
-	return errors.Join(unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
+	return errors.Join(pending, unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)
 	}))
+}
+
+// restorePage counts a room as restored whichever of its tries stored it.
+func (c *restoreCommand) restorePage(rooms []room.Room) (api.RestoreResult, error) {
+	earlier := 0
+	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+		result, err := client.Restore(ctx, api.BackupPage{Rooms: rooms})
+		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Stored != nil {
+			result = *pending.Stored
+		}
+		result.Restored, result.Kept = result.Restored+earlier, result.Kept-earlier
+		earlier = result.Restored
+		return result, err
+	})
 }
 
 // readBackup returns the rooms that can be restored, and says why each other cannot.

@@ -257,18 +257,38 @@ func TestRestoreAddsMissingRoomsAndUndoesNoRemoval(t *testing.T) {
 	}
 }
 
-func TestRestoreBringsBackARoomWhoseDeletionIsPending(t *testing.T) {
+func TestASlowDeletionDoesNotEndTheWaitOfALaterOne(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	r.lesson("a")
+	backup, err := r.Backup(ctx, "")
+	must(t, err)
+	r.cluster.meanwhile = func() {
+		r.cluster.stuck.Store(true)
+		for range 2 {
+			wantCode(t, "restore", errOf(r.Restore(ctx, backup)), CodePending)
+			wantCode(t, "a later deletion", r.DeleteRoom(ctx, "a"), CodePending)
+		}
+	}
+	must(t, r.DeleteRoom(ctx, "a"))
+	wantCode(t, "its repeat", r.DeleteRoom(ctx, "a"), CodePending)
+}
+
+func TestARestoreOverAPendingDeletionIsStoredAndPendingToo(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	lost := r.lesson("a")
 	backup, err := r.Backup(ctx, "")
 	must(t, err)
 	r.cluster.stuck.Store(true)
 	wantCode(t, "deletion", r.DeleteRoom(ctx, "a"), CodePending)
-	result, err := r.Restore(ctx, backup)
-	must(t, err)
+	_, err = r.Restore(ctx, backup)
+	wantCode(t, "restore", err, CodePending)
+	result := asError(err).Stored
 	if restored, err := r.Room(ctx, "a"); err != nil || result.Restored != 1 || !slices.Equal(restored.Members, lost.Members) {
 		t.Errorf("%+v left %+v, %v", result, restored, err)
 	}
+	wantCode(t, "its repeat", errOf(r.Restore(ctx, backup)), CodePending)
+	r.cluster.stuck.Store(false)
+	must(t, errOf(r.Restore(ctx, backup)))
 }
 
 func TestStatsListEveryMemberByName(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -59,6 +61,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	kept := map[string]bool{}
 	var result RestoreResult
+	var applying errgroup.Group
 	for i, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
 		if kept[record.ID] = record.Revision != 0 && !record.Closed; !kept[record.ID] {
 			record.Restore(saved[record.ID], s.Clock.Now())
@@ -75,6 +78,14 @@ func (s *server) restore(r *http.Request) (any, error) {
 		default:
 			result.Restored++
 		}
+		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
+			applying.Go(func() error { return s.awaitApplied(r.Context(), outcome.Room) })
+		}
+	}
+	if err := applying.Wait(); err != nil {
+		pending := *asError(err)
+		pending.Stored = &result
+		return nil, &pending
 	}
 	return result, nil
 }

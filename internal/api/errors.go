@@ -46,6 +46,8 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"`
+	// Stored is what a pending restore has done. Its repeat counts those rooms as kept.
+	Stored *RestoreResult `json:"stored,omitempty"`
 }
 
 func (e *Error) Error() string {

@@ -155,7 +155,7 @@ paths:
     post:
       operationId: restore
       summary: Add those of up to 500 saved rooms that do not exist
-      description: A restored room has a higher epoch, and its earlier tokens are void.
+      description: A restored room has a higher epoch, and its earlier tokens are void. It is pending while a relay may still carry an earlier room of that ID.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
       responses:
@@ -340,3 +340,6 @@ components:
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}
+        stored:
+          description: What a pending restore has done. Its repeat counts those rooms as kept.
+          allOf: [{$ref: "#/components/schemas/RestoreResult"}]

@@ -26,6 +26,8 @@ import (
 type fakeCluster struct {
 	stuck, draining atomic.Bool
 	applied         atomic.Int64
+	// meanwhile, if set, runs once between a confirmation and its answer.
+	meanwhile func()
 }
 
 func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
@@ -33,6 +35,10 @@ func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 		return errors.New("n0 does not answer")
 	}
 	c.applied.Store(max(c.applied.Load(), r.Revision))
+	if meanwhile := c.meanwhile; meanwhile != nil {
+		c.meanwhile = nil
+		meanwhile()
+	}
 	return nil
 }
 

@@ -111,10 +111,8 @@ func (s *server) deleteRoom(r *http.Request) (any, error) {
 	if err != nil || !closed.Closed {
 		return nil, err
 	}
-	// If this fails, the room stays closed until it expires.
-	_ = s.Store.Delete(r.Context(), closed.ID, func(record room.Room) bool {
-		return record.Closed && record.Created.Equal(closed.Created)
-	})
+	// The evidence is for this closing alone. If the record has changed since, or this fails, it goes once it is silent.
+	_ = s.Store.Delete(r.Context(), closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
 	return nil, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 const (
@@ -45,16 +46,24 @@ func (l *lesson) upkeep() {
 		l.broadcast(l.routeMessage())
 	}
 	l.forgetDepartures()
-	l.forgetRemovedMembers()
+	l.forgetLapsed()
 	l.after(upkeepEvery, l.upkeep)
 }
 
-func (l *lesson) forgetRemovedMembers() {
-	for member := range l.histories {
-		if _, ok := l.record.Member(member); !ok {
-			delete(l.histories, member)
+// forgetSince drops what was known of an earlier record's room and members, whose IDs may be in use again.
+func (l *lesson) forgetSince(old room.Room) {
+	if l.record.Identity != old.Identity {
+		clear(l.departures)
+		clear(l.complaints)
+	}
+	for _, was := range old.Members {
+		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
+			delete(l.histories, was.ID)
 		}
 	}
+}
+
+func (l *lesson) forgetLapsed() {
 	maps.DeleteFunc(l.complaints, func(_ string, c complaint) bool { return time.Since(c.at) > complaintLasts })
 	for member, joins := range l.joins {
 		if joins.Tokens() >= joinBurst {

@@ -170,7 +170,7 @@ inline judge() {
 inline deleteRoom() { printf("the room is deleted\n"); remakes++; w.life = 0; write(); closedAt = top }
 inline makeRoom() { printf("the room is made again\n"); open(); write() }
 inline restoreRoom() {
-  printf("the room is restored\n"); release(); open(); write();
+  printf("the room is restored\n"); w.epoch++; open(); write();
 #ifdef RESTORE_AT_ONCE
   acked = acked || changedAt == top
 #endif
