@@ -193,6 +193,7 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":-1}`, CodeInvalid, "ttl_seconds"},
 		{"GET /v1/rooms?limit=many", "", CodeInvalid, "limit"},
 		{"GET /v1/backup?after=a", "", CodeInvalid, "after"},
+		{"GET /v1/backup?after=2@ANOTHERSTORE/a", "", CodeInvalid, "after"},
 		{"POST /v1/restore", `{"rooms":[{"v":1,"id":"c"}]}`, CodeInvalid, "rooms[0]"},
 		{"PUT /v1/relays/n9/drain", "", CodeNotFound, ""},
 		{"DELETE /v1/relays/n0", "", CodeRelayAlive, ""},

@@ -20,12 +20,13 @@ const MaxRestoreRooms = 500
 // maxRestoreBody holds MaxRestoreRooms of the largest records.
 const maxRestoreBody = MaxRestoreRooms * (16 << 10)
 
-// backup pages through one revision, which the cursor carries.
+// backup pages through one revision, which the cursor carries with the store's identity.
 func (s *server) backup(r *http.Request) (any, error) {
 	var revision int64
 	at, after, isLater := strings.Cut(r.URL.Query().Get("after"), "/")
 	if at != "" || isLater {
-		if revision, _ = strconv.ParseInt(at, 10, 64); revision < 1 {
+		number, _, _ := strings.Cut(at, "@")
+		if revision, _ = strconv.ParseInt(number, 10, 64); revision < 1 {
 			return nil, invalid("after", "must be the `next` of the page before")
 		}
 	}
@@ -33,12 +34,19 @@ func (s *server) backup(r *http.Request) (any, error) {
 	if errors.Is(err, store.ErrCompacted) {
 		return nil, invalid("after", "the backup took too long; start it again")
 	}
+	if err == nil && revision != 0 && at != s.instant(revision) {
+		return nil, invalid("after", "the store was rebuilt during the backup; start it again")
+	}
 	page := BackupPage{Unreadable: found.Unreadable}
 	if found.More && err == nil {
-		page.Next = fmt.Sprintf("%d/%s", found.Revision, found.Rooms[len(found.Rooms)-1].ID)
+		page.Next = s.instant(found.Revision) + "/" + found.Rooms[len(found.Rooms)-1].ID
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
 	return page, err
+}
+
+func (s *server) instant(revision int64) string {
+	return fmt.Sprint(revision, "@", s.Store.Identity())
 }
 
 func (s *server) restore(r *http.Request) (any, error) {

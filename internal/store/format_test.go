@@ -18,10 +18,17 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-// The released program wrote the backup, and was then killed on that disk.
-func TestADiskAndABackupOfTheLastReleaseOpenWhole(t *testing.T) {
+func TestADiskAndABackupOfEachReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	disk, err := zip.OpenReader("testdata/38a3309/disk.zip")
+	for _, release := range []string{"38a3309", "bcdecc3"} {
+		t.Run(release, func(t *testing.T) { testOpensWhole(t, "testdata/"+release) })
+	}
+}
+
+// The released program wrote the backup, and was then killed on that disk.
+func testOpensWhole(t *testing.T, dir string) {
+	t.Parallel()
+	disk, err := zip.OpenReader(dir + "/disk.zip")
 	must(t, err)
 	defer disk.Close()
 	c := storetest.NewCluster(t, 1)
@@ -32,7 +39,7 @@ func TestADiskAndABackupOfTheLastReleaseOpenWhole(t *testing.T) {
 	c.AwaitReady()
 	s := c.Stores[0]
 
-	file, err := os.ReadFile("testdata/38a3309/backup.json")
+	file, err := os.ReadFile(dir + "/backup.json")
 	must(t, err)
 	var want struct{ Rooms []map[string]any }
 	var backup struct{ Rooms []room.Room }
@@ -54,6 +61,12 @@ func TestADiskAndABackupOfTheLastReleaseOpenWhole(t *testing.T) {
 		t.Errorf("the registry holds %v, %v", relays, err)
 	}
 	put(t, s, "maths", "n0", "")
+
+	c.Stop(0)
+	c.Start(0)
+	if get(t, c.Stores[0], "maths"); s.Identity() == "" || c.Stores[0].Identity() != s.Identity() {
+		t.Errorf("its identity was %q, and is %q after a restart", s.Identity(), c.Stores[0].Identity())
+	}
 }
 
 // rawStore reads and writes records as another program would.

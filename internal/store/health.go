@@ -15,14 +15,13 @@ func (s *Store) Ready(ctx context.Context) error {
 			return err
 		}
 	}
-	probe := &pb.RangeRequest{Key: []byte(sweepKey)}
-	if _, err := s.read(ctx, probe); err != nil || s.member == nil {
+	if _, err := s.probe(ctx); err != nil || s.member == nil {
 		return err
 	}
 	// Any member may have answered that. Until this one does, the store cannot spare another.
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, probe); err != nil {
+	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, &pb.RangeRequest{Key: []byte(sweepKey)}); err != nil {
 		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
 	}
 	return nil
@@ -34,7 +33,7 @@ func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, 
 	if ago, ok := s.confirmedAgo(); ok && ago < fresh {
 		return ago, nil
 	}
-	_, err := s.read(ctx, &pb.RangeRequest{Key: []byte(sweepKey)})
+	_, err := s.probe(ctx)
 	return 0, err
 }
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -32,6 +34,10 @@ type front struct {
 	afterWrite func(*pb.TxnRequest) error
 	// staleAt, unless zero, is the revision at which reads without a quorum are answered.
 	staleAt atomic.Int64
+	// staleOnceAt is staleAt for the next read of a room, whatever its kind.
+	staleOnceAt atomic.Int64
+	// cut refuses every call.
+	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
 	refuseWatches chan struct{}
 }
@@ -41,14 +47,19 @@ func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeR
 }
 
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	isWrite := len(request.Compare) > 0
+	isWrite := len(request.Compare) > 1 // every write compares the label, and only labelling compares nothing else
 	if isWrite && f.beforeWrite != nil {
 		if err := f.beforeWrite(request); err != nil {
 			return nil, err
 		}
 	}
-	if read := request.Success[0].GetRequestRange(); read.GetSerializable() && f.staleAt.Load() > 0 {
+	read := request.Success[0].GetRequestRange()
+	if read.GetSerializable() {
 		read.Revision = f.staleAt.Load()
+	} else if bytes.Contains(read.GetKey(), []byte("/rooms/")) {
+		read.Revision = f.staleOnceAt.Swap(0)
+	}
+	if read.GetRevision() > 0 {
 		response, err := pb.NewKVClient(f.member).Txn(ctx, request)
 		if err == nil {
 			response.Header.Revision = read.Revision
@@ -97,9 +108,15 @@ func listen(t *testing.T) net.Listener {
 // serve returns the front's address.
 func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
 	var err error
-	f.member, err = grpc.NewClient(c.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(c.Keys.ClientTLS())))
+	f.member, err = grpc.NewClient(c.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(c.Keys.ClientTLS())),
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	must(t, err)
-	listener, server := listen(t), grpc.NewServer()
+	listener, server := listen(t), grpc.NewServer(grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		if f.cut.Load() {
+			return nil, status.Error(codes.Unavailable, "cut")
+		}
+		return ctx, nil
+	}))
 	pb.RegisterKVServer(server, f)
 	pb.RegisterWatchServer(server, f)
 	go func() { _ = server.Serve(listener) }()

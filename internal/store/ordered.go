@@ -2,31 +2,56 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// ordered is hedged, but fails the Store if an answer is older than an earlier
-// one. Then the store was rebuilt, and what this node holds would mask its records.
-func ordered[T interface{ GetHeader() *pb.ResponseHeader }](
-	ctx context.Context, s *Store, call func(context.Context, pb.KVClient) (T, error),
-) (T, error) {
-	floor, began := s.latest.Load(), time.Since(s.opened)
-	answer, err := hedged(ctx, s, call)
+// transact returns only an answer of the known store that is no older than any before it.
+func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	for {
+		began := time.Since(s.opened)
+		response, inOrder, err := s.sendLabelled(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if inOrder {
+			raise(&s.latest, response.Header.Revision)
+			raise(&s.confirmed, int64(began))
+			return response, nil
+		}
+		// Either the store was replaced, or one member's read was stale, as in some releases of etcd after a pause.
+		if err := s.identify(ctx); err != nil {
+			return nil, err
+		}
+		s.counters.hedges.Add(1)
+		s.preferred.Store((s.preferred.Load() + 1) % int32(len(s.endpoints)))
+	}
+}
+
+func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse, inOrder bool, _ error) {
+	known, err := s.knownLabel(ctx)
 	if err != nil {
-		return answer, err
+		return nil, false, err
 	}
-	revision := answer.GetHeader().GetRevision()
-	if revision < floor {
-		s.fail(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
-		return answer, ErrUnavailable
+	floor := s.latest.Load()
+	response, err := s.send(ctx, known.labelled(request))
+	if err != nil {
+		return nil, false, err
 	}
-	raise(&s.latest, revision)
-	raise(&s.confirmed, int64(began))
-	return answer, nil
+	return response, labelIn(response) == known && response.Header.Revision >= floor, nil
+}
+
+func (s *Store) send(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if s.replaced.Load() {
+		return nil, ErrUnavailable
+	}
+	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
+		return kv.Txn(ctx, request)
+	})
 }
 
 func raise(highest *atomic.Int64, to int64) {
@@ -36,15 +61,45 @@ func raise(highest *atomic.Int64, to int64) {
 }
 
 func (s *Store) read(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return ordered(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.RangeResponse, error) {
-		return kv.Range(ctx, request)
-	})
+	if request.Limit > 0 {
+		return s.readPage(ctx, request)
+	}
+	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}})
+	if err != nil {
+		return nil, err
+	}
+	found := response.Responses[0].GetResponseRange()
+	found.Header = response.Header
+	return found, nil
 }
 
-func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ordered(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
-		return kv.Txn(ctx, request)
+// readPage is read for a request with a limit, which in a transaction would visit every later key.
+// So it goes by itself, between two calls that show which store answers. The first gives its revision.
+func (s *Store) readPage(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if request.Revision == 0 {
+		present, err := s.probe(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.Revision = present
+	}
+	page, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.RangeResponse, error) {
+		return kv.Range(ctx, request)
 	})
+	if err != nil {
+		return nil, err
+	}
+	page.Header.Revision = request.Revision
+	_, err = s.probe(ctx)
+	return page, err
+}
+
+// probe returns the store's revision.
+func (s *Store) probe(ctx context.Context) (int64, error) {
+	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp(sweepKey)}})
+	return response.GetHeader().GetRevision(), err
 }
 
 // readOneMember makes a transaction's reads without the quorum. The answer may be out of
@@ -56,11 +111,8 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 	for _, op := range request.Success {
 		op.GetRequestRange().Serializable = true
 	}
-	floor := s.latest.Load()
-	response, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
-		return kv.Txn(ctx, request)
-	})
-	if err == nil && response.Header.Revision < floor {
+	response, inOrder, err := s.sendLabelled(ctx, request)
+	if err == nil && !inOrder {
 		return nil, ErrUnavailable
 	}
 	return response, err

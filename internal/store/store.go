@@ -69,6 +69,8 @@ type Store struct {
 	preferred         atomic.Int32 // the endpoint that answered last
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
+	label             atomic.Pointer[label]
+	replaced          atomic.Bool // from then on no call is made
 	opened            time.Time
 	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
 	member            *member.Member
@@ -179,7 +181,7 @@ func (s *Store) Close() {
 }
 
 // Failed yields an error if the embedded member can never start, or if the store
-// has been replaced by an earlier one. The node should then exit.
+// has been rebuilt or has gone back. The node should then exit.
 func (s *Store) Failed() <-chan error { return s.failed }
 
 func (s *Store) fail(err error) {

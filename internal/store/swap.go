@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// maxOps is what etcd allows in a transaction by default, less one for the receipt.
-const maxOps = 127
+// maxOps is what etcd allows in a transaction by default, less the receipt and the label.
+const maxOps = 126
 
 // plan turns the present values of some keys (nil if missing) into the writes to make.
 type plan func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error)

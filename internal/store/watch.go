@@ -105,6 +105,10 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 	if err != nil {
 		return err
 	}
+	// A stream that outlasts this check is on the member that passed it. Any other store would resume at the same revision.
+	if err := w.store.checkEndpoint(ctx, e); err != nil {
+		return err
+	}
 	if e.name != "" { // older external etcds may report progress ahead of their events
 		go askForProgress(ctx, stream)
 	}

@@ -42,14 +42,16 @@ func init() {
 func command(ctx context.Context, role string, args ...string) *exec.Cmd {
 	child := selfCommand(ctx, args...)
 	child.Args[0] = role
+	// etcd would send raft through a proxy that is meant for the web. Every other call between nodes goes directly.
+	child.Env = append(os.Environ(), "NO_PROXY=*")
 	return child
 }
 
 // orders are what a member reads from its standard input. The end of that input stops it.
 type orders struct {
 	Config
-	// Reached is how far an earlier child of the same parent had applied the log, or zero.
-	Reached uint64
+	// Reached is how far an earlier child of the same parent had got, or zero.
+	Reached progress
 }
 
 // report is one line of a member's standard output: its state, its last words, or a log record.

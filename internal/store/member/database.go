@@ -20,6 +20,7 @@ import (
 type database struct {
 	Applied uint64 // the index of the last log entry in it
 	Members []membership.Member
+	Label   Label
 	Bad     badRecordsError
 }
 
@@ -65,6 +66,8 @@ func (db *database) checkRevision(revision, record []byte) error {
 	}
 	if !checksum.Holds(kv.Key, kv.Value) {
 		db.Bad = append(db.Bad, string(kv.Key))
+	} else if string(kv.Key) == LabelKey {
+		db.Label = ParseLabel(kv.Value)
 	}
 	return nil
 }

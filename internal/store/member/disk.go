@@ -26,7 +26,7 @@ const anyIndex = math.MaxUint64
 
 // raftLog is a write-ahead log from one of its snapshots onwards.
 type raftLog struct {
-	identity *pb.Metadata
+	metadata *pb.Metadata
 	start    *walpb.Snapshot
 	state    *raftpb.HardState
 	entries  []*raftpb.Entry
@@ -42,25 +42,25 @@ func readLog(dir string, upTo uint64) (*raftLog, error) {
 	if len(snapshots) == 0 {
 		return nil, wal.ErrSnapshotNotFound
 	}
-	log := &raftLog{identity: &pb.Metadata{}, start: snapshots[len(snapshots)-1]}
+	log := &raftLog{metadata: &pb.Metadata{}, start: snapshots[len(snapshots)-1]}
 	reader, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), log.start)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	var identity []byte
-	if identity, log.state, log.entries, err = reader.ReadAll(); err != nil {
+	var metadata []byte
+	if metadata, log.state, log.entries, err = reader.ReadAll(); err != nil {
 		return nil, err
 	}
-	return log, proto.Unmarshal(identity, log.identity)
+	return log, proto.Unmarshal(metadata, log.metadata)
 }
 
 func (l *raftLog) write(dir string) error {
-	identity, err := proto.Marshal(l.identity)
+	metadata, err := proto.Marshal(l.metadata)
 	if err != nil {
 		return err
 	}
-	writer, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), identity)
+	writer, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
 	if err != nil {
 		return err
 	}
@@ -148,6 +148,6 @@ func (m *server) inspectDisk() (diskState, error) {
 		return diskState{Damaged: true}, nil
 	}
 	state := disk.log.diskState()
-	state.members = len(disk.log.members(disk.db))
+	state.Store, state.members = disk.log.storeOf(disk.db.Label), len(disk.log.members(disk.db))
 	return state, nil
 }

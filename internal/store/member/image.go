@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// An image is a member's whole state: its log's identity, snapshot and hard state,
+// An image is a member's whole state: its log's metadata, snapshot and hard state,
 // the number of entries, the entries, and then the database to the end.
 const (
 	imagePath  = "/brightrelay/v1/image"
@@ -88,7 +88,7 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 
 func (i image) send(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, imageBuffer)
-	messages := []proto.Message{i.log.identity, i.log.start, i.log.state, wrapperspb.Int64(int64(len(i.log.entries)))}
+	messages := []proto.Message{i.log.metadata, i.log.start, i.log.state, wrapperspb.Int64(int64(len(i.log.entries)))}
 	for _, entry := range i.log.entries {
 		messages = append(messages, entry)
 	}
@@ -106,9 +106,9 @@ func (i image) send(w io.Writer) error {
 // receiveImage returns an image's log, and copies its database to a writer.
 func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
 	buffered := bufio.NewReaderSize(r, imageBuffer)
-	log := &raftLog{identity: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+	log := &raftLog{metadata: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
 	count := &wrapperspb.Int64Value{}
-	for _, message := range []proto.Message{log.identity, log.start, log.state, count} {
+	for _, message := range []proto.Message{log.metadata, log.start, log.state, count} {
 		if err := protodelim.UnmarshalFrom(buffered, message); err != nil {
 			return nil, err
 		}

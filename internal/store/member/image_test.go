@@ -24,7 +24,7 @@ func encode(t testing.TB, log *raftLog, database []byte) []byte {
 
 func FuzzAnImageThatIsReadCanBeSentOn(f *testing.F) {
 	f.Add(encode(f, &raftLog{
-		identity: &pb.Metadata{NodeID: new(uint64(1))}, start: &walpb.Snapshot{}, state: &raftpb.HardState{},
+		metadata: &pb.Metadata{NodeID: new(uint64(1))}, start: &walpb.Snapshot{}, state: &raftpb.HardState{},
 		entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(2)), Data: []byte("entry")}},
 	}, []byte("database")))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -56,8 +56,8 @@ type Config struct {
 type State struct {
 	Waiting            string // why it is not ready; empty once it has caught up
 	Leading, HasLeader bool
-	Bytes              int64  // in use, which falls when history is compacted
-	Applied            uint64 // the index of the last log entry that etcd has applied
+	Bytes              int64 // in use, which falls when history is compacted
+	Reached            progress
 	Restarts           uint64
 	PID                int // zero between children
 }
@@ -105,9 +105,9 @@ func Start(c Config, listener net.Listener, log *slog.Logger, onRefusal func(err
 func (m *Member) keepRunning(ctx context.Context, c Config) error {
 	for pause := minRestartPause; ; pause = min(2*pause, maxRestartPause) {
 		began := time.Now()
-		err := m.runChild(ctx, orders{Config: c, Reached: m.State().Applied})
+		err := m.runChild(ctx, orders{Config: c, Reached: m.State().Reached})
 		m.update(func(s *State) {
-			*s = State{Waiting: fmt.Sprint("it stopped: ", err), Applied: s.Applied, Restarts: s.Restarts}
+			*s = State{Waiting: fmt.Sprint("it stopped: ", err), Reached: s.Reached, Restarts: s.Restarts}
 		})
 		if ctx.Err() != nil {
 			if err != nil {
@@ -115,7 +115,7 @@ func (m *Member) keepRunning(ctx context.Context, c Config) error {
 			}
 			return nil
 		}
-		if errors.As(err, new(refusalError)) && m.State().Applied == 0 {
+		if errors.As(err, new(refusalError)) && m.State().Reached.Applied == 0 {
 			return err
 		}
 		if time.Since(began) > settledAfter {
@@ -176,7 +176,7 @@ func (m *Member) readReports(output io.Reader, heard func()) (reason error) {
 			m.log.Warn("store member wrote something unexpected", "line", lines.Text())
 		case r.State != nil:
 			m.update(func(s *State) {
-				r.State.Applied, r.State.Restarts, r.State.PID = max(r.State.Applied, s.Applied), s.Restarts, s.PID
+				r.State.Reached, r.State.Restarts, r.State.PID = s.Reached.then(r.State.Reached), s.Restarts, s.PID
 				*s = *r.State
 			})
 		case r.Refusal != "":

@@ -46,7 +46,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	if len(m.config.Members) == 1 {
 		return m.startAlone()
 	}
-	if m.config.Reached > 0 {
+	if m.config.Reached.Applied > 0 {
 		if started, err := m.startAgain(ctx); started || err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			}
 		}
 		if err == nil {
-			return m.startFrom(d)
+			return m.startFrom(d, answers[d.donor].Store)
 		}
 		if errors.Is(err, errMisconfigured) {
 			return err
@@ -94,11 +94,11 @@ func (m *server) startAgain(ctx context.Context) (started bool, err error) {
 	if m.othersHaveQuorum(ctx) {
 		answers, _ := m.survey(ctx, "")
 		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d) == nil {
-			return true, m.startFrom(d)
+			return true, m.startFrom(d, answers[d.donor].Store)
 		}
 	}
-	if disk, err := m.stopped(); err != nil || disk.Last.Index < m.config.Reached {
-		return false, err // it was damaged or swapped under the parent
+	if disk, err := m.stopped(); err != nil || !m.config.Reached.isOn(disk) || disk.Term <= bootstrapTerm {
+		return false, err // it was damaged or swapped under the parent, or its store never began
 	}
 	m.log.Info("store member goes on from its own disk")
 	m.disk.Lock()
@@ -114,7 +114,7 @@ func (m *server) startAlone() error {
 	switch disk, err := m.stopped(); {
 	case err != nil:
 		return err
-	case disk.Damaged || disk.Last.Index < m.config.Reached:
+	case disk.Damaged || !m.config.Reached.isOn(disk):
 		return refusalError("the disk is damaged: try backup --from-disk, then empty the disk and restore")
 	case disk.members > 1:
 		return fmt.Errorf("%w: it had %d", errMisconfigured, disk.members)
@@ -122,7 +122,7 @@ func (m *server) startAlone() error {
 	return m.startEtcd()
 }
 
-func (m *server) startFrom(d decision) error {
+func (m *server) startFrom(d decision, store identity) error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
 	if d.donor == "" {
@@ -133,6 +133,9 @@ func (m *server) startFrom(d decision) error {
 		return m.startEtcd()
 	}
 	m.log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
+	if err := m.setAsideIfLater(store); err != nil {
+		return err
+	}
 	if err := errors.Join(os.Rename(m.stagingDir(), m.stagedDir()), syncDirs(m.config.Dir)); err != nil {
 		return err
 	}
@@ -140,6 +143,32 @@ func (m *server) startFrom(d decision) error {
 		return err
 	}
 	return m.startEtcd()
+}
+
+// setAsideIfLater keeps a disk that yields to an earlier store, since it may be the last of its own.
+func (m *server) setAsideIfLater(than identity) error {
+	disk, err := m.stopped()
+	if err != nil || !disk.Store.isLaterThan(than) {
+		return err
+	}
+	aside := filepath.Join(m.config.Dir, "later")
+	m.log.Warn("this disk is of a later store than the one that runs, and is set aside", "dir", aside)
+	return errors.Join(os.RemoveAll(aside), os.Rename(dataDir(m.config.Dir), aside))
+}
+
+// awaitOtherStore returns once the other members have settled on a store that is not this one's. So ends
+// a member that was cut off during a rebuild, or the loser of two that founded a store at once.
+func (m *server) awaitOtherStore(ctx context.Context, etcd *running) error {
+	for led := true; wait.Sleep(ctx, 2*electionTimeout); led = etcd.Lead() != 0 {
+		if led || etcd.Lead() != 0 { // an election is no reason to read every log
+			continue
+		}
+		answers, _ := m.survey(ctx, "")
+		if d, err := decide(m.config.Name, m.names(), answers); err == nil && !etcd.store().sharesRaft(answers[d.donor].Store) {
+			return fmt.Errorf("%s belongs to another store, which most members hold", d.donor)
+		}
+	}
+	return ctx.Err()
 }
 
 // A new state is built in stagingDir, and counts once it is renamed to stagedDir.
@@ -185,7 +214,7 @@ func (m *server) stage(ctx context.Context, d decision) (err error) {
 	if err != nil {
 		return err
 	}
-	log.identity = &pb.Metadata{NodeID: &id, ClusterID: log.identity.ClusterID}
+	log.metadata = &pb.Metadata{NodeID: &id, ClusterID: log.metadata.ClusterID}
 	// A vote for itself stands in for whichever vote it has forgotten. After a cold
 	// start the term is a new one, which unseats a leader that remembers too much.
 	log.state = &raftpb.HardState{

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -85,8 +86,9 @@ func (m *server) run(ctx context.Context) error {
 	}
 	m.waiting.Store(new("waiting for a leader"))
 	etcd := m.etcd.Load()
-	damage := make(chan error, 1)
-	go func() { damage <- m.awaitDamage(ctx, etcd) }()
+	unfit := make(chan error, 2)
+	go func() { unfit <- m.awaitDamage(ctx, etcd) }()
+	go func() { unfit <- m.awaitOtherStore(ctx, etcd) }()
 	go m.keepPace(ctx, etcd)
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
@@ -98,7 +100,7 @@ func (m *server) run(ctx context.Context) error {
 			m.log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
 		case <-etcd.StopNotify():
 			return errors.New("etcd stopped")
-		case err := <-damage:
+		case err := <-unfit:
 			return err
 		}
 	}
@@ -116,8 +118,7 @@ func (m *server) startEtcd() error {
 		TrustedCAFile: m.keys.Path(pki.CAFile),
 		ServerName:    pki.NodeName,
 	}
-	// Clusters with different keys get different IDs, even at the same addresses.
-	config.InitialClusterToken = string(m.keys.Secret("store cluster ID"))
+	config.InitialClusterToken = rand.Text() // only a founder reads it, for the IDs of the cluster and its members
 	etcd, err := etcdserver.NewServer(config)
 	if err != nil {
 		return err
@@ -131,7 +132,7 @@ func (m *server) state() *State {
 	state := &State{Waiting: *m.waiting.Load()}
 	if etcd := m.etcd.Load(); etcd != nil {
 		state.Leading, state.HasLeader = etcd.leads(), etcd.Lead() != 0
-		state.Bytes, state.Applied = etcd.Backend().SizeInUse(), etcd.AppliedIndex()
+		state.Bytes, state.Reached = etcd.Backend().SizeInUse(), progress{etcd.store(), etcd.AppliedIndex()}
 	}
 	return state
 }

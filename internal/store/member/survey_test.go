@@ -2,15 +2,37 @@ package member
 
 import (
 	"math/bits"
+	"slices"
 	"testing"
+	"time"
+)
+
+// A released program founded the store of unlabelled, which was labelled when it was upgraded.
+var (
+	unlabelled = identity{Cluster: 1}
+	current    = identity{1, Label{"current", time.Unix(2000, 0)}}
+	earlier    = identity{2, Label{"earlier", time.Unix(1000, 0)}}
 )
 
 // Every quorum that may have acknowledged a write, with every one bad disk, and
 // every set of members that answers: the decision waits, or picks a holder.
 func TestNoColdStartLosesAWriteToOneBadDisk(t *testing.T) {
-	holder := diskState{Last: position{5, 100}, Term: 5}
-	lagging := diskState{Last: position{4, 120}, Term: 7} // a longer log of an earlier term
-	badDisks := []diskState{{}, {Damaged: true}, {Last: position{2, 10}, Term: 2}, {Last: position{1, 3}, Term: 1}}
+	for _, store := range []identity{{}, unlabelled, current} {
+		badDisks := []diskState{{}, {Damaged: true}, {Store: store, Last: position{2, 10}, Term: 2}, {Last: position{1, 3}, Term: 1}}
+		if store.Cluster != 0 {
+			badDisks = append(badDisks, diskState{Store: earlier, Last: position{6, 900}, Term: 6}, diskState{Store: identity{Cluster: 9}, Last: position{6, 900}, Term: 6})
+		}
+		if store == unlabelled { // any label counts as later
+			badDisks = slices.Delete(badDisks, 4, 5)
+		}
+		lagging := diskState{Store: store, Last: position{4, 120}, Term: 7} // a longer log of an earlier term
+		checkEveryColdStart(t, diskState{Store: store, Last: position{5, 100}, Term: 5}, lagging, badDisks)
+		lagging.Store.Label = Label{}
+		checkEveryColdStart(t, diskState{Store: store, Last: position{5, 100}, Term: 5}, lagging, badDisks)
+	}
+}
+
+func checkEveryColdStart(t *testing.T, holder, lagging diskState, badDisks []diskState) {
 	for _, members := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}} {
 		everyone := uint(1)<<len(members) - 1
 		for holders := range everyone + 1 {
@@ -53,7 +75,7 @@ func checkDecision(t *testing.T, members []string, answers map[string]status, ho
 		t.Fatalf("%v: chose %+v", answers, d)
 	}
 	for _, s := range answers {
-		if d.term <= s.Term {
+		if s.Store.sharesRaft(holder.Store) && d.term <= s.Term {
 			t.Fatalf("%v: term %d is not new", answers, d.term)
 		}
 	}
@@ -63,6 +85,14 @@ func TestDecisions(t *testing.T) {
 	members := []string{"a", "b", "c"}
 	used := diskState{Last: position{3, 50}, Term: 3}
 	fresh := status{Running: true, diskState: diskState{Last: position{1, 3}, Term: 1}}
+	short := func(store identity) status {
+		return status{diskState: diskState{Store: store, Last: position{2, 9}, Term: 2}}
+	}
+	long := func(store identity) status {
+		return status{diskState: diskState{Store: store, Last: position{8, 90}, Term: 8}}
+	}
+	running := func(s status) status { s.Running = true; return s }
+	proposed, own, others := identity{1, Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
 	for name, c := range map[string]struct {
 		answers map[string]status
 		want    *decision // nil: wait
@@ -74,9 +104,26 @@ func TestDecisions(t *testing.T) {
 		"a quorum is electing":    {map[string]status{"a": {}, "b": {true, false, used}, "c": {true, false, used}}, nil},
 		"all are damaged":         {map[string]status{"a": {diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, nil},
 		"a tie needs no copy":     {map[string]status{"a": {diskState: used}, "b": {diskState: used}, "c": {}}, &decision{donor: "a", term: 4}},
+
+		"an earlier store that a release rebuilt": {map[string]status{"a": short(current), "b": short(current), "c": long(unlabelled)}, own},
+		"two such disks":                           {map[string]status{"a": short(current), "b": long(unlabelled), "c": long(unlabelled)}, nil},
+		"two disks of an earlier store":            {map[string]status{"a": long(current), "b": short(earlier), "c": short(earlier)}, nil},
+		"an earlier disk and an empty one":         {map[string]status{"a": short(current), "b": {}, "c": long(earlier)}, nil},
+		"members of two stores run":                {map[string]status{"a": short(current), "b": running(short(current)), "c": running(long(earlier))}, own},
+		"a label that was never committed":         {map[string]status{"a": short(proposed), "b": short(unlabelled), "c": long(unlabelled)}, others},
+		"the best disk is under a released member": {map[string]status{"a": short(current), "b": short(current), "c": long(identity{})}, others},
 	} {
 		if got, err := decide("a", members, c.answers); (err != nil) != (c.want == nil) || err == nil && got != *c.want {
 			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestOnlyTheFirstOfThosePresentFoundsAStore(t *testing.T) {
+	members, blank := []string{"a", "b", "c", "d", "e"}, map[string]status{"b": {}, "c": {}, "d": {}, "e": {}}
+	for self := range blank {
+		if _, err := decide(self, members, blank); (err == nil) != (self == "b") {
+			t.Errorf("%s: %v", self, err)
 		}
 	}
 }

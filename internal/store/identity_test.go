@@ -1,0 +1,225 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func stopAll(c *storetest.Cluster) {
+	for i := range c.Stores {
+		c.Stop(i)
+	}
+}
+
+func startAll(c *storetest.Cluster) {
+	for i := range c.Stores {
+		c.Start(i)
+	}
+}
+
+// age gives a store a higher term and a longer log than a new one soon has.
+func age(t *testing.T, c *storetest.Cluster) {
+	stopAll(c)
+	startAll(c)
+	c.AwaitReady()
+	for range 30 {
+		put(t, c.Stores[0], "earlier", "", "")
+	}
+}
+
+// rebuild moves the given members' disks aside, as the runbook does, and starts them.
+func rebuild(t *testing.T, c *storetest.Cluster, members ...int) {
+	for _, i := range members {
+		c.Stop(i)
+		must(t, os.Rename(c.Dir(i), c.Dir(i)+".old"))
+	}
+	for _, i := range members {
+		c.Start(i)
+	}
+	for _, i := range members {
+		storetest.AwaitReady(t, c.Stores[i])
+	}
+}
+
+func bringBack(t *testing.T, dir, earlier string) {
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(earlier, dir)))
+}
+
+func holdsOnly(t *testing.T, s *store.Store, saved room.Room) {
+	t.Helper()
+	page := patiently(t, func() (store.Page, error) { return s.List(t.Context(), "", 10, 0) })
+	if len(page.Rooms) != 1 || page.Rooms[0].ID != saved.ID || page.Rooms[0].Revision != saved.Revision {
+		t.Errorf("the store holds %+v, and not %+v", page.Rooms, saved)
+	}
+}
+
+func awaitWaiting(t *testing.T, s *store.Store, reason string) {
+	t.Helper()
+	eventually(t, reason, func() bool {
+		err := s.Ready(t.Context())
+		if err == nil {
+			t.Fatal("the member is ready")
+		}
+		return strings.Contains(err.Error(), reason)
+	})
+}
+
+func TestADiskFromBeforeARebuildYields(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	age(t, c)
+	rebuild(t, c, 0, 1, 2)
+	saved := put(t, c.Stores[0], "saved", "", "")
+	stopAll(c)
+	bringBack(t, c.Dir(2), c.Dir(2)+".old")
+	startAll(c)
+	c.AwaitReady()
+	holdsOnly(t, c.Stores[2], saved)
+}
+
+func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	earlier := put(t, c.Stores[0], "earlier", "", "")
+	rebuild(t, c, 0, 1, 2)
+	put(t, c.Stores[0], "saved", "", "")
+	stopAll(c)
+	for _, i := range []int{1, 2} {
+		bringBack(t, c.Dir(i), c.Dir(i)+".old")
+	}
+	startAll(c)
+	awaitWaiting(t, c.Stores[1], "an earlier store than the disk of n0")
+
+	// The operator goes on with the earlier store, and the later disk comes back.
+	c.Stop(0)
+	must(t, os.Rename(c.Dir(0), c.Dir(0)+".new"))
+	c.Start(0)
+	c.AwaitReady()
+	c.Stop(0)
+	bringBack(t, c.Dir(0), c.Dir(0)+".new")
+	c.Start(0)
+	c.AwaitReady()
+	holdsOnly(t, c.Stores[0], earlier)
+	c.Stop(0)
+	bringBack(t, filepath.Join(c.Dir(0), "store", "etcd"), filepath.Join(c.Dir(0), "store", "later"))
+	if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
+		t.Errorf("the disk that was set aside holds %v, %v", rooms, err)
+	}
+}
+
+// Raft must not hear that member, whose term and log would win. The founder is absent too.
+func TestAMemberThatSleepsThroughARebuildYields(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 5)
+	age(t, c)
+	sleeper := c.Stores[0]
+	signalMember(t, sleeper, syscall.SIGSTOP)
+	rebuild(t, c, 1, 2, 3, 4)
+	saved := put(t, c.Stores[1], "saved", "", "")
+	if pid := sleeper.Stats().PID; pid != 0 { // on a slow machine its parent has replaced it by now
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+	eventually(t, "the member's return", func() bool { return sleeper.Stats().Restarts > 0 && sleeper.Stats().CaughtUp })
+	holdsOnly(t, c.Stores[1], saved)
+	if _, err := sleeper.Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) || len(sleeper.Failed()) == 0 {
+		t.Errorf("its node goes on: %v", err)
+	}
+}
+
+func TestAnotherStoresDiskIsNotVouchedForUnderARunningNode(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	age(t, c)
+	rebuild(t, c, 0)
+	s := c.Stores[0]
+	signalMember(t, s, syscall.SIGSTOP)
+	bringBack(t, c.Dir(0), c.Dir(0)+".old")
+	signalMember(t, s, syscall.SIGKILL)
+	eventually(t, "a refusal", func() bool {
+		if stats := s.Stats(); stats.Restarts > 0 && stats.CaughtUp {
+			t.Fatal("it runs on that disk")
+		}
+		return s.Stats().Restarts > 1
+	})
+}
+
+func TestANodeNoticesARebuiltStoreThatHasPassedItsRevision(t *testing.T) {
+	t.Parallel()
+	calls := map[string]func(*store.Store) error{
+		"read": func(s *store.Store) error { _, err := s.Get(t.Context(), "room"); return err },
+		"list": func(s *store.Store) error { _, err := s.List(t.Context(), "", 10, 2); return err },
+		"write": func(s *store.Store) error {
+			_, err := s.Upsert(t.Context(), "stray", func(*room.Room) error { return nil })
+			return err
+		},
+	}
+	c := storetest.NewCluster(t, 1)
+	first := put(t, c.Stores[0], "room", "relay", "")
+	f := &front{}
+	address := f.serve(t, c)
+	nodes := map[string]*store.Store{"watch": external(t, address)}
+	m := watchRelay(t, nodes["watch"], "relay")
+	m.await(t, first)
+	for name := range calls {
+		nodes[name] = external(t, address)
+		get(t, nodes[name], "room")
+	}
+	holding, lands := holdingFront(t, c)
+	_, _ = holding.Upsert(t.Context(), "late", func(*room.Room) error { return nil })
+
+	f.cut.Store(true)
+	rebuild(t, c, 0)
+	var saved room.Room
+	for saved.Revision < first.Revision+10 {
+		saved = put(t, c.Stores[0], "room", "relay", "")
+	}
+	f.cut.Store(false)
+	for name, s := range nodes {
+		eventually(t, "a failure on a "+name, func() bool {
+			if call := calls[name]; call != nil && !errors.Is(call(s), store.ErrUnavailable) {
+				t.Fatalf("a %s was answered", name)
+			}
+			return len(s.Failed()) > 0
+		})
+	}
+	m.await(t, first)
+	if lands() {
+		t.Error("a write that was planned on the earlier store has landed")
+	}
+	holdsOnly(t, c.Stores[0], saved)
+}
+
+func TestOneStaleReadIsMadeAgainButAStoreThatWentBackEndsTheNode(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{}
+	before := put(t, c.Stores[0], "room", "", "")
+	earlier := copyDisk(t, c, 0)
+	s := external(t, f.serve(t, c))
+	saved := put(t, s, "room", "relay", "")
+	f.staleOnceAt.Store(before.Revision)
+	if got := get(t, s, "room"); got.Revision != saved.Revision || f.staleOnceAt.Load() != 0 || len(s.Failed()) > 0 {
+		t.Fatalf("got %+v, and %d failures", got, len(s.Failed()))
+	}
+
+	for range 10 {
+		put(t, s, "room", "", "")
+	}
+	c.Stop(0)
+	bringBack(t, c.Dir(0), earlier)
+	c.Start(0)
+	eventually(t, "a failure", func() bool {
+		if _, err := s.Get(t.Context(), "room"); !errors.Is(err, store.ErrUnavailable) {
+			t.Fatalf("got %v", err)
+		}
+		return len(s.Failed()) > 0
+	})
+}

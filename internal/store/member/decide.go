@@ -1,0 +1,100 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// bootstrapTerm is the term of a cluster that has never had a leader.
+const bootstrapTerm = 1
+
+// decision says how a member starts.
+type decision struct {
+	// donor is the member to copy, which may be this one. Empty means a new cluster.
+	donor string
+	// live says that the donor is in a quorum, and must prove it with a write.
+	live bool
+	// term is the least in which the member may take part.
+	term uint64
+}
+
+func quorumOf(members int) int { return members/2 + 1 }
+
+// decide picks a state that holds every acknowledged write, even if one disk is old, empty or
+// of another store, or says why there is none yet. answers includes this member's own.
+func decide(self string, members []string, answers map[string]status) (decision, error) {
+	var present, absent []string
+	running := map[uint64]int{} // by cluster
+	for _, name := range members {
+		s, answered := answers[name]
+		switch {
+		case !answered:
+			absent = append(absent, name)
+			continue
+		case s.Serving:
+			return decision{donor: name, live: true}, nil
+		case s.Running:
+			running[s.Store.Cluster]++
+		}
+		present = append(present, name)
+	}
+	quorum := quorumOf(len(members))
+	// Any quorum that acknowledged a write must overlap those present in two
+	// members, so that one of the two may have lost it.
+	needed := min(len(members), len(members)-quorum+2)
+	switch {
+	case slices.ContainsFunc(present, func(name string) bool { return running[answers[name].Store.Cluster] >= quorum }):
+		return decision{}, errors.New("waiting for the other members to elect a leader")
+	case len(present) < needed:
+		return decision{}, fmt.Errorf("no quorum is running: waiting for %v, to compare disks", absent)
+	case slices.ContainsFunc(present, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }):
+		return compareDisks(self, present, answers, quorum)
+	}
+	return found(self, present, answers)
+}
+
+// found has one member found the store and the others copy it, so that all have the same identity.
+func found(self string, present []string, answers map[string]status) (decision, error) {
+	switch begun := slices.IndexFunc(present, func(name string) bool { return !answers[name].isBlank() }); {
+	case begun >= 0:
+		return decision{donor: present[begun], term: bootstrapTerm}, nil
+	case present[0] != self:
+		return decision{}, fmt.Errorf("waiting for %s to found the store", present[0])
+	}
+	return decision{}, nil
+}
+
+// compareDisks picks the most complete disk of the store that a quorum of the disks belongs to.
+func compareDisks(self string, present []string, answers map[string]status, quorum int) (decision, error) {
+	var d decision
+	var blank int
+	for _, name := range present {
+		disk := answers[name].diskState
+		if disk.isBlank() {
+			blank++
+			continue
+		}
+		var covered int
+		var term uint64
+		for _, other := range answers {
+			if !other.isBlank() && other.Store.mayPrecede(disk.Store) && other.Last.compare(disk.Last) <= 0 {
+				covered, term = covered+1, max(term, other.Term)
+			}
+		}
+		if order := disk.Last.compare(answers[d.donor].Last); covered >= quorum && (order > 0 || order == 0 && name == self) {
+			d = decision{donor: name, term: term + 1}
+		}
+	}
+	if d.donor == "" {
+		return d, fmt.Errorf("%d of %d disks are empty or damaged, and no %d are of one store, so acknowledged changes may be lost: "+
+			"restore from a backup, or from a surviving disk", blank, len(present), quorum)
+	}
+	for _, name := range present {
+		if answers[name].Store.isLaterThan(answers[d.donor].Store) {
+			return decision{}, fmt.Errorf("most disks are of an earlier store than the disk of %[1]s: restore from that disk, "+
+				"or empty it to go on with the earlier store", name)
+		}
+	}
+	return d, nil
+}

@@ -1,0 +1,106 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/protobuf/proto"
+)
+
+// LabelKey holds a store's Label. It is written once, before a node makes any other call.
+const LabelKey = "brightrelay/identity"
+
+// Label tells a store from every other, even one at the same addresses with the same keys.
+type Label struct {
+	ID string `json:"id"`
+	// Given is by one node's clock, so it never chooses a store. It only stops a later one from being overwritten.
+	Given time.Time `json:"given,omitzero"`
+}
+
+// NewLabel returns the record for a store that has none.
+func NewLabel() []byte {
+	record, _ := json.Marshal(Label{rand.Text(), time.Now().UTC()}) // it fails only after the year 9999
+	return record
+}
+
+// ParseLabel returns the zero Label for no record, or a damaged one.
+func ParseLabel(record []byte) (label Label) {
+	_ = json.Unmarshal(record, &label)
+	return label
+}
+
+// identity says which store a disk belongs to. Terms and positions mean nothing across stores.
+type identity struct {
+	// Cluster is drawn at the founding, and raft takes no message from another. It is zero on a blank
+	// disk, and in the answers of released programs. The stores that those founded may share one.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Label is zero on a disk that has not got that far in the log.
+	Label Label `json:"label,omitzero"`
+}
+
+func (i identity) sharesRaft(other identity) bool {
+	return i.Cluster == other.Cluster || i.Cluster == 0 || other.Cluster == 0
+}
+
+// mayPrecede reports whether a disk of this identity may hold an earlier state of the other's store.
+func (i identity) mayPrecede(other identity) bool {
+	return i.sharesRaft(other) && (i.Label.ID == "" || i.Label.ID == other.Label.ID || other.Cluster == 0)
+}
+
+// isLaterThan reports whether this is another store, and a later one.
+func (i identity) isLaterThan(other identity) bool {
+	return !i.mayPrecede(other) && i.Label.Given.After(other.Label.Given)
+}
+
+// progress is how far a member has applied the log of a store.
+type progress struct {
+	Store   identity
+	Applied uint64
+}
+
+// then adds a later report. A child that is starting, or replaying its log, takes nothing back.
+func (p progress) then(next progress) progress {
+	if next.Applied > p.Applied || !next.Store.mayPrecede(p.Store) {
+		return next
+	}
+	return p
+}
+
+// isOn reports whether a disk holds all that was applied.
+func (p progress) isOn(disk diskState) bool {
+	return p.Store.mayPrecede(disk.Store) && disk.Last.Index >= p.Applied
+}
+
+// storeOf identifies the log's store, given the label in its database.
+func (l *raftLog) storeOf(stored Label) identity {
+	store := identity{l.metadata.GetClusterID(), stored}
+	for _, entry := range l.entries {
+		if store.Label.ID != "" {
+			break
+		}
+		var request pb.InternalRaftRequest
+		if proto.Unmarshal(entry.Data, &request) != nil || len(request.GetTxn().GetSuccess()) == 0 {
+			continue
+		}
+		if put := request.Txn.Success[0].GetRequestPut(); bytes.Equal(put.GetKey(), []byte(LabelKey)) {
+			if store.Label = ParseLabel(put.Value); entry.GetIndex() > l.state.GetCommit() {
+				store.Label.Given = time.Time{} // it may have lost to another, so it holds up no start
+			}
+		}
+	}
+	return store
+}
+
+// store goes by what etcd has applied.
+func (r *running) store() identity {
+	store := identity{Cluster: uint64(r.Cluster().ID())}
+	if found, err := r.KV().Range(context.Background(), []byte(LabelKey), nil, mvcc.RangeOptions{}); err == nil && len(found.KVs) > 0 {
+		store.Label = ParseLabel(found.KVs[0].Value)
+	}
+	return store
+}
