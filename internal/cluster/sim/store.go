@@ -117,11 +117,11 @@ func (s *storeModel) write(p *process, within time.Duration, act func(), done fu
 }
 
 // slowWrites is the longest that so many writes take on disks that are failing, and zero on any others.
-func (s *storeModel) slowWrites(n time.Duration) time.Duration {
+func (s *storeModel) slowWrites(n int) time.Duration {
 	if s.sync < failingDisk {
 		return 0
 	}
-	return n * 3 * s.sync / 2
+	return time.Duration(3*n) * s.sync / 2
 }
 
 type result struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -47,7 +46,7 @@ func command(ctx context.Context, role string, args ...string) *exec.Cmd {
 	return child
 }
 
-// orders are what a member reads from its standard input. The end of that input stops it.
+// orders are what a member reads from its standard input. The names of suspects follow, and the end of that input stops it.
 type orders struct {
 	Config
 	// Reached is how far an earlier child of the same parent had got, or zero.
@@ -83,7 +82,8 @@ func runMember() {
 // serveParent leaves etcd running. Its files are always fit for a crash.
 func serveParent() error {
 	var o orders
-	if err := json.NewDecoder(os.Stdin).Decode(&o); err != nil {
+	input := json.NewDecoder(os.Stdin)
+	if err := input.Decode(&o); err != nil {
 		return err
 	}
 	listener, err := net.FileListener(os.NewFile(socketFD, "socket"))
@@ -96,8 +96,12 @@ func serveParent() error {
 	}
 	ended := make(chan error, 2)
 	go func() { ended <- m.run(context.Background()) }()
+	suspects := make(chan string, len(o.Members))
+	go m.heedSuspicions(context.Background(), suspects)
 	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin)
+		for name := ""; input.Decode(&name) == nil; {
+			offer(suspects, name)
+		}
 		time.AfterFunc(stopWithin, func() { os.Exit(1) }) // there may be no parent left to kill it
 		m.leave()
 		ended <- nil

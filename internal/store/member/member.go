@@ -67,6 +67,8 @@ type Member struct {
 	log    *slog.Logger
 	socket *os.File
 	lock   *fileutil.LockedFile
+	// suspects are on their way to the child.
+	suspects chan string
 
 	mu    sync.Mutex
 	state State
@@ -93,6 +95,7 @@ func Start(c Config, listener net.Listener, log *slog.Logger, onRefusal func(err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Member{log: log, socket: socket, lock: lock, state: State{Waiting: "starting"}, stop: stop, done: make(chan struct{})}
+	m.suspects = make(chan string, len(c.Members))
 	go func() {
 		defer close(m.done)
 		if err := m.keepRunning(ctx, c); err != nil {
@@ -151,6 +154,7 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	var missed atomic.Int64
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
+	go m.passSuspects(watching, input)
 	go func() {
 		for wait.Sleep(watching, reportInterval) {
 			if missed.Add(1) > maxMissedReports {
