@@ -53,7 +53,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Changes wait for a relay that does not answer. If it is gone for good, forget it.
+          summary: Changes keep waiting for a relay that does not answer. The API's answers name it.
+      - alert: RoomsWaitForARelay
+        expr: max by (relay) (brightrelay_rooms_awaiting_relay) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Changes to {{ $value }} rooms stay pending until {{ $labels.relay }} returns.
+            If that machine is off for good, run: brightrelay relays forget {{ $labels.relay }}
       - alert: VideosPausedForCPU
         expr: increase(brightrelay_socket_rooms_shed_total[5m]) > 0 or sum without (shard) (brightrelay_shard_shed_streams) > 0
         labels: {severity: critical}

@@ -17,7 +17,7 @@ type Cluster interface {
 	Relays(ctx context.Context) ([]Relay, error)
 	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
 	Drain(ctx context.Context, relay string, drain bool) error
-	// Forget declares a relay gone for good, or returns ErrNoRelay or ErrRelayAlive.
+	// Forget declares a relay gone for good, or returns ErrNoRelay or RelayAlive.
 	Forget(ctx context.Context, relay string) error
 	// Stats asks the room's owner for its people's samples. Only the ID of each
 	// Member need be set, and people who never joined may be left out.

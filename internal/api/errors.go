@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/brightbay/brightrelay/internal/room"
@@ -48,6 +49,8 @@ type Error struct {
 	Field   string `json:"field,omitempty"`
 	// Stored is what a pending restore has done. Its repeat counts those rooms as kept.
 	Stored *RestoreResult `json:"stored,omitempty"`
+	// Relays are those that a pending change waits for.
+	Relays []string `json:"relays,omitempty"`
 }
 
 func (e *Error) Error() string {
@@ -57,15 +60,21 @@ func (e *Error) Error() string {
 	return e.Message
 }
 
-// Errors for a Cluster to return.
-var (
-	ErrNoRelay    = &Error{Code: CodeNotFound, Message: "no such relay"}
-	ErrRelayAlive = &Error{Code: CodeRelayAlive, Message: "the relay is running; stop it first"}
-)
+// ErrNoRelay is for a Cluster to return.
+var ErrNoRelay = &Error{Code: CodeNotFound, Message: "no such relay"}
 
-var errPending = &Error{
-	Code:    CodePending,
-	Message: "the change is stored, but a relay that may carry the room has not applied it yet; repeat the call",
+// RelayAlive refuses to forget a relay, and gives the sign of life.
+func RelayAlive(sign string) *Error {
+	return &Error{Code: CodeRelayAlive, Message: "the relay is running, since " + sign + "; stop it first"}
+}
+
+// Pending is the answer to a change that these relays have yet to confirm.
+func Pending(relays ...string) *Error {
+	message := "the change is stored, but a relay that may carry the room has not applied it yet; repeat the call"
+	for _, relay := range relays {
+		message += fmt.Sprintf(". It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay)
+	}
+	return &Error{Code: CodePending, Message: message, Relays: relays}
 }
 
 // CodeOf returns the code of an API error, or "" for any other, such as a network error.

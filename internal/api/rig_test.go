@@ -58,7 +58,7 @@ func (c *fakeCluster) Drain(_ context.Context, relay string, drain bool) error {
 
 func (c *fakeCluster) Forget(_ context.Context, relay string) error {
 	if relay == "n0" {
-		return ErrRelayAlive
+		return RelayAlive("it answers")
 	}
 	return nil
 }

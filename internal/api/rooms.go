@@ -225,7 +225,10 @@ func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
 	defer cancel()
 	if err := s.Cluster.AwaitApplied(ctx, record); err != nil {
 		s.Log.Debug("change is pending", "room", record.ID, "reason", err)
-		return errPending
+		if CodeOf(err) == CodePending {
+			return err
+		}
+		return Pending()
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ type Sources struct {
 	// Cluster and Signal return counts since the start, under a fixed set of names.
 	Cluster, Signal func() map[string]uint64
 	Ports           map[string]*connlimit.Listener
+	// Awaited counts the rooms that wait for each silent relay.
+	Awaited func() map[string]int
 	// TURN is nil on a node without it.
 	TURN func() turn.Stats
 }
@@ -40,6 +42,9 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.load(c.Load())
 	for event, n := range c.Cluster() {
 		out.counter("cluster_events_total", "Takeovers, drains and other events between relays.", n, "event", event)
+	}
+	for relay, n := range c.Awaited() {
+		out.gauge("rooms_awaiting_relay", "Rooms whose changes stay pending until a silent relay returns or is forgotten.", float64(n), "relay", relay)
 	}
 	for event, n := range c.Signal() {
 		out.counter("signal_events_total", "Joins, refusals and other events in signalling.", n, "event", event)

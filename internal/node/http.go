@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -45,7 +46,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
-		Ports: n.ports,
+		Awaited: n.cluster.Awaited, Ports: n.ports,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats
@@ -93,6 +94,7 @@ func (n *node) serve(listener net.Listener, handler http.Handler) {
 // health fails only when a restart would help. A relay without its store still carries calls.
 func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 	const stuckAfter = 5 * time.Second
+	w.Header().Set(cluster.RelayHeader, n.Name)
 	if n.engine.Overdue() > stuckAfter {
 		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
 		return

@@ -26,7 +26,13 @@ type Relay struct {
 	// TwoStandbys says that the node keeps a room's second standby. Released nodes that do not may be running during an upgrade.
 	TwoStandbys bool      `json:"two_standbys,omitempty"`
 	Started     time.Time `json:"started"`
+	// StoreOnly equals Started if the process hands rooms over only through the store. It is no
+	// plain flag, since an older program that is started in its place would write that back.
+	StoreOnly time.Time `json:"store_only,omitzero"`
 }
+
+// MayClaim reports whether the node runs the one release whose standbys could take a room without the store.
+func (r Relay) MayClaim() bool { return r.TwoStandbys && !r.StoreOnly.Equal(r.Started) }
 
 const relayVersion = 1
 

@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// Changes may wait for good for a relay that never returns. This file shows that, and lets an operator end it.
+
+// RelayHeader names the relay in an answer to /healthz, since its address may have gone to another machine.
+const RelayHeader = "Brightrelay-Relay"
+
+const (
+	// listenFor spans many pings on a lossy network, and a TLS handshake.
+	listenFor = time.Second
+	// awaitedAfter is well past a takeover, and the wait for the packets of the clients that followed it.
+	awaitedAfter = 10 * time.Second
+)
+
+// Awaited counts, by relay, the rooms whose changes wait for a peer that has long been silent. Its own count is zero.
+func (c *Cluster) Awaited() map[string]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	counts := map[string]int{c.name: 0}
+	maps.Copy(counts, c.awaited)
+	return counts
+}
+
+// countAwaited asks the store, because a room that has emptied names no relay that runs.
+func (c *Cluster) countAwaited(ctx context.Context) {
+	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
+		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
+	})
+	counts := map[string]int{}
+	for _, relay := range silent {
+		rooms, err := c.config.Store.Assigned(ctx, relay)
+		if err != nil {
+			return
+		}
+		for _, r := range rooms {
+			if len(plan.Unconfirmed(r, func(name string) bool { return name != relay })) > 0 {
+				counts[relay]++
+			}
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaited = counts
+}
+
+// Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless
+// it can still be heard. A relay that embeds a member stays one of the store's, and may be replaced later.
+func (c *Cluster) Forget(ctx context.Context, relay string) error {
+	entries, err := c.config.Store.Relays(ctx)
+	if err != nil {
+		return err
+	}
+	rooms, err := c.config.Store.Assigned(ctx, relay)
+	if err != nil {
+		return err
+	}
+	entry := store.Relay{Name: relay}
+	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
+		entry = entries[i]
+	} else if len(rooms) == 0 {
+		return api.ErrNoRelay
+	}
+	if !c.hasJoined() {
+		return errStarting
+	}
+	if err := errors.Join(c.expectSilence(ctx, entry), ctx.Err()); err != nil {
+		return err
+	}
+	var ids []string
+	for _, r := range rooms {
+		ids = append(ids, r.ID)
+	}
+	failed := c.write(ctx, ids, func(r *room.Room) {
+		if r.Owner == relay && r.Standby != "" {
+			r.Promote(r.Standby, r.Epoch+1)
+		} else if r.Owner == relay {
+			r.Release()
+		}
+		r.SetStandbys(slices.DeleteFunc(r.Standbys(), func(name string) bool { return name == relay }))
+		plan.DropFormer(r, relay, math.MaxUint64)
+	})
+	if failed > 0 {
+		return store.ErrUnavailable
+	}
+	return c.config.Store.DeleteRelay(ctx, relay)
+}
+
+// expectSilence listens for a relay in every way that this node can, and says how it was heard.
+// One that is only cut off from the cluster looks dead to its peers, and still serves its clients.
+func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay) error {
+	ctx, cancel := context.WithTimeout(ctx, listenFor)
+	defer cancel()
+	ways, ctx := errgroup.WithContext(ctx)
+	for sign, heard := range map[string]func() bool{
+		"it answers heartbeats":           func() bool { return c.answersPeers(ctx, relay.Name) },
+		"it answers at " + relay.URL:      func() bool { return answersClients(ctx, relay) },
+		"its member of the store answers": func() bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
+	} {
+		ways.Go(func() error {
+			if heard() {
+				return api.RelayAlive(sign)
+			}
+			return nil
+		})
+	}
+	return ways.Wait()
+}
+
+func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
+	return relay == c.name || until(ctx, func() bool {
+		c.probe(relay)
+		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Peers.HeardOf(now, relay) })
+	})
+}
+
+func answersClients(ctx context.Context, relay store.Relay) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, relay.URL+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	//nolint:gosec // Nothing secret is sent, and a false answer can only keep a relay from being forgotten.
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.Header.Get(RelayHeader) == relay.Name
+}
