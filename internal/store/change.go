@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,10 +16,6 @@ import (
 )
 
 const (
-	// batchRooms fill a transaction if each has four relays, as in a takeover.
-	batchRooms = maxOps / 5
-	// parallelBatches move a full relay's rooms in one round.
-	parallelBatches = 32
 	// maxChanges of single rooms go to the store at once from one node. The rest
 	// wait here, where a burst of joins does not delay a takeover or a read.
 	maxChanges = 128
@@ -28,18 +23,9 @@ const (
 	maxQueueWait = CallTimeout / 2
 )
 
-var errBatchTooLarge = errors.New("store: too many writes for one transaction")
-
 // Change edits a room in place. It runs again, on a fresh copy, whenever another
 // write got in first. An error abandons the write and is returned as it is.
 type Change func(*room.Room) error
-
-// Result is the outcome for one room of UpdateMany. If change returned an error,
-// Room is the record as it stands.
-type Result struct {
-	Room room.Room
-	Err  error
-}
 
 // Update changes a room and returns it as stored. If change alters nothing,
 // nothing is written. A missing room gives ErrNotFound.
@@ -59,55 +45,37 @@ func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room
 func (s *Store) changeOne(ctx context.Context, id string, e edit) (room.Room, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	giveUp := time.After(maxQueueWait)
-	for _, gate := range []chan struct{}{s.turns.of(id), s.changes} {
-		select {
-		case gate <- struct{}{}:
-			defer func() { <-gate }()
-		case <-giveUp:
-			s.counters.unavailable.Add(1)
-			return room.Room{}, ErrUnavailable
-		case <-ctx.Done():
-			return room.Room{}, ErrUnavailable
+	queued, stopQueueing := context.WithTimeout(ctx, maxQueueWait)
+	defer stopQueueing()
+	turn := s.turns.of(id)
+	if !turn.take(queued.Done()) {
+		return room.Room{}, s.giveUp()
+	}
+	defer turn.pass()
+	if !enter(s.changes, queued.Done()) {
+		return room.Room{}, s.giveUp()
+	}
+	defer func() { <-s.changes }()
+
+	swap := s.swap
+	if e.upsert {
+		swap = s.swapHopefully
+	}
+	var changed room.Room
+	var refusal error
+	revision, err := swap(ctx, []string{roomPrefix + id}, func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
+		if changed, writes, refusal = e.plan(id, current[0]); len(writes) > maxOps {
+			return nil, errTooManyWrites
 		}
+		return writes, nil
+	})
+	if err != nil {
+		return room.Room{}, err
 	}
-	result := s.changeBatch(ctx, []string{id}, e)[0]
-	return result.Room, result.Err
-}
-
-// UpdateMany is Update for many rooms in a few transactions, as a takeover needs.
-// Results are in the order of ids, which must differ. Calls of change do not overlap.
-func (s *Store) UpdateMany(ctx context.Context, ids []string, change Change) []Result {
-	return s.changeMany(ctx, ids, edit{change: change})
-}
-
-// UpsertMany is to Upsert what UpdateMany is to Update. Its change must not return ErrNotFound.
-func (s *Store) UpsertMany(ctx context.Context, ids []string, change Change) []Result {
-	return s.changeMany(ctx, ids, edit{change: change, upsert: true})
-}
-
-func (s *Store) changeMany(ctx context.Context, ids []string, e edit) []Result {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	var changing sync.Mutex
-	change := e.change
-	e.change = func(r *room.Room) error {
-		changing.Lock()
-		defer changing.Unlock()
-		return change(r)
+	if revision != 0 && refusal == nil {
+		changed.Revision = revision
 	}
-	results := make([]Result, len(ids))
-	slots := make(chan struct{}, parallelBatches)
-	var batches sync.WaitGroup
-	for from := 0; from < len(ids); from += batchRooms {
-		slots <- struct{}{}
-		batches.Go(func() {
-			copy(results[from:], s.changeBatch(ctx, ids[from:min(from+batchRooms, len(ids))], e))
-			<-slots
-		})
-	}
-	batches.Wait()
-	return results
+	return changed, refusal
 }
 
 // Delete removes a room's record if it exists and passes the test.
@@ -123,44 +91,6 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 		return append(unassign(r, nil), deleteOp(roomPrefix+id), fenceOp(roomPrefix+id)), nil
 	})
 	return err
-}
-
-// changeBatch changes the rooms in one transaction, or in more if they do not fit.
-func (s *Store) changeBatch(ctx context.Context, ids []string, e edit) []Result {
-	keys := make([]string, len(ids))
-	for i, id := range ids {
-		keys[i] = roomPrefix + id
-	}
-	results := make([]Result, len(ids))
-	written := make([]bool, len(ids))
-	swap := s.swap
-	if e.upsert {
-		swap = s.swapHopefully
-	}
-	revision, err := swap(ctx, keys, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		var all []*pb.RequestOp
-		for i, id := range ids {
-			var writes []*pb.RequestOp
-			results[i].Room, writes, results[i].Err = e.plan(id, current[i])
-			written[i] = len(writes) > 0 && results[i].Err == nil
-			all = append(all, writes...)
-		}
-		if len(all) > maxOps {
-			return nil, errBatchTooLarge
-		}
-		return all, nil
-	})
-	if half := len(ids) / 2; errors.Is(err, errBatchTooLarge) && half > 0 {
-		return append(s.changeBatch(ctx, ids[:half], e), s.changeBatch(ctx, ids[half:], e)...)
-	}
-	for i := range results {
-		if err != nil {
-			results[i] = Result{Err: err}
-		} else if written[i] {
-			results[i].Room.Revision = revision
-		}
-	}
-	return results
 }
 
 // edit is a Change, and whether Update's rules or Upsert's apply to it.

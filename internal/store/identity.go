@@ -78,9 +78,7 @@ func (l label) labelled(request *pb.TxnRequest) *pb.TxnRequest {
 // labelIn takes the label off the end of an answer.
 func labelIn(response *pb.TxnResponse) (found label) {
 	if last := len(response.Responses) - 1; last >= 0 {
-		for _, kv := range response.Responses[last].GetResponseRange().GetKvs() {
-			found = label(kv.Value)
-		}
+		found = label(firstIn(response.Responses[last]).GetValue())
 		response.Responses = response.Responses[:last]
 	}
 	return found

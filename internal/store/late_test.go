@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -32,7 +33,9 @@ func holdingFront(t *testing.T, c *storetest.Cluster) (s *store.Store, lands fun
 		}
 		response, err := pb.NewKVClient(f.member).Txn(t.Context(), request)
 		must(t, err)
-		return response.Succeeded
+		return response.Succeeded && !slices.ContainsFunc(response.Responses, func(r *pb.ResponseOp) bool {
+			return r.GetResponseTxn() != nil && !r.GetResponseTxn().Succeeded // a room of a batch
+		})
 	}
 }
 

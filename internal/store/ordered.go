@@ -102,10 +102,9 @@ func (s *Store) probe(ctx context.Context) (int64, error) {
 	return response.GetHeader().GetRevision(), err
 }
 
-// readOneMember makes a transaction's reads without the quorum. The answer may be out of
-// date, but not by more than CallTimeout: a receipt is named, and swept, by its revision.
+// readOneMember makes a transaction's reads without the quorum. The answer may be out of date, but not by more than CallTimeout.
 func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if ago, ok := s.confirmedAgo(); !ok || ago > CallTimeout {
+	if !s.confirmedLately() {
 		return s.transact(ctx, request)
 	}
 	for _, op := range request.Success {
@@ -116,6 +115,12 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 		return nil, ErrUnavailable
 	}
 	return response, err
+}
+
+// confirmedLately reports whether the latest revision is recent enough to name a receipt, which is swept by its name.
+func (s *Store) confirmedLately() bool {
+	ago, ok := s.confirmedAgo()
+	return ok && ago <= CallTimeout
 }
 
 // confirmedAgo is how long ago a call began that a quorum has answered, if there was one.

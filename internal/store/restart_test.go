@@ -117,6 +117,9 @@ func TestAStoreAtItsQuotaRefusesOnlyNewRoomsUntilOldOnesGo(t *testing.T) {
 		err := create(ids[len(ids)-1])
 		return errors.Is(err, store.ErrUnavailable) && strings.Contains(err.Error(), "space")
 	})
+	if err := s.UpsertMany(t.Context(), []string{"restored"}, raiseEpoch)[0].Err; !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("a restore got %v", err)
+	}
 	put(t, s, ids[0], "relay", "")
 	for _, id := range ids {
 		patiently(t, func() (any, error) { return nil, s.Delete(t.Context(), id, func(room.Room) bool { return true }) })

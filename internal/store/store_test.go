@@ -211,7 +211,7 @@ func takeoverMovesRooms(t *testing.T, s *store.Store) {
 			if r.ID == ids[7] {
 				return refusal
 			}
-			// So many relays that a full batch does not fit in a transaction.
+			// So many relays that a full batch has more writes than a plain transaction takes.
 			r.Owner, r.Standby, r.Former = "heir", "next", []room.Former{{Relay: "f1"}, {Relay: "f2"}, {Relay: "f3"}}
 			return nil
 		})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 
 // maxOps is what etcd allows in a transaction by default, less the receipt and the label.
 const maxOps = 126
+
+var errTooManyWrites = errors.New("store: too many writes for one transaction")
 
 // plan turns the present values of some keys (nil if missing) into the writes to make.
 type plan func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error)
@@ -68,9 +71,7 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 	}
 	current := make([]*mvccpb.KeyValue, len(keys))
 	for i, r := range response.Responses {
-		if kvs := r.GetResponseRange().Kvs; len(kvs) > 0 {
-			current[i] = kvs[0]
-		}
+		current[i] = firstIn(r)
 	}
 	return current, response.Header.Revision, nil
 }
@@ -82,10 +83,8 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 // be the first to arrive, nor the last. Once one copy has been tried, all others fail.
 // By the receipt they tell whether that one succeeded.
 func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
-	// Keys that were read in time make the write safe however late it lands. After a pause, ctx may not know that time is up.
-	if end, limited := ctx.Deadline(); limited && time.Now().After(end) {
-		s.counters.unavailable.Add(1)
-		return 0, ErrUnavailable
+	if isOverdue(ctx) {
+		return 0, s.giveUp()
 	}
 	receipt := s.receipts.take(readAt)
 	request := &pb.TxnRequest{
@@ -93,10 +92,7 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 		Failure: []*pb.RequestOp{getOp(receipt.key)},
 	}
 	for i, key := range keys {
-		request.Compare = append(request.Compare, modified(key, pb.Compare_EQUAL, current[i].GetModRevision()))
-		if current[i] == nil {
-			request.Compare = append(request.Compare, unwrittenSince(fenceOf(key), readAt))
-		}
+		request.Compare = append(request.Compare, unchanged(key, current[i], readAt)...)
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
@@ -106,13 +102,102 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 	if response.Succeeded {
 		return response.Header.Revision, nil
 	}
-	if found := response.Responses[0].GetResponseRange().Kvs; len(found) > 0 && found[0].ModRevision > readAt {
-		return found[0].ModRevision, nil
+	if written := firstIn(response.Responses[0]).GetModRevision(); written > readAt {
+		return written, nil
 	}
 	if ctx.Err() != nil { // after a long pause, the receipt may have been swept
 		return 0, ErrUnavailable
 	}
 	return 0, nil
+}
+
+// outcome is that of one compare-and-swap among several. A loser gets the key's present value.
+type outcome struct {
+	won     bool
+	current *mvccpb.KeyValue
+}
+
+// commitEach is commit for swaps that win or lose each by itself. Each must read its key if it fails.
+// Only the first copy of the transaction tries them, and that one writes the receipt whatever they do.
+func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt int64) (revision int64, _ []outcome, _ error) {
+	if isOverdue(ctx) {
+		return 0, nil, s.giveUp()
+	}
+	receipt := s.receipts.take(readAt)
+	request := &pb.TxnRequest{
+		Compare: []*pb.Compare{unwrittenSince(receipt.key, readAt)},
+		Success: []*pb.RequestOp{putOp(receipt.key, nil)},
+		Failure: []*pb.RequestOp{getOp(receipt.key)},
+	}
+	for _, swap := range swaps {
+		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: swap}})
+	}
+	response, err := s.transact(ctx, request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer s.receipts.giveBack(receipt, response.Header.Revision)
+	if !response.Succeeded {
+		return s.outcomesAt(ctx, swaps, firstIn(response.Responses[0]).GetModRevision())
+	}
+	if isOverdue(ctx) { // after a long pause, an earlier copy's receipt may have been swept
+		return 0, nil, s.giveUp()
+	}
+	outcomes := make([]outcome, len(swaps))
+	for i, answer := range response.Responses[1:] {
+		if outcomes[i].won = answer.GetResponseTxn().Succeeded; !outcomes[i].won {
+			outcomes[i].current = firstIn(answer.GetResponseTxn().Responses[0])
+		}
+	}
+	return response.Header.Revision, outcomes, nil
+}
+
+// outcomesAt reads from the store's history what the copy did whose answer never came.
+func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision int64) (int64, []outcome, error) {
+	request := &pb.TxnRequest{}
+	for _, swap := range swaps {
+		read := getOp(string(swap.Failure[0].GetRequestRange().Key))
+		read.GetRequestRange().Revision = revision
+		request.Success = append(request.Success, read)
+	}
+	response, err := s.transact(ctx, request)
+	if err != nil {
+		return 0, nil, ErrUnavailable
+	}
+	outcomes := make([]outcome, len(swaps))
+	for i, answer := range response.Responses {
+		outcomes[i] = outcome{firstIn(answer).GetModRevision() == revision, firstIn(answer)}
+	}
+	return revision, outcomes, nil
+}
+
+// firstIn returns the record that a read found, or nil.
+func firstIn(answer *pb.ResponseOp) *mvccpb.KeyValue {
+	if found := answer.GetResponseRange().GetKvs(); len(found) > 0 {
+		return found[0]
+	}
+	return nil
+}
+
+// unchanged holds while a key is as it was read. Once it has failed, it fails for good.
+func unchanged(key string, current *mvccpb.KeyValue, readAt int64) []*pb.Compare {
+	compares := []*pb.Compare{modified(key, pb.Compare_EQUAL, current.GetModRevision())}
+	if current == nil {
+		compares = append(compares, unwrittenSince(fenceOf(key), readAt))
+	}
+	return compares
+}
+
+// isOverdue is asked before each write. Keys that were read in time make it safe
+// however late it lands. After a pause, ctx may not know that time is up.
+func isOverdue(ctx context.Context) bool {
+	end, limited := ctx.Deadline()
+	return limited && time.Now().After(end)
+}
+
+func (s *Store) giveUp() error {
+	s.counters.unavailable.Add(1)
+	return ErrUnavailable
 }
 
 // fenceOf names the key that stands in for another while that is missing. A missing

@@ -74,7 +74,9 @@ func isDamaged(answer any) bool {
 	case *pb.RangeResponse:
 		return slices.ContainsFunc(a.GetKvs(), func(kv *mvccpb.KeyValue) bool { return !checksum.Holds(kv.Key, kv.Value) })
 	case *pb.TxnResponse:
-		return slices.ContainsFunc(a.GetResponses(), func(r *pb.ResponseOp) bool { return isDamaged(r.GetResponseRange()) })
+		return slices.ContainsFunc(a.GetResponses(), func(r *pb.ResponseOp) bool {
+			return isDamaged(r.GetResponseRange()) || isDamaged(r.GetResponseTxn())
+		})
 	}
 	return false
 }

@@ -18,6 +18,9 @@ const QuotaBytes = 8 << 30
 // The mark that a sweep needs has no value.
 func creates(request any) bool {
 	txn, _ := request.(*pb.TxnRequest)
+	if slices.ContainsFunc(txn.GetSuccess(), func(op *pb.RequestOp) bool { return creates(op.GetRequestTxn()) }) {
+		return true
+	}
 	return slices.ContainsFunc(txn.GetCompare(), func(c *pb.Compare) bool {
 		return c.Result == pb.Compare_EQUAL && c.GetModRevision() == 0 &&
 			slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool {

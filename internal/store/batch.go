@@ -1,0 +1,186 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// batchRooms share a transaction. It is about 125 writes in a takeover, during which all others wait.
+	batchRooms = 25
+	// parallelBatches move a full relay's rooms in one round.
+	parallelBatches = 32
+)
+
+// Result is the outcome for one room of many. If change returned an error, Room is the record as it stands.
+type Result struct {
+	ID   string
+	Room room.Room
+	Err  error
+}
+
+// UpdateMany is Update for many rooms in a few transactions. Results are
+// in the order of ids, which must differ. Calls of change do not overlap.
+func (s *Store) UpdateMany(ctx context.Context, ids []string, change Change) []Result {
+	return s.changeAll(ctx, ids, edit{change: change})
+}
+
+// UpsertMany is to Upsert what UpdateMany is to Update. Its change must not return ErrNotFound.
+func (s *Store) UpsertMany(ctx context.Context, ids []string, change Change) []Result {
+	return s.changeAll(ctx, ids, edit{change: change, upsert: true})
+}
+
+// UpdateKnown is UpdateMany for a takeover. It saves a read by starting from records that the caller
+// had from the store, which may be out of date; one without a Revision gives only its ID. It hands
+// over each result as soon as there is one, from any goroutine, so that no room waits for another.
+func (s *Store) UpdateKnown(ctx context.Context, known []room.Room, change Change, done func([]Result)) {
+	s.changeMany(ctx, known, edit{change: change}, done)
+}
+
+func (s *Store) changeAll(ctx context.Context, ids []string, e edit) []Result {
+	rooms, place := make([]room.Room, len(ids)), make(map[string]int, len(ids))
+	for i, id := range ids {
+		rooms[i].ID, place[id] = id, i
+	}
+	all := make([]Result, len(ids))
+	s.changeMany(ctx, rooms, e, func(results []Result) {
+		for _, result := range results {
+			all[place[result.ID]] = result
+		}
+	})
+	return all
+}
+
+func (s *Store) changeMany(ctx context.Context, known []room.Room, e edit, done func([]Result)) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	var changing sync.Mutex
+	change := e.change
+	e.change = func(r *room.Room) error {
+		changing.Lock()
+		defer changing.Unlock()
+		return change(r)
+	}
+	slots := make(chan struct{}, parallelBatches)
+	var batches sync.WaitGroup
+	for rooms := range slices.Chunk(known, batchRooms) {
+		slots <- struct{}{}
+		batches.Go(func() {
+			// Rooms that lose their first round keep no later batch waiting.
+			free := sync.OnceFunc(func() { <-slots })
+			defer free()
+			for b := s.newBatch(rooms); len(b.rooms) > 0; {
+				results := s.playRound(ctx, b, e)
+				free()
+				done(results)
+			}
+		})
+	}
+	batches.Wait()
+}
+
+// batch holds the rooms that are still to be changed.
+type batch struct {
+	rooms []batchRoom
+	// readAt is a revision no later than any at which a record was found missing. Zero asks for a read.
+	readAt int64
+}
+
+type batchRoom struct {
+	id      string
+	current *mvccpb.KeyValue
+	read    bool // from the store during this call, and not the caller's guess
+}
+
+func (s *Store) newBatch(known []room.Room) *batch {
+	b := &batch{}
+	if s.confirmedLately() {
+		b.readAt = s.latest.Load()
+	}
+	for _, r := range known {
+		guess := batchRoom{id: r.ID}
+		if value, err := r.MarshalJSON(); r.Revision != 0 && err == nil {
+			put := putOp(roomPrefix+r.ID, value).GetRequestPut()
+			guess.current = &mvccpb.KeyValue{Key: put.Key, Value: put.Value, ModRevision: r.Revision}
+		} else {
+			b.readAt = 0
+		}
+		b.rooms = append(b.rooms, guess)
+	}
+	return b
+}
+
+func (b *batch) read(ctx context.Context, s *Store) error {
+	keys := make([]string, len(b.rooms))
+	for i, r := range b.rooms {
+		keys[i] = roomPrefix + r.id
+	}
+	current, readAt, err := readKeys(ctx, keys, s.transact)
+	for i := range current {
+		b.rooms[i].current, b.rooms[i].read = current[i], true
+	}
+	b.readAt = readAt
+	return err
+}
+
+// fail ends the batch.
+func (b *batch) fail(err error) (results []Result) {
+	for _, r := range b.rooms {
+		results = append(results, Result{ID: r.id, Err: err})
+	}
+	b.rooms = nil
+	return results
+}
+
+// playRound makes one transaction, in which each room has its own compare-and-swap. It leaves those that lost in the batch.
+func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Result) {
+	if b.readAt == 0 {
+		if err := b.read(ctx, s); err != nil {
+			return b.fail(err)
+		}
+	}
+	var swaps []*pb.TxnRequest
+	var planned []Result
+	var guessed []batchRoom
+	b.rooms = slices.DeleteFunc(b.rooms, func(r batchRoom) bool {
+		changed, writes, err := e.plan(r.id, r.current)
+		switch key := roomPrefix + r.id; {
+		case err == nil && len(writes) > maxOps-batchRooms:
+			results = append(results, Result{ID: r.id, Err: errTooManyWrites})
+		case err == nil && len(writes) > 0:
+			swaps = append(swaps, &pb.TxnRequest{Compare: unchanged(key, r.current, b.readAt), Success: writes, Failure: []*pb.RequestOp{getOp(key)}})
+			planned = append(planned, Result{ID: r.id, Room: changed})
+			return false
+		case r.read:
+			results = append(results, Result{r.id, changed, err})
+		default: // only a commit can confirm a guess
+			guessed = append(guessed, r)
+		}
+		return true
+	})
+	if len(swaps) > 0 {
+		revision, outcomes, err := s.commitEach(ctx, swaps, b.readAt)
+		if err != nil {
+			results = append(results, b.fail(err)...)
+		}
+		b.rooms, b.readAt = nil, revision
+		for i, outcome := range outcomes {
+			if planned[i].Room.Revision = revision; outcome.won {
+				results = append(results, planned[i])
+			} else {
+				s.counters.conflicts.Add(1)
+				b.rooms = append(b.rooms, batchRoom{planned[i].ID, outcome.current, true})
+			}
+		}
+	}
+	if len(guessed) > 0 {
+		b.rooms, b.readAt = append(b.rooms, guessed...), 0
+	}
+	return results
+}
