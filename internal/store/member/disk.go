@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -60,6 +61,9 @@ func (l *raftLog) write(dir string) error {
 	if err != nil {
 		return err
 	}
+	// A checker that was forked meanwhile would hold the files' locks for a moment, and etcd exits if it finds them taken.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	writer, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
 	if err != nil {
 		return err
