@@ -42,11 +42,24 @@ type Lessons struct{ Streams, People float64 }
 // stream costs about as much as sending one, so a pair's are the dearest.
 func (l Lessons) asPairs() float64 { return (l.Streams + l.People) / 2 }
 
-// Usage is what some shards spend, and what they carry for it. Videos that are paused for lack of CPU are left out.
+// Usage is what some shards spend, and what they forward for it.
 type Usage struct {
 	// CPU is in cores, of time that they Worked.
 	CPU float64
 	Lessons
+	// Booked is what the same people were admitted as, in streams of pairs: everyone large for everyone.
+	Booked float64
+}
+
+// Add counts a room in which so many people are present.
+func (u *Usage) Add(r *Room, people int) {
+	carried := r.Carried()
+	u.Streams, u.People = u.Streams+carried.Streams, u.People+carried.People
+	if r.Shed() > 0 { // The rest of it is still to be paid for.
+		u.Booked += carried.asPairs()
+	} else {
+		u.Booked += Lessons{Streams: float64(people * (people - 1)), People: float64(people)}.asPairs()
+	}
 }
 
 // Worked is how much of a window a shard's work took. It leaves out waits for a processor, so it does not grow
@@ -64,6 +77,7 @@ func (u *Usage) Follow(measured Usage, over time.Duration) {
 	approach(&u.CPU, measured.CPU, over, smoothing)
 	approach(&u.Streams, measured.Streams, over, smoothing)
 	approach(&u.People, measured.People, over, smoothing)
+	approach(&u.Booked, measured.Booked, over, smoothing)
 }
 
 func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
@@ -92,8 +106,10 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
 	atSlowest := func(cost, worst float64) float64 { return min(max(cost, worst), cost*(1+slowdown/max(1, e.cores))) }
 	spare := targetBusy*e.cores - atSlowest(u.CPU, e.worst*u.asPairs())
-	awaited := booked.asPairs() - u.asPairs()
-	free := spare/atSlowest(price, e.worst) - awaited
+	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
+	forwarded := (u.asPairs() + weight) / (u.Booked + weight)
+	awaited := booked.asPairs() - u.Booked
+	free := spare/(atSlowest(price, e.worst)*forwarded) - awaited
 	// The slack is a share of this figure, and a dead neighbour's lessons are like these. A lone class proves no mix.
 	mix := (booked.Streams + weight/4) / (booked.asPairs() + weight/4)
 	return max(0, int(math.Round(booked.Streams+free*mix)))

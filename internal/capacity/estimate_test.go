@@ -9,9 +9,10 @@ import (
 // relay models shards whose lessons begin to cost a moment after they are admitted.
 type relay struct {
 	*Estimator
-	price float64 // of a pair's stream, in truth
-	share float64 // of its capacity, up to which it admits
-	now   time.Duration
+	price  float64 // of a pair's stream, in truth
+	share  float64 // of its capacity, up to which it admits
+	weight float64 // of what its lessons forward, over what they are booked as
+	now    time.Duration
 
 	booked, playing Lessons
 	joining         []Lessons // by window
@@ -21,14 +22,16 @@ type relay struct {
 
 func newRelay(cores int, price float64) *relay {
 	const joinTakes = 4 // windows
-	return &relay{Estimator: NewEstimator(float64(cores), cores), price: price, share: 1, joining: make([]Lessons, joinTakes)}
+	return &relay{Estimator: NewEstimator(float64(cores), cores), price: price, share: 1, weight: 1, joining: make([]Lessons, joinTakes)}
 }
 
 func (l *Lessons) add(o Lessons) { l.Streams, l.People = l.Streams+o.Streams, l.People+o.People }
 
+func (l Lessons) times(x float64) Lessons { return Lessons{l.Streams * x, l.People * x} }
+
 func (r *relay) cpu() float64 {
 	const ticks = 0.04
-	return ticks*min(r.shards, r.playing.People/2) + r.price*r.playing.asPairs()
+	return ticks*min(r.shards, r.playing.People/2) + r.price*r.weight*r.playing.asPairs()
 }
 
 // offer has so many rooms of a size arrive evenly over a time, and returns how many were refused.
@@ -37,7 +40,7 @@ func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
 	for i := range windows {
 		r.now += Window
 		r.playing.add(r.joining[0])
-		r.usage.Follow(Usage{r.cpu(), r.playing}, Window)
+		r.usage.Follow(Usage{r.cpu(), r.playing.times(r.weight), r.playing.asPairs()}, Window)
 		var admitted Lessons
 		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
 			if r.capacity = r.Capacity(r.now, r.usage, r.booked); n == 0 {
@@ -112,7 +115,7 @@ func TestTicksOnManyNearlyIdleShardsAreNotTakenForThePrice(t *testing.T) {
 
 func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
 	classes := Lessons{Streams: 7 * 56, People: 7 * 8}
-	if got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}}, classes); got < 7*56 {
+	if got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}, 5}, classes); got < 7*56 {
 		t.Errorf("capacity %d", got)
 	}
 }
@@ -207,5 +210,18 @@ func TestAFullRelayLetsNobodyInAtALull(t *testing.T) {
 	r.price = 0.003
 	if refused := r.offer(100, 2, 10*time.Second); refused < 100 {
 		t.Errorf("%d more lessons got in", 100-refused)
+	}
+}
+
+func TestLessonsCountAsWhatTheyForwardAndTeachThePriceOfThat(t *testing.T) {
+	const price = 0.0028
+	for _, weight := range []float64{0.3, 1.3} { // small tiles; a screen beside each camera
+		r := newRelay(4, price)
+		r.weight = weight
+		r.offer(200, 8, time.Minute)
+		r.wait(10 * time.Second)
+		if busy := r.cpu() / 4; busy > 0.8 || busy < 0.6 || r.usual < 0.9*price || r.usual > 1.1*price {
+			t.Errorf("at a weight of %v it is %.2f busy, and has learnt a price of %.4f", weight, busy, r.usual)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
@@ -39,30 +40,29 @@ type Measure struct {
 
 // Room is a lesson as a Shedder sees it.
 type Room struct {
-	People int
-	Limit  media.VideoLimit
+	Loads media.Loads
+	Limit media.VideoLimit
 }
 
-// Videos is how many people's video the room forwards, if it has one tutor.
-func (r Room) Videos() int {
-	switch r.Limit {
-	case media.AllVideo:
-		return r.People
-	case media.TutorVideo:
-		return min(1, r.People)
-	default:
-		return 0
-	}
+// cost is that of the room's video under a limit. Each counts once on its way in, and once for each viewer.
+func (r *Room) cost(limit media.VideoLimit) float64 {
+	with, without := r.Loads[limit], r.Loads[media.NoVideo]
+	return with.In + with.Out - without.In - without.Out
 }
 
-// cost counts each video once on its way in, and once for each viewer.
-func (r Room) cost() int { return r.Videos() * r.People }
+// Carried is what the room forwards under its Limit.
+func (r *Room) Carried() Lessons {
+	return Lessons{Streams: r.Loads[r.Limit].Out, People: r.Loads[r.Limit].In}
+}
 
-// Shedder decides which videos an overloaded shard pauses. It keeps an allowance
+// Shed is how many outgoing streams' worth of video its Limit holds back.
+func (r *Room) Shed() float64 { return r.Loads[media.AllVideo].Out - r.Loads[r.Limit].Out }
+
+// Shedder decides which videos an overloaded shard makes small or pauses. It keeps an allowance
 // and not a list, so videos come back as soon as other rooms leave. The zero value pauses none.
 type Shedder struct {
 	limited   bool
-	allowance int // in Room.cost
+	allowance float64 // in Room.cost
 
 	short int // windows in a row
 	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
@@ -75,20 +75,21 @@ type Shedder struct {
 
 // Plan takes a window's measure, and sets the Limit of each room, oldest first.
 func (s *Shedder) Plan(m Measure, rooms []Room) {
-	carried, wanted := 0, 0
-	for _, r := range rooms {
-		carried, wanted = carried+r.cost(), wanted+Room{People: r.People}.cost()
+	var carried, wanted float64
+	for i := range rooms {
+		r := &rooms[i]
+		carried, wanted = carried+r.cost(r.Limit), wanted+r.cost(media.AllVideo)
 	}
 	s.now += m.Elapsed
 	s.cutIfShort(m, carried)
 	s.refillIfCalm(m, wanted)
 	if !s.limited {
-		s.allowance = wanted
+		s.allowance = math.Inf(1)
 	}
 	share(s.allowance, rooms)
 }
 
-func (s *Shedder) cutIfShort(m Measure, carried int) {
+func (s *Shedder) cutIfShort(m Measure, carried float64) {
 	period := m.Elapsed / time.Duration(max(1, m.Ticks))
 	if m.Busy < saturated || period < longTicks {
 		s.short = 0
@@ -101,7 +102,7 @@ func (s *Shedder) cutIfShort(m Measure, carried int) {
 	if s.short < shortFor {
 		return
 	}
-	s.limited, s.allowance, s.short = true, int(float64(carried)*(1-cut)), shortFor-stillShortFor
+	s.limited, s.allowance, s.short = true, carried*(1-cut), shortFor-stillShortFor
 	if s.now < s.trialEnds {
 		s.calmFor = min(2*s.calmFor, mostCalm)
 	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {
@@ -110,7 +111,7 @@ func (s *Shedder) cutIfShort(m Measure, carried int) {
 	s.cutAt, s.trialEnds, s.busy, s.windows = s.now, 0, 0, 0
 }
 
-func (s *Shedder) refillIfCalm(m Measure, wanted int) {
+func (s *Shedder) refillIfCalm(m Measure, wanted float64) {
 	if !s.limited {
 		return
 	}
@@ -122,23 +123,24 @@ func (s *Shedder) refillIfCalm(m Measure, wanted int) {
 		return
 	}
 	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
-	grown := min(float64(s.allowance)*saturated/max(mean, leastRefill), float64(wanted))
-	s.allowance = max(int(grown), s.allowance+1+int(leastRefill*float64(wanted)))
+	grown := min(s.allowance*saturated/max(mean, leastRefill), wanted)
+	s.allowance = max(grown, s.allowance+1+leastRefill*wanted)
 	s.limited, s.trialEnds = s.allowance < wanted, s.now+onTrial
 }
 
-// share spends an allowance on the tutors and then on the students, from the oldest room on.
+// share spends an allowance on each step of the ladder in turn, from the oldest room on.
 // It stops at the first that does not fit, so that a small change touches one room.
-func share(allowance int, rooms []Room) {
+func share(allowance float64, rooms []Room) {
 	for i := range rooms {
 		rooms[i].Limit = media.NoVideo
 	}
-	for _, limit := range [...]media.VideoLimit{media.TutorVideo, media.AllVideo} {
-		for i, r := range rooms {
-			if allowance -= (Room{r.People, limit}).cost() - r.cost(); allowance < 0 {
+	for limit := media.NoVideo; limit > media.AllVideo; limit-- {
+		for i := range rooms {
+			r := &rooms[i]
+			if allowance -= r.cost(limit-1) - r.cost(limit); allowance < 0 {
 				return
 			}
-			rooms[i].Limit = limit
+			r.Limit = limit - 1
 		}
 	}
 }

@@ -18,20 +18,26 @@ type shard struct {
 	changes     int
 }
 
+// plainRoom has a tutor, and cameras with one encoding.
+func plainRoom(people float64) Room {
+	all := media.Load{In: people, Out: people * (people - 1)}
+	return Room{Loads: media.Loads{all, all, all, {In: 1, Out: people - 1}, {}}}
+}
+
 func newShard(load float64) *shard {
 	s := &shard{load: load, cliff: 100}
 	for i := range 120 {
-		s.rooms = append(s.rooms, Room{People: []int{2, 2, 3, 2, 6, 2}[i%6]})
+		s.rooms = append(s.rooms, plainRoom([]float64{2, 2, 3, 2, 6, 2}[i%6]))
 	}
 	return s
 }
 
 func (s *shard) carried() (share float64) {
-	var some, all int
+	var some, all float64
 	for _, r := range s.rooms {
-		some, all = some+r.cost(), all+r.People*r.People
+		some, all = some+r.cost(r.Limit), all+r.cost(media.AllVideo)
 	}
-	return float64(some) / float64(all)
+	return some / all
 }
 
 func (s *shard) play(d time.Duration) {
@@ -105,5 +111,18 @@ func TestPausedVideoTakesThePlaceOfRoomsThatLeave(t *testing.T) {
 	s.rooms, s.load = s.rooms[60:], 0.65
 	if s.play(Window); s.carried() < 1 {
 		t.Errorf("%.2f carried", s.carried())
+	}
+}
+
+func TestEveryCameraIsMadeSmallBeforeAnyIsPaused(t *testing.T) {
+	for load, lowest := range map[float64]media.VideoLimit{1.2: media.SmallStudents, 3: media.SmallCameras, 6: media.TutorVideo} {
+		s := newShard(load)
+		for i := range s.rooms { // pairs
+			s.rooms[i].Loads = media.Loads{{In: 2, Out: 2}, {In: 1.1, Out: 1.1}, {In: 0.1, Out: 0.1}, {In: 0.05, Out: 0.05}, {}}
+		}
+		s.play(20 * time.Second)
+		if first, last := s.rooms[0].Limit, s.rooms[len(s.rooms)-1].Limit; s.busy > 1.1 || last < lowest || last > first+1 || load < 6 && last != lowest {
+			t.Errorf("at %v it is %.2f busy, with limits from %d to %d", load, s.busy, first, last)
+		}
 	}
 }

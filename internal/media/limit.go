@@ -4,19 +4,22 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// VideoLimit says whose video a room forwards. Audio always flows.
+// VideoLimit is how far a relay that is short of CPU has lowered a room's videos. Audio always flows.
 type VideoLimit uint8
 
-// The limits, from the loosest.
+// The limits, from the loosest. A camera is small only for viewers who can take its small encoding.
 const (
-	AllVideo VideoLimit = iota
-	TutorVideo
+	AllVideo      VideoLimit = iota
+	SmallStudents            // students' cameras are small
+	SmallCameras             // all cameras are
+	TutorVideo               // and students' are paused, which leaves the tutor's and any screen
 	NoVideo
 )
 
-// LimitVideo pauses or resumes videos, for a relay that is short of CPU. Each
+// LimitVideo sets the limit. Each
 // publisher's video follows within 100 ms, so that their keyframes are spread out.
 func (r *Room) LimitVideo(limit VideoLimit) { r.videoLimit = limit }
 
@@ -24,18 +27,23 @@ func (r *Room) LimitVideo(limit VideoLimit) { r.videoLimit = limit }
 func (r *Room) VideoLimit() VideoLimit { return r.videoLimit }
 
 // ceiling is the highest rung that a video may have.
-func (l VideoLimit) ceiling(tutor bool) allocate.Rung {
-	if l == NoVideo || l == TutorVideo && !tutor {
+func (l VideoLimit) ceiling(of *stream) allocate.Rung {
+	switch tutor := of.source.Tutor(); {
+	case l == NoVideo:
+		return allocate.Paused
+	case of.id == track.Screen || l == AllVideo || l == SmallStudents && tutor:
+		return allocate.Top
+	case l == TutorVideo && !tutor:
 		return allocate.Paused
 	}
-	return allocate.Top
+	return allocate.Low
 }
 
 // obeyVideoLimit brings the peer's videos in line with its room's limit and its own role.
 func (p *Peer) obeyVideoLimit(now time.Duration) {
 	changed := false
 	for _, s := range p.up.videos {
-		if ceiling := p.room.videoLimit.ceiling(p.config.Tutor); s.source.Ceiling() != ceiling {
+		if ceiling := p.room.videoLimit.ceiling(s); s.source.Ceiling() != ceiling {
 			s.setCeiling(ceiling)
 			changed = true
 		}

@@ -30,6 +30,7 @@ func (e *Engine) Load() Load {
 		all.CPU += s.shared.cpu.Load()
 		all.Streams += s.shared.carriedStreams.Load()
 		all.People += s.shared.carriedPeople.Load()
+		all.Booked += s.shared.carriedBooked.Load()
 		behind := capacity.Behind(s.shared.behind.Load()).Starved()
 		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
@@ -78,15 +79,15 @@ func (s *shard) endWindow(now time.Duration) {
 	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
-		seen := capacity.Room{People: r.peers, Limit: r.media.VideoLimit()}
+		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit()}
 		m.rooms = append(m.rooms, seen)
-		measured.People += float64(seen.Videos())
-		measured.Streams += float64(seen.Videos() * (r.peers - 1))
+		measured.Add(&seen, r.peers)
 	}
 	m.usage.Follow(measured, elapsed)
 	s.shared.cpu.Store(m.usage.CPU)
 	s.shared.carriedStreams.Store(m.usage.Streams)
 	s.shared.carriedPeople.Store(m.usage.People)
+	s.shared.carriedBooked.Store(m.usage.Booked)
 
 	ownCores := s.engine.cores / float64(len(s.engine.shards))
 	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
@@ -96,16 +97,16 @@ func (s *shard) endWindow(now time.Duration) {
 }
 
 func (s *shard) limitVideos(plan []capacity.Room) {
-	shed := 0
+	shed := 0.0
 	for i, r := range s.active {
 		limit := plan[i].Limit
-		if limit > r.media.VideoLimit() {
+		if loads := &plan[i].Loads; loads[limit].Out < loads[r.media.VideoLimit()].Out {
 			s.count(RoomsShed)
 		}
 		r.media.LimitVideo(limit)
-		shed += (r.peers - plan[i].Videos()) * (r.peers - 1)
+		shed += plan[i].Shed()
 	}
-	s.shared.shed.Store(int64(shed))
+	s.shared.shed.Store(int64(math.Ceil(shed)))
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }

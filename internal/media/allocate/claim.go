@@ -65,14 +65,26 @@ type Claim struct {
 func (c *Claim) Rung() Rung { return c.rung }
 
 // Gets reports whether an encoding must be sent.
-func (c *Claim) Gets(s *Source) bool {
-	switch {
-	case c.rung == Paused:
+func (c *Claim) Gets(s *Source) bool { return c.WouldGet(s, c.view.Top.ceiling) }
+
+// WouldGet is Gets, had the track another ceiling.
+func (c *Claim) WouldGet(s *Source, ceiling Rung) bool {
+	switch rung := c.under(ceiling); {
+	case rung == Paused:
 		return false
 	case s == c.view.Low:
-		return c.rung == Low || c.view.Covered
+		return rung == Low || c.view.Covered
+	default:
+		return s == c.view.Top && rung == Top
 	}
-	return s == c.view.Top && c.rung == Top
+}
+
+// under is the rung that a ceiling leaves. A Low one pauses nothing.
+func (c *Claim) under(ceiling Rung) Rung {
+	if ceiling == Low {
+		ceiling = c.bottom()
+	}
+	return min(c.allowed, ceiling)
 }
 
 // Shown is the encoding that the viewer is meant to show, unless it is Paused.
@@ -85,11 +97,8 @@ func (c *Claim) Awaits(s *Source) bool {
 
 // Follow takes a change of the source's ceiling.
 func (c *Claim) Follow(now time.Duration) {
-	was, ceiling := c.rung, c.view.Top.ceiling
-	if ceiling == Low {
-		ceiling = c.bottom()
-	}
-	if c.rung = min(c.allowed, ceiling); c.rung != was {
+	was := c.rung
+	if c.rung = c.under(c.view.Top.ceiling); c.rung != was {
 		c.flow.OnRung(now, was)
 	}
 }

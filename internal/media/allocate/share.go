@@ -31,9 +31,9 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 		switch s := c.view.Top; {
 		case !s.video:
 			usable -= s.Demand()
-		case s.small: // A publisher slows its large encodings first, so a small one takes what it takes.
+		case s.small:
 			small += s.Demand()
-		case s.on():
+		case s.slowable():
 			if weights += s.weight(); c.view.Covered {
 				small += c.view.Low.Demand()
 			}
@@ -41,7 +41,7 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 	}
 	limited, room := false, usable*bwe.FillShare-small
 	for _, c := range a.claims {
-		if s := c.view.Top; s.video && !s.small && s.on() {
+		if s := c.view.Top; s.slowable() {
 			c.share = room * s.weight() / weights
 			limited = limited || c.share < UsualVideo*resumeMargin
 		} else { // It starts at what it would get.

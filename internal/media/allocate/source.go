@@ -126,8 +126,15 @@ func (s *Source) load(slowed bool) unit.Rate {
 	return s.demand(slowed)
 }
 
-// on reports whether the stream flows, or would if it were asked for.
-func (s *Source) on() bool { return !s.Withheld() && (s.sending || !s.needed) }
+// On reports whether the stream flows, or may if it is asked for.
+func (s *Source) On() bool { return s.sending || !s.needed }
+
+// ShareOfUsual is the stream's mean rate over UsualVideo, up to 1.
+func (s *Source) ShareOfUsual() float64 { return float64(min(1, s.mean/UsualVideo)) }
+
+// slowable reports whether the stream is a video that takes a share of its viewers' links.
+// A publisher slows its large encodings first, so a small one takes what it takes.
+func (s *Source) slowable() bool { return s.video && !s.small && s.On() && s.ceiling != Paused }
 
 func (s *Source) weight() unit.Rate {
 	if s.tutor {

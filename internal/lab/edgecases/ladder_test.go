@@ -1,0 +1,124 @@
+package edgecases
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+var seeds = flag.Int("seeds", 24, "how many random lessons to play")
+
+// director changes the views in one simulated lesson. It learns the cameras' SSRCs from their packets.
+type director struct {
+	peers   map[int]*media.Peer
+	cameras map[*media.Peer][]uint32 // the large encoding's first
+}
+
+func newDirector() *director {
+	return &director{peers: map[int]*media.Peer{}, cameras: map[*media.Peer][]uint32{}}
+}
+
+func (d *director) learn(p sim.Packet) {
+	if h, ok := wire.ParseRTP(p.Data); ok && p.Up && !p.RTCP && h.PayloadType == codec.VP8.PayloadType {
+		if d.peers[p.Person] = p.Peer; !slices.Contains(d.cameras[p.Peer], h.SSRC) {
+			d.cameras[p.Peer] = append(d.cameras[p.Peer], h.SSRC)
+			slices.Sort(d.cameras[p.Peer])
+		}
+	}
+}
+
+// cameraOf returns whose video a packet is.
+func (d *director) cameraOf(p sim.Packet) (person int, ok bool) {
+	h, _ := wire.ParseRTP(p.Data)
+	for person, peer := range d.peers {
+		if !p.RTCP && slices.Contains(d.cameras[peer], h.SSRC) {
+			return person, true
+		}
+	}
+	return 0, false
+}
+
+// view has the sender of a packet view someone's camera. It must not be called for a packet that the relay sends.
+func (d *director) view(p sim.Packet, person int, size track.Size) {
+	from := d.peers[person]
+	if ssrcs := d.cameras[from]; len(ssrcs) == 2 {
+		views := track.Track{Encodings: []track.Encoding{{SSRC: ssrcs[0]}, {SSRC: ssrcs[1]}}}.Views(size)
+		views[0].Adaptive, views[1].Adaptive = size != track.Off, size != track.Off
+		p.Peer.ViewEncodings(p.Now, from, views)
+	}
+}
+
+// randomLesson has links, budgets, members and connections that change, and everything sound for its last seconds.
+func randomLesson(random *rand.Rand, seed int, removedAt time.Duration) string {
+	file := fmt.Sprintf(`
+seed: %d
+duration: 24s
+warmup: 1s
+media: {client: sdk, adapts: true, video: 900kbps, small_video: 100kbps, first_seq: %d}
+links: {one: {down: 9Mbps}, other: {down: 9Mbps}}
+rooms: [{name: class, people: [{count: 2, link: one}, {count: 2, link: other}]}]
+events:
+  - {at: %dms, second_connection: class, share: 0.25}
+  - {at: %dms, remove_member: class, share: 0.25}
+`, seed, 1<<16-1-random.IntN(2000), random.IntN(8000), removedAt.Milliseconds())
+	for at := 0; at < 16_000; at += 4000 {
+		for _, link := range []string{"one", "other"} {
+			file += fmt.Sprintf("  - {at: %dms, set_link: %s, for: 3s, to: {down: %dkbps, loss: %.2f, burst: 30ms, delay: %dms}}\n",
+				at+random.IntN(1000), link, 300+random.IntN(3000), 0.2*random.Float64(), 10+random.IntN(80))
+		}
+		file += fmt.Sprintf("  - {at: %dms, set_budget: class, to: {ratio: %.2f, burst_bytes: %d, max_age: %dms}}\n",
+			at+random.IntN(4000), 0.02+0.5*random.Float64(), random.IntN(200_000), 150+random.IntN(600))
+	}
+	return file
+}
+
+func TestThePromisesHoldAcrossRandomSwitchesAndEveryPictureIsBackInTime(t *testing.T) {
+	const calmFrom, resumeWithin = 20 * time.Second, 3 * time.Second
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, d := rand.New(rand.NewPCG(uint64(seed), 0)), newDirector()
+			var room *media.Room
+			removedAt := time.Duration(10_000+random.IntN(7000)) * ms
+			served := map[int]bool{}    // who is sent anything, or has video forwarded, after that
+			moving := map[[2]int]bool{} // by viewer and publisher, at the end
+			result := simulate(t, randomLesson(random, seed, removedAt), sim.Options{OnRoom: func(r *media.Room) { room = r }, Tap: func(p sim.Packet) bool {
+				switch d.learn(p); {
+				case !p.Up && p.At > removedAt+media.TickInterval:
+					served[p.Person] = true
+					if from, ok := d.cameraOf(p); ok {
+						if served[from] = true; p.At > calmFrom+resumeWithin {
+							moving[[2]int{p.Person, from}] = true
+						}
+					}
+				case !p.Up:
+				case p.At > calmFrom:
+					room.LimitVideo(media.AllVideo)
+					d.view(p, random.IntN(4), track.Covered)
+				case random.IntN(80) == 0:
+					d.view(p, random.IntN(4), []track.Size{track.Off, track.Small, track.Large, track.Covered, track.Covered}[random.IntN(5)])
+				case random.IntN(1000) == 0:
+					room.LimitVideo(media.VideoLimit(max(0, random.IntN(9)-4)))
+				}
+				return true
+			}})
+			r, counts := result.Report, result.Counters["class"]
+			if r.Verdict != report.Pass || len(served) != 3 || counts[counter.StreamsLowered] == 0 || len(moving) != 3*2 {
+				_ = result.PrintCounters(t.Output())
+				_ = r.Print(t.Output())
+				t.Errorf("served after the removal: %v; moving at the end: %v", served, moving)
+			}
+		})
+	}
+}
