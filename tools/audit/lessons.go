@@ -124,7 +124,7 @@ func (s *school) gather(l *lesson, values map[string]record.Value, random *rand.
 	l.mu.Lock()
 	l.values = maps.Clone(values)
 	l.mu.Unlock()
-	patient := random.IntN(3) == 0
+	patient := pick(random, nil, nil, s.troubled.Load)
 	for place, member := range members(values) {
 		habits := peer.Habits{Direct: place < l.direct, Patient: patient}
 		if place < len(l.muted) {

@@ -72,6 +72,7 @@ func (p *player) do(step script.Step) error {
 		return p.ctx.Err()
 	}
 	fmt.Printf("%7.2fs  %v\n", p.api.recorder.Now().Seconds(), step)
+	defer func() { p.troubled.Store(len(p.inForce) > 0) }()
 	switch step.Word() {
 	case "aim":
 		for _, letter := range "LRS" {
@@ -124,6 +125,7 @@ func (p *player) awaitReady() error {
 			}
 		}
 	}
+	p.troubled.Store(false)
 	if err := p.restartOutdated(); err != nil {
 		return err
 	}

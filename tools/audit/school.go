@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/tools/audit/lab"
 	"github.com/brightbay/brightrelay/tools/audit/link"
 	"github.com/brightbay/brightrelay/tools/audit/peer"
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -21,6 +22,7 @@ const (
 	readPause   = 60 * time.Millisecond
 	scrapePause = 500 * time.Millisecond
 	stallLimit  = 100 * time.Millisecond
+	leastSpare  = 0.1 // Cores.
 	// hastyTimeout leaves calls behind on a paused or cut node, where they may yet take effect.
 	hastyTimeout = 300 * time.Millisecond
 	// Clients that have not yet noticed a fault still look settled, for less than noticeTime.
@@ -39,6 +41,8 @@ type school struct {
 	work           sync.WaitGroup
 	// unfinished counts the operations that are under way.
 	unfinished atomic.Int64
+	// troubled says that a fault is in force.
+	troubled atomic.Bool
 
 	rooms   []string
 	lessons []*lesson
@@ -82,6 +86,7 @@ func (s *school) open(random *rand.Rand) error {
 		s.every(scrapePause, func() { s.api.within(time.Second).scrape(s.ctx, relay) })
 	}
 	s.watchForStalls()
+	s.watchForCrowding()
 	return err
 }
 
@@ -141,6 +146,22 @@ func (s *school) watchForStalls() {
 			s.api.recorder.Edit(func(r *record.Record) { r.Stalls = append(r.Stalls, stall) })
 		}
 		last = now
+	})
+}
+
+// watchForCrowding notes when the cores were full. A relay that is short of CPU may rightly be late, or pause videos.
+func (s *school) watchForCrowding() {
+	var last record.Time
+	var idleBefore float64
+	s.every(time.Second, func() {
+		idle, err := lab.IdleSeconds()
+		span := record.Span{From: last, To: s.api.recorder.Now()}
+		spare := (idle - idleBefore) / (span.To - span.From).Seconds()
+		s.trace("spare cores", fmt.Sprintf("%.2f", spare))
+		if err == nil && spare < leastSpare {
+			s.api.recorder.Edit(func(r *record.Record) { r.Crowded = append(r.Crowded, span) })
+		}
+		last, idleBefore = span.To, idle
 	})
 }
 

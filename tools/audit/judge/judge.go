@@ -14,6 +14,8 @@ const (
 	examples = 8 // Violations shown for each check.
 	// stallShare is how much of the run the audit may have been stalled for.
 	stallShare = 0.02
+	// crowdedShare is for how much of it the cores may have been full, as they are when everyone joins at once.
+	crowdedShare = 0.25
 )
 
 // Check is the result of one check.
@@ -78,6 +80,9 @@ func Judge(r *record.Record) Verdict {
 	if stalled := t.stalled(r.Measured); stalled.Seconds() > stallShare*(r.Measured.To-r.Measured.From).Seconds() {
 		t.doubt("the audit itself was stalled for %v", stalled.Round(time.Millisecond))
 	}
+	if crowded := within(t.Crowded, r.Measured); crowded.Seconds() > crowdedShare*(r.Measured.To-r.Measured.From).Seconds() {
+		t.doubt("the audit's cores were full for %v", crowded.Round(time.Second))
+	}
 	return t.Verdict
 }
 
@@ -85,10 +90,10 @@ func (t *trial) doubt(format string, args ...any) {
 	t.Doubts = append(t.Doubts, fmt.Sprintf(format, args...))
 }
 
-// failUnlessStalled is for what a stall of the whole machine would also cause.
-func (t *trial) failUnlessStalled(c *Check, span record.Span, format string, args ...any) {
-	if t.stalled(span) > 0 {
-		t.doubt(format+", but the audit was stalled", args...)
+// failUnlessBehind is for what a machine that is too small would also cause.
+func (t *trial) failUnlessBehind(c *Check, span record.Span, format string, args ...any) {
+	if t.stalled(span) > 0 || within(t.Crowded, span) > 0 {
+		t.doubt(format+", but the audit's machine fell behind", args...)
 	} else {
 		c.fail(span.From, format, args...)
 	}
@@ -100,9 +105,11 @@ func (t *trial) outdated(relay string, at record.Time) bool {
 }
 
 // stalled is how long the audit did not run within span.
-func (t *trial) stalled(span record.Span) (total time.Duration) {
-	for _, stall := range t.Stalls {
-		total += max(0, min(stall.To, span.To)-max(stall.From, span.From))
+func (t *trial) stalled(span record.Span) time.Duration { return within(t.Stalls, span) }
+
+func within(parts []record.Span, span record.Span) (total time.Duration) {
+	for _, part := range parts {
+		total += max(0, min(part.To, span.To)-max(part.From, span.From))
 	}
 	return total
 }

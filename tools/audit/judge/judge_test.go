@@ -109,10 +109,12 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"moves", "a war of takeovers", func(r *record.Record, _ *record.Session) { moveTo(r, 6000, "old", "third", "new") }},
 		{"bystanders", "a move for another relay's fault", func(r *record.Record, _ *record.Session) {
 			strike(r, 8000, 11000, "fourth")
+			load(r, map[string]float64{"new": 12, "third": 10})
 			moveTo(r, 9000, "third")
 		}},
 		{"bystanders", "a move to a relay that is still at fault", func(r *record.Record, _ *record.Session) {
 			strike(r, 8000, 11000, "third")
+			load(r, map[string]float64{"new": 20, "third": 10})
 			moveTo(r, 9000, "third")
 		}},
 		{"bystanders", "a short silence", func(r *record.Record, _ *record.Session) {
@@ -147,6 +149,11 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"resume", "no sound ever again, though overlapping faults have healed", func(r *record.Record, _ *record.Session) {
 			r.Faults[0].Overlap = 5000 * ms
 			silence(r.Sessions[bobNew], record.Audio, 0, never)
+		}},
+		{"resume", "a picture that stays frozen on a sound relay", func(r *record.Record, _ *record.Session) {
+			r.Stays[0].To, r.Stays[1].To = 20000*ms, 20000*ms
+			r.Stays[0].Muted, r.Stays[1].Muted = []record.Kind{record.Audio}, []record.Kind{record.Audio}
+			silence(r.Sessions[bobNew], record.Video, 9000*ms, never)
 		}},
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
@@ -255,7 +262,8 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			strike(r, 8000, 12000, "third").Torn = []string{"r"}
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		},
-		"evening out to a relay that has returned": func(r *record.Record) {
+		"evening out": func(r *record.Record) {
+			load(r, map[string]float64{"new": 20, "old": 10})
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		},
@@ -311,6 +319,11 @@ func TestAWeakRoundIsInconclusive(t *testing.T) {
 		"empty":            func(r *record.Record) { *r = record.Record{} },
 		"an empty capture": func(r *record.Record) { r.Captures = [][]record.Sighting{nil} },
 		"stalled":          func(r *record.Record) { r.Stalls = []record.Span{span(2000, 3000)} },
+		"short of CPU":     func(r *record.Record) { r.Crowded = []record.Span{span(2000, 6000)} },
+		"late while short of CPU": func(r *record.Record) {
+			r.Crowded = []record.Span{span(6000, 7000)}
+			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
+		},
 		"late in a stall": func(r *record.Record) {
 			r.Stalls = []record.Span{span(7000, 7150)}
 			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)

@@ -138,6 +138,13 @@ func moveTo(r *record.Record, atMS time.Duration, owners ...string) {
 	}
 }
 
+// load gives relays' streams at 8 s.
+func load(r *record.Record, streams map[string]float64) {
+	for relay, count := range streams {
+		r.Scrapes = append(r.Scrapes, record.Scrape{Relay: relay, Span: span(8000, 8001), Streams: count})
+	}
+}
+
 func tighten(r *record.Record) { r.Writes[0].Value, r.Reads = tight, nil }
 
 // remake deletes the room at 8 s, and makes it again for ann at 9 s. A hasty deletion was left pending.

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -111,7 +112,7 @@ func (t *trial) fewMoves() *Check {
 		c.Checked++
 		moves := t.movesIn(room, f.Span)
 		if most = max(most, len(moves)); len(moves) > mostMoves {
-			t.failUnlessStalled(c, f.Span, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
+			t.failUnlessBehind(c, record.Span{From: f.From, To: moves[mostMoves].at}, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
 		}
 	})
 	c.Note = fmt.Sprintf("; at most %d", most)
@@ -119,7 +120,7 @@ func (t *trial) fewMoves() *Check {
 }
 
 // bystanders wants a lesson on a sound relay neither to move nor to fall silent for another relay's fault.
-// A relay that has returned may take it to even out.
+// It may move to even the load out, if nobody hears that.
 func (t *trial) bystanders() *Check {
 	c := &Check{Name: "bystanders", Unit: "lessons on a sound relay", optional: true}
 	t.eachLessonAlone(func(room string, f record.Fault) {
@@ -128,15 +129,17 @@ func (t *trial) bystanders() *Check {
 			return
 		}
 		c.Checked++
-		still := record.Span{From: f.From - drainTime, To: f.To}
-		if moves := t.movesIn(room, f.Span); len(moves) > 0 {
-			m := moves[0]
-			if still.To = m.at; !f.Hit(m.from) && !t.hasReturned(m.to, m.at) {
-				t.failUnlessStalled(c, record.Span{From: m.at - ResumeLimit, To: m.at}, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
+		for _, m := range t.movesIn(room, f.Span) {
+			if f.Hit(m.from) {
+				break
+			}
+			if !t.evensOut(m) || f.Hit(m.to) && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
+				t.failUnlessBehind(c, record.Span{From: m.at - ResumeLimit, To: m.at}, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
+				return
 			}
 		}
-		if name, g, found := t.silence(room, still); found && !f.Hit(g.last.relay) {
-			t.failUnlessStalled(c, g.span(), "%v for %v on %s (%s)", name, (g.next.at - g.last.at).Round(time.Millisecond), g.last.relay, f.Blows[0].Step)
+		if name, g, found := t.silence(room, record.Span{From: f.From - drainTime, To: f.To}); found && !f.Hit(g.last.relay) {
+			t.failUnlessBehind(c, g.span(), "%v for %v on %s (%s)", name, (g.next.at - g.last.at).Round(time.Millisecond), g.last.relay, f.Blows[0].Step)
 		}
 	})
 	return c
@@ -157,8 +160,20 @@ func (t *trial) silence(room string, span record.Span) (feed, gap, bool) {
 	return feed{}, gap{}, false
 }
 
-func (t *trial) hasReturned(node string, at record.Time) bool {
-	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Hit(node) && f.Cured != 0 && f.Cured <= at })
+// evensOut reports whether the relay that a room left had lately had a third more streams than the one that took it.
+func (t *trial) evensOut(m move) bool {
+	const lately, uneven = 5 * time.Second, 4.0 / 3
+	fullest, emptiest := 0.0, math.Inf(1)
+	for _, scrape := range t.Scrapes {
+		switch {
+		case scrape.From > m.at || scrape.From < m.at-lately:
+		case scrape.Relay == m.from:
+			fullest = max(fullest, scrape.Streams)
+		case scrape.Relay == m.to:
+			emptiest = min(emptiest, scrape.Streams)
+		}
+	}
+	return fullest >= uneven*emptiest
 }
 
 // drained wants a relay that drains to give its lessons up. One that kept them would pass every other check.

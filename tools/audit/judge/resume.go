@@ -14,6 +14,8 @@ const (
 	ResumeLimit = 3 * time.Second
 	// drainTime is how long what was on its way at a fault may still be played.
 	drainTime = 500 * time.Millisecond
+	// Loss can freeze a picture on a sound relay, and no promise bounds that. One that stays frozen for longer is stuck.
+	longestFreeze = 10 * time.Second
 	// inARow is how soon after two moves a third fault has only a stated rate.
 	inARow = 10 * time.Second
 )
@@ -73,7 +75,7 @@ func (t *trial) canRepair(room string, span record.Span) bool {
 func (t *trial) resume(check string, direct bool) *Check {
 	c := &Check{Name: check, Unit: "feeds", optional: direct}
 	var times []time.Duration
-	var freezes, crowded int
+	var freezes, third int
 	for name, showings := range t.feeds {
 		if name.direct != direct {
 			continue
@@ -94,12 +96,12 @@ func (t *trial) resume(check string, direct bool) *Check {
 			}
 			switch {
 			case took <= ResumeLimit:
-			case picture && !g.moved() && !clock.hit && g.last.at >= resuming && g.next.relay != "":
-				freezes++ // Loss can freeze a picture on a sound relay, and no promise bounds that.
+			case picture && !g.moved() && !clock.hit && g.last.at >= resuming && took <= longestFreeze:
+				freezes++
 			case clock.hurried && len(t.movesIn(room, record.Span{From: clock.from - inARow, To: clock.from})) >= 2:
-				crowded++
-			case took-t.stalled(g.span()) <= ResumeLimit:
-				t.doubt("%v for %v, but the audit was stalled", name, took)
+				third++
+			case took-t.stalled(g.span())-within(t.Crowded, g.span()) <= ResumeLimit:
+				t.doubt("%v for %v, but the audit's machine fell behind", name, took.Round(time.Millisecond))
 			default:
 				c.fail(clock.from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), cmp.Or(g.last.relay, "its start"), cmp.Or(g.next.relay, "its end"), clock.step)
 			}
@@ -110,7 +112,7 @@ func (t *trial) resume(check string, direct bool) *Check {
 		slices.Sort(times)
 		c.Note += fmt.Sprintf(", median %.2f s, worst %.2f s", times[len(times)/2].Seconds(), times[len(times)-1].Seconds())
 	}
-	c.Note += fmt.Sprintf("; %d late after two moves in a row; %d long freezes on a sound relay", crowded, freezes)
+	c.Note += fmt.Sprintf("; %d late after two moves in a row; %d long freezes on a sound relay", third, freezes)
 	return c
 }
 

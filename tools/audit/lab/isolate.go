@@ -2,7 +2,6 @@ package lab
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -16,25 +15,6 @@ const insideVariable = "BRIGHTRELAY_AUDIT_INSIDE"
 
 // Inside reports whether Isolate started this process.
 func Inside() bool { return os.Getenv(insideVariable) != "" }
-
-// ShareCores deals this process's cores out, so that rounds which are played at once cannot starve each other.
-func ShareCores(count int) ([]unix.CPUSet, error) {
-	var all unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		return nil, err
-	}
-	if count > all.Count() {
-		return nil, fmt.Errorf("%d cores are too few for %d rounds at once", all.Count(), count)
-	}
-	shares := make([]unix.CPUSet, count)
-	for core, dealt := 0, 0; dealt < all.Count(); core++ {
-		if all.IsSet(core) {
-			shares[dealt*count/all.Count()].Set(core)
-			dealt++
-		}
-	}
-	return shares, nil
-}
 
 // Isolate runs this program again on some cores and in namespaces of its own, and returns its exit code. There
 // it may build a network without being root, reaches nothing else, and leaves no process behind.

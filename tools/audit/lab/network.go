@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -86,7 +87,7 @@ func (n *Network) detour(tunnel *os.File) {
 			continue
 		}
 		from, to := netip.AddrFrom4([4]byte(packet[12:])), netip.AddrFrom4([4]byte(packet[16:]))
-		arrive := func(lost bool) {
+		arrive := func(lost bool, _ time.Duration) {
 			if !lost {
 				_, _ = tunnel.Write(packet[:size]) // One more loss does no harm.
 			}
@@ -94,7 +95,7 @@ func (n *Network) detour(tunnel *os.File) {
 		if lane, relay := n.laneFor(from, to); lane != nil {
 			lane.Carry(link.Path{Relay: relay, TCP: true}, size, arrive)
 		} else {
-			arrive(false) // It was on its way when the network healed.
+			arrive(false, 0) // It was on its way when the network healed.
 		}
 	}
 }

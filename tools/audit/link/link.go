@@ -54,8 +54,9 @@ type Lane struct {
 
 type delivery struct {
 	due    time.Time
+	delay  time.Duration
 	lost   bool
-	arrive func(lost bool)
+	arrive func(lost bool, delay time.Duration)
 }
 
 func newLane(ctx context.Context, shape Shape, bps int, seed uint64) *Lane {
@@ -70,23 +71,25 @@ func newLane(ctx context.Context, shape Shape, bps int, seed uint64) *Lane {
 				return
 			case next := <-lane.line:
 				time.Sleep(time.Until(next.due))
-				next.arrive(next.lost)
+				next.arrive(next.lost, next.delay)
 			}
 		}
 	}()
 	return lane
 }
 
-// Carry takes a packet to or from a relay. It calls arrive for every packet, in order, lost or not.
-func (l *Lane) Carry(path Path, size int, arrive func(lost bool)) {
-	due, lost := l.fate(path, size)
+// Carry takes a packet to or from a relay. It calls arrive for every packet, in order, lost or not,
+// and with the delay that the link itself gave it.
+func (l *Lane) Carry(path Path, size int, arrive func(lost bool, delay time.Duration)) {
+	now := time.Now()
+	due, lost := l.fate(now, path, size)
 	select {
-	case l.line <- delivery{due, lost, arrive}:
+	case l.line <- delivery{due, due.Sub(now), lost, arrive}:
 	case <-l.done:
 	}
 }
 
-func (l *Lane) fate(path Path, size int) (due time.Time, lost bool) {
+func (l *Lane) fate(now time.Time, path Path, size int) (due time.Time, lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.losing {
@@ -94,17 +97,17 @@ func (l *Lane) fate(path Path, size int) (due time.Time, lost bool) {
 	} else {
 		l.losing = l.random.Float64() < l.shape.Loss/(1-l.shape.Loss)/meanBurst
 	}
-	now := time.Now()
 	cut := l.Barred != nil && l.Barred(path)
 	if l.losing || now.Before(l.downUntil) || cut || l.busyUntil.Sub(now) > queueLimit {
 		return now, true
 	}
+	if l.bps == 0 {
+		return now.Add(l.shape.Delay), false
+	}
 	if l.busyUntil.Before(now) {
 		l.busyUntil = now
 	}
-	if l.bps > 0 {
-		l.busyUntil = l.busyUntil.Add(time.Duration(size*8) * time.Second / time.Duration(l.bps))
-	}
+	l.busyUntil = l.busyUntil.Add(time.Duration(size*8) * time.Second / time.Duration(l.bps))
 	return l.busyUntil.Add(l.shape.Delay), false
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestLossHasItsRateAndComesInBursts(t *testing.T) {
@@ -11,7 +12,7 @@ func TestLossHasItsRateAndComesInBursts(t *testing.T) {
 	var losses, bursts float64
 	before := false
 	for range packets {
-		_, lost := lane.fate(Path{}, 1000)
+		_, lost := lane.fate(time.Now(), Path{}, 1000)
 		if lost {
 			losses++
 		}

@@ -32,8 +32,8 @@ type Habits struct {
 	Direct bool
 	Plain  bool // Leaves out the tracks parameter, as all direct clients do.
 	Muted  Muted
-	// Patient never gives up a silent owner, as the smallest client does not.
-	Patient bool
+	// Patient, if it is set, says when not to give up a silent owner, as the smallest client never does.
+	Patient func() bool
 	// Stubborn is how long it goes on after a final error, so that it is the relay that stops the media.
 	Stubborn time.Duration
 }

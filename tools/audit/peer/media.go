@@ -14,14 +14,14 @@ import (
 	"github.com/pion/interceptor"
 	"github.com/pion/interceptor/pkg/nack"
 	"github.com/pion/interceptor/pkg/report"
-	"github.com/pion/interceptor/pkg/twcc"
 	"github.com/pion/logging"
 	"github.com/pion/rtcp"
 	"github.com/pion/webrtc/v4"
 )
 
 const (
-	sendTimeURI = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	sendTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	transportURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	// pion would wait a second to repeat a DTLS flight. Browsers wait about two round trips.
 	handshakeRetry = 150 * time.Millisecond
 )
@@ -54,7 +54,7 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	settings.SetDTLSKeyLogWriter(&socket.keys)
 	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
 	settings.SetSRTPReplayProtectionWindow(1024) // As in browsers.
-	if habits.Patient {
+	if habits.Patient != nil {
 		settings.SetICETimeouts(time.Hour, time.Hour, 2*time.Second) // The last is pion's own keepalive.
 	}
 
@@ -67,8 +67,11 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 			nack.WithResponderLoggerFactory(quiet)),
 		webrtc.ConfigureRTCPReportsWithOptions(interceptors,
 			[]report.ReceiverOption{report.WithReceiverLoggerFactory(quiet)}, report.WithSenderLoggerFactory(quiet)),
-		webrtc.ConfigureTWCCSenderWithOptions(engine, interceptors, twcc.WithLoggerFactory(quiet)),
 	)
+	for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
+		engine.RegisterFeedback(webrtc.RTCPFeedback{Type: webrtc.TypeRTCPFBTransportCC}, kind)
+		err = errors.Join(err, engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: transportURI}, kind))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +80,7 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	if m.connection, err = api.NewPeerConnection(webrtc.Configuration{}); err != nil {
 		return nil, err
 	}
+	socket.arrivals.send = func(report []rtcp.Packet) { m.feedBack(report...) }
 	m.connection.OnTrack(m.play)
 	m.connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		if state == webrtc.PeerConnectionStateConnected {

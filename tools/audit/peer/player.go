@@ -85,6 +85,6 @@ func (m *media) askForEverything(ssrc uint32, newest uint16) {
 	m.feedBack(&nack)
 }
 
-func (m *media) feedBack(packet rtcp.Packet) {
-	_ = m.connection.WriteRTCP([]rtcp.Packet{packet}) // A closed session sends nothing.
+func (m *media) feedBack(packets ...rtcp.Packet) {
+	_ = m.connection.WriteRTCP(packets) // A closed session sends nothing.
 }

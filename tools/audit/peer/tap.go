@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pion/srtp/v3"
 	"github.com/pion/transport/v5/packetio"
@@ -32,6 +33,7 @@ type tap struct {
 	recorder *record.Recorder
 	keys     keyring
 	inbox    *packetio.Buffer
+	arrivals arrivals
 
 	relay     atomic.Pointer[net.UDPAddr]
 	lastHeard atomic.Int64 // A record.Time: any packet that crossed the link.
@@ -85,10 +87,14 @@ func (t *tap) receive() {
 			return
 		}
 		datagram := slices.Clone(buffer[:size])
-		t.note(datagram, false, t.recorder.At(capture.Stamp(control)))
-		t.link.Down.Carry(link.Path{Relay: from.Addr()}, size, func(lost bool) {
+		at := t.recorder.At(capture.Stamp(control))
+		number, numbered := t.note(datagram, false, at)
+		t.link.Down.Carry(link.Path{Relay: from.Addr()}, size, func(lost bool, delay time.Duration) {
 			if lost {
 				return
+			}
+			if numbered {
+				t.arrivals.add(ssrcOf(datagram), number, at+delay)
 			}
 			t.lastHeard.Store(int64(t.recorder.Now()))
 			if record.IsSecure(datagram) {
@@ -140,7 +146,7 @@ func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
 	if isDTLS(datagram) {
 		t.keys.watch(datagram, true)
 	}
-	t.link.Up.Carry(link.Path{Relay: relay.AddrPort().Addr().Unmap()}, len(b), func(lost bool) {
+	t.link.Up.Carry(link.Path{Relay: relay.AddrPort().Addr().Unmap()}, len(b), func(lost bool, _ time.Duration) {
 		var at record.Time
 		if !lost {
 			if _, err := t.socket.WriteToUDP(datagram, relay); err == nil {
@@ -155,25 +161,27 @@ func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
 // Close ends the session's traffic at once.
 func (t *tap) Close() error { return errors.Join(t.socket.Close(), t.inbox.Close()) }
 
-func (t *tap) note(datagram []byte, ours bool, at record.Time) {
+// note records a datagram, and gives its transport-wide number if it has one.
+func (t *tap) note(datagram []byte, ours bool, at record.Time) (number uint16, numbered bool) {
 	if isDTLS(datagram) && !ours {
 		t.keys.watch(datagram, false)
 	}
 	if !record.IsRTP(datagram) {
-		return
+		return 0, false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	packet := t.open(datagram, ours)
+	packet, number := t.open(datagram, ours)
 	packet.At, packet.Size, packet.Wire = at, uint16(len(datagram)), record.Wire(datagram)
 	if ours {
 		t.log.Sent = append(t.log.Sent, packet)
 	} else {
 		t.log.Received = append(t.log.Received, packet)
 	}
+	return number, !ours && packet.Kind != record.Garbled
 }
 
-func (t *tap) open(datagram []byte, ours bool) record.Packet {
+func (t *tap) open(datagram []byte, ours bool) (_ record.Packet, number uint16) {
 	garbled := record.Packet{Kind: record.Garbled}
 	context := &t.theirs
 	if ours {
@@ -182,20 +190,20 @@ func (t *tap) open(datagram []byte, ours bool) record.Packet {
 	var err error
 	if *context == nil {
 		if *context, err = t.keys.context(ours); err != nil {
-			return garbled
+			return garbled, 0
 		}
 	}
 	var buffer [maxDatagram]byte
 	plain, err := (*context).DecryptRTP(buffer[:0], datagram, nil)
 	if err != nil {
-		return garbled
+		return garbled, 0
 	}
 	if ours {
-		return t.codecs.describe(plain)
+		return t.codecs.describe(plain), 0
 	}
 	plain, number, ok := removeTransportNumber(plain)
 	if !ok {
-		return garbled
+		return garbled, 0
 	}
 	packet := record.Packet{Kind: record.Unnamed}
 	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || t.offered[ssrcOf(plain)] {
@@ -209,7 +217,7 @@ func (t *tap) open(datagram []byte, ours bool) record.Packet {
 	if skipped := int16(number - t.nextTransport); skipped >= 0 {
 		packet.Unseen, t.nextTransport = uint16(skipped), number+1
 	}
-	return packet
+	return packet, number
 }
 
 func (t *tap) edit(change func()) {

@@ -190,7 +190,7 @@ func (c *warm) dropWhatIsStuck() {
 		return
 	case held.media.failed.Load():
 		why = "failed"
-	case c.silence(held) > giveUpSilence && !c.Habits.Patient:
+	case c.silence(held) > giveUpSilence && (c.Habits.Patient == nil || !c.Habits.Patient()):
 		why = "silent"
 	case socket != nil && !held.media.connected.Load() && time.Since(socket.welcomed) > mediaTimeout<<c.timeouts:
 		c.timeouts++
@@ -276,5 +276,5 @@ func (c *Client) noteAttach(e event) {
 		c.Recorder.Edit(func(r *record.Record) { r.Attaches = append(r.Attaches, attach) })
 	}
 	c.hangUp(s.url, "refused")
-	c.retryAt[s.url] = time.Now().Add(searchInterval)
+	c.retryAt[s.url] = time.Now().Add(max(searchInterval, time.Since(c.refused)/2))
 }

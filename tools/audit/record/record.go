@@ -39,8 +39,10 @@ type Record struct {
 	// Outdated is when a relay was left running on a store that had been replaced, and could not yet know.
 	Outdated []Spell
 	Scrapes  []Scrape
-	Stalls   []Span
-	Mishaps  []Mishap
+	// Stalls are when the audit did not run, and Crowded when its cores, which the nodes share, had no time to spare.
+	Crowded []Span
+	Stalls  []Span
+	Mishaps []Mishap
 	// Captures were made on the relays' machines, and are added when the record is judged again.
 	Captures [][]Sighting
 }
@@ -240,6 +242,8 @@ type Scrape struct {
 	Span
 	Relay            string
 	LateNACKs, InGap float64
+	// Streams is the load by which rooms are placed.
+	Streams float64
 }
 
 // Mishap is a broken promise that needs no analysis, such as a node that exited by itself.
