@@ -13,10 +13,13 @@ import (
 // The client keeps no standby session, and comes back only once no list of the room names it.
 func TestALessonThatIsDrainedToAFullRelayIsNotRefused(t *testing.T) {
 	s := newSite(t)
-	nodes := map[string]*local{"first": s.start("first", "--capacity", "4"), "second": s.start("second", "--capacity", "4")}
+	nodes := map[string]*local{}
+	for _, name := range []string{"first", "second", "third"} {
+		nodes[name] = s.start(name, "--capacity", "4") // each admits one pair, and has slack for another
+	}
 	client, joins := nodes["first"].api, map[string]protocol.Join{}
 	var moving api.Room
-	for _, id := range []string{"maths", "physics"} { // each relay admits one pair, and has slack for another
+	for _, id := range []string{"maths", "physics", "latin"} {
 		joins[id] = joinAs(makeRoom(t, client, id, "ann", "bob")["ann"])
 		eventually(t, "join", func(ctx context.Context) error {
 			r, err := client.Room(ctx, id)
@@ -38,13 +41,13 @@ func TestALessonThatIsDrainedToAFullRelayIsNotRefused(t *testing.T) {
 			return nil
 		})
 	}
-	awaitRoom(t, client, moving.ID, "a standby", func(r api.Room) bool { return r.Standby == "first" })
+	awaitRoom(t, client, moving.ID, "a standby", func(r api.Room) bool { return r.Standby != "" })
 	if err := client.Drain(t.Context(), "second", true); err != nil {
 		t.Fatal(err)
 	}
-	awaitRoom(t, client, moving.ID, "the move", func(r api.Room) bool { return r.Owner == "first" })
-	time.Sleep(time.Second)
-	if m := dial(t, nodes["first"].url, joins[moving.ID]).next(protocol.TypeWelcome); m.Error != nil {
+	moved := awaitRoom(t, client, moving.ID, "the move", func(r api.Room) bool { return r.Epoch > moving.Epoch })
+	time.Sleep(time.Second) // four rounds of upkeep
+	if m := dial(t, nodes[moved.Owner].url, joins[moving.ID]).next(protocol.TypeWelcome); m.Error != nil {
 		t.Errorf("in mid-lesson, the new owner answers %+v", *m.Error)
 	}
 }

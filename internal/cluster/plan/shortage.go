@@ -22,6 +22,11 @@ const (
 	awayOver = 500 * time.Millisecond
 	// A relay that is away for less than seldomAway keeps time. From mostlyAway on, any relay that does is better.
 	seldomAway, mostlyAway = 0.2, 0.5
+	// provenAfter outlasts a peer's report of starvation, when the same cause has just let go of both.
+	provenAfter = 3 * time.Second
+
+	// leastSpare, in cores, is what even a saturated shard leaves to other threads.
+	leastSpare = 0.1
 )
 
 // shortage is what a relay has seen of its own lack of CPU.
@@ -30,7 +35,7 @@ type shortage struct {
 	away float64
 	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
 	tickAt, starvedAt, shedAt, graveAt time.Duration
-	sheddingSince                      time.Duration
+	sheddingSince, keepsTimeSince      time.Duration
 }
 
 func (s *shortage) tick(now time.Duration, health Health) {
@@ -40,6 +45,9 @@ func (s *shortage) tick(now time.Duration, health Health) {
 			lost = float64(late) / float64(gap)
 		}
 		s.away = lost + (s.away-lost)*math.Exp(-float64(gap)/float64(awayOver))
+	}
+	if s.away >= seldomAway {
+		s.keepsTimeSince = now
 	}
 	if s.tickAt = now; health.Starved {
 		s.starvedAt = now
@@ -67,11 +75,22 @@ func (s *shortage) sheddingLasts(now time.Duration) bool {
 
 // sound reports whether this relay keeps time, and has not been short at all for a while.
 func (s *shortage) sound(now time.Duration) bool {
-	return s.away < seldomAway && now-max(s.starvedAt, s.shedAt) >= shunFor
+	return now-s.keepsTimeSince >= provenAfter && now-max(s.starvedAt, s.shedAt) >= shunFor
 }
 
 // betterOff reports whether this relay has shown that it would serve a starved peer's lessons better. One that was
 // lately short itself may only seem so for being empty, so it relieves only a peer that hardly runs.
 func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
-	return !s.present(now) && s.away < seldomAway && (now-s.graveAt >= shunFor || peer.Away >= mostlyAway)
+	proven := now-s.keepsTimeSince >= provenAfter && now-s.graveAt >= shunFor
+	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
+}
+
+// affords scales a round's changes of standby to the time that the shards leave. Each costs the owner
+// some milliseconds of signalling, and a round that outruns its core holds up the heartbeats behind it.
+func (h Health) affords(most int) int {
+	spare := h.Cores
+	for _, busy := range h.Busy {
+		spare -= busy * h.Cores / float64(len(h.Busy))
+	}
+	return int(float64(most) * min(max(spare, leastSpare), 1))
 }

@@ -69,6 +69,19 @@ func TestOnlyARelayThatKeepsTimeRelievesAStarvedOne(t *testing.T) {
 	}
 }
 
+func TestNoRoomMovesWhenAThrottleLetsGoOfAllAtOnce(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(5)
+	for range 20 {
+		f.now += 75 * time.Millisecond
+		f.run(detect.TickEvery)
+	}
+	f.reports["n1"] = detect.Report{Starved: true, Away: 0.1}
+	if taken := f.takeFor(2*time.Second, nil); taken > 0 {
+		t.Errorf("took %d", taken)
+	}
+}
+
 func TestARelayThatWasJustStarvedRelievesOnlyOneThatHardlyRuns(t *testing.T) {
 	for away, want := range map[float64]int{0.1: 0, 0.9: 5} {
 		f := newFixture(3)
@@ -77,6 +90,19 @@ func TestARelayThatWasJustStarvedRelievesOnlyOneThatHardlyRuns(t *testing.T) {
 		f.report("n1", func(r *detect.Report) { r.Starved, r.Away = true, away })
 		if taken := f.takeFor(10*time.Second, map[string]room.Presence{}); taken != want {
 			t.Errorf("from one that is away for %v, it took %d", away, taken)
+		}
+	}
+}
+
+func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
+	for busy, want := range map[float64]int{0: 50, 0.75: 12, 1: 5} {
+		f := newFixture(3)
+		f.health.Cores, f.health.Busy = 1, []float64{busy}
+		for i := range 100 {
+			f.write(running(fmt.Sprint(i), 2, "n0", "n1"))
+		}
+		if f.run(settleFor); f.upkeep() != want {
+			t.Errorf("%v busy: the next round changes %d rooms, want %d", busy, f.upkeep(), want)
 		}
 	}
 }
