@@ -33,7 +33,7 @@ func TestALessonThatIsDrainedToAFullRelayIsNotRefused(t *testing.T) {
 			k := dial(t, at.url, joins[id])
 			if m := k.next(protocol.TypeWelcome); m.Error != nil || m.Relay != r.Owner {
 				_ = k.conn.CloseNow()
-				return fmt.Errorf("%v at %s", m.Error, at.url)
+				return fmt.Errorf("%s answers %+v", at.url, m)
 			}
 			if r.Owner == "second" {
 				moving = r
