@@ -7,12 +7,21 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
 
-// MarkUnplayed marks the figures that time or measure an event which the scenario does not have.
+// MarkUnplayed marks the figures that time or measure an event, a limit or a second relay which the scenario does not have.
 func MarkUnplayed(r *report.Report, s *scenario.Scenario) {
 	if !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.CompetingFlow }) {
 		r.NothingToCount(report.ScopeTotal, "competing_kbps")
 	}
-	for name := range s.Shared {
+	if s.Relays < 2 {
+		r.NothingToCount(report.ScopeRelay, "rooms_moved", "imbalance")
+	}
+	for name, link := range s.Shared {
+		if link.Down == (scenario.Rate{}) {
+			r.NothingToCount(name, "peak_load", "queue_drops")
+		}
+		if link.Up == (scenario.Rate{}) {
+			r.NothingToCount(name, "up_queue_drops")
+		}
 		if !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.Outage && e.Target == name }) {
 			r.NothingToCount(name, "recovery_ms")
 		}
@@ -39,6 +48,6 @@ func (g *Group) uncounted() (fields []string) {
 	unless(g.Bytes.Media > 0, "resent_ratio")
 	unless(g.Published > 0, "keyframes_per_min", "keyframes_made_per_min")
 	unless(len(g.Joins) > 0, "join_p99_ms")
-	unless(g.Faults > 0, "resume_p50_ms", "resume_max_ms")
+	unless(len(g.Resumes) > 0, "resume_p50_ms", "resume_max_ms")
 	return fields
 }

@@ -33,14 +33,17 @@ func (s *Scenario) readExpectation(v value) {
 	} else if e.Field == "competing_kbps" && e.Scope != report.ScopeTotal {
 		v.fail("only total has this field")
 	}
+	var maxText string
 	v.read(fields{
-		"min": func(v value) { e.Min = new(float64); number(e.Min, 0, 1e15)(v) },
-		"max": func(v value) { e.Max = new(float64); number(e.Max, 0, 1e15)(v) },
+		"min": func(v value) { e.Min = readBound(v, e.Field) },
+		"max": func(v value) { e.Max, maxText = readBound(v, e.Field), v.text() },
 	})
 	if e.Min == nil && e.Max == nil {
 		v.fail("give min, max or both")
 	} else if e.Min != nil && e.Max != nil && *e.Min > *e.Max {
 		v.fail("min is above max")
+	} else {
+		checkCanMiss(v, e.Field, e.Min, e.Max, maxText)
 	}
 	s.Expect = append(s.Expect, e)
 }

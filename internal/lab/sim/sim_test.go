@@ -265,7 +265,7 @@ func TestBoundOnAFigureWithNothingToCountIsMissed(t *testing.T) {
 duration: 1s
 shared: {campus: {down: 2x}}
 rooms: [{name: dark, people: [{count: 2, via: campus, camera: false, microphone: false}]}]
-expect: {campus.recovery_ms: {max: 1000}}
+expect: {campus.recovery_ms: {max: 1000}, campus.up_queue_drops: {max: 0}}
 `)
 	for _, field := range report.Fields(report.Calls{}) {
 		if !strings.HasSuffix(field, "_joins") { // Counts of people have everyone to count.
