@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -48,6 +49,37 @@ func TestOnlyAMembersLiveTokenGetsIn(t *testing.T) {
 
 	eventually(t, "delete", func(ctx context.Context) error { return n.api.DeleteRoom(ctx, "maths") })
 	ann.expectEnd(protocol.CodeNoRoom)
+}
+
+func TestAJoinThatWasGivenUpEndsNoOther(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob", "cy", "di")
+	// Its dial took long, so it seems younger than the next. Its socket is closed, or word of that is lost.
+	for member, c := range map[string]struct{ comesFirst, closed bool }{
+		"ann": {false, true}, "bob": {false, false}, "cy": {true, true}, "di": {true, false},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			abandoned, next := joinAs(tokens[member]), joinAs(tokens[member])
+			abandoned.Standbys, next.Age = true, time.Minute
+			giveUp := func(s *socket) {
+				if c.closed {
+					_ = s.conn.CloseNow()
+				}
+			}
+			if c.comesFirst {
+				giveUp(enter(t, n.url, abandoned))
+			}
+			live := dial(t, n.url, next)
+			live.expect(protocol.TypeWelcome)
+			if !c.comesFirst {
+				giveUp(dial(t, n.url, abandoned))
+				time.Sleep(2500 * time.Millisecond) // longer than the relay waits for its answer
+			}
+			live.expectAlive()
+		})
+	}
 }
 
 func TestAMembersYoungestClientStays(t *testing.T) {
