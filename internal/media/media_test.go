@@ -66,6 +66,25 @@ func TestBucketStartsEmptyAndUnsentMediaEarnsNothing(t *testing.T) {
 	}
 }
 
+func TestANewConnectionLeavesTheBurstToTheOneBeforeAndASilentOneSpendsNothing(t *testing.T) {
+	const burst = 64 << 10
+	p := newPair(t, Budget{Ratio: 1, BurstBytes: burst, MaxAge: 2 * time.Second})
+	p.play(time.Second)
+	if tokens := p.viewer.Stats().Tokens; tokens != burst/8 {
+		t.Errorf("%d tokens while a former owner may be spending, want %d", tokens, burst/8)
+	}
+	for range 20 {
+		p.nack(p.sentAgo(100 * ms))
+		p.play(100 * ms)
+	}
+	if tokens := p.viewer.Stats().Tokens; tokens != burst*7/8 {
+		t.Errorf("%d tokens once it has settled, want %d", tokens, burst*7/8)
+	}
+	if p.play(1100 * ms); p.viewer.down.bucket.Spend(1, 0) {
+		t.Error("a client that may have left for another relay can be resent to")
+	}
+}
+
 func TestUnaffordableGapCostsNoTokenAndBringsAKeyframe(t *testing.T) {
 	p := newPair(t, Budget{Ratio: 0.01, BurstBytes: 3000, MaxAge: 400 * ms})
 	p.play(3 * time.Second)

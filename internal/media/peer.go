@@ -3,6 +3,7 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/budget"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -69,6 +70,8 @@ type Peer struct {
 	reports reports
 
 	feedbackLimit meter.Allowance
+	tenure        budget.Tenure
+	sendingSince  time.Duration
 }
 
 type desyncState uint8
@@ -125,6 +128,7 @@ func (p *Peer) Leave() {
 // The packet is copied, and may be overwritten.
 func (p *Peer) ReceiveRTP(arrival time.Duration, packet []byte) {
 	if p.room != nil {
+		p.tenure.Heard(arrival)
 		p.up.receive(arrival, packet)
 	}
 }
@@ -140,6 +144,7 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 	}
 	p.down.path.Heard(arrival)
 	p.up.estimator.OnBeside(wire.LinkSize(len(compound)))
+	p.tenure.Heard(arrival)
 	for len(compound) > 0 {
 		packet, rest, ok := wire.NextRTCP(compound)
 		if !ok {
@@ -149,8 +154,10 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 		compound = rest
 		switch packet.Kind {
 		case wire.KindTransportFeedback:
+			p.tenure.Reported(arrival)
 			p.down.onFeedback(arrival, packet)
 		case wire.KindNACK:
+			p.tenure.Reported(arrival)
 			p.down.onNACK(arrival, packet)
 		case wire.KindKeyframeRequest:
 			for ssrc := range packet.KeyframeSSRCs {
@@ -173,7 +180,11 @@ func (p *Peer) LastFeedback() time.Duration { return p.down.path.ConfirmedAt() }
 // Output may call it at any time.
 func (p *Peer) Unsent(udpBytes int) { p.down.bucket.Unearn(udpBytes) }
 
+// SendingSince is, during Output.SendRTP, when the age of that packet began.
+func (p *Peer) SendingSince() time.Duration { return p.sendingSince }
+
 func (p *Peer) tick(now time.Duration) {
+	p.tenure.Limit(now, p.room.budget, &p.down.bucket)
 	if now >= p.upkeepAt {
 		p.upkeep(now)
 	}

@@ -86,6 +86,7 @@ func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	header = wire.AppendTransportSeq(header, d.path.NextNumber())
 	d.enter(now, feedback.Send{Kind: feedback.Padding}, udpSize(header, paddingPayload[:]))
 	d.core.count(counter.ProbePackets)
+	d.peer.sendingSince = now
 	d.transmit(now, header, paddingPayload[:], sub.index.rtx, 0)
 	sub.index.rtx++
 }
@@ -98,6 +99,7 @@ func (d *downlink) numbers(sub *subscription) bool {
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
 func (d *downlink) compose(sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte) {
 	bytes := sub.stream.packets.Bytes(p)
+	d.peer.sendingSince = p.Born()
 	header = d.core.header[:p.HeaderSize()]
 	copy(header, bytes)
 	if d.numbers(sub) {

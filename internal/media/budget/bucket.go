@@ -6,6 +6,7 @@ const tokenScale = 1 << 20
 // Bucket holds one subscriber's tokens. It starts empty.
 type Bucket struct {
 	tokens, perByte, depth int64
+	frozen                 bool // see Tenure
 }
 
 // Configure binds at once, on the tokens that are held too.
@@ -25,12 +26,12 @@ func (b *Bucket) Unearn(mediaBytes int) { b.tokens -= int64(mediaBytes) * b.perB
 
 // Spend takes the tokens for a resend, if that leaves the reserve untouched.
 func (b *Bucket) Spend(bytes, reserve int) bool {
-	if b.Bytes() < bytes+reserve {
+	if b.frozen || b.Bytes() < bytes+reserve {
 		return false
 	}
 	b.tokens -= int64(bytes) * tokenScale
 	return true
 }
 
-// Bytes is how much could be resent now.
+// Bytes is how much has been saved up.
 func (b *Bucket) Bytes() int { return int(b.tokens / tokenScale) }

@@ -11,7 +11,7 @@ import (
 type Budget struct {
 	// Ratio is how many bytes each byte of media earns for resends.
 	Ratio float64
-	// BurstBytes is the most that can be saved up.
+	// BurstBytes is the most that can be saved up, on all relays together.
 	BurstBytes int
 	// MaxAge is how long after its arrival a packet may be resent.
 	MaxAge time.Duration
