@@ -28,3 +28,18 @@ address. A member of one lesson could send a valid check of their own with a vic
 spoofed, and take over that entry. So an address stays with its session until it has been silent for
 a second (ten on a standby, which sends only checks). The cost is that two connections to one media
 port cannot share a source port, which no browser does.
+
+## Standbys, and clients that send only checks
+
+A standby dropped SRTP unread, so it never followed. After a NAT's change its probes went to the old port, and it could not tell that the owner was cut from the client.
+With six pairs whose ports changed a second before such a cut, six people resumed after 10.3 s. Now none takes over 3 s.
+
+| Option | Result |
+| --- | --- |
+| Follow any signed check on a standby | It cured the scenario, but a recording would move the path. |
+| Read SRTP on standbys too | Built. It costs a standby its two receive keys. It also closed a hole: what was recorded on a standby counted as new after the takeover. But the Go client sends a standby only checks, and a browser only a report a second. |
+| Challenge the new address | Built, though the table above rejects it: every client has turned out to answer the relay's checks. |
+
+A challenge is a probe of the new address, and the path moves if the reply comes from there while the old address stays silent. Its id is odd, and an ordinary probe's is even, so no overheard reply fits.
+A bystander could pass the probe on to the client and repeat the answer, so the first reply from anywhere ends the challenge.
+The owner uses it too, which saves a viewer who sends nothing the wait for a second report. It also learns the SSRCs of authentic reports, since Firefox uses some that it never signals.

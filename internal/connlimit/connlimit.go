@@ -147,6 +147,14 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
+// SyscallConn is for options and states of the socket.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
+
 func (c *conn) leaveIdle() {
 	if place := c.place.Swap(nil); place != nil {
 		c.listener.idle.Remove(place)

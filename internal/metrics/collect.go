@@ -168,4 +168,6 @@ func (s sink) turn(stats turn.Stats) {
 	s.counter(name, help, stats.RefusedConnections, "what", "connection")
 	s.counter(name, help, stats.RefusedAllocations, "what", "allocation")
 	s.counter(name, help, stats.RefusedPackets, "what", "packet")
+	s.counter("turn_late_packets_total", "Packets dropped because a TURN client's connection could not take them in time.", stats.LatePackets)
+	s.counter("turn_stalled_connections_total", "TURN connections cut because they acknowledged nothing for seconds.", stats.StalledConnections)
 }

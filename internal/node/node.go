@@ -180,7 +180,7 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 	if sockets.turn == nil && sockets.turnTLS == nil {
 		return nil
 	}
-	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls}
+	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, Tunnels: n.engine.Tunnels()}
 	if config.TCP != nil {
 		config.TCPAddress = n.public(n.TURNAdvertise, config.TCP)
 	}

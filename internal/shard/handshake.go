@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -15,8 +17,17 @@ func (s *Session) connect() {
 		if s.room.media != nil {
 			s.awaitHandshake()
 		} else {
-			s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.awaitHandshake) }})
+			s.inLine = true
+			s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.leaveLine) }})
 		}
+	}
+}
+
+// leaveLine is called when a standby's turn comes, and at a takeover, since people are then waiting.
+func (s *Session) leaveLine() {
+	if s.inLine {
+		s.inLine = false
+		s.awaitHandshake()
 	}
 }
 
@@ -27,8 +38,9 @@ func (s *Session) awaitHandshake() {
 
 func (s *shard) startHandshakes() {
 	for len(s.awaitsHandshake) > 0 && s.handshakes < maxHandshakes {
-		session := s.awaitsHandshake[0]
-		s.awaitsHandshake[0], s.awaitsHandshake = nil, s.awaitsHandshake[1:]
+		next := max(0, slices.IndexFunc(s.awaitsHandshake, func(s *Session) bool { return s.room.media != nil })) // standbys go last
+		session := s.awaitsHandshake[next]
+		s.awaitsHandshake = slices.Delete(s.awaitsHandshake, next, next+1)
 		if session.phase == handshaking {
 			s.handshakes++
 			session.startHandshake()
@@ -60,6 +72,7 @@ func (s *Session) handshakeDone(keys transport.Keys, err error) {
 		s.shard.count(HandshakesCompleted)
 		s.phase, s.keys = connected, keys
 		s.path.Secure()
+		s.listen()
 		s.emit(Event{Kind: Connected})
 		s.join()
 	}

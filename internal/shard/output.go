@@ -30,7 +30,13 @@ func (s *Session) unsent(size int) {
 type output struct{ *Session }
 
 func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
-	o.send(o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index), expires)
+	packet := o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index)
+	if o.leg != nil {
+		if packet = o.stamp(packet, expires); packet == nil {
+			return
+		}
+	}
+	o.send(packet, expires)
 }
 
 func (o output) SendRTCP(packet []byte) {

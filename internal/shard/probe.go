@@ -15,10 +15,6 @@ type probeKey [8]byte
 const (
 	// replyWithin is longer than the round trip of any link that carries a call.
 	replyWithin = 2 * time.Second
-	// strayAfter is the silence on a session's path from which its packets are looked for elsewhere.
-	strayAfter = 100 * time.Millisecond
-	// strayProbeEvery bounds what a recording of the client's packets can have sent to another address.
-	strayProbeEvery = 40 * time.Millisecond
 )
 
 // Contact says when a session's path last worked both ways. Reading it never waits for the shard.
@@ -41,15 +37,15 @@ func (s *Session) Contact() (Contact, bool) {
 func (s *Session) Probe() {
 	s.shard.commands.Post(func() {
 		if s.phase == connected {
-			s.send(s.newProbe(), 0)
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(0)), 0)
 		}
 	})
 }
 
-func (s *Session) newProbe() []byte {
-	var id transport.CheckID
-	binary.BigEndian.PutUint32(id[copy(id[:], s.probeKey[:]):], uint32(udp.Now().Milliseconds()))
-	return transport.NewProbe(s.ice, s.answer.ICE, id)
+// probeID ends in the given bit, so that a challenge never shares its id with a probe of the present address.
+func (s *Session) probeID(bit uint32) (id transport.CheckID) {
+	binary.BigEndian.PutUint32(id[copy(id[:], s.probeKey[:]):], uint32(udp.Now().Milliseconds()-1)&^1|bit)
+	return id
 }
 
 func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
@@ -63,26 +59,6 @@ func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
 	case s.prove(session, p, false):
 		session.replied.Store(int64(p.Arrival))
 		session.replies.Add(1)
-	}
-}
-
-// followStray probes the unknown address of an authentic packet, as after the client's NAT has
-// changed. The reply is its consent, seconds before a browser's own next check. The packet is dropped.
-func (s *shard) followStray(p *udp.Packet, kind transport.Kind) {
-	const rtcpSender, rtpSource = 4, 8 // where the SSRC stands
-	if len(p.Data) < rtpSource+4 {
-		return
-	}
-	at := rtpSource
-	if kind == transport.RTCP {
-		at = rtcpSender
-	}
-	session := s.bySSRC[binary.BigEndian.Uint32(p.Data[at:])]
-	if session == nil || p.Arrival-session.path.Heard() < strayAfter || p.Arrival-session.strayProbed < strayProbeEvery {
-		return
-	}
-	if _, err := session.unprotect(p, kind); err == nil && session.receiver.Newest() {
-		session.strayProbed = p.Arrival
-		s.send(session.newProbe(), p.Local, p.From, 0)
+		session.takeAnswer(p, id)
 	}
 }

@@ -47,9 +47,10 @@ func (s *shard) receive() {
 
 func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	s.count(PacketsIn)
+	entered := s.unstamp(p)
 	s.stats.Counters[BytesIn] += uint64(len(p.Data))
 	switch kind := transport.Classify(p.Data); {
-	case now-p.Arrival > maxWait:
+	case now-entered > maxWait:
 		s.count(DroppedStale)
 		s.core.Overflowed(p.Arrival)
 	case len(p.Data) > udp.MaxDatagram:
@@ -67,7 +68,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
 		default:
-			session.handleMedia(p, kind)
+			session.handleMedia(p, kind, entered)
 		}
 	}
 }
@@ -101,6 +102,9 @@ func (s *shard) handleCheck(p *udp.Packet) {
 	if s.prove(session, p, verdict == transport.Nominated) {
 		s.send(reply, p.Local, p.From, 0)
 		session.connect()
+		if session.phase == connected && p.From != session.path.Current() && session.lacksMedia(p.Arrival) {
+			session.challengeAt(p)
+		}
 	}
 }
 
@@ -114,6 +118,7 @@ func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
 	if p.From == session.path.Current() && (nominated || !session.local.IsValid()) {
 		session.local = p.Local
 	}
+	session.noteAddress()
 	session.noteHeard()
 	return true
 }
@@ -140,8 +145,9 @@ func (s *Session) handleDTLS(p *udp.Packet) {
 	}
 }
 
-func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
-	if s.peer == nil {
+// handleMedia counts a packet's age from when it entered the node.
+func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered time.Duration) {
+	if s.receiver == nil {
 		s.shard.count(DroppedInactive)
 		return
 	}
@@ -151,26 +157,38 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind) {
 		return
 	}
 	if s.receiver.Newest() {
-		if s.path.Follow(p.Arrival, p.From) {
-			s.shard.count(AddressChanges)
-			s.shard.core.Overflowed(p.Arrival) // what came before the check was dropped
-		}
-		s.local = p.Local
+		s.follow(p)
+	}
+	if kind == transport.RTCP {
+		s.noteReporter(p.Data)
 	}
 	s.noteHeard()
 	s.freeHandshake()
 	switch {
+	case s.peer == nil:
+		s.shard.count(DroppedInactive)
 	case len(packet) > wire.MaxPacket:
 		s.shard.count(DroppedOversized)
 		s.shard.core.Overflowed(p.Arrival)
 	case kind == transport.RTP:
-		s.peer.ReceiveRTP(p.Arrival, packet)
+		s.peer.ReceiveRTP(entered, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {
 			s.fedBack.Store(at)
 		}
 	}
+}
+
+// follow takes a packet that no recording can be as the sign of where the client is.
+func (s *Session) follow(p *udp.Packet) {
+	if s.path.Follow(p.Arrival, p.From) {
+		if s.shard.count(AddressChanges); s.peer != nil {
+			s.shard.core.Overflowed(p.Arrival) // what came before the check was dropped
+		}
+	}
+	s.local = p.Local
+	s.noteAddress()
 }
 
 func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) {

@@ -65,6 +65,7 @@ func (r *Room) Activate() {
 func (r *Room) activate() {
 	r.media = r.shard.core.NewRoom(r.budget)
 	for _, session := range slices.Clone(r.open) {
+		session.leaveLine()
 		session.join()
 	}
 }
@@ -74,6 +75,9 @@ func (r *Room) SetBudget(b media.Budget) {
 	r.shard.call(func() {
 		if r.budget = b; r.media != nil {
 			r.media.SetBudget(b)
+		}
+		for _, session := range r.open {
+			session.voidResends()
 		}
 	})
 }

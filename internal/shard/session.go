@@ -9,6 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -27,17 +28,22 @@ type Session struct {
 	sender   *srtp.Sender
 	receiver *srtp.Receiver
 	path     transport.Path
-	local    netip.Addr // the relay's end of the path; see udp.Packet
+	local    netip.Addr  // the relay's end of the path; see udp.Packet
+	leg      *tunnel.Leg // nil unless the path is through TURN
+	legAt    netip.AddrPort
 
+	legs               []*tunnel.Leg // all that it has had
 	handshake          *transport.Handshake
 	phase              phase
 	keys               transport.Keys
+	inLine             bool // its handshake waits among the standbys'
+	challenge          challenge
 	strayProbed        time.Duration
 	views              []track.View
 	uplinkBps          int
 	answer             *transport.Answer // nil until Connect
 	published, offered []track.Track
-	ssrcs              []uint32 // of published
+	ssrcs              []uint32 // of published, and then any others of its RTCP
 
 	heard, fedBack, replied atomic.Int64  // times
 	replies                 atomic.Uint64 // to probes
@@ -136,8 +142,17 @@ func (s *Session) noteHeard() {
 	}
 }
 
-// join starts a connected session's media, if its room is active. Until then it
-// holds only the master keys.
+// listen lets a session's packets be authenticated, which on a standby only serves to follow its address.
+func (s *Session) listen() {
+	s.receiver = srtp.NewReceiver(s.keys.Receive)
+	s.receiver.TryNextRollover = true
+	for _, ssrc := range s.ssrcs {
+		s.receiver.Expect(ssrc)
+		s.shard.bySSRC[ssrc] = s
+	}
+}
+
+// join starts a connected session's media, if its room is active.
 func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
@@ -147,12 +162,7 @@ func (s *Session) join() {
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 	})
-	s.peer, s.sender, s.receiver = peer, srtp.NewSender(s.keys.Send), srtp.NewReceiver(s.keys.Receive)
-	s.receiver.TryNextRollover = true
-	for _, ssrc := range s.ssrcs {
-		s.receiver.Expect(ssrc)
-		s.shard.bySSRC[ssrc] = s
-	}
+	s.peer, s.sender = peer, srtp.NewSender(s.keys.Send)
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
 		other.view(s)
@@ -193,13 +203,14 @@ func (s *Session) close() {
 	s.phase = closed
 	s.ended.Store(true)
 	s.freeHandshake()
+	s.cutLegs()
 	if s.peer != nil {
 		s.peer.Leave()
 		s.room.addPeers(-1)
-		for _, ssrc := range s.ssrcs {
-			if s.shard.bySSRC[ssrc] == s {
-				delete(s.shard.bySSRC, ssrc)
-			}
+	}
+	for _, ssrc := range s.ssrcs {
+		if s.shard.bySSRC[ssrc] == s {
+			delete(s.shard.bySSRC, ssrc)
 		}
 	}
 	for addr := range s.path.Proved {

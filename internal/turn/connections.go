@@ -5,7 +5,10 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/udp"
 )
 
 // acceptRetry is the pause after a failed accept, as when descriptors run out.
@@ -17,6 +20,8 @@ type connections struct {
 	limit   int
 	grace   time.Duration
 	refused atomic.Uint64
+	stalled atomic.Uint64 // and so cut
+	pulse   pulse
 
 	mu   sync.Mutex
 	open map[route]*connection
@@ -26,33 +31,50 @@ type route struct{ from, to string }
 
 type connection struct {
 	net.Conn
+	raw    syscall.RawConn
 	owner  *connections
 	closer *time.Timer
+
+	// These belong to the goroutine that reads the connection.
+	arrival, emptyAt time.Duration
+	// And these to the one that reads the allocation's socket.
+	blockedSince time.Duration
+	drained      drain
+
+	writing atomic.Int64 // the GoneBy of the packet that pion has been given
+	flight  flight
 }
 
 func newConnections(limit int, grace time.Duration) *connections {
 	return &connections{limit: limit, grace: grace, open: map[route]*connection{}}
 }
 
-// admit returns nil past the limit.
-func (c *connections) admit(raw net.Conn) *connection {
+// admit returns nil past the limit, and for what is no socket.
+func (c *connections) admit(accepted net.Conn) *connection {
+	var raw syscall.RawConn
+	if socket, ok := accepted.(syscall.Conn); ok {
+		raw, _ = socket.SyscallConn()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) >= c.limit {
+	if len(c.open) >= c.limit || raw == nil {
 		c.refused.Add(1)
 		return nil
 	}
-	conn := &connection{Conn: raw, owner: c}
+	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now()}
+	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
 	c.open[conn.route()] = conn
 	return conn
 }
 
-// keep spares a connection that has an allocation.
-func (c *connections) keep(from, to net.Addr) {
-	if conn := c.find(from, to); conn != nil {
+// keep spares a connection that has an allocation. It returns nil if that has closed.
+func (c *connections) keep(from, to net.Addr) *connection {
+	conn := c.find(from, to)
+	if conn != nil {
 		conn.closer.Stop()
 	}
+	return conn
 }
 
 // expire undoes keep.
@@ -87,6 +109,9 @@ func (c *connection) Close() error {
 		delete(c.owner.open, c.route())
 	}
 	c.owner.mu.Unlock()
+	if c.unacknowledged() > 0 {
+		c.cut() // or the kernel would go on sending it
+	}
 	return c.Conn.Close()
 }
 

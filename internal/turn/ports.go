@@ -5,10 +5,16 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pion "github.com/pion/turn/v5"
+
+	"github.com/brightbay/brightrelay/internal/tunnel"
 )
+
+// socketBuffer holds what a class of eight is sent while TCP repairs a loss. It costs memory only when it is used.
+const socketBuffer = 1 << 20
 
 var (
 	errOnlyUDP = errors.New("only UDP is forwarded")
@@ -18,8 +24,10 @@ var (
 // mediaPorts makes the relay sockets, and holds them to the node's media ports.
 // TURN's own permissions name only a host, so the port is checked on each packet.
 type mediaPorts struct {
-	ports   []MediaPort
-	refused atomic.Uint64
+	ports         []MediaPort
+	tunnels       *tunnel.Hub
+	sockets       sync.Map // by the very net.Addr that pion was given
+	refused, late atomic.Uint64
 }
 
 func (m *mediaPorts) permits(_ net.Addr, peer net.IP) bool {
@@ -46,8 +54,20 @@ func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net
 	if err != nil {
 		return nil, nil, err
 	}
+	_ = conn.SetReadBuffer(socketBuffer) // the shards warn if the system allows less
+	socket := &relaySocket{PacketConn: conn, ports: ports, all: m}
+	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), socket.cut)
 	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
-	return &relaySocket{PacketConn: conn, ports: ports, refused: &m.refused}, net.UDPAddrFromAddrPort(relayed), nil
+	socket.relayed = net.UDPAddrFromAddrPort(relayed)
+	m.sockets.Store(net.Addr(socket.relayed), socket)
+	return socket, socket.relayed, nil
+}
+
+// attach gives an allocation's socket its client. Until then it forwards nothing.
+func (m *mediaPorts) attach(relayed net.Addr, client *connection) {
+	if socket, ok := m.sockets.Load(relayed); ok {
+		socket.(*relaySocket).client.Store(client)
+	}
 }
 
 func (m *mediaPorts) AllocateListener(pion.AllocateListenerConfig) (net.Listener, net.Addr, error) {
@@ -64,32 +84,59 @@ type relaySocket struct {
 	// ports are those of the allocation's family. One socket may be advertised in both,
 	// and a client has no permission for a reply that bears the other's address.
 	ports   []MediaPort
-	refused *atomic.Uint64
+	all     *mediaPorts
+	relayed net.Addr
+	leg     *tunnel.Leg
+	client  atomic.Pointer[connection]
 }
 
+// WriteTo is called by the goroutine that has just read the packet from the client.
 func (r *relaySocket) WriteTo(packet []byte, to net.Addr) (int, error) {
 	for _, port := range r.ports {
-		if port.Advertised == addrPort(to) {
-			return r.PacketConn.WriteTo(packet, net.UDPAddrFromAddrPort(port.Local))
+		if client := r.client.Load(); client != nil && port.Advertised == addrPort(to) {
+			_, err := r.PacketConn.WriteTo(r.all.tunnels.StampArrival(slices.Clip(packet), client.arrival), net.UDPAddrFromAddrPort(port.Local))
+			return len(packet), err
 		}
 	}
-	r.refused.Add(1)
+	r.all.refused.Add(1)
 	return len(packet), nil
 }
 
-func (r *relaySocket) ReadFrom(packet []byte) (int, net.Addr, error) {
+// ReadFrom returns the next packet that may leave the node now. pion writes it to the client at once.
+func (r *relaySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	for {
-		n, from, err := r.PacketConn.ReadFrom(packet)
+		n, from, err := r.PacketConn.ReadFrom(buffer)
 		if err != nil {
 			return 0, nil, err
 		}
-		for _, port := range r.ports {
-			if port.Local == addrPort(from) {
-				return n, net.UDPAddrFromAddrPort(port.Advertised), nil
-			}
+		client := r.client.Load()
+		port := slices.IndexFunc(r.ports, func(port MediaPort) bool { return port.Local == addrPort(from) })
+		if port < 0 || client == nil {
+			r.all.refused.Add(1)
+			continue
 		}
-		r.refused.Add(1)
+		client.writing.Store(0)
+		parcel := r.leg.Unpack(buffer[:n])
+		if !client.clear(parcel) || r.leg.Void(parcel) {
+			r.all.late.Add(1)
+			continue
+		}
+		r.leg.Sent(parcel)
+		client.writing.Store(int64(parcel.GoneBy))
+		return len(parcel.Packet), net.UDPAddrFromAddrPort(r.ports[port].Advertised), nil
 	}
+}
+
+func (r *relaySocket) cut() {
+	if client := r.client.Load(); client != nil {
+		client.cut()
+	}
+}
+
+func (r *relaySocket) Close() error {
+	r.leg.Close()
+	r.all.sockets.Delete(r.relayed)
+	return r.PacketConn.Close()
 }
 
 // addrPort is zero for anything but a UDP address.

@@ -6,6 +6,7 @@
 package turn
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -26,6 +27,7 @@ import (
 	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 )
 
 const (
@@ -51,19 +53,23 @@ type MediaPort struct {
 
 // Config describes a node's TURN service. It needs at least one listener.
 type Config struct {
-	// TCP and TLS are plain TCP listeners, or nil. The Server closes them.
+	// TCP and TLS are plain TCP listeners whose connections are syscall.Conns, or nil. The Server closes them.
 	TCP, TLS net.Listener
 	// TCPAddress and TLSAddress are the listeners' advertised host:port.
 	TCPAddress, TLSAddress string
 	TLSConfig              *tls.Config
 	// Media is all that clients may reach.
 	Media []MediaPort
+	// Tunnels is shared with the shards behind those ports.
+	Tunnels *tunnel.Hub
 }
 
 // Stats counts what a Server holds and what it has refused.
 type Stats struct {
 	Allocations                                            int
 	RefusedConnections, RefusedAllocations, RefusedPackets uint64
+	// LatePackets could not leave in time. StalledConnections were cut, as the kernel held a packet for too long.
+	LatePackets, StalledConnections uint64
 }
 
 // Server is a running TURN service.
@@ -73,6 +79,7 @@ type Server struct {
 	secret string // never leaves the process: only this node checks what it issued
 	conns  *connections
 	ports  *mediaPorts
+	stop   context.CancelFunc
 
 	mu                 sync.Mutex
 	allocations        map[string]int // by user
@@ -90,7 +97,7 @@ func Start(config Config) (*Server, error) {
 	s := &Server{
 		secret:      rand.Text(),
 		conns:       newConnections(maxConnections, allocateWithin),
-		ports:       &mediaPorts{ports: config.Media},
+		ports:       &mediaPorts{ports: config.Media, tunnels: config.Tunnels},
 		allocations: map[string]int{},
 	}
 	var listeners []pion.ListenerConfig
@@ -120,8 +127,8 @@ func Start(config Config) (*Server, error) {
 		// came over IPv6 could then not reach media ports that have only IPv4.
 		StrictAddressFamily: len(s.ports.family(true)) > 0,
 		EventHandler: pion.EventHandler{
-			OnAllocationCreated: func(from, to net.Addr, _, user, _ string, _ net.Addr, _ int) {
-				s.conns.keep(from, to)
+			OnAllocationCreated: func(from, to net.Addr, _, user, _ string, relayed net.Addr, _ int) {
+				s.ports.attach(relayed, s.conns.keep(from, to))
 				s.count(user, 1)
 			},
 			OnAllocationDeleted: func(from, to net.Addr, _, user, _ string) {
@@ -133,6 +140,9 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("turn: %w", err)
 	}
+	running, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	go s.conns.pulse.run(running.Done())
 	return s, nil
 }
 
@@ -191,11 +201,14 @@ func (s *Server) Stats() Stats {
 		RefusedConnections: s.conns.refused.Load(),
 		RefusedAllocations: s.refusedAllocations.Load(),
 		RefusedPackets:     s.ports.refused.Load(),
+		LatePackets:        s.ports.late.Load(),
+		StalledConnections: s.conns.stalled.Load(),
 	}
 }
 
 // Close ends the listeners and every connection.
 func (s *Server) Close() error {
+	s.stop()
 	defer s.conns.closeAll()
 	return s.pion.Close()
 }

@@ -17,6 +17,7 @@ import (
 	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 )
 
 const patience = 20 * time.Second
@@ -56,12 +57,16 @@ func start(t *testing.T) *fixture { return startOn(t, listenTCP(t)) }
 
 // startOn advertises the media port under the aliases too, and those first.
 func startOn(t *testing.T, tcp net.Listener, aliases ...string) *fixture {
+	return startWith(t, tcp, nil, aliases...)
+}
+
+func startWith(t *testing.T, tcp net.Listener, tunnels *tunnel.Hub, aliases ...string) *fixture {
 	https := httptest.NewTLSServer(nil) // for its certificate
 	https.Close()
 	f := &fixture{media: listenUDP(t), advertised: listenUDP(t), roots: x509.NewCertPool()}
 	f.roots.AddCert(https.Certificate())
 	f.config = Config{
-		TCP: tcp, TLS: listenTCP(t),
+		TCP: tcp, TLS: listenTCP(t), Tunnels: tunnels,
 		TLSConfig: &tls.Config{Certificates: https.TLS.Certificates},
 	}
 	for _, address := range append(aliases, f.advertised.LocalAddr().String()) {
@@ -79,6 +84,10 @@ func (f *fixture) client(t *testing.T, credentials protocol.ICEServer, secure bo
 	} else {
 		conn = must(net.Dial("tcp", f.config.TCPAddress))
 	}
+	return clientOver(t, conn, credentials)
+}
+
+func clientOver(t *testing.T, conn net.Conn, credentials protocol.ICEServer) *pion.Client {
 	client := must(pion.NewClient(&pion.ClientConfig{
 		TURNServerAddr: closeAtEnd(t, conn).RemoteAddr().String(),
 		Conn:           pion.NewSTUNConn(conn),

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/tunnel"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+func TestAPacketsAgeRunsFromWhenItReachedTURN(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	speak := func(ago time.Duration) { a.send(r.engine.Tunnels().StampArrival(a.audio(speech), udp.Now()-ago)) }
+	r.until("the drops", func() bool { speak(2 * maxWait); return r.counted(DroppedStale) > 5 })
+	if b.audioReceived > 0 {
+		t.Errorf("%d old packets were forwarded", b.audioReceived)
+	}
+	r.until("fresh audio", func() bool { speak(0); return b.audioReceived > 0 })
+}
+
+func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(false)
+	a, b := r.pair(room)
+	cuts := make(chan struct{}, 10)
+	b.conn = r.socket()
+	leg := r.engine.Tunnels().Open(b.conn.Addr(), func() { cuts <- struct{}{} })
+	r.clients = []*client{a}
+
+	const age = maxWait / 2
+	var first, resend tunnel.Parcel
+	var sentAt time.Duration
+	r.until("a packet for TURN", func() bool {
+		b.send(b.check())
+		b.speak()
+		sentAt = udp.Now()
+		a.send(r.engine.Tunnels().StampArrival(a.audio(speech), sentAt-age))
+		for _, p := range b.conn.Receive(r.inbox) {
+			if transport.Classify(p.Data) == transport.RTP {
+				first = leg.Unpack(bytes.Clone(p.Data))
+				leg.Sent(first)
+			}
+		}
+		return first.SendBy != 0
+	})
+	b.receiveRTP(first.Packet)
+	if first.Resend || first.SendBy > udp.Now()+maxHold || first.GoneBy > sentAt-age+PacketLifetime {
+		t.Errorf("at %v, the limits are %+v", sentAt, first.Limits)
+	}
+
+	expires := udp.Now() + time.Millisecond
+	r.until("a resend that is paid for", func() bool {
+		r.engine.shards[0].call(func() { resend = leg.Unpack(b.session.stamp([]byte("again"), expires)) })
+		return resend.Resend && !leg.Void(resend)
+	})
+	if resend.SendBy > expires {
+		t.Errorf("a resend that expires at %v has the limits %+v", expires, resend.Limits)
+	}
+	if room.SetBudget(media.DefaultBudget); !leg.Void(resend) {
+		t.Error("a resend may leave under a budget that has changed")
+	}
+	if b.session.Close(); len(cuts) != 1 {
+		t.Error("what waits in TURN outlives the session")
+	}
+}

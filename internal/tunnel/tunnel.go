@@ -1,0 +1,148 @@
+// Package tunnel joins a node's TURN service to its shards. They exchange packets over loopback, which
+// forgets when a packet reached the node and when it must have left. A stamp at the packet's end carries that across.
+package tunnel
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Hub is one node's tunnels. Without one, nothing is stamped.
+type Hub struct {
+	key  uint64   // ends each stamp, so that nobody outside the process can make one
+	legs sync.Map // by the address of the allocation's socket
+}
+
+// NewHub returns a Hub with no legs.
+func NewHub() *Hub { return &Hub{key: rand.Uint64()} }
+
+// StampArrival appends the time at which a client's packet reached the node.
+func (h *Hub) StampArrival(packet []byte, arrival time.Duration) []byte {
+	if h == nil {
+		return packet
+	}
+	return order.AppendUint64(order.AppendUint64(packet, uint64(arrival)), h.key)
+}
+
+// Arrival undoes StampArrival, if the packet has a stamp.
+func (h *Hub) Arrival(stamped []byte) (packet []byte, arrival time.Duration, ok bool) {
+	packet, stamp := h.split(stamped, 8)
+	if stamp == nil {
+		return packet, 0, false
+	}
+	return packet, time.Duration(order.Uint64(stamp)), true
+}
+
+var order = binary.LittleEndian
+
+func (h *Hub) split(stamped []byte, size int) (packet, stamp []byte) {
+	end := len(stamped) - 8
+	if h == nil || end < size || order.Uint64(stamped[end:]) != h.key {
+		return stamped, nil
+	}
+	return stamped[:end-size], stamped[end-size : end]
+}
+
+// Leg is the way from a shard to one client's connection.
+type Leg struct {
+	// Cut ends the connection, and discards all that waits for it, in the kernel too. It may be called again.
+	Cut func()
+
+	hub  *Hub
+	addr netip.AddrPort
+	// A resend leaves only under the terms that it was paid for on.
+	terms  atomic.Uint32
+	unsent atomic.Int64 // bytes of first sends that never left, and still have their tokens
+	// Bytes of first sends, which may wrap. The shard counts the one, and TURN the other.
+	stamped, accounted uint32
+}
+
+// Open announces the leg whose packets come from an address.
+func (h *Hub) Open(addr netip.AddrPort, cut func()) *Leg {
+	leg := &Leg{Cut: cut, hub: h, addr: addr}
+	if h != nil {
+		h.legs.Store(addr, leg)
+	}
+	return leg
+}
+
+// Close withdraws the leg.
+func (l *Leg) Close() {
+	if l.hub != nil {
+		l.hub.legs.CompareAndDelete(l.addr, l)
+	}
+}
+
+// Leg returns the leg at an address, or nil.
+func (h *Hub) Leg(addr netip.AddrPort) *Leg {
+	found, _ := h.legs.Load(addr)
+	leg, _ := found.(*Leg)
+	return leg
+}
+
+// Limits says how long the node may keep a packet for a client.
+type Limits struct {
+	// SendBy is the last time to hand it to the kernel.
+	SendBy time.Duration
+	// GoneBy is when even the kernel must have given it up, acknowledged or not.
+	GoneBy time.Duration
+	Resend bool
+}
+
+// limitsSize is SendBy, GoneBy, Resend, the terms, and the bytes of earlier first sends.
+const limitsSize = 8 + 8 + 1 + 4 + 4
+
+// Stamp appends a packet's limits. It also returns the bytes of first sends that have been lost in the node since
+// the last call. They earn no tokens, so a resend must then not be sent. Only the session's shard may call it.
+func (l *Leg) Stamp(packet []byte, limits Limits) (stamped []byte, unsent int) {
+	terms := l.terms.Load() // first: a loss that is found later then voids this packet too
+	stamped = order.AppendUint64(order.AppendUint64(packet, uint64(limits.SendBy)), uint64(limits.GoneBy))
+	stamped = order.AppendUint32(order.AppendUint32(stamped, terms), l.stamped)
+	if limits.Resend {
+		stamped = append(stamped, 1)
+	} else {
+		stamped = append(stamped, 0)
+		l.stamped += uint32(len(packet))
+	}
+	return order.AppendUint64(stamped, l.hub.key), int(l.unsent.Swap(0))
+}
+
+// VoidResends stops the resends that have been stamped so far, as when the budget has changed.
+func (l *Leg) VoidResends() { l.terms.Add(1) }
+
+// Parcel is a packet on its way out.
+type Parcel struct {
+	Packet []byte
+	Limits // zero if it had no stamp
+	terms  uint32
+}
+
+// Unpack undoes Stamp. Only the allocation's reader may call it, and then Sent if the packet leaves.
+func (l *Leg) Unpack(stamped []byte) Parcel {
+	packet, stamp := l.hub.split(stamped, limitsSize)
+	if stamp == nil {
+		return Parcel{Packet: packet}
+	}
+	// This finds the packets that a full socket dropped, as well as those that were too late.
+	if lost := int32(order.Uint32(stamp[20:]) - l.accounted); lost > 0 {
+		l.accounted += uint32(lost)
+		l.unsent.Add(int64(lost))
+		l.VoidResends()
+	}
+	limits := Limits{SendBy: time.Duration(order.Uint64(stamp)), GoneBy: time.Duration(order.Uint64(stamp[8:])), Resend: stamp[24] == 1}
+	return Parcel{Packet: packet, Limits: limits, terms: order.Uint32(stamp[16:])}
+}
+
+// Void reports whether a parcel is a resend that the budget no longer covers.
+func (l *Leg) Void(p Parcel) bool { return p.Resend && p.terms != l.terms.Load() }
+
+// Sent notes that a parcel has left.
+func (l *Leg) Sent(p Parcel) {
+	if p.SendBy != 0 && !p.Resend {
+		l.accounted += uint32(len(p.Packet))
+	}
+}

@@ -1,0 +1,44 @@
+package tunnel
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestOnlyTheNodesOwnStampIsRead(t *testing.T) {
+	hub := NewHub()
+	if packet, at, ok := hub.Arrival(hub.StampArrival([]byte("media"), time.Hour)); string(packet) != "media" || at != time.Hour || !ok {
+		t.Errorf("got %q at %v", packet, at)
+	}
+	for _, other := range [][]byte{nil, []byte("short"), NewHub().StampArrival([]byte("media"), time.Hour)} {
+		if packet, _, ok := hub.Arrival(other); ok || len(packet) != len(other) {
+			t.Errorf("%q was taken for stamped", other)
+		}
+	}
+}
+
+func TestAFirstSendThatNeverLeavesPaysForNoResend(t *testing.T) {
+	leg := NewHub().Open(netip.AddrPort{}, nil)
+	var unsent int
+	stamp := func(size int, resend bool) []byte {
+		stamped, lost := leg.Stamp(make([]byte, size), Limits{SendBy: 1, Resend: resend})
+		unsent += lost
+		return stamped
+	}
+	sent, covered, late, _, uncovered := stamp(100, false), stamp(50, true), stamp(200, false), stamp(400, false), stamp(50, true)
+	leg.Sent(leg.Unpack(sent))
+	if leg.Void(leg.Unpack(covered)) {
+		t.Error("a resend is void though all before it has left")
+	}
+	leg.Unpack(late)
+	if !leg.Void(leg.Unpack(uncovered)) {
+		t.Error("a resend may leave on the tokens of packets that did not")
+	}
+	if stamp(10, false); unsent != 600 {
+		t.Errorf("the shard takes back the tokens of %d bytes, want 600", unsent)
+	}
+	if !leg.Void(leg.Unpack(stamp(50, true))) {
+		t.Error("the last first send was never seen, and a resend after it may leave")
+	}
+}

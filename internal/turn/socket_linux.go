@@ -1,0 +1,119 @@
+package turn
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// framing is more than TURN and TLS add to a packet.
+const framing = 128
+
+// control does nothing on a closed connection.
+func (c *connection) control(do func(fd int)) {
+	_ = c.raw.Control(func(fd uintptr) { do(int(fd)) })
+}
+
+func (c *connection) configure() {
+	c.control(func(fd int) {
+		// The socket then counts as writable only when it has sent everything.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelGivesUp.Milliseconds()))
+	})
+}
+
+// ready also has the kernel wake Go's poller once the socket is.
+func ready(fd uintptr, events int16) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+	for err == unix.EINTR { //nolint:errorlint // a bare errno
+		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+	}
+	return n != 0
+}
+
+// Read keeps `arrival` at the earliest time at which the bytes that it returns can have reached the kernel.
+func (c *connection) Read(b []byte) (int, error) {
+	if began := udp.Now(); c.awaitBytes() {
+		c.emptyAt = max(began, c.owner.pulse.awakeUntil())
+	}
+	c.arrival = c.emptyAt
+	began := udp.Now()
+	n, err := c.Conn.Read(b)
+	if n < len(b) {
+		c.emptyAt = began
+	}
+	return n, err
+}
+
+// awaitBytes returns once there is something to read, and reports whether it had to wait.
+func (c *connection) awaitBytes() (waited bool) {
+	_ = c.raw.Read(func(fd uintptr) bool {
+		some := ready(fd, unix.POLLIN)
+		waited = waited || !some
+		return some
+	})
+	return waited
+}
+
+// awaitAllSent reports whether the kernel has sent all that it was given, now or within a time.
+func (c *connection) awaitAllSent(within time.Duration) (sent bool) {
+	if c.control(func(fd int) { sent = ready(uintptr(fd), unix.POLLOUT) }); sent || within <= 0 {
+		return sent
+	}
+	// A deadline would also fail pion's own writes, and a TLS connection does not survive that.
+	return c.drained.wait(within, func() {
+		_ = c.raw.Write(func(fd uintptr) bool { return ready(fd, unix.POLLOUT) })
+	})
+}
+
+// sendsAtOnce reports whether both of TCP's windows have room for a packet.
+func (c *connection) sendsAtOnce(size int) (room bool) {
+	held := c.unacknowledged()
+	c.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		room = err == nil && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
+			held+uint64(size+framing) <= uint64(info.Snd_wnd)
+	})
+	return room
+}
+
+// unacknowledged is the bytes that the kernel holds, sent or not.
+func (c *connection) unacknowledged() uint64 {
+	var held int
+	c.control(func(fd int) { held, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
+	return uint64(held)
+}
+
+// cut resets the connection, so that the kernel discards what it holds. Unlike Close it waits for no other
+// goroutine, and so a shard may call it. The reader then fails, and closes the rest.
+func (c *connection) cut() {
+	c.control(func(fd int) {
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		_, _, _ = unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	})
+}
+
+// drain is one wait at a time, which outlives the callers that give up on it.
+type drain struct{ done chan struct{} }
+
+func (d *drain) wait(within time.Duration, block func()) bool {
+	select {
+	case <-d.done: // it ended while nobody was waiting, so it says nothing of now
+		d.done = nil
+	default:
+	}
+	if d.done == nil {
+		done := make(chan struct{})
+		d.done = done
+		go func() { block(); close(done) }()
+	}
+	select {
+	case <-d.done:
+		return true
+	case <-time.After(within):
+		return false
+	}
+}

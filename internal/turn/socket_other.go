@@ -1,0 +1,23 @@
+//go:build !linux
+
+package turn
+
+import "time"
+
+// Other systems are for development. There, nothing is known of what waits in the kernel.
+
+type drain struct{}
+
+func (c *connection) cut()                            { _ = c.Conn.Close() }
+func (c *connection) configure()                      {}
+func (c *connection) awaitAllSent(time.Duration) bool { return true }
+func (c *connection) sendsAtOnce(int) bool            { return true }
+func (c *connection) unacknowledged() uint64          { return 0 }
+
+// Read dates bytes by when they were read.
+func (c *connection) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.emptyAt = c.owner.pulse.awakeUntil()
+	c.arrival = c.emptyAt
+	return n, err
+}
