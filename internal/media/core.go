@@ -32,7 +32,7 @@ const TickInterval = 5 * time.Millisecond
 // LongestHold is how long after a publisher's newest packet any of its packets may be sent, whatever
 // has held them up. A removal is acknowledged on the strength of it. It must be no less than the highest
 // age limit that a budget may have. A screen's packets may wait longer, but only while their publisher sends.
-const LongestHold = 4 * time.Second
+const LongestHold = 2 * time.Second
 
 const (
 	ms = time.Millisecond

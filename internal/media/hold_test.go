@@ -24,3 +24,9 @@ func TestNothingIsSentThatWasHeldForLongerThanLongestHold(t *testing.T) {
 		t.Errorf("%d bytes left at the limit, and %d after it", inTime, late)
 	}
 }
+
+func TestNoBudgetLetsAResendOutlastLongestHold(t *testing.T) {
+	if (Budget{MaxAge: LongestHold + ms}).Validate() == nil {
+		t.Error("the age limit can be set above it")
+	}
+}

@@ -107,3 +107,18 @@ func TestOnlyThePresentOwnersWordOnItsClientsCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestRepliesThatProvedOneOwnerDeafSayNothingOfTheNext(t *testing.T) {
+	heeded, s := &complaints{}, &session{}
+	l := &lesson{
+		hub: &Hub{config: Config{Relay: "standby"}, Directory: heeded}, sessions: []*session{s}, complaints: map[string]complaint{},
+		record: room.Room{Owner: "first", Standby: "standby", Epoch: 1}, unheardAt: time.Now(),
+	}
+	l.weighReplies(s, 0, nil)
+	old := l.record
+	l.record.Owner, l.record.Epoch = "next", 2
+	l.forgetSince(old)
+	if l.weighReplies(s, provingReplies, nil); heeded.count > 0 {
+		t.Error("the next owner's first report of a gap blames it")
+	}
+}

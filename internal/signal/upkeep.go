@@ -56,6 +56,11 @@ func (l *lesson) forgetSince(old room.Room) {
 		clear(l.departures)
 		clear(l.complaints)
 	}
+	if l.record.Tenure() != old.Tenure() {
+		for _, s := range l.sessions {
+			s.doubt, s.doubtForAll = doubt{}, doubt{} // they are evidence against another owner
+		}
+	}
 	for _, was := range old.Members {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)

@@ -31,8 +31,8 @@ func TestNothingMoreIsDrainedUntilTheLastRoundIsStored(t *testing.T) {
 	f.standBy(1)
 	f.report("n1", draining)
 	list := f.decide(nil)
-	f.BeginWrites(list)
-	if f.run(time.Second); len(list) != 1 || len(f.decide(nil)) > 0 || len(f.BeginWrites(list)) > 0 {
+	f.BeginWrites(f.now, list)
+	if f.run(time.Second); len(list) != 1 || len(f.decide(nil)) > 0 || len(f.BeginWrites(f.now, list)) > 0 {
 		t.Error("the room is written twice")
 	}
 }
@@ -243,5 +243,15 @@ func TestOneOfManyStandbysTakesASmallStepTowardsEven(t *testing.T) {
 	f.report("n1", func(r *detect.Report) { r.Reserved = 100 })
 	if taken := f.take(f.decide(nil)); taken != 3 {
 		t.Errorf("took %d pairs of an excess of 25 in one round", taken)
+	}
+}
+
+func TestARelayThatClientsCannotReachRelievesNoStarvedPeer(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.Answer(f.now, 0, Ping{Unreached: true})
+	f.report("n1", overloaded)
+	if soon, later := f.takeFor(5*time.Second, nil), f.takeFor(5*time.Second, nil); soon > 0 || later != 1 {
+		t.Errorf("took %d at once, and %d once it would know of broken connections", soon, later)
 	}
 }

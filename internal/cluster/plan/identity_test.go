@@ -38,7 +38,7 @@ func TestADecisionAboutADeletedRoomDoesNotMoveTheNextOfItsID(t *testing.T) {
 	f.write(earlier)
 	f.run(time.Second)
 	f.Complained(f.now, "r")
-	f.BeginWrites(f.decide(map[string]room.Presence{"r": {Epoch: 1, Complaining: []string{"ann", "bob"}}}))
+	f.BeginWrites(f.now, f.decide(map[string]room.Presence{"r": {Epoch: 1, Complaining: []string{"ann", "bob"}}}))
 
 	next := again(earlier)
 	f.Take(f.now, &next)

@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
 const (
 	storeMembers = 3
-	// An election begins one to two of these after the leader is lost.
-	electionTimeout = 800 * ms
+	// An election begins one to two of these after the leader is lost, and within hurriedWithin if its node is silent too.
+	electionTimeout, hurriedWithin = 800 * ms, 500 * ms
 	// failingDisk is a sync so slow that noticing a fault and one write take more than a second.
 	failingDisk = 450 * ms
 	// storeRetry is how often a request that cannot get through is tried again.
@@ -64,7 +65,11 @@ func (s *storeModel) canLead(n *node) bool {
 func (s *storeModel) elect() {
 	if !s.canLead(s.leader) {
 		if i := slices.IndexFunc(s.members, s.canLead); i >= 0 {
-			s.leader, s.electedAt = s.members[i], s.w.now+s.w.between(electionTimeout, 2*electionTimeout)+3*s.sync
+			begins := s.w.between(electionTimeout, 2*electionTimeout)
+			if next := s.members[i]; !s.leader.running() || !passes(s.leader, next) || !passes(next, s.leader) {
+				begins = s.w.between(detect.DeadAfter, hurriedWithin)
+			}
+			s.leader, s.electedAt = s.members[i], s.w.now+begins+3*s.sync
 		}
 	}
 	s.w.after(10*ms, s.elect)
@@ -116,12 +121,12 @@ func (s *storeModel) write(p *process, within time.Duration, act func(), done fu
 	s.request(p, within, s.w.between(s.sync/2, 3*s.sync/2), act, done)
 }
 
-// slowWrites is the longest that so many writes take on disks that are failing, and zero on any others.
-func (s *storeModel) slowWrites(n int) time.Duration {
+// slowWrite is the longest that a write takes on disks that are failing, and zero on any others.
+func (s *storeModel) slowWrite() time.Duration {
 	if s.sync < failingDisk {
 		return 0
 	}
-	return time.Duration(3*n) * s.sync / 2
+	return 3 * s.sync / 2
 }
 
 type result struct {
@@ -129,53 +134,56 @@ type result struct {
 	err  error
 }
 
-// update changes rooms by compare-and-swap, each by itself. One that is left as it was is not written.
+// update reads rooms, and swaps them.
 func (s *storeModel) update(p *process, ids []string, within time.Duration, change func(*room.Room) error, done func([]result)) {
-	deadline, results := s.w.now+within, []result(nil)
-	var try func(ids []string)
-	try = func(ids []string) {
-		if len(ids) == 0 {
-			done(results)
+	if len(ids) == 0 {
+		done(nil)
+		return
+	}
+	var read []room.Room
+	deadline := s.w.now + within
+	s.read(p, within, func() { read = s.get(ids) }, func(ok bool) {
+		if ok {
+			s.swap(p, read, deadline, change, func([]result) {}, done)
+		} else {
+			done([]result{{err: errUnavailable}})
+		}
+	})
+}
+
+// swap changes rooms by compare-and-swap, each by itself. One that is left as it was is not written, and one that
+// has changed meanwhile comes back with the refusal. Each round's results go to some, and all of them to done.
+func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration, change func(*room.Room) error, some, done func([]result)) {
+	var results, landed []result
+	var edited, conflicts []room.Room
+	for _, before := range known {
+		r := before.Clone()
+		if err := change(&r); err != nil || reflect.DeepEqual(r, before) {
+			results = append(results, result{before, err})
+		} else {
+			edited = append(edited, r)
+		}
+	}
+	if len(edited) == 0 {
+		done(results)
+		return
+	}
+	s.write(p, deadline-s.w.now, func() {
+		for _, r := range edited {
+			if s.rooms[r.ID].Revision == r.Revision {
+				landed = append(landed, result{room: s.put(r, p.name)})
+			} else {
+				conflicts = append(conflicts, s.rooms[r.ID])
+			}
+		}
+	}, func(ok bool) {
+		if !ok {
+			done(append(results, result{err: errUnavailable}))
 			return
 		}
-		var read, edited []room.Room
-		var landed []result
-		var conflicts []string
-		orFail := func(next func()) func(bool) {
-			return func(ok bool) {
-				if ok {
-					next()
-				} else {
-					done(append(results, result{err: errUnavailable}))
-				}
-			}
-		}
-		commit := func() {
-			for _, r := range edited {
-				if s.rooms[r.ID].Revision == r.Revision {
-					landed = append(landed, result{room: s.put(r, p.name)})
-				} else {
-					conflicts = append(conflicts, r.ID)
-				}
-			}
-		}
-		s.read(p, deadline-s.w.now, func() { read = s.get(ids) }, orFail(func() {
-			for _, before := range read {
-				r := before.Clone()
-				if err := change(&r); err != nil || reflect.DeepEqual(r, before) {
-					results = append(results, result{before, err})
-				} else {
-					edited = append(edited, r)
-				}
-			}
-			if len(edited) == 0 {
-				done(results)
-				return
-			}
-			s.write(p, deadline-s.w.now, commit, orFail(func() { results = append(results, landed...); try(conflicts) }))
-		}))
-	}
-	try(ids)
+		some(landed)
+		s.swap(p, conflicts, deadline, change, some, func(rest []result) { done(slices.Concat(results, landed, rest)) })
+	})
 }
 
 func (s *storeModel) get(ids []string) (rooms []room.Room) {
