@@ -53,13 +53,3 @@ func (c *Cluster) warnIfIsolated(context.Context) {
 		c.config.Hub.TellIsolated()
 	}
 }
-
-// reportUnheard tells the standbys with which clients this relay has lost touch.
-func (c *Cluster) reportUnheard(context.Context) {
-	unheard := c.config.Hub.Unheard()
-	c.with(func(p *plan.Planner, now time.Duration) {
-		for standby, share := range p.Unheard(now, unheard) {
-			go c.tellOnce(tell{addressee: addressee{standby}, Unheard: share, From: c.name})
-		}
-	})
-}

@@ -36,9 +36,11 @@ type heartbeat struct {
 	Report    *detect.Report   `json:"report,omitempty"`
 	Clock     time.Time        `json:"clock,omitzero"` // in a pong
 	Testimony detect.Testimony `json:"testimony,omitzero"`
-	// Either of these makes it neither a ping nor a pong.
+	// Any of these makes it neither a ping nor a pong.
 	Ask     *version `json:"ask,omitempty"`
 	Applied *version `json:"applied,omitempty"`
+	// Unheard is as in a tell. It repeats the Run and Sent of the last ping from its addressee.
+	Unheard map[string][]string `json:"unheard,omitempty"`
 }
 
 // sealer authenticates heartbeats with the cluster's secret.
@@ -138,12 +140,15 @@ func (c *Cluster) sort(packet []byte, from netip.AddrPort) (rest func()) {
 		return func() { c.onAsk(h, from) }
 	case h.Applied != nil:
 		c.onApplied(h)
+	case h.Unheard != nil:
+		return func() { c.onUnheard(h) }
 	case h.Report != nil || !h.Clock.IsZero():
 		return func() { c.onPong(h) }
 	case !c.hasJoined():
 		// Without a report, this node stays as good as dead. But nodes that start together need each other's clocks.
 		c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
 	case h.Sent != 0:
+		c.lastPings.Store(h.From, stamp{h.Run, h.Sent})
 		if !c.showLife(h, from) || len(h.About) > 0 || h.Unreached {
 			return func() { c.onPing(h, from) }
 		}

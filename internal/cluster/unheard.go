@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+)
+
+// An owner that answers heartbeats looks alive, so its word on unheard clients must arrive whenever they do.
+// Some of it therefore goes the same way, in a datagram, and only the rest in a call. If the
+// owner has lost most of its people, one of those rooms is enough for a standby to take them all.
+
+// unheardPerDatagram leaves space for a heartbeat's other fields within any path's MTU. It holds the largest room.
+const unheardPerDatagram = 800
+
+// stamp is the Run and Sent of a ping. Repeating them shows its sender that a message is fresh.
+type stamp struct {
+	run  int64
+	sent time.Duration
+}
+
+// reportUnheard tells the standbys with which clients this relay has lost touch.
+func (c *Cluster) reportUnheard(context.Context) {
+	unheard := c.config.Hub.Unheard()
+	shares := ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string {
+		return p.Unheard(now, unheard)
+	})
+	for standby, share := range shares {
+		c.sendUnheard(standby, share)
+		if len(share) > 0 {
+			go c.tellOnce(tell{addressee: addressee{standby}, Unheard: share, From: c.name})
+		}
+	}
+}
+
+// sendUnheard takes out of share what it has sent. A room that came both ways would be probed twice as often.
+func (c *Cluster) sendUnheard(standby string, share map[string][]string) {
+	c.mu.Lock()
+	addr, known := c.addrs[standby]
+	entry, _ := c.planner.Relay(standby)
+	c.mu.Unlock()
+	ping, pinged := c.lastPings.Load(standby)
+	if !known || !pinged || !entry.StoreOnly.Equal(entry.Started) { // an earlier release would not read it
+		return
+	}
+	word, size := heartbeat{To: standby, Run: ping.(stamp).run, Sent: ping.(stamp).sent, Unheard: map[string][]string{}}, 0
+	for _, id := range slices.Sorted(maps.Keys(share)) {
+		for _, name := range append([]string{id}, share[id]...) {
+			size += len(name) + len(`"":[]`)
+		}
+		if size > unheardPerDatagram {
+			break
+		}
+		word.Unheard[id] = share[id]
+		delete(share, id)
+	}
+	c.send(word, addr)
+}
+
+func (c *Cluster) onUnheard(h heartbeat) {
+	if h.Run != c.origin.UnixNano() || c.now()-h.Sent > stalePong {
+		c.count("heartbeats_stale", 1)
+		return
+	}
+	go c.config.Hub.TellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
+}
