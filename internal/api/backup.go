@@ -67,12 +67,17 @@ func (s *server) restore(r *http.Request) (any, error) {
 			ids, saved[record.ID] = append(ids, record.ID), record
 		}
 	}
+	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
+	epoch, err := s.Store.NextEpoch(r.Context(), uint64(s.Clock.Now().UnixMilli()))
+	if err != nil {
+		return nil, err
+	}
 	kept := map[string]bool{}
 	var result RestoreResult
 	var applying errgroup.Group
 	for i, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
 		if kept[record.ID] = record.Revision != 0 && !record.Closed; !kept[record.ID] {
-			record.Restore(saved[record.ID], s.Clock.Now())
+			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
 		}
 		return nil
 	}) {

@@ -55,7 +55,7 @@ func (s *server) getTime(*http.Request) (any, error) {
 
 func (s *server) stampTime(w http.ResponseWriter) {
 	if s.Clock.Settled() {
-		w.Header().Set(timeHeader, s.Clock.Now().UTC().Format(time.RFC3339Nano))
+		w.Header().Set(timeHeader, s.deadlines.now(s.Clock).UTC().Format(time.RFC3339Nano))
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *server) byDeadline(r *http.Request, handle handler) (any, error) {
 		return nil, invalid(deadlineHeader, "must be a time such as 2030-01-01T12:00:00.5Z")
 	}
 	began := time.Now() // first, so that a pause in between cannot extend the deadline
-	left := deadline.Sub(s.Clock.Now())
+	left := s.deadlines.until(deadline, s.Clock)
 	if left <= 0 {
 		return nil, &Error{Code: CodeUnavailable, Message: "the call's " + deadlineHeader + " has passed by this node's clock"}
 	}

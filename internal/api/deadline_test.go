@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -68,11 +69,12 @@ func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestALateCallDoesNotUndoARemovalWhateverTheClocks(t *testing.T) {
-	for _, skew := range []time.Duration{0, 20 * time.Hour, -20 * time.Hour} {
-		t.Run(skew.String(), func(t *testing.T) {
-			r, clock := newRig(t), wallclock.New(func() time.Time { return time.Now().Add(skew) })
-			clock.Settle()
-			r.handler = NewHandler(Config{Store: r.stores.Stores[0], Cluster: r.cluster, APIKeys: []string{r.Key}, Clock: clock})
+	const day = 20 * time.Hour
+	for _, skews := range [][2]time.Duration{{0, 0}, {day, day}, {-day, -day}, {4500 * time.Millisecond, 0}, {50 * time.Second, 0}, {day, 0}} {
+		t.Run(fmt.Sprint(skews[0], " and then ", skews[1]), func(t *testing.T) {
+			r := newRig(t)
+			skew := r.skewClock()
+			skew.Store(int64(skews[0]))
 			link := &slowLink{next: r}
 			r.HTTP.Transport = link
 			r.lesson("a")
@@ -84,6 +86,7 @@ func TestALateCallDoesNotUndoARemovalWhateverTheClocks(t *testing.T) {
 				t.Fatalf("the held call: got %v", err)
 			}
 			link.cut = false
+			skew.Store(int64(skews[1]))
 			must(t, r.RemoveMember(t.Context(), "a", "pupil"))
 
 			late := httptest.NewRecorder()

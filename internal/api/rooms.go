@@ -71,8 +71,14 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
 			record.Reopen(s.Clock.Now())
 		}
+		if err := s.refuseLateAddition(r, record, change.Members...); err != nil {
+			return err
+		}
 		if err := change.apply(record); err != nil {
 			return err
+		}
+		if change.Members != nil && !isNew {
+			record.NoteRemoval(room.AnyoneElse, s.Clock.Now())
 		}
 		s.touch(record)
 		return nil
@@ -129,6 +135,9 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	var existed bool
 	_, err = s.update(r, func(record *room.Room) error {
 		_, existed = record.Member(id)
+		if err := s.refuseLateAddition(r, record, m); err != nil {
+			return err
+		}
 		return record.SetMember(id, m.Name, m.Role)
 	})
 	if existed {
@@ -140,6 +149,7 @@ func (s *server) putMember(r *http.Request) (any, error) {
 func (s *server) removeMember(r *http.Request) (any, error) {
 	_, err := s.update(r, func(record *room.Room) error {
 		record.RemoveMember(r.PathValue("member"))
+		record.NoteRemoval(r.PathValue("member"), s.Clock.Now())
 		return nil
 	})
 	return nil, err

@@ -41,7 +41,8 @@ type Config struct {
 
 type server struct {
 	Config
-	calls chan struct{}
+	calls     chan struct{}
+	deadlines deadlineClock
 }
 
 // handler returns the body of a success, which is nil for 204.
@@ -120,6 +121,7 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 			body, status = made.body, http.StatusCreated
 		}
 		s.stampTime(w)
+		socketOf(r).noteAnswer()
 		respond(w, status, body)
 		if s.Observe != nil {
 			s.Observe(route, code, time.Since(began))

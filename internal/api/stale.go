@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 // Without a deadline, a node cannot know that a change's caller has given up. But it
@@ -24,9 +26,16 @@ const (
 	maxUnacknowledged = 1900 * time.Millisecond
 	// The same limit ends a caller who stops reading, so a page of rooms gets longer.
 	maxPageUnread = 12 * time.Second
+	// kernelTick is the most by which the kernel overstates how long ago data came.
+	kernelTick = 10 * time.Millisecond
 )
 
 var errStale = &Error{Code: CodeUnavailable, Message: "the call waited while this node was stalled, so its caller may have given up"}
+
+var errMayPrecedeRemoval = &Error{
+	Code:    CodeUnavailable,
+	Message: "the call may have been sent before a removal that it would undo; repeat it, or send a " + deadlineHeader,
+}
 
 // Listener lets the handler see the socket of each request. It goes below any other wrapper.
 func Listener(tcp net.Listener) net.Listener { return socketListener{tcp} }
@@ -36,7 +45,7 @@ type socketListener struct{ net.Listener }
 func (l socketListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		return socketConn{tcp, &socket{Addr: tcp.LocalAddr(), conn: tcp}}, nil
+		return socketConn{tcp, &socket{Addr: tcp.LocalAddr(), conn: tcp, heard: time.Now()}}, nil
 	}
 	return conn, err
 }
@@ -53,6 +62,8 @@ type socket struct {
 	net.Addr
 	conn   *net.TCPConn
 	probed sync.Once
+	// heard is when the connection was accepted or last answered. HTTP/1.1 has one call at a time, so the next is sent later.
+	heard time.Time
 }
 
 // socketOf returns nil unless the request came through Listener.
@@ -78,3 +89,28 @@ func (s *socket) dropWhenCut(r *http.Request) {
 }
 
 func (s *socket) stale() bool { return s != nil && sinceLastData(s.conn) > maxSocketWait }
+
+func (s *socket) noteAnswer() {
+	if s != nil {
+		s.heard = time.Now()
+	}
+}
+
+// refuseLateAddition keeps a call without a deadline from adding someone who was removed after it may have
+// been sent. A caller who is still waiting repeats it, and the repeat is known to be later.
+func (s *server) refuseLateAddition(r *http.Request, record *room.Room, members ...Member) error {
+	socket := socketOf(r)
+	if socket == nil || r.Header.Get(deadlineHeader) != "" || len(record.Removed) == 0 {
+		return nil
+	}
+	now := s.Clock.Now()
+	// A node that is paused accepts a connection after its call has come.
+	age := max(time.Since(socket.heard), sinceLastData(socket.conn)-kernelTick)
+	for _, m := range members {
+		// A removal far in the future went by a clock that has been corrected, and must not bar the member until then.
+		if record.RemovedBetween(m.ID, now.Add(-age), now.Add(maxLead)) {
+			return errMayPrecedeRemoval
+		}
+	}
+	return nil
+}

@@ -63,3 +63,24 @@ func TestAnAnswerThatIsNotAcknowledgedEndsItsConnection(t *testing.T) {
 		t.Errorf("the kernel waits %d ms after a page, and %d ms after another call", afterPage, afterCall)
 	}
 }
+
+func TestAnAdditionThatLayInTheSocketForAMomentDoesNotUndoARemoval(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	paused := r.listen()
+	conn, err := net.Dial("tcp", paused.Listener.Addr().String())
+	must(t, err)
+	defer conn.Close()
+	add, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://relay/v1/rooms/a/members/pupil", nil)
+	must(t, err)
+	add.Header.Set("Authorization", "Bearer "+r.Key)
+	must(t, add.Write(conn))
+	time.Sleep(100 * time.Millisecond)
+	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+	paused.Start()
+	answer, err := http.ReadResponse(bufio.NewReader(conn), add)
+	must(t, err)
+	if must(t, answer.Body.Close()); answer.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %s", answer.Status)
+	}
+}

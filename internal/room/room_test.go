@@ -72,7 +72,7 @@ func TestARestoredRoomVoidsTokensAndOutrunsEveryEpoch(t *testing.T) {
 	saved := lesson(t)
 	restored := func(saved Room, now time.Time) Room {
 		r := New(saved.ID, now)
-		r.Restore(saved, now)
+		r.Restore(saved, now, uint64(now.UnixMilli()))
 		return r
 	}
 	first := restored(saved, now)
@@ -131,5 +131,18 @@ func TestAListedFormerOwnerCannotBeMadeAStandby(t *testing.T) {
 	r.Promote("b", 2)
 	if r.SetStandbys([]string{"a", "c"}); r.Standby != "c" || r.Serves("a") {
 		t.Errorf("standbys = %v", r.Standbys())
+	}
+}
+
+func TestRemovalsTakeLittleRoomAndNoneIsForgottenEarly(t *testing.T) {
+	r, before := lesson(t), now.Add(-time.Second)
+	for i := range 100 {
+		r.NoteRemoval(strings.Repeat("x", i+1), now)
+	}
+	if !r.RemovedBetween("x", before, now.Add(time.Second)) || len(r.Removed) > maxRemovals {
+		t.Errorf("it holds %v", r.Removed)
+	}
+	if r.NoteRemoval("last", now.Add(time.Hour)); len(r.Removed) != 1 {
+		t.Errorf("an hour later it holds %v", r.Removed)
 	}
 }

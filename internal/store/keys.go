@@ -20,6 +20,7 @@ const (
 	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
 	fencePrefix    = keyPrefix + "fences/"   // + hash
 	sweepKey       = keyPrefix + "sweep"
+	epochKey       = keyPrefix + "epoch"
 )
 
 func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {

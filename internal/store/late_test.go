@@ -23,6 +23,9 @@ import (
 func holdingFront(t *testing.T, c *storetest.Cluster) (s *store.Store, lands func() bool) {
 	var held atomic.Pointer[pb.TxnRequest]
 	f := &front{beforeWrite: func(request *pb.TxnRequest) error {
+		if string(request.Compare[0].Key) == "brightrelay/epoch" { // a restore begins with this
+			return nil
+		}
 		held.Store(request)
 		return status.Error(codes.InvalidArgument, "held")
 	}}

@@ -15,6 +15,9 @@ const (
 	// tolerance is how far two clocks may differ and still agree. It is far above a
 	// heartbeat's delay, and far below the minutes in which tokens are renewed.
 	tolerance = 5 * time.Second
+	// maxOffset is how far a clock may be from the median and still be used. Nodes compare each
+	// other's times of removals and restores, so it is just above a busy heartbeat's delay.
+	maxOffset = 250 * time.Millisecond
 	// roughly is how far two clocks may differ without either spoiling a token of the usual length.
 	roughly = time.Minute
 	// rememberFor is how long a silent peer's vote counts, if enough others are left to outvote a wrong clock.
@@ -83,7 +86,7 @@ func (c *Clock) Settle() { c.settled.Store(true) }
 // Settled reports whether Now may be written into a token or a record.
 func (c *Clock) Settled() bool { return c == nil || c.settled.Load() }
 
-// Now is this node's time, unless that is far from the median of all that it knows.
+// Now is this node's time, unless that is off the median of all that it knows.
 func (c *Clock) Now() time.Time {
 	if c == nil {
 		return time.Now()
@@ -97,9 +100,9 @@ func (c *Clock) Vote() (now time.Time, agreeing int) {
 	now = c.System()
 	votes := c.votes(now)
 	// An even number of votes has two medians, and anything between them will do.
-	if low, high := votes[(len(votes)-1)/2], votes[len(votes)/2]; low.Sub(now) > tolerance {
+	if low, high := votes[(len(votes)-1)/2], votes[len(votes)/2]; low.Sub(now) > maxOffset {
 		now = low
-	} else if now.Sub(high) > tolerance {
+	} else if now.Sub(high) > maxOffset {
 		now = high
 	}
 	for _, vote := range votes {

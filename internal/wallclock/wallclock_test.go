@@ -16,7 +16,8 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 		agreeing int
 	}{
 		"alone":            {week, nil, week, 1},
-		"nearly right":     {time.Second, []time.Duration{0, 0}, time.Second, 3},
+		"nearly right":     {time.Second / 5, []time.Duration{0, 0}, time.Second / 5, 3},
+		"seconds ahead":    {4500 * time.Millisecond, []time.Duration{0, 0}, 0, 3},
 		"ahead":            {week, []time.Duration{0, 0}, 0, 2},
 		"behind":           {-week, []time.Duration{0, 0, 0}, 0, 3},
 		"a peer is wrong":  {0, []time.Duration{week, 0}, 0, 2},

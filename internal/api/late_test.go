@@ -1,0 +1,115 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/wallclock"
+)
+
+// caller makes calls without a deadline, on one connection.
+type caller struct {
+	*rig
+	conn    net.Conn
+	answers *bufio.Reader
+}
+
+// dial returns once the node has answered on the connection.
+func (r *rig) dial(node *httptest.Server) caller {
+	conn, err := net.Dial("tcp", node.Listener.Addr().String())
+	must(r.t, err)
+	r.t.Cleanup(func() { conn.Close() })
+	c := caller{r, conn, bufio.NewReader(conn)}
+	c.call("GET time", "")
+	return c
+}
+
+func (c caller) call(route, body string) int {
+	method, path, _ := strings.Cut(route, " ")
+	request, err := http.NewRequestWithContext(c.t.Context(), method, "http://relay/v1/"+path, strings.NewReader(body))
+	must(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.Key)
+	must(c.t, request.Write(c.conn))
+	answer, err := http.ReadResponse(c.answers, request)
+	must(c.t, err)
+	must(c.t, answer.Body.Close())
+	return answer.StatusCode
+}
+
+func (r *rig) listen() *httptest.Server {
+	node := httptest.NewUnstartedServer(r.handler)
+	node.Listener = Listener(node.Listener)
+	r.t.Cleanup(node.Close)
+	return node
+}
+
+// A node cannot tell a call that was held up on its connection from one that is sent later, so these are sent later.
+func TestAnAdditionWithoutADeadlineMustBeShownToFollowTheRemoval(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	type call struct{ route, body string }
+	removals := map[string]call{"one": {"DELETE rooms/%s/members/late", ""}, "list": {"PUT rooms/%s", `{"members":[]}`}}
+	additions := map[string]call{"one": {"PUT rooms/%s/members/late", ""}, "list": {"PUT rooms/%s", `{"members":[{"id":"late"}]}`}}
+	for removed, removal := range removals {
+		for added, addition := range additions {
+			id := removed + "-" + added
+			r.lesson(id)
+			expect := func(why string, c caller, call call, status int, isMember bool) {
+				t.Helper()
+				got := c.call(fmt.Sprintf(call.route, id), call.body)
+				stored, err := r.stores.Stores[0].Get(t.Context(), id)
+				if _, found := stored.Member("late"); err != nil || got/100 != status/100 || found != isMember {
+					t.Errorf("%s: %s: got %d, and the members are %v; %v", id, why, got, stored.Members, err)
+				}
+			}
+			held, remover := r.dial(node), r.dial(node)
+			expect("the removal", remover, removal, 200, false)
+			expect("a call that may be older", held, addition, 503, false)
+			expect("its repeat", held, addition, 200, true)
+			expect("the removal", remover, removal, 200, false)
+			expect("a call after the removal's answer", remover, addition, 200, true)
+			expect("a call that adds nobody", held, addition, 200, true)
+			expect("the removal", remover, removal, 200, false)
+			expect("a call on a new connection", r.dial(node), addition, 200, true)
+		}
+	}
+	other := r.dial(node)
+	must(t, r.RemoveMember(t.Context(), "one-one", "pupil"))
+	if got := other.call("PUT rooms/one-one/members/another", ""); got != http.StatusCreated {
+		t.Errorf("adding someone else got %d", got)
+	}
+}
+
+func (r *rig) skewClock() *atomic.Int64 {
+	skew := &atomic.Int64{}
+	clock := wallclock.New(func() time.Time { return time.Now().Add(time.Duration(skew.Load())) })
+	clock.Settle()
+	r.handler = NewHandler(Config{Store: r.stores.Stores[0], Cluster: r.cluster, APIKeys: []string{r.Key}, Clock: clock})
+	return skew
+}
+
+func TestARestoreAfterAFastClockIsCorrectedGivesAHigherEpoch(t *testing.T) {
+	r := newRig(t)
+	skew := r.skewClock()
+	backup := BackupPage{Rooms: []room.Room{room.New("a", time.Now())}}
+	var last uint64
+	for _, fast := range []time.Duration{4500 * time.Millisecond, 0, -time.Hour, 0} {
+		skew.Store(int64(fast))
+		must(t, Retry(t.Context(), func() error { return errOf(r.Restore(t.Context(), backup)) }))
+		moved, err := r.stores.Stores[0].Update(t.Context(), "a", func(record *room.Room) error { record.Epoch += 5; return nil })
+		if must(t, err); moved.Epoch-5 <= last {
+			t.Errorf("with a clock %v fast, epoch %d follows %d", fast, moved.Epoch-5, last)
+		}
+		last = moved.Epoch
+		must(t, r.DeleteRoom(t.Context(), "a"))
+	}
+}
