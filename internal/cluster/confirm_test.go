@@ -21,7 +21,7 @@ func TestARelayConfirmsOnlyWhatIsInForceThere(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := New(Config{Self: store.Relay{Name: name}, Keys: keys, Heartbeats: socket})
+		c := New(Config{Self: store.Relay{Name: name}, Keys: keys, Heartbeats: socket, Store: &store.Store{}})
 		go c.receiveHeartbeats(t.Context())
 		return c
 	}

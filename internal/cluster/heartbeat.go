@@ -36,7 +36,9 @@ type heartbeat struct {
 	Report    *detect.Report   `json:"report,omitempty"`
 	Clock     time.Time        `json:"clock,omitzero"` // in a pong
 	Testimony detect.Testimony `json:"testimony,omitzero"`
+	Store     string           `json:"store,omitempty"` // its identity
 	// Any of these makes it neither a ping nor a pong.
+	Rebuilt bool     `json:"rebuilt,omitempty"` // "my store answers, and it is not yours"
 	Ask     *version `json:"ask,omitempty"`
 	Applied *version `json:"applied,omitempty"`
 	// Unheard is as in a tell. It repeats the Run and Sent of the last ping from its addressee.
@@ -66,7 +68,7 @@ func (s sealer) open(packet []byte) (h heartbeat, ok bool) {
 }
 
 func (c *Cluster) send(h heartbeat, to netip.AddrPort) {
-	h.From = c.name
+	h.From, h.Store = c.name, c.config.Store.Identity()
 	if _, err := c.config.Heartbeats.WriteToUDPAddrPort(c.sealer.seal(h), to); err != nil {
 		c.count("heartbeats_unsent", 1)
 	}
@@ -136,6 +138,8 @@ func (c *Cluster) sort(packet []byte, from netip.AddrPort) (rest func()) {
 	switch h, ok := c.sealer.open(packet); {
 	case !ok || h.To != c.name:
 		return func() { c.count("heartbeats_rejected", 1) }
+	case c.config.Store.Identity() != "" && c.isOtherStore(h.Store):
+		return func() { c.onStranger(h, from) }
 	case h.Ask != nil:
 		return func() { c.onAsk(h, from) }
 	case h.Applied != nil:

@@ -49,7 +49,7 @@ func TestPingsAreAnsweredWhileThePlannerIsBusyButNotOnceItIsStuck(t *testing.T) 
 		return conn
 	}
 	c, peer := &Cluster{
-		config: Config{Engine: engine, Heartbeats: listen(), Clock: wallclock.New(time.Now)},
+		config: Config{Engine: engine, Heartbeats: listen(), Clock: wallclock.New(time.Now), Store: &store.Store{}},
 		name:   "a", origin: time.Now().Add(-time.Hour), joined: make(chan struct{}), counters: map[string]uint64{},
 	}, listen()
 	c.planner = plan.New(c.now(), store.Relay{Name: "a"})

@@ -100,7 +100,7 @@ type batchRoom struct {
 
 func (s *Store) newBatch(known []room.Room) *batch {
 	b := &batch{}
-	if s.confirmedLately() {
+	if s.Answering() {
 		b.readAt = s.latest.Load()
 	}
 	for _, r := range known {

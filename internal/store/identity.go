@@ -13,25 +13,41 @@ import (
 // label is the record that identifies a store. It is compared as it is stored.
 type label string
 
-func (l label) id() string { return member.ParseLabel([]byte(l)).ID }
+// identity is a label, with the name under which other nodes know it.
+type identity struct {
+	label label
+	name  string
+}
+
+func (l label) identity() *identity { return &identity{l, member.ParseLabel([]byte(l)).ID} }
 
 // Identity names the store that first answered, and is empty until one has. Revisions mean
 // nothing across stores, so no answer of another is ever returned: the Store fails instead.
 func (s *Store) Identity() string {
-	if known := s.label.Load(); known != nil {
-		return known.id()
+	if known := s.identity.Load(); known != nil {
+		return known.name
 	}
 	return ""
 }
 
+// ReplacedBy fails the Store, because the cluster has gone on with another.
+func (s *Store) ReplacedBy(other string) {
+	s.abandon(fmt.Errorf("it was rebuilt, since its identity was %s and is now %s: restart this node", s.Identity(), other))
+}
+
+func (s *Store) abandon(reason error) {
+	s.replaced.Store(true)
+	s.fail(reason)
+}
+
 // knownLabel asks the store for its label, unless that is known.
 func (s *Store) knownLabel(ctx context.Context) (label, error) {
-	if s.label.Load() == nil {
+	if s.identity.Load() == nil {
 		if err := s.identify(ctx); err != nil {
 			return "", err
 		}
 	}
-	return *s.label.Load(), nil
+	return s.identity.Load().label, nil
 }
 
 // identify labels a store that has no label, and fails the Store unless it is the one that has answered so far.
@@ -47,17 +63,16 @@ func (s *Store) identify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	found := labelIn(response)
-	s.label.CompareAndSwap(nil, &found)
-	switch known, revision := *s.label.Load(), response.Header.Revision; {
-	case found != known:
-		s.fail(fmt.Errorf("it was rebuilt, since its identity was %s and is now %s: restart this node", known.id(), found.id()))
+	found := labelIn(response).identity()
+	s.identity.CompareAndSwap(nil, found)
+	switch revision := response.Header.Revision; {
+	case found.label != s.identity.Load().label:
+		s.ReplacedBy(found.name)
 	case revision < floor:
-		s.fail(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
+		s.abandon(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
 	default:
 		return nil
 	}
-	s.replaced.Store(true)
 	return ErrUnavailable
 }
 
@@ -89,7 +104,7 @@ func (s *Store) checkEndpoint(ctx context.Context, e *endpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	found, err := pb.NewKVClient(e.conn).Range(ctx, &pb.RangeRequest{Key: []byte(member.LabelKey), Serializable: true})
-	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == *s.label.Load() {
+	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == s.identity.Load().label {
 		return err
 	}
 	// The store may have been rebuilt, or this member may be left over from an earlier one.

@@ -104,7 +104,7 @@ func (s *Store) probe(ctx context.Context) (int64, error) {
 
 // readOneMember makes a transaction's reads without the quorum. The answer may be out of date, but not by more than CallTimeout.
 func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if !s.confirmedLately() {
+	if !s.Answering() {
 		return s.transact(ctx, request)
 	}
 	for _, op := range request.Success {
@@ -117,8 +117,9 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 	return response, err
 }
 
-// confirmedLately reports whether the latest revision is recent enough to name a receipt, which is swept by its name.
-func (s *Store) confirmedLately() bool {
+// Answering reports whether a quorum has answered within CallTimeout. The latest
+// revision is then recent enough to name a receipt, which is swept by its name.
+func (s *Store) Answering() bool {
 	ago, ok := s.confirmedAgo()
 	return ok && ago <= CallTimeout
 }

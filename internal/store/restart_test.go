@@ -27,6 +27,10 @@ func signalMember(t *testing.T, s *store.Store, signal syscall.Signal) {
 		t.Fatal("the member has no process")
 	}
 	must(t, syscall.Kill(pid, signal))
+	if signal == syscall.SIGSTOP { // on a busy machine, its other threads run on for a while
+		_, err := syscall.Wait4(pid, nil, syscall.WUNTRACED, nil)
+		must(t, err)
+	}
 }
 
 func TestAMemberThatCrashesDoesNotWaitForADeadNode(t *testing.T) {

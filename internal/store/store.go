@@ -69,7 +69,7 @@ type Store struct {
 	preferred         atomic.Int32 // the endpoint that answered last
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
-	label             atomic.Pointer[label]
+	identity          atomic.Pointer[identity]
 	replaced          atomic.Bool // from then on no call is made
 	opened            time.Time
 	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
