@@ -243,3 +243,15 @@ func TestAnIdleVideoGetsAWholeKeyframeBeforeItsNumbersRunHalfACycleAhead(t *test
 		}
 	}
 }
+
+func TestAnEncodingThatNobodyNeedsAnyMoreIsNotAskedForAKeyframe(t *testing.T) {
+	p := newPresentation(t)
+	p.adapt(track.Small)
+	p.ignoreRequests(time.Second)
+	p.adapt(track.Off)
+	p.ignoreRequests(200 * ms)
+	p.asked.rtcp = nil
+	if asked, _ := p.play(); len(asked) > 0 {
+		t.Errorf("asked for %v", asked)
+	}
+}

@@ -15,6 +15,8 @@ func (u *uplink) tellNeeds(now time.Duration) {
 		needed := !s.video || !s.small && u.peer.newcomer(now) || slices.ContainsFunc(s.subscriptions, (*subscription).needs)
 		if s.source.SetNeeded(needed); needed {
 			needs = needs.With(s.id, s.rank())
+		} else if u.needs.Has(s.id, s.rank()) {
+			s.requests.Cancel() // A request would start it again.
 		}
 	}
 	if needs != u.needs || !u.needsTold {

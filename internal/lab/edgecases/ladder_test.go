@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,5 +121,96 @@ func TestThePromisesHoldAcrossRandomSwitchesAndEveryPictureIsBackInTime(t *testi
 				t.Errorf("served after the removal: %v; moving at the end: %v", served, moving)
 			}
 		})
+	}
+}
+
+func TestAWeakViewerGoesOnMovingWhenWatchersJoin(t *testing.T) {
+	play(t, `
+duration: 20s
+media: {adapts: true}
+links: {weak: {down: 1.2Mbps}}
+rooms:
+  - {name: plain, people: [{link: clean}, {link: weak}, {count: 2, link: clean, camera: false, start: 8s}]}
+  - {name: tie, media: {client: sdk, small_video: 100kbps}, people: [{link: clean}, {link: weak}, {link: clean, camera: false, start: 8s}]}
+  - {name: outvoted, media: {client: sdk, small_video: 100kbps}, people: [{link: clean}, {link: weak}, {count: 2, link: clean, camera: false, start: 8s}]}
+expect:
+  total.late_frames_worst: {max: 0.03}
+  tie.shown_low: {max: 0.01}
+  outvoted.shown_low: {min: 0.05}
+  outvoted.video_kbps: {min: 1100}
+`, nil)
+}
+
+// The dip takes a third of the time, and a sixth of the large pictures are the weak viewer's.
+func TestADipMakesAPictureSmallAndItIsSharpAgainSoonAfterAtAnyDistance(t *testing.T) {
+	for _, delay := range []string{"10ms", "100ms"} {
+		play(t, `
+duration: 45s
+media: {client: sdk, adapts: true, small_video: 100kbps}
+links: {dips: {down: 6Mbps, delay: `+delay+`}}
+rooms: [{name: class, people: [{link: clean}, {link: dips, tiles: speaker}, {count: 2, link: clean, tiles: speaker}]}]
+events: [{at: 3s, set_link: dips, for: 15s, to: {down: 900kbps}}]
+expect:
+  class.late_frames_worst: {max: 0.02}
+  class.shown_low: {min: 0.04, max: 0.095}
+`, nil)
+	}
+}
+
+func TestAViewerWhoseTokensCannotRepairTheLargeEncodingGetsTheSmallOne(t *testing.T) {
+	play(t, `
+duration: 60s
+budget: {ratio: 0.03}
+media: {client: sdk, adapts: true, small_video: 100kbps}
+links: {lossy: {down: 6Mbps, loss: 0.07, burst: 30ms, delay: 20ms, lossy_publish: false}}
+rooms: [{name: lessons, count: 3, people: [{link: clean}, {link: lossy, camera: false}]}]
+expect:
+  lessons.shown_low: {min: 0.2}
+  lessons.late_frames: {max: 0.2}
+`, nil)
+}
+
+func TestOnlyTheEncodingsThatSomebodyShowsAreUploaded(t *testing.T) {
+	var lock sync.Mutex
+	uploaded := map[int]int{} // bytes of video, by person
+	play(t, `
+duration: 10s
+warmup: 7s
+media: {client: sdk, adapts: true, small_video: 100kbps}
+rooms:
+  - {name: class, people: [{count: 3, link: clean, tiles: speaker}]}
+  - {name: alone, people: [{link: clean}, {link: clean, camera: false, start: 9900ms}]}
+`, func(p sim.Packet) bool {
+		if _, payload, _, ok := video(p.Data); ok && p.Up && !p.RTCP && p.At >= 0 && p.At < 8*time.Second {
+			lock.Lock()
+			defer lock.Unlock()
+			uploaded[p.Person] += len(payload)
+		}
+		return true
+	})
+	for person, kbps := range []int{1400, 100, 100, 0} {
+		if got := uploaded[person] / 1000; got < kbps*9/10 || got > kbps*11/10 {
+			t.Errorf("person %d uploads %d kbit/s, want %d", person, got, kbps)
+		}
+	}
+}
+
+func TestACoverSavesFreezesAndKeyframes(t *testing.T) {
+	lesson := func(size track.Size) report.Calls {
+		d := newDirector()
+		return simulate(t, `
+duration: 150s
+media: {client: sdk, adapts: true, small_video: 100kbps}
+rooms: [{name: pair, people: [{count: 2, link: mobile15}]}]
+`, sim.Options{Tap: func(p sim.Packet) bool {
+			if d.learn(p); p.Up && p.At < 0 {
+				d.view(p, 1-p.Person, size)
+			}
+			return true
+		}}).Report.Total
+	}
+	bare, covered := lesson(track.Large), lesson(track.Covered)
+	if covered.LateFrames > bare.LateFrames/2 || covered.KeyframesMadePerMin > bare.KeyframesMadePerMin/2 {
+		t.Errorf("without a cover: %+v\nwith one: %+v", bare, covered)
 	}
 }

@@ -105,11 +105,12 @@ func (c *Claim) Follow(now time.Duration) {
 
 // OnStarved takes a chain of the top rung that broke for lack of tokens. The low rung
 // has a tenth of the packets to lose, and its keyframes cost the other viewers little.
+// A covered viewer has it already, and the top rung earns the tokens that repair it.
 func (c *Claim) OnStarved(now time.Duration) {
 	if now-c.starvedAt > starvedWithin {
 		c.starved = 0
 	}
-	if c.starved, c.starvedAt = c.starved+1, now; c.starved >= starvedBreaks && c.rung > c.bottom() {
+	if c.starved, c.starvedAt = c.starved+1, now; c.starved >= starvedBreaks && c.rung > c.bottom() && !c.view.Covered {
 		c.lower(now, Low)
 	}
 }

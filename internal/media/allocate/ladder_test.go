@@ -144,13 +144,13 @@ func TestAPageOfSlidesIsNotTakenForARate(t *testing.T) {
 	screen := NewSource(track.Screen, false, true)
 	send(&screen, 50*unit.Kbps, 20*meter.Spans)
 	v.watch(View{Top: &screen})
-	c := v.watch(View{Top: sending(800*unit.Kbps, false, true)})
-	for range meter.Spans {
+	v.watch(View{Top: sending(800*unit.Kbps, false, true)})
+	for range 2 * meter.Spans {
 		send(&screen, 2*unit.Mbps, 1)
 		v.play(unit.Upkeep, 1500*unit.Kbps)
 	}
-	if c.Rung() != Top {
-		t.Error("the camera was paused")
+	if len(v.changes) > 0 {
+		t.Error("a video was paused")
 	}
 }
 

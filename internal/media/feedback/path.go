@@ -79,6 +79,7 @@ type Path struct {
 	sends window.Window[Send] // by transport-wide number
 	// unreported is the first number after all that reports have covered.
 	unreported int64
+	probeEnd   int64         // the first number after the last probe
 	reportedAt time.Duration // zero while the subscriber is taken to send no reports
 	reportGap  time.Duration
 	silence    silence
@@ -97,7 +98,11 @@ func NewPath() Path { return Path{Link: meter.NewLink(), reportGap: usualReportG
 func (p *Path) NextNumber() uint16 { return uint16(p.sends.End()) }
 
 // Enter records a send.
-func (p *Path) Enter(s Send) { p.sends.Push(s) }
+func (p *Path) Enter(s Send) {
+	if p.sends.Push(s); s.Is(Probe) {
+		p.probeEnd = p.sends.End()
+	}
+}
 
 // Repeat records that a number was sent again.
 func (p *Path) Repeat(number uint16) {
@@ -117,10 +122,8 @@ func (p *Path) ConfirmedAt() time.Duration { return p.confirmedAt }
 // Patience is how long word of a packet takes when no report is lost.
 func (p *Path) Patience() time.Duration { return p.RTT() + p.reportGap + reportJitterSlack }
 
-// ProbeUnreported says whether the next send to be reported is part of a probe.
-func (p *Path) ProbeUnreported() bool {
-	return p.sends.Has(p.unreported) && p.sends.At(p.unreported).Is(Probe)
-}
+// ProbeUnreported says whether reports have yet to cover the last probe. On a far link they may not have reached its start.
+func (p *Path) ProbeUnreported() bool { return p.unreported < p.probeEnd }
 
 // Upkeep forgets old sends, and rolls the meters.
 func (p *Path) Upkeep(now time.Duration) {

@@ -642,3 +642,129 @@
   with: "false {"
   package: internal/media/bwe
   test: TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut
+- name: cover-no-hedge
+  file: picture.go
+  text: "if !sub.patient() {"
+  with: "if true {"
+  package: internal/lab/edgecases
+  test: TestACoverSavesFreezesAndKeyframes
+- name: cover-no-doubt
+  file: picture.go
+  text: " && !s.patient()"
+  with: ""
+  package: internal/media
+  test: TestACoveredViewerWaitsForALatePacketAndGetsItOnce
+- name: cover-ask-longer
+  file: cover.go
+  text: "coveredAskFor = 700"
+  with: "coveredAskFor = 0"
+  package: internal/media
+  test: TestACoveredViewerWaitsForALatePacketAndGetsItOnce
+- name: small-lead
+  file: repair/due.go
+  text: "smallLead = 300"
+  with: "smallLead = 0"
+  package: internal/media
+  test: TestASmallEncodingLeavesAQueue
+- name: small-overdue
+  file: requests.go
+  text: "if s.small {"
+  with: "if false {"
+  package: internal/media
+  test: TestALossyPublisherIsAskedForASmall
+- name: handover
+  file: claim.go
+  text: "main != nil && c.adaptive &&"
+  with: "false && main != nil &&"
+  package: internal/media
+  test: TestTheOldEncodingFlowsUntil
+- name: leaving-no-keyframe
+  file: subscription.go
+  text: "sub.role == leaving && sub.stream.small"
+  with: "sub.role == leaving"
+  package: internal/media
+  test: TestALargeEncodingThatIsBeingLeft
+- name: refresh
+  file: step.go
+  text: "sub.decoded != 0 &&"
+  with: "false &&"
+  package: internal/media
+  test: TestAnIdleVideoGetsAWholeKeyframe
+- name: needs-newcomer
+  file: needs.go
+  text: "!s.small && u.peer.newcomer(now) || "
+  with: ""
+  package: internal/media
+  test: TestAPublisherIsToldWhich
+- name: needs-cancel
+  file: needs.go
+  text: "s.requests.Cancel()"
+  with: "_ = s"
+  package: internal/media
+  test: TestAnEncodingThatNobodyNeeds
+- name: starved
+  file: allocate/claim.go
+  text: "starvedBreaks = 3"
+  with: "starvedBreaks = 3000"
+  package: internal/lab/edgecases
+  test: TestAViewerWhoseTokens
+- name: stay-doubles
+  file: allocate/claim.go
+  text: "min(2*c.stay,"
+  with: "min(c.stay,"
+  package: internal/media/allocate
+  test: TestARungThatKeepsFailing
+- name: probe-rest
+  file: allocate/allocate.go
+  text: "!sharpens || now >= a.probedAt+a.rest"
+  with: "true"
+  package: internal/media/allocate
+  test: TestALinkThatStaysSmall
+- name: raise-proven
+  file: allocate/allocate.go
+  text: " && (!sharpens || l.Proven)"
+  with: ""
+  package: internal/media/allocate
+  test: TestOnlyAProbeRaises
+- name: small-passes
+  file: allocate/allocate.go
+  text: "passes := large && largeWaits"
+  with: "passes := largeWaits"
+  package: internal/media/allocate
+  test: TestSmallTilesThatFit
+- name: probe-covered
+  file: feedback/path.go
+  text: "return p.unreported < p.probeEnd"
+  with: "return p.sends.Has(p.unreported) && p.sends.At(p.unreported).Is(Probe)"
+  package: internal/lab/edgecases
+  test: TestADipMakesAPictureSmall
+- name: rested-limit
+  file: allocate/source.go
+  text: "case s.rested:"
+  with: "case false:"
+  package: internal/media/allocate
+  test: TestAnEncodingThatRests
+- name: screen-mean
+  file: allocate/source.go
+  text: "s.screen && s.sending"
+  with: "false"
+  package: internal/media/allocate
+  test: TestAPageOfSlides
+- name: give-way
+  file: allocate/share.go
+  text: "decentVideo = 600"
+  with: "decentVideo = 60000"
+  package: internal/lab/edgecases
+  test: TestAWeakViewerGoesOnMoving
+- name: least-large
+  file: allocate/share.go
+  text: "leastLarge = 350"
+  with: "leastLarge = 0"
+  package: internal/media/allocate
+  test: TestAPublisherSlowsForAWeakViewer
+- name: patient-budget
+  file: repair/giveup.go
+  text: "left := l.budget.Deadline(t.born(seq)) - now"
+  with: "left := l.PlayDeadline(t.born(seq)) - now"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoCluster/^patient-budget$
