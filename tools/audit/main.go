@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -97,6 +98,7 @@ func (o *options) run() (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	debug.SetGCPercent(400) // Memory is cheaper here than the cores, which the nodes share.
 	trace, err := os.Create(filepath.Join(dir, "clients.log"))
 	if err != nil {
 		return 0, err

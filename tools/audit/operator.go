@@ -89,9 +89,10 @@ func (s *school) drawBudget(l *lesson, random *rand.Rand) {
 	s.change(l, record.BudgetKey, pick(random, tightBudget(random), record.Value{Budget: record.DefaultBudget}))
 }
 
+// join adds someone, unless the lesson has already grown.
 func (s *school) join(l *lesson, random *rand.Rand) {
 	defer l.hold(&l.membership)()
-	if len(members(l.held())) == fullRoom {
+	if len(members(l.held())) == fullRoom || len(l.present()) > l.size {
 		return
 	}
 	if member := l.nextMember(); s.change(l, member, numberedName(random.Int())) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	ledgerPause = 120 * time.Millisecond
-	readPause   = 60 * time.Millisecond
+	ledgerPause = 150 * time.Millisecond
+	readPause   = 100 * time.Millisecond
 	scrapePause = 500 * time.Millisecond
 	stallLimit  = 100 * time.Millisecond
 	leastSpare  = 0.1 // Cores.
@@ -165,11 +166,13 @@ func (s *school) watchForCrowding() {
 	})
 }
 
-// unsettled lists those who are timed, and are not connected to the owner and all its standbys.
+// unsettled lists those who are timed, and lack a connection with the owner or a standby, or someone's sound.
 func (s *school) unsettled() (people []record.Person) {
 	for _, l := range s.lessons {
-		for _, taken := range l.present() {
-			if !l.harsh && !taken.Standing().Settled {
+		seats := l.present()
+		for _, taken := range seats {
+			speakers := slices.DeleteFunc(slices.Clone(seats), func(other *seat) bool { return other == taken || other.Habits.Muted.Audio })
+			if !l.harsh && (!taken.Standing().Settled || taken.Voices() < len(speakers)) {
 				people = append(people, taken.Person)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	strayPause = 400 * time.Millisecond
+	strayPause = 800 * time.Millisecond
 	// strayWatch outlasts a fault, after which a stuck write may land.
 	strayWatch = 8 * time.Second
 )

@@ -131,7 +131,14 @@ func (n *Node) prepare(disk Disk) error {
 		})
 	case Flipped:
 		if n.EmbedsStore {
-			return flipNames(filepath.Join(n.data, "store", "etcd", "member", "snap", "db"))
+			// A young store has its names only in its log.
+			member := filepath.Join(n.data, "store", "etcd", "member")
+			logs, _ := filepath.Glob(filepath.Join(member, "wal", "*.wal"))
+			err := flipNames(filepath.Join(member, "snap", "db"))
+			for i := 0; err != nil && i < len(logs); i++ {
+				err = flipNames(logs[i])
+			}
+			return err
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,9 @@ const (
 
 // stopLimit is the default --drain-timeout, and time to exit.
 const stopLimit = 35 * time.Second
+
+// allShards is shared among the nodes, since even an idle shard takes some of the few cores.
+const allShards = 6
 
 // Node is one `brightrelay serve`.
 type Node struct {
@@ -69,7 +73,7 @@ func StartCluster(network *Network, binary, dir string, count, inStore int, reco
 	for _, node := range nodes {
 		node.args = []string{
 			binary, "serve", "--name", node.Name, "--url", node.URL, "--keys", keys, "--data-dir", node.data,
-			"--shards", "2", "--store-members", strings.Join(members, ","),
+			"--shards", strconv.Itoa(max(1, allShards/count)), "--store-members", strings.Join(members, ","),
 		}
 		if err := node.Start(Empty); err != nil {
 			return nil, err

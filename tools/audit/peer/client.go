@@ -75,6 +75,7 @@ type Client struct {
 	sessions map[string]*session
 	retryAt  map[string]time.Time
 	refused  time.Time
+	stubborn time.Duration
 	lastDial time.Time
 	nextURL  int
 }
@@ -94,6 +95,14 @@ func (c *Client) Standing() Standing {
 	return Standing{}
 }
 
+// Voices counts those whom the client hears. It may be called while the client runs.
+func (c *Client) Voices() (most int) {
+	for socket := range c.taps.Range {
+		most = max(most, socket.(*tap).voices())
+	}
+	return most
+}
+
 // rules are what the two kinds of client do differently.
 type rules interface {
 	handle(event)
@@ -106,6 +115,7 @@ type rules interface {
 func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
+	c.stubborn = c.Habits.Stubborn
 	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
 	if !c.Habits.Direct {
 		warm := newWarm(c)
@@ -115,7 +125,7 @@ func (c *Client) Run(ctx context.Context) {
 	defer c.leave()
 	ticker := time.NewTicker(step)
 	defer ticker.Stop()
-	for c.refused.IsZero() || time.Since(c.refused) < c.Habits.Stubborn {
+	for c.refused.IsZero() || time.Since(c.refused) < c.stubborn {
 		select {
 		case <-ctx.Done():
 			return
@@ -127,7 +137,7 @@ func (c *Client) Run(ctx context.Context) {
 		}
 		if c.refused.IsZero() {
 			kind.step()
-		} else {
+		} else if c.stubborn > 0 {
 			kind.linger()
 		}
 	}
@@ -154,6 +164,9 @@ func (c *Client) note(e event) bool {
 		c.trace(e.Error.Code, s.url+": "+e.Error.Message)
 		if e.Error.Final && c.refused.IsZero() {
 			c.refused = time.Now()
+			if e.Error.Code == "replaced" { // They are still a member, so a relay would be right to heed them.
+				c.stubborn = 0
+			}
 			refusal := record.Refusal{Person: c.Person, At: now, Code: e.Error.Code}
 			c.Recorder.Edit(func(r *record.Record) { r.Refusals = append(r.Refusals, refusal) })
 		}

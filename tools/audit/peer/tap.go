@@ -226,6 +226,22 @@ func (t *tap) edit(change func()) {
 	change()
 }
 
+// voices counts those whose sound has been played within the last second.
+func (t *tap) voices() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	heard, since := map[uint32]bool{}, t.recorder.Now()-time.Second
+	for _, play := range slices.Backward(t.log.Played) {
+		if play.At < since {
+			break
+		}
+		if play.Kind == record.Audio {
+			heard[play.SSRC] = true
+		}
+	}
+	return len(heard)
+}
+
 func (t *tap) played(ssrc uint32, kind record.Kind) {
 	t.playing.Store(true)
 	t.edit(func() {

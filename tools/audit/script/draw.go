@@ -14,6 +14,8 @@ const (
 	Longest = 40.0
 	// outlast is long enough for a late resume to show before the fault ends.
 	outlast = 3.5
+	// long outlasts any timer by which a cluster might give a node up.
+	long = 30.0
 	// settling is about what `whole` takes, which a round's length allows for.
 	settling = 2.0
 )
@@ -23,6 +25,9 @@ type drawing struct {
 	Script
 	random *rand.Rand
 	left   float64
+	// Each round has its own shares, so that some pile up one kind of trouble: of faults that are cuts between nodes,
+	// of episodes that cut some clients off too, and of cuts and pauses that flap.
+	partings, divided, flapping float64
 	// events are those of the present episode, in any order.
 	events []event
 	// badDisks is how many more disks the episode may spoil.
@@ -42,6 +47,7 @@ func Draw(seed uint64) Script {
 		d.Members = 5
 	}
 	d.left = pick(d, Longest/2, Longest, Longest)
+	d.partings, d.divided, d.flapping = pick(d, 0.15, 0.4, 0.9), pick(d, 0, 0.6, 1, 1), pick(d, 0, 0.25, 0.7)
 	overlapping := pick(d, 0, 0, 0.5, 1) // The share of episodes. Half of the rounds have one fault at a time.
 	for d.left > 2*outlast {
 		switch d.badDisks = 1; {
@@ -100,7 +106,7 @@ func (d *drawing) endEpisode() {
 		return
 	}
 	d.add("whole")
-	if d.left -= settling; d.left > 3*outlast && d.chance(0.4) { // The next meets rooms whose ids have a past.
+	if d.left -= settling; d.left > 3*outlast && d.chance(0.5) { // The next meets rooms whose ids have a past.
 		d.add(pick(d, "remake", "remake", "restore"))
 		d.wait(d.between(1, 3))
 		d.add("whole")
@@ -110,8 +116,11 @@ func (d *drawing) endEpisode() {
 
 // length is that of an episode: over during the takeover, past the time to resume, or past every timer.
 func (d *drawing) length() float64 {
+	if d.left > long && d.chance(0.3) {
+		return d.between(long, d.left) - 1
+	}
 	medium := d.between(outlast, 2*outlast)
-	return min(d.left-1, pick(d, d.between(0.05, 1), medium, medium, medium, d.between(2*outlast, 16), d.between(24, Longest)))
+	return min(d.left-1, pick(d, d.between(0.05, 1), medium, medium, medium, d.between(2*outlast, 16)))
 }
 
 // single is one node's fault. It may have two stages, such as a pause from which the node wakes into a cut.
@@ -136,13 +145,13 @@ func (d *drawing) single() {
 // overlap is several faults at once.
 func (d *drawing) overlap() {
 	length := max(d.length(), outlast)
-	switch d.random.IntN(8) {
-	case 0, 1:
+	switch d.random.IntN(9) {
+	case 0, 1, 2:
 		d.partition(length)
-	case 2:
+	case 3:
 		d.restartMany(min(length, 2*outlast))
 		length = min(length, 2*outlast)
-	case 3:
+	case 4:
 		d.inflict(d.storeTrouble("*"), 0, d.between(length/2, length))
 		d.inflict(d.anyFault(pick(d, "R", "A")), d.between(0, length/2), length)
 	default:
@@ -161,7 +170,7 @@ func (d *drawing) overlap() {
 func (d *drawing) partition(length float64) {
 	side := "ABCDEF"[:d.Nodes/2+d.random.IntN(2)]
 	d.divide(side, length)
-	d.inflict(fault{begin: []string{"cut " + side + " *" + d.traffic()}, cure: "heal", flaps: true}, 0, length)
+	d.inflict(cuts("cut "+side+" *"+d.traffic()), 0, length)
 }
 
 // restartMany kills most nodes or all, or as many as the store can spare. A bad disk starts first, which is its best chance to win.
@@ -200,7 +209,7 @@ func (d *drawing) rebuild() {
 
 // divide may cut some clients from these nodes, and others from the rest. One lesson in each few is left whole, and so is timed.
 func (d *drawing) divide(side string, length float64) {
-	if d.chance(0.5) {
+	if !d.chance(d.divided) {
 		return
 	}
 	mixes := []string{"nnnn"}
@@ -216,10 +225,13 @@ func (d *drawing) operate(length float64) {
 	if d.chance(0.25) {
 		d.at(-d.between(0, 0.5), pick(d, "join", "join", "storm"))
 	}
-	for range pick(d, 1, 1, 2, 3) {
+	if d.chance(0.6) { // What a stranded relay must not miss.
+		d.at(d.between(0, min(length, 3)), pick(d, "chg", "remove", "remove")+pick(d, "", " 0-3"))
+	}
+	for range pick(d, 0, 1, 1, 2) {
 		when := pick(d, -d.between(0, 0.05), d.between(0, min(length, 3)), d.between(0, min(length, 3)), d.between(0, length))
 		spread := pick(d, "", " 0-1", " 0-3")
-		d.at(when, pick(d, "chg"+spread, "chg"+spread, "remove"+spread, "remove"+spread, "remove"+spread, "budget"+spread,
+		d.at(when, pick(d, "chg"+spread, "remove"+spread, "budget"+spread,
 			"remake"+spread, "restore", "join", "rejoin", "leave"))
 	}
 }

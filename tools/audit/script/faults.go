@@ -13,8 +13,8 @@ type fault struct {
 // inflict places a fault in the episode. One that flaps either comes and goes quickly, or lets a moment through now and then.
 func (d *drawing) inflict(f fault, from, to float64) {
 	d.at(from, f.begin...)
-	if f.flaps && d.chance(0.25) {
-		out, back := pick(d, 0.5, 2, 14), pick(d, 0.4, 0.4, 2)
+	if f.flaps && d.chance(d.flapping) {
+		out, back := max(0.5, (to-from)/pick(d, 2.0, 2, 4, 10)), pick(d, 0.4, 0.4, 2)
 		for at := from + d.between(out/2, out); at+back < to; at += d.between(out/2, out) {
 			d.at(at, f.cure)
 			at += d.between(back/4, back)
@@ -25,34 +25,29 @@ func (d *drawing) inflict(f fault, from, to float64) {
 }
 
 func (d *drawing) anyFault(node string) fault {
-	switch share := d.random.IntN(100); {
-	case share < 18:
-		return fault{begin: []string{"kill " + node}, cure: "up " + node + d.disk()}
-	case share < 28:
-		return fault{begin: []string{"stop " + node}, cure: "cont " + node, flaps: true}
-	case share < 36:
-		return fault{begin: []string{fmt.Sprintf("starve %s %d", node, pick(d, 2, 5, 10, 30, 60))}, cure: "cont " + node}
-	case share < 42:
-		return d.storeTrouble(node)
+	if d.chance(d.partings) {
+		return cuts(d.sever(node, pick(d, "*", "*", d.someOthers(node))) + d.traffic())
 	}
-	return fault{begin: d.anyCut(node), cure: "heal", flaps: true}
+	switch share := d.random.IntN(100); {
+	case share < 30:
+		return fault{begin: []string{"kill " + node}, cure: "up " + node + d.disk()}
+	case share < 46:
+		return fault{begin: []string{"stop " + node}, cure: "cont " + node, flaps: true}
+	case share < 58:
+		return fault{begin: []string{fmt.Sprintf("starve %s %d", node, pick(d, 2, 5, 10, 30, 60))}, cure: "cont " + node}
+	case share < 68:
+		return d.storeTrouble(node)
+	case share < 82:
+		return cuts(d.sever(node, "c") + pick(d, "", "", "", " udp", " tcp"))
+	case share < 91:
+		return cuts(d.sever(node, pick(d, "*", d.someOthers(node)))+d.traffic(), d.sever(node, "c"))
+	case share < 97:
+		return cuts(fmt.Sprintf("lose %s %d", node, pick(d, 10, 30, 60)))
+	}
+	return cuts(fmt.Sprintf("lag %s %d", node, pick(d, 10, 40)))
 }
 
-func (d *drawing) anyCut(node string) []string {
-	switch share := d.random.IntN(100); {
-	case share < 45:
-		return []string{d.sever(node, "*") + d.traffic()}
-	case share < 68:
-		return []string{d.sever(node, d.someOthers(node)) + d.traffic()}
-	case share < 82:
-		return []string{d.sever(node, "c") + pick(d, "", "", "", " udp", " tcp")}
-	case share < 90:
-		return []string{d.sever(node, pick(d, "*", "*", d.someOthers(node))), d.sever(node, "c")}
-	case share < 97:
-		return []string{fmt.Sprintf("lose %s %d", node, pick(d, 10, 30, 60))}
-	}
-	return []string{fmt.Sprintf("lag %s %d", node, pick(d, 10, 40))}
-}
+func cuts(steps ...string) fault { return fault{begin: steps, cure: "heal", flaps: true} }
 
 // sever draws a direction.
 func (d *drawing) sever(a, b string) string {
