@@ -21,6 +21,8 @@ type PeerStats struct {
 	Resends, Refusals uint64
 	KeyframeRequests  uint64 // made on this subscriber's behalf
 	PausedStreams     int
+	// Short says that the link is too small for what the peer views. Otherwise its estimate may be far below its capacity.
+	Short bool
 	// SmallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one instant.
 	SmallOffset      uint32
 	KnowsSmallOffset bool
@@ -37,5 +39,6 @@ func (p *Peer) Stats() PeerStats {
 	stats.Down, stats.Up = d.path.Down.Total(), p.up.link.Up.Total()
 	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
 	stats.PausedStreams = d.allocator.Count(allocate.Paused)
+	stats.Short = d.allocator.Short() || stats.PausedStreams+d.allocator.Count(allocate.Low) > 0
 	return stats
 }

@@ -14,7 +14,7 @@ func handshake(query, subprotocols string) *http.Request {
 }
 
 func TestAJoinSurvivesTheHandshake(t *testing.T) {
-	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera"}
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera", Features: Features{Adaptive: true, Copies: true}}
 	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
 	if address != "wss://relay.example.com/v1/signal" {
 		t.Errorf("address = %s", address)
@@ -35,6 +35,7 @@ func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
 		{"client=12345678&tracks=microphone,microphone", offered, "bad_message: tracks: a microphone has only one"},
 		{"client=12345678&tracks=screen,screen,screen", offered, "bad_message: tracks: a screen has at most 2"},
 		{"client=12345678&tracks=camera&presets=1", offered, "bad_message: presets"},
+		{"client=12345678&features=red", offered, "bad_message: features"},
 		{"client=12345678&age=1.5", offered, "bad_message: age"},
 	} {
 		_, refusal := ParseJoin(handshake(test.query, test.subprotocols))

@@ -85,6 +85,9 @@ func (l *lesson) otherLinks(s *session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
 		link := protocol.OtherLink{Recent: other.recent}
+		if other.sampled.Short {
+			link.LimitBps = other.sampled.EstimateBps
+		}
 		if other.sampled.KnowsSmallOffset {
 			link.SmallOffset = new(other.sampled.SmallOffset)
 		}

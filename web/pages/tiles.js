@@ -4,8 +4,6 @@ import { find } from "./dom.js";
 
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
-/** In CSS pixels. Up to this width, a video's small encoding is sharp enough. */
-const SMALL_TILE_WIDTH = 320;
 
 /** One person's picture and name. */
 export class Tile {
@@ -121,6 +119,11 @@ export class Grid {
     this.#root.style.setProperty("--columns", String(columns));
     this.#root.style.setProperty("--rows", String(Math.ceil(tiles.length / columns)));
     this.#root.style.setProperty("--strip", String(tiles.length - 1));
-    for (const { root, track } of tiles) track.view(root.offsetWidth > SMALL_TILE_WIDTH ? "large" : "small");
+    // The SDK goes by each element's size, but fetches a camera behind a screen only when asked.
+    for (const person of this.tiles.keys()) {
+      const beside = this.#cameras.get(person);
+      if (beside) person.tracks.camera.view(beside === large ? "large" : "small");
+      else person.tracks.camera.view("auto");
+    }
   }
 }

@@ -4,7 +4,7 @@ import { withdraw } from "./withdrawn.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
-/** @import { Devices } from "./publisher.js" */
+/** @import { Devices, Output } from "./publisher.js" */
 /** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */
 /** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown) => void} Report */
 
@@ -18,6 +18,8 @@ export class Connection {
   rosterAt = 0;
   /** @type {Map<string, Set<TrackSource>>} by member, the ids of the tracks that are paused for bandwidth */
   paused = new Map();
+  /** @type {Map<string, number | undefined>} by member, what ties together the clocks of their camera's encodings */
+  smallOffsets = new Map();
   /** A packet has come since the connection was put to use. */
   beating = false;
 
@@ -25,8 +27,8 @@ export class Connection {
   /** @type {Report} */
   #report;
   #publisher = new Publisher();
-  /** @type {Devices | undefined} only the owner's has any */
-  #devices;
+  /** @type {Output | undefined} only the owner's has any */
+  #output;
   /** @type {WeakMap<RTCRtpReceiver, string>} whose track each has carried last */
   #carried = new WeakMap();
   #negotiated = false;
@@ -73,10 +75,10 @@ export class Connection {
     });
   }
 
-  /** @param {Devices} devices */
-  publish(devices) {
-    this.#devices = devices;
-    if (this.#negotiated) this.#publisher.send(devices).catch((error) => this.#report("failed", error));
+  /** @param {Output} output */
+  publish(output) {
+    this.#output = output;
+    if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
   }
 
   /** @param {Devices} devices */
@@ -94,13 +96,13 @@ export class Connection {
     this.#reading = true;
     const stats = await this.#peer.getStats().then((report) => [...report.values()], () => []);
     this.#reading = false;
-    if (!this.#devices) {
+    if (!this.#output) {
       // A standby sends no media and asks for no keyframe. Its bytes prove nothing, since DTLS may repeat itself.
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
       return;
     }
-    // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
-    if (stats.some((one) => one.type === "outbound-rtp" && one.kind === "video" && one.bytesSent > 0)) this.#publisher.sent();
+    this.#publisher.observe(stats.filter((one) => one.type === "outbound-rtp" && one.kind === "video"));
+    this.publish(this.#output);
     // These count RTCP too, but not ICE checks.
     const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
     const heard = bytes !== (this.#bytes ?? bytes);
@@ -112,6 +114,7 @@ export class Connection {
   close() {
     this.#closed = true;
     this.#peer.close();
+    this.#publisher.close();
     for (const resolve of this.#waiting) resolve(undefined);
   }
 
@@ -120,11 +123,9 @@ export class Connection {
     await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
     this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
     await this.#peer.setLocalDescription();
-    if (!this.#negotiated) {
-      await this.#publisher.cap();
-      this.#negotiated = true;
-      if (this.#devices) this.publish(this.#devices);
-    }
+    await this.#publisher.answered();
+    this.#negotiated = true;
+    if (this.#output) this.publish(this.#output);
     this.receivers = new Map();
     for (const { member, id, encodings } of offeredTracks(offer)) {
       const receivers = encodings.flatMap(({ mid }) => this.#transceiver(mid)?.receiver ?? []);

@@ -2,8 +2,10 @@ import { Device } from "./devices.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./people.js";
+import { SMALL } from "./publisher.js";
 import { Relays } from "./relays.js";
 import { StillTracks } from "./still.js";
+import { startWorker } from "./worker.js";
 
 /** @import { Source } from "./devices.js" */
 /** @import { PeopleEvents } from "./people.js" */
@@ -56,6 +58,9 @@ export class Lesson extends Emitter {
   #joining;
   #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)), () => this.#refreshSoon());
   #refreshing = false;
+  #cameraBps = Infinity;
+  /** Started early, since a join must say what the worker lets us do. */
+  #workerStarted = startWorker();
   #microphone = new Device("microphone", (lost) => this.#devicesChanged(lost));
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
@@ -108,7 +113,6 @@ export class Lesson extends Emitter {
     this.#relays = relays;
     for (const device of this.#allDevices) device.joining();
     this.#devicesChanged();
-    relays.start(); // throws if the browser forbids the URL, as for http from an https page
 
     const timeout = setTimeout(() => {
       this.#end(new LessonError("unreachable", `could not join: ${relays.lastFailure ?? "no answer"}`));
@@ -117,6 +121,8 @@ export class Lesson extends Emitter {
     await new Promise((resolve, reject) => {
       this.#joining = { resolve: () => resolve(undefined), reject };
       this.#setState("connecting");
+      // It throws if the browser forbids the URL, as for http from an https page.
+      this.#workerStarted.then(() => this.#relays?.start()).catch((error) => this.#end(error));
     }).finally(() => clearTimeout(timeout));
   }
 
@@ -146,6 +152,18 @@ export class Lesson extends Emitter {
     return this.#set(this.#screen, source);
   }
 
+  /**
+   * Caps what the camera sends, before or after joining. `Infinity` lifts the cap.
+   * @param {number} bitsPerSecond
+   */
+  limitCamera(bitsPerSecond) {
+    if (typeof bitsPerSecond !== "number" || !(bitsPerSecond >= SMALL.bps)) {
+      throw new RangeError(`a camera's limit is at least ${SMALL.bps} bits a second, not ${bitsPerSecond}`);
+    }
+    this.#cameraBps = Math.floor(bitsPerSecond);
+    this.#relays?.publish(this.#stills.replace(this.devices), this.#cameraBps);
+  }
+
   /** Call it from a click, after a `soundblocked` event. */
   playSound() {
     this.#people.play();
@@ -172,7 +190,7 @@ export class Lesson extends Emitter {
   /** @param {LessonError} [lost] */
   #devicesChanged(lost) {
     const published = this.#stills.replace(this.devices);
-    this.#relays?.publish(published);
+    this.#relays?.publish(published, this.#cameraBps);
     this.#people.updateMe(this.devices);
     if (lost) this.emit("deviceerror", lost);
   }
@@ -190,7 +208,7 @@ export class Lesson extends Emitter {
   #relaysChanged() {
     for (const device of this.#allDevices) device.noticeEnd();
     const relays = this.#relays;
-    if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member);
+    if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member, relays.paths);
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
     relays?.view(this.#people.views);
     if (this.#joining && relays?.flowing) {

@@ -1,6 +1,7 @@
 import { assign, Seat } from "./seat.js";
 
 /** @import { Connection, Receivers } from "./connection.js" */
+/** @import { Paths } from "./paths.js" */
 /** @import { Devices } from "./publisher.js" */
 /** @import { Person } from "./seat.js" */
 
@@ -57,9 +58,11 @@ export class People {
   /**
    * @param {Connection} owner
    * @param {string} myID
+   * @param {Paths} paths
    */
-  update(owner, myID) {
+  update(owner, myID, paths) {
     const now = performance.now();
+    const link = (/** @type {string} */ id) => ({ loss: paths.lossFrom(id), smallOffset: owner.smallOffsets.get(id) });
     if (owner !== this.#owner) {
       this.#owner = owner;
       this.#awaited = new Set(this.#others.keys());
@@ -69,7 +72,7 @@ export class People {
       if (owner.roster?.some(({ member }) => member === id)) continue;
       // The new owner's roster may be stuck in TCP while their media flows.
       const receivers = owner.receivers.get(id);
-      if (this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers);
+      if (this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers, link(id));
       else this.#remove(id);
     }
     // While its socket is stalled, a new owner's roster may not know who shares a screen.
@@ -88,7 +91,7 @@ export class People {
       const changes = [seat.describe((outdated && seat.entry) || entry, owner.paused.get(id)), seat.listen(receivers, now)];
       this.#others.set(id, seat);
       if (!known || changes.includes(true)) this.#emit(known ? "changed" : "joined", seat.person);
-      seat.receive(receivers);
+      seat.receive(receivers, link(id));
     }
   }
 

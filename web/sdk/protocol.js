@@ -9,18 +9,22 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
-/** @typedef {{member: string, track: TrackSource, size: Size}} View */
+/** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
+/** @typedef {{source: TrackSource, encoding?: number}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
-/** @typedef {{source: TrackSource, encodings: {mid: string}[]}} PublishedTrack */
+/** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string}[]}} OfferedTrack */
 /** @typedef {{member: string, audio_mid?: string, video_mid?: string}} Stream */
 /** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], streams?: Stream[]}} Description */
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
+/** @typedef {{down?: number, up?: number}} RecentLoss */
+/** @typedef {{recent?: RecentLoss, limit_bps?: number, small_offset?: number}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
- *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number}} LinkReport
+ *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number,
+ *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
 /** @typedef {{type: "welcome", relay: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */
@@ -30,6 +34,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   | {type: "roster", people?: RosterEntry[]}
  *   | {type: "paused" | "resumed", member: string, track?: TrackSource}
  *   | {type: "quality", quality: LinkReport}
+ *   | {type: "needs", needs?: Need[]}
  *   | {type: "isolated"}
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message

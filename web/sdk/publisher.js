@@ -1,35 +1,59 @@
+import { SOUNDS } from "./copies.js";
+import { worker } from "./worker.js";
+
+/** @import { Sound } from "./copies.js" */
+/** @import { Demand } from "./demand.js" */
 /** @import { MediaState, PublishedTrack, TrackSource } from "./protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
+/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number}} Output what to send to the owner */
+/**
+ * One encoding's m-line.
+ * @typedef {object} Line
+ * @property {TrackSource} source
+ * @property {number} rank 0 for the large encoding, and 1 for the small one
+ * @property {boolean} onDemand the relay says when it is needed
+ * @property {RTCRtpSender} sender
+ * @property {number} keyframeRequests
+ * @property {string} [applied] what it was last set to
+ */
 
 /** Our publishing m-lines, in order. */
-export const LAYOUT = "microphone,camera,screen";
+export const LAYOUT = "microphone,camera,screen,camera";
 /** What a relay takes if it does not know tracks. @type {PublishedTrack[]} */
 const PLAIN = [{ source: "microphone", encodings: [{ mid: "0" }] }, { source: "camera", encodings: [{ mid: "1" }] }];
 
-/** What relays are sized for. */
-const [AUDIO_BPS, VIDEO_BPS] = [64_000, 1_500_000];
-/** The camera's part of VIDEO_BPS while a screen is sent too. It is enough for a small tile. */
+/** What relays are sized for: all of a person's video together. */
+export const VIDEO_BPS = 1_500_000;
+/** The camera's part of VIDEO_BPS while a screen is sent too. */
 const CAMERA_BESIDE_SCREEN_BPS = 300_000;
+/** The small encoding. With more lines it stutters at this rate. Beside the large one, it takes at most `share` of the camera's rate. */
+export const SMALL = { lines: 180, frameRate: 15, bps: 100_000, share: 1 / 3 };
 /**
  * Holds until the first frame is sent. A small keyframe is through sooner, and meets fewer bursts of loss.
  * With less than 500 kbit/s, Chromium would start at a lower resolution.
  */
 const OPENING_VIDEO_BPS = 550_000;
+/** Chromium takes this off the limit of a sender of RED. */
+const RED_OVERHEAD_BPS = 10_000;
 
 /** @type {Devices} */
 export const NO_DEVICES = { microphone: null, camera: null, screen: null };
 
 /** The sending half of one connection. */
 export class Publisher {
-  /** @type {{source: TrackSource, sender: RTCRtpSender}[]} */
-  #senders = [];
-  #devices = NO_DEVICES;
+  /** @type {Map<string, Line>} by mid */
+  #lines = new Map();
+  /** @type {Output | undefined} a standby's has none */
+  #output;
   /** The relay takes one video, so a screen goes in the camera's place. */
   #plain = false;
   #opening = true;
-  #refused = false;
-  /** A sender takes one change of parameters at a time. */
-  #capping = Promise.resolve();
+  /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
+  #clone;
+  /** @type {MessagePort | undefined} tells the worker which copies to add to the sound */
+  #copies;
+  /** A sender takes one change at a time. */
+  #applying = Promise.resolve();
 
   /**
    * Takes the publishing m-lines of an offer, before it is answered.
@@ -38,19 +62,34 @@ export class Publisher {
    */
   accept(offered, transceiverAt) {
     this.#plain = !offered;
-    this.#senders = (offered ?? PLAIN).flatMap(({ source, encodings }) => encodings.flatMap(({ mid }) => {
-      const transceiver = transceiverAt(mid);
-      if (!transceiver) return [];
-      transceiver.direction = "sendonly";
-      return { source, sender: transceiver.sender };
-    }));
+    for (const { source, encodings, on_demand: onDemand = false } of offered ?? PLAIN) {
+      encodings.forEach(({ mid }, rank) => {
+        const transceiver = transceiverAt(mid);
+        if (!transceiver || this.#lines.has(mid)) return;
+        transceiver.direction = "sendonly";
+        this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, keyframeRequests: 0 });
+        if (source !== "microphone" || !worker) return;
+        // Chromium ignores a transform that is set after the answer.
+        const { port1, port2 } = new MessageChannel();
+        transceiver.sender.transform = new RTCRtpScriptTransform(worker, port2, [port2]);
+        this.#copies = port1;
+      });
+    }
   }
 
-  /** @param {Devices} devices */
-  async send(devices) {
-    this.#devices = devices;
-    const carried = this.#carried(devices);
-    await Promise.all([...this.#senders.map(({ source, sender }) => sender.replaceTrack(carried[source])), this.cap()]);
+  /** Call it after each answer, which may have changed the sound's codec. */
+  answered() {
+    for (const line of this.#lines.values()) line.applied = undefined;
+    return this.#apply();
+  }
+
+  /**
+   * Brings the senders up to date. It costs little if nothing has changed.
+   * @param {Output} output
+   */
+  send(output) {
+    this.#output = output;
+    return this.#apply();
   }
 
   /**
@@ -62,33 +101,100 @@ export class Publisher {
     return { audio_muted: !devices.microphone, video_muted: !this.#carried(devices).camera, screen: Boolean(devices.screen) };
   }
 
-  /** Call it at each sign that video has been sent. */
-  sent() {
-    if (!this.#opening && !this.#refused) return;
-    this.#opening = this.#refused = false;
-    this.cap();
+  /** @param {{mid: string, bytesSent: number, pliCount?: number}[]} videos the statistics of the video senders */
+  observe(videos) {
+    for (const { mid, bytesSent, pliCount = 0 } of videos) {
+      const line = this.#lines.get(mid);
+      if (!line) continue;
+      // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
+      if (bytesSent > 0) this.#opening = false;
+      if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
+      line.keyframeRequests = pliCount;
+    }
   }
 
-  /** Brings each sender's bitrate limit up to date. `sent` tries again if the browser refuses. */
-  cap() {
-    return (this.#capping = this.#capping.then(async () => {
-      await Promise.all(this.#senders.map(async ({ source, sender }) => {
-        const parameters = sender.getParameters();
-        const [encoding] = parameters.encodings;
-        if (encoding.maxBitrate === this.#limit(source)) return;
-        encoding.maxBitrate = this.#limit(source);
-        await sender.setParameters(parameters);
-      })).catch(() => (this.#refused = true));
-    }));
+  close() {
+    this.#output = undefined;
+    this.#cloneOf(null);
+    this.#copies?.close();
   }
 
-  /** @param {TrackSource} source */
-  #limit(source) {
-    if (source === "microphone") return AUDIO_BPS;
-    const { camera, screen } = this.#carried(this.#devices);
-    let bps = VIDEO_BPS;
-    if (camera && screen) bps = source === "camera" ? CAMERA_BESIDE_SCREEN_BPS : VIDEO_BPS - CAMERA_BESIDE_SCREEN_BPS;
-    return this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps;
+  /** Rejects if a track cannot be sent. Settings that the browser refuses are tried again at the next call. */
+  #apply() {
+    const tracks = [...this.#lines.values()].map((line) => {
+      const track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
+      return track === line.sender.track ? undefined : line.sender.replaceTrack(track);
+    });
+    this.#applying = this.#applying.then(async () => {
+      await Promise.allSettled([...this.#lines.values()].map((line) => this.#set(line)));
+    });
+    return Promise.all([...tracks, this.#applying]);
+  }
+
+  /** @param {Line} line */
+  async #set(line) {
+    const sound = this.#output?.sound ?? SOUNDS.plain;
+    const wanted = line.source === "microphone" ? sound : this.#video(line);
+    if (JSON.stringify(wanted) === line.applied) return;
+    const parameters = line.sender.getParameters();
+    const [encoding] = parameters.encodings;
+    if (line.source !== "microphone") {
+      Object.assign(encoding, wanted);
+      if (line.rank > 0) parameters.degradationPreference = "maintain-resolution";
+    } else if (parameters.codecs[0]?.mimeType === "audio/red") {
+      encoding.maxBitrate = sound.opusBps + RED_OVERHEAD_BPS;
+      this.#copies?.postMessage(sound.distancesMs);
+    } else {
+      encoding.maxBitrate = SOUNDS.plain.opusBps;
+    }
+    await line.sender.setParameters(parameters);
+    line.applied = JSON.stringify(wanted);
+  }
+
+  /**
+   * @param {Line} line
+   * @returns {RTCRtpEncodingParameters}
+   */
+  #video({ source, rank, ...line }) {
+    const sends = (/** @type {TrackSource} */ source, /** @type {number} */ rank) =>
+      [...this.#lines.values()].some((other) => other.source === source && other.rank === rank && this.#sent(other));
+    const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
+    const showsScreen = this.#plain && this.#output?.devices.screen;
+    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : VIDEO_BPS, (!showsScreen && this.#output?.cameraBps) || Infinity);
+    const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
+    const active = !this.#output || !line.onDemand || this.#output.demand.has(source, rank);
+    if (rank > 0) {
+      const { width = 0, height = 0 } = this.#clone?.track.getSettings() ?? {};
+      const scaleResolutionDownBy = Math.max(1, Math.min(width, height) / SMALL.lines);
+      return { active, maxBitrate: smallBps, maxFramerate: SMALL.frameRate, scaleResolutionDownBy };
+    }
+    const beside = small ? smallBps : 0;
+    const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
+    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps };
+  }
+
+  /** @param {Line} line */
+  #source({ source }) {
+    return this.#carried(this.#output?.devices ?? NO_DEVICES)[source];
+  }
+
+  /**
+   * The device that an m-line sends now, if any.
+   * @param {Line} line
+   */
+  #sent(line) {
+    return !line.onDemand || this.#output?.demand.has(line.source, line.rank) ? this.#source(line) : null;
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  #cloneOf(track) {
+    if (this.#clone?.of !== track) {
+      this.#clone?.track.stop();
+      this.#clone = track ? { of: track, track: track.clone() } : undefined;
+    }
+    if (!track || !this.#clone) return null;
+    this.#clone.track.enabled = track.enabled; // a page may blank its camera this way
+    return this.#clone.track;
   }
 
   /**

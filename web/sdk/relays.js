@@ -1,8 +1,11 @@
 import { Connection } from "./connection.js";
+import { Demand } from "./demand.js";
 import { Failover } from "./failover.js";
+import { Paths } from "./paths.js";
 import { baseURL } from "./protocol.js";
-import { LAYOUT, NO_DEVICES } from "./publisher.js";
+import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Socket } from "./socket.js";
+import { worker } from "./worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
@@ -29,12 +32,15 @@ export class Relays {
   member;
   /** @type {unknown} why the latest socket or connection was lost */
   lastFailure;
+  paths = new Paths();
 
   /** @type {Map<string, Socket>} by URL */
   #sockets = new Map();
   /** @type {Map<string, Connection>} by relay */
   #connections = new Map();
   #devices = NO_DEVICES;
+  #cameraBps = VIDEO_BPS;
+  #demand = new Demand();
   /** @type {View[]} */
   #views = [];
   /** @type {ReturnType<typeof setInterval> | undefined} */
@@ -72,10 +78,14 @@ export class Relays {
     this.#timer = setInterval(() => this.#tick(), TICK_MS);
   }
 
-  /** @param {Devices} devices */
-  publish(devices) {
+  /**
+   * @param {Devices} devices
+   * @param {number} [cameraBps] the page's limit
+   */
+  publish(devices, cameraBps = VIDEO_BPS) {
     this.#devices = devices;
-    this.owner?.publish(devices);
+    this.#cameraBps = cameraBps;
+    this.owner?.publish(this.#output);
     this.#tell();
   }
 
@@ -95,6 +105,10 @@ export class Relays {
     this.#connections.clear();
     this.#sockets.clear();
     this.owner = undefined;
+  }
+
+  get #output() {
+    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound: this.paths.sound };
   }
 
   /** Brings every relay that has welcomed us up to date. */
@@ -123,7 +137,11 @@ export class Relays {
   #step(event, inHand = {}) {
     const actions = this.#machine.step(performance.now(), event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
-    for (const action of actions) if (action.kind === "use") this.#connections.get(action.relay)?.publish(this.#devices);
+    for (const action of actions) {
+      if (action.kind !== "use") continue;
+      this.#demand.moved();
+      this.#connections.get(action.relay)?.publish(this.#output);
+    }
     for (const action of actions) this.#do(action, inHand);
   }
 
@@ -149,7 +167,7 @@ export class Relays {
         break;
       case "use":
         this.owner = this.#connections.get(action.relay);
-        this.owner?.publish(this.#devices);
+        this.owner?.publish(this.#output);
         this.owner?.read();
         break;
       case "switched":
@@ -171,7 +189,7 @@ export class Relays {
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
     const age = String(Math.max(0, Date.now() - this.#began));
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, standbys: "1", connection, unreached });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
@@ -261,7 +279,17 @@ export class Relays {
         connection.paused.get(message.member)?.delete(message.track ?? "camera");
         break;
       case "quality":
-        if (connection === this.owner) this.#hooks.quality(message.quality);
+        if (connection !== this.owner) break;
+        connection.smallOffsets = new Map(Object.entries(message.quality.others ?? {}).map(([member, link]) => [member, link.small_offset]));
+        this.paths.update(message.quality);
+        this.#demand.settle();
+        connection.publish(this.#output);
+        this.#hooks.quality(message.quality);
+        break;
+      case "needs":
+        if (connection !== this.owner) break;
+        this.#demand.tell(message.needs ?? []);
+        connection.publish(this.#output);
         break;
     }
   }
@@ -287,6 +315,12 @@ export class Relays {
       this.#hooks.changed();
     });
   }
+}
+
+/** What this browser can do, as the relay names it. */
+function features() {
+  const playsRED = globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red");
+  return ["adaptive", playsRED && "red", playsRED && worker && "copies"].filter(Boolean).join();
 }
 
 /**

@@ -1,8 +1,11 @@
+import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
 import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
+import { Tile } from "./tile.js";
 import { holdsWithdrawn, withdraw } from "./withdrawn.js";
 
 /** @import { Receivers } from "./connection.js" */
+/** @import { Link } from "./encodings.js" */
 /** @import { Emit } from "./people.js" */
 /** @import { RosterEntry, Size, TrackSource, View } from "./protocol.js" */
 /** @import { Devices } from "./publisher.js" */
@@ -32,7 +35,7 @@ import { holdsWithdrawn, withdraw } from "./withdrawn.js";
  * @property {boolean} sending
  * @property {boolean} paused the relay holds it back, because your link is too slow
  * @property {Element} element plays this track alone
- * @property {(size: Size | "auto") => void} view says how large you show it; `auto` is large, but off for a camera behind a screen
+ * @property {(size: Size | "auto") => void} view says how large you show it; `auto` goes by its element, and is off for a camera behind a screen
  */
 
 /** About -35 dBov, which is above a quiet room. */
@@ -49,6 +52,9 @@ export class Seat {
   #video = new Player("video");
   /** Made when the page first asks, since each costs a copy of every frame. @type {Map<TrackSource, Player<"video">>} */
   #extras = new Map();
+  /** @type {Map<Player<"video">, Tile>} how the page shows each of someone else's videos */
+  #tiles = new Map();
+  #encodings = { microphone: new Encodings("microphone"), camera: new Encodings("camera"), screen: new Encodings("screen") };
   /** @type {Map<TrackSource, Size | "auto">} what the page has asked for */
   #asked = new Map();
   /** @type {Map<TrackSource, TrackSource>} the id of the track that carries each source */
@@ -77,15 +83,19 @@ export class Seat {
         screen: this.#track("screen", () => this.#extra("screen").element),
       },
     };
+    this.#watch(this.#video);
   }
 
   /**
-   * What the relay must be told, which leaves out what is large.
+   * What the relay must be told, which leaves out what is large and no more.
    * @returns {View[]}
    */
   get views() {
-    const all = [...this.#ids].map(([source, track]) => ({ member: this.person.id, track, size: this.#size(source) }));
-    return all.filter(({ size }) => size !== "large");
+    return [...this.#ids].flatMap(([source, track]) => {
+      const view = { member: this.person.id, track, size: this.#size(source) };
+      if (view.size !== "large") return [view];
+      return this.#encodings[source].wantsCover ? [{ ...view, cover: true }] : [];
+    });
   }
 
   /**
@@ -118,21 +128,29 @@ export class Seat {
     return assign(this.person, { speaking: heard && now - this.#spokeAt < SPEAKING_HOLD_MS });
   }
 
-  /** @param {Receivers} [receivers] */
-  receive(receivers = {}) {
+  /**
+   * @param {Receivers | undefined} receivers
+   * @param {Link} link
+   */
+  receive(receivers = {}, link) {
     const theirs = Object.values(receivers).flat();
     /** @param {TrackSource} source */
     const stopped = (source) => source !== "microphone" && !this.person.tracks[source].sending;
     for (const [source, id] of this.#ids) if (stopped(source)) receivers[id]?.forEach(withdraw);
+    for (const source of SOURCES) {
+      const id = this.#ids.get(source);
+      if (stopped(source)) for (const tile of this.#tilesOf(source)) tile.emptied();
+      this.#encodings[source].update((id && receivers[id]) || [], stopped(source) ? "off" : this.#size(source), link);
+    }
     /**
      * @param {Player<"audio" | "video">} player
      * @param {TrackSource} source
      */
     const play = (player, source) => {
-      const [id, size] = [this.#ids.get(source), this.#size(source)];
+      const [{ receiver: offered, covered }, size] = [this.#encodings[source], this.#size(source)];
       if (player.shows && stopped(player.shows)) player.set(null);
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
-      const offered = id && receivers[id]?.at(size === "small" ? -1 : 0);
+      if (covered) return player.set(covered, source);
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
       const showsThem = theirs.some(({ track }) => track === player.track);
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
@@ -167,6 +185,7 @@ export class Seat {
 
   clear() {
     for (const player of this.#players) player.set(null);
+    for (const each of [...Object.values(this.#encodings), ...this.#tiles.values()]) each.close();
   }
 
   get #players() {
@@ -180,7 +199,21 @@ export class Seat {
   #size(source) {
     const asked = this.#asked.get(source) ?? "auto";
     if (asked !== "auto") return asked;
-    return source === "camera" && this.person.screen ? "off" : "large";
+    if (source === "microphone") return "large";
+    if (source === "camera" && this.person.screen) return "off";
+    const sizes = this.#tilesOf(source).map((tile) => tile.size());
+    return SIZES.findLast((size) => sizes.includes(size)) ?? "large";
+  }
+
+  /** @param {TrackSource} source */
+  #tilesOf(source) {
+    const inVideo = source === (this.person.screen ? "screen" : "camera");
+    return [this.#extras.get(source), inVideo ? this.#video : undefined].flatMap((player) => (player && this.#tiles.get(player)) ?? []);
+  }
+
+  /** @param {Player<"video">} player */
+  #watch(player) {
+    if (!this.person.self) this.#tiles.set(player, new Tile(player.element, this.#refresh));
   }
 
   /**
@@ -201,6 +234,7 @@ export class Seat {
     if (!player) {
       this.#extras.set(source, (player = new Player("video")));
       player.set(this.#devices?.[source] ?? null);
+      this.#watch(player);
       this.#refresh();
     }
     return player;

@@ -3,7 +3,7 @@
 
 /** Chromium keeps no picture, so waiting for a frame would only lose it, and a still screen may send no other. */
 const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
-/** A frame is listed among the receiver's sources a little before it is on the track. */
+/** A frame is listed among the receiver's sources a little before it is on the track, and before its wait in the buffer. */
 const REACHES_TRACK_MS = 50;
 
 /** @type {WeakMap<RTCRtpReceiver, {frame?: number, replacedAt?: number}>} */
@@ -35,5 +35,5 @@ export function holdsWithdrawn(receiver) {
   if (!held) return false;
   const now = performance.now();
   if ((latestFrame(receiver) ?? held.frame) !== held.frame) held.replacedAt ??= now;
-  return now - (held.replacedAt ?? now) < REACHES_TRACK_MS;
+  return now - (held.replacedAt ?? now) < REACHES_TRACK_MS + (receiver.jitterBufferTarget ?? 0);
 }

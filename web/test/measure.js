@@ -76,6 +76,7 @@ async function onFreshCluster(firstSeed, measure) {
 async function joinPair(browser, cluster, ...links) {
   const room = await cluster.room(...links.map((link) => ({ link })));
   const tabs = await classOf(browser, cluster, room.members);
+  for (const tab of tabs) await tab.page.setViewport({ width: 1100, height: 640 }); // for large tiles
   await sleep(WARM_UP_MS);
   return { ...room, tabs };
 }

@@ -30,6 +30,7 @@ test("repair in Chromium", async (t) => {
     const link = { name: "wifi8" };
     const { id, members } = await cluster.room({ link }, { link }, { link });
     const tabs = await classOf(browser, cluster, members);
+    await tabs[2].page.setViewport({ width: 1100, height: 640 }); // for large tiles, which can fill the link
     for (const tab of tabs) {
       await until("frames and retransmissions of both streams", () => tab.stats("inbound-rtp", "video"), (streams) =>
         streams.filter((stats) => stats.framesDecoded >= 60 && stats.retransmittedPacketsReceived >= 10).length === 2);

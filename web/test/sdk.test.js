@@ -73,8 +73,9 @@ test("the packed SDK on another origin", async (t) => {
       const describe = (/** @type {RTCRtpSender} */ sender) => `${sender.track?.kind ?? "nothing"} ${sender.getParameters().encodings[0].maxBitrate}`;
       return open.map((connection) => connection.getSenders().slice(0, 2).map(describe).join(", ")).sort();
     });
-    const standby = "nothing 64000, nothing 550000"; // ready for a small first keyframe
-    assert.deepEqual(caps, ["audio 64000, video 1500000", standby, standby]);
+    // Chromium takes 10 kbit/s off the limit of a sender of RED, which leaves Opus its 64.
+    const standby = "nothing 74000, nothing 550000"; // ready for a small first keyframe
+    assert.deepEqual(caps, ["audio 74000, video 1500000", standby, standby]);
   });
 
   await t.test("a node serves the same SDK to this origin", async () => {

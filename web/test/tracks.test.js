@@ -19,7 +19,7 @@ async function join({ urls, token, layout }) {
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...[url, protocols]) {
-      super(String(url).replace(/&tracks=[^&]*/, (own) => (layout === undefined ? own : layout && `&tracks=${layout}`)), protocols);
+      super(String(url).replace(/&tracks=[^&]*&features=[^&]*/, (own) => (layout === undefined ? own : layout && `&tracks=${layout}`)), protocols);
       this.addEventListener("message", ({ data }) => (offers += Number(JSON.parse(data).type === "offer")));
     }
   };
@@ -142,6 +142,8 @@ test("tracks", async (t) => {
     const { members } = await cluster.room({}, {});
     const [viewer, sender] = [await enter(chrome, members[0]), await enter(chrome, members[1], "microphone,camera,screen,camera")];
     await sees(viewer, CAMERA);
+    await call(viewer, "view", "camera", "large");
+    await until("the large encoding", () => viewer.page.evaluate(() => document.querySelector("video")?.videoHeight ?? 0), (lines) => lines > 180);
     const [large] = await receives(viewer, "video", 1);
     await call(viewer, "view", "camera", "small");
     await until("the other encoding", () => receives(viewer, "video", 1), ([ssrc]) => ssrc !== large);
@@ -168,10 +170,12 @@ test("tracks", async (t) => {
     await both((tab) => Promise.all([sees(tab, CAMERA_BEHIND), receives(tab, "video", 1)]));
     await both((tab) => call(tab, "view", "camera", "small"));
     await both((tab) => sees(tab, BOTH));
-    const caps = await both((tab) => tab.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
+    const caps = (/** @type {Tab} */ tab) => tab.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
       .flatMap((connection) => connection.getSenders()).filter(({ track }) => track?.kind === "video")
-      .map((sender) => sender.getParameters().encodings[0].maxBitrate)));
-    assert.deepEqual(caps, [[300_000, 1_200_000], [300_000, 1_200_000]]);
+      .flatMap((sender) => sender.getParameters().encodings).flatMap(({ active, maxBitrate }) => (active ? maxBitrate : [])).join());
+    await both((tab) => until("the caps of a screen and a small camera", () => caps(tab), (caps) => caps === "1400000,100000"));
+    await both((tab) => call(tab, "view", "camera", "large"));
+    await both((tab) => until("the caps of a large camera and a screen", () => caps(tab), (caps) => caps === "300000,1200000"));
   });
 
   await t.test("off stops a track's bytes and empties its element, and on brings it back, with no offer", async () => {

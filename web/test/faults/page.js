@@ -7,6 +7,8 @@ const trace = [];
 const note = (/** @type {string} */ text) => trace.push([Date.now(), text]);
 /** @type {WeakMap<MediaStreamTrack, RTCRtpReceiver>} */
 const receivers = new WeakMap();
+/** @type {WeakMap<object, RTCPeerConnection | undefined>} by track */
+const origins = new WeakMap();
 /** @type {RTCPeerConnection[]} */
 const connections = [];
 
@@ -44,6 +46,7 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
     this.addEventListener("connectionstatechange", () => note(`${name} ${this.connectionState}`));
     this.addEventListener("track", ({ track, receiver }) => {
       receivers.set(track, receiver);
+      origins.set(track, this);
       track.addEventListener("unmute", async () => {
         note(`${name} ${track.kind} unmuted`);
         while (track.readyState === "live" && receiver.getSynchronizationSources().length === 0) await tick();
@@ -67,7 +70,7 @@ const trackOf = (/** @type {HTMLMediaElement} */ element) => /** @type {MediaStr
 let lesson;
 
 /**
- * Resolves when someone's element plays any track but the given one. A hidden tab paints
+ * Resolves when someone's element plays a track of another connection than the given one's. A hidden tab paints
  * nothing, so there a picture counts once it is decoded and handed to the element.
  * @param {string} member
  * @param {"audio" | "video"} kind
@@ -78,11 +81,11 @@ async function plays(member, kind, old) {
   for (let watched; !paintedAt; await tick()) {
     const element = lesson?.people.find(({ id }) => id === member)?.[kind]; // another one, if they left and came back
     const track = element && trackOf(element);
-    if (!track || track === old) continue;
+    if (!track || (old && origins.get(track) === origins.get(old))) continue;
     if (element instanceof HTMLVideoElement && !document.hidden) {
       if (element.srcObject !== watched) element.requestVideoFrameCallback(() => (paintedAt ||= Date.now()));
       watched = element.srcObject;
-    } else if (!element.paused && receivers.get(track)?.getSynchronizationSources().length) {
+    } else if (!element.paused && (receivers.get(track)?.getSynchronizationSources().length ?? true)) {
       return Date.now();
     }
   }
@@ -99,7 +102,11 @@ export const student = {
   async join({ sdk, urls, token }) {
     const joining = (lesson = /** @type {Lesson} */ (new (await import(sdk)).Lesson()));
     joining.on("state", (state) => note(`${state} ${joining.relay ?? ""}`));
-    joining.on("track", ({ person, track }) => note(`${track.kind} track of ${person.id}`));
+    joining.on("track", ({ person, track }) => {
+      note(`${track.kind} track of ${person.id}`);
+      // A cover is made of the tracks of the connection that brings the sound, once it has frames.
+      if (!origins.has(track)) origins.set(track, origins.get(trackOf(person.audio) ?? track));
+    });
     joining.on("left", (person) => {
       note(`${person.id} left`);
       leaves++;
@@ -108,6 +115,7 @@ export const student = {
     joining.on("joined", (person) => {
       person.audio.volume = 0; // a tab that makes sound keeps its timers
       document.body.append(Object.assign(person.video, { width: 160 }));
+      if (person.role === "tutor") person.tracks?.camera.view("large"); // the students' tiles are small
     });
     await Promise.all([joining.setCamera(true), joining.setMicrophone(true)]);
     await joining.join({ url: urls, token });

@@ -31,7 +31,8 @@ async function playingElements() {
   const playing = { audio: 0, video: 0 };
   await Promise.all([.../** @type {Set<HTMLMediaElement>} */ (Reflect.get(window, "elements"))].map(async (element) => {
     const [track] = /** @type {MediaStream | null} */ (element.srcObject)?.getTracks() ?? [];
-    if (!received.includes(track)) return;
+    const isCover = track && "writable" in track && track.readyState === "live";
+    if (!received.includes(track) && !isCover) return;
     const isVideo = element instanceof HTMLVideoElement;
     const advanced = await new Promise((resolve) => {
       if (isVideo) element.requestVideoFrameCallback(() => resolve(true));

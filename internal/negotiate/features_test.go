@@ -1,0 +1,83 @@
+package negotiate
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+var chromium = protocol.Features{Adaptive: true, RED: true, Copies: true}
+
+func (r *rig) enterWith(member string, features protocol.Features) *client {
+	c := r.join(Config{Member: member, Layout: everything, Features: features})
+	c.agree(class)
+	return c
+}
+
+// audioFormats returns the payload types of the client's own microphone, and of the first that it is sent.
+func (c *client) audioFormats() string {
+	lines := regexp.MustCompile(`m=audio 9 \S+ ([\d ]+)`).FindAllStringSubmatch(c.message.SDP, 2)
+	return lines[0][1] + ", " + lines[1][1]
+}
+
+func TestOnlyAClientThatAddsItsOwnCopiesIsAskedForRED(t *testing.T) {
+	for features, want := range map[protocol.Features]string{
+		chromium:         "63 111, 111 63",
+		{RED: true}:      "111 63, 111 63",
+		{Adaptive: true}: "111, 111",
+		{}:               "111, 111",
+	} {
+		r := &rig{T: t}
+		r.room.AllowRED(true)
+		c := r.enterWith("ann", features)
+		if got := c.audioFormats(); got != want || strings.Contains(c.message.SDP, "red/48000/2") != features.RED {
+			t.Errorf("%+v is offered %s", features, got)
+		}
+	}
+}
+
+func TestAMemberWhoCannotPlayREDIsSentNone(t *testing.T) {
+	r := &rig{T: t}
+	r.room.AllowRED(true)
+	ann := r.enterWith("ann", chromium)
+	r.room.AllowRED(false)
+	bob, cat := r.enter("bob", track.Plain), r.enterWith("cat", chromium)
+	if !ann.OfferDue(nil) {
+		t.Fatal("ann is not told to stop")
+	}
+	if ann.take(class); bob.gets(ann, microphone) != track.Off || bob.gets(ann, largeCamera) != track.Large || cat.gets(ann, microphone) != track.Large {
+		t.Errorf("before ann's answer, bob gets %v and cat %v", bob.Views(nil), cat.Views(nil))
+	}
+	if err := ann.reply(); err != nil || ann.audioFormats() != "111 63, 111 63" || bob.gets(ann, microphone) != track.Large {
+		t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
+	}
+}
+
+func TestOnlyAnAdaptiveViewerIsCoveredOrSentAnotherEncoding(t *testing.T) {
+	for _, test := range []struct {
+		adaptive     bool
+		size         track.Size
+		large, small track.Size
+		either       bool
+	}{
+		{true, track.Large, track.Large, track.Covered, true},
+		{true, track.Small, track.Off, track.Small, true},
+		{true, track.Off, track.Off, track.Off, false},
+		{false, track.Large, track.Large, track.Off, false},
+	} {
+		r := &rig{T: t}
+		ann, bob := r.enter("ann", everything), r.enterWith("bob", protocol.Features{Adaptive: test.adaptive})
+		got := bob.Views([]protocol.View{{Member: "ann", Track: track.Camera, Size: test.size, Cover: true}})[1:]
+		want := []track.View{
+			{SSRC: ann.answer.Sent[largeCamera].SSRC, Size: test.large, Adaptive: test.either},
+			{SSRC: ann.answer.Sent[smallCamera].SSRC, Size: test.small, Adaptive: test.either},
+		}
+		if !slices.Equal(got, want) || bob.message.Publish[1].OnDemand != test.adaptive {
+			t.Errorf("%+v: %v", test, got)
+		}
+	}
+}

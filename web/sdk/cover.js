@@ -1,0 +1,42 @@
+import { worker } from "./worker.js";
+
+/**
+ * What the worker needs to make one video of two.
+ * @typedef {object} CoverJob
+ * @property {ReadableStream<VideoFrame>} large
+ * @property {ReadableStream<VideoFrame>} small
+ * @property {WritableStream<VideoFrame>} out
+ * @property {number} offset
+ * @property {MessagePort} port says that a frame has been written, and is told to end
+ */
+
+/** A decoder hands over several frames at once after a repair. */
+const BUFFERED_FRAMES = 4;
+
+/** One track made of a camera's large encoding and, while that stalls, its small one. It needs the worker. */
+export class Cover {
+  /** @type {MediaStreamTrack & {writable: WritableStream<VideoFrame>}} */
+  track = new (Reflect.get(globalThis, "MediaStreamTrackGenerator"))({ kind: "video" });
+  /** Frames have begun to come out of `track`. */
+  showing = false;
+  #port;
+
+  /**
+   * @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's
+   * @param {number} offset the small encoding's RTP timestamp less the large one's
+   */
+  constructor(receivers, offset) {
+    const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
+    const [large, small] = receivers.map(({ track }) => new Processor({ track, maxBufferSize: BUFFERED_FRAMES }).readable);
+    const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
+    this.#port = port1;
+    this.#port.onmessage = () => (this.showing = true);
+    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, out, offset, port }), [large, small, out, port]);
+  }
+
+  close() {
+    this.#port.postMessage("end");
+    this.#port.close();
+    this.track.stop();
+  }
+}

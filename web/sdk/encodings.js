@@ -1,0 +1,85 @@
+import { buffer, bufferFor } from "./buffer.js";
+import { Cover } from "./cover.js";
+import { withdraw } from "./withdrawn.js";
+import { worker } from "./worker.js";
+
+/** @import { Size, TrackSource } from "./protocol.js" */
+/** @typedef {{loss: number, smallOffset?: number}} Link what the relay has measured of the way from a member */
+
+/**
+ * An encoding is left once the other has a frame that is `behindMs` newer, and the one that was asked for
+ * is taken up again once it has moved for `steadyMs`. While only one is sent, any switch is the relay's, and is followed at once.
+ * While both are, each switch would cost a gap, and one that came too soon would step back in time.
+ */
+const [ONE_SENT, BOTH_SENT] = [{ behindMs: 100, steadyMs: 0 }, { behindMs: 400, steadyMs: 500 }];
+/** An encoding whose frames are further apart has stopped in between. A hidden tab looks once a second. */
+const PAUSE_MS = 400;
+
+/** Chooses what to play of one track's encodings. The relay may send the small one in place of the large at any time, and says nothing. */
+export class Encodings {
+  /** @type {RTCRtpReceiver | undefined} the one to play */
+  receiver;
+  /** Whether to ask the relay for the small encoding beside the large one. */
+  wantsCover = false;
+  /** @type {Cover | undefined} */
+  #cover;
+  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, at: number, since: number}[]} */
+  #frames = [];
+  #lookedAt = 0;
+  #source;
+
+  /** @param {TrackSource} source */
+  constructor(source) {
+    this.#source = source;
+  }
+
+  /** A track that is made of both encodings, to play in place of the receiver's. */
+  get covered() {
+    return this.#cover?.showing ? this.#cover.track : undefined;
+  }
+
+  /**
+   * @param {RTCRtpReceiver[]} receivers the largest first
+   * @param {Size} size
+   * @param {Link} link
+   */
+  update(receivers, size, { loss, smallOffset }) {
+    if (receivers.length !== this.#frames.length || receivers.some((receiver, i) => receiver !== this.#frames[i].receiver)) {
+      this.close();
+      this.#frames = receivers.map((receiver) => ({ receiver, at: -Infinity, since: -Infinity }));
+      this.receiver = undefined;
+    }
+    this.wantsCover = Boolean(worker && loss && size === "large" && this.#source === "camera" && receivers.length > 1);
+    const played = this.receiver;
+    this.#choose(size);
+    // The picture that an unplayed one may have kept is old by the time it is played again.
+    for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
+    if (!this.wantsCover) this.close();
+    else if (smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers, smallOffset);
+    // A cover holds the small frames itself, and can still use one that comes late.
+    receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && this.#cover ? null : bufferFor(this.#source, loss)));
+  }
+
+  close() {
+    this.#cover?.close();
+    this.#cover = undefined;
+  }
+
+  /** @param {Size} size */
+  #choose(size) {
+    const asked = this.#frames.at(size === "small" ? -1 : 0);
+    this.receiver ??= asked?.receiver;
+    if (this.#frames.length < 2) return;
+    const unseenMs = performance.now() - this.#lookedAt;
+    this.#lookedAt += unseenMs;
+    for (const frames of this.#frames) {
+      const at = frames.receiver.getSynchronizationSources()[0]?.timestamp ?? frames.at;
+      if (at - frames.at > PAUSE_MS + unseenMs) frames.since = at;
+      frames.at = at;
+    }
+    const [playing, other] = this.receiver === this.#frames[0].receiver ? this.#frames : this.#frames.toReversed();
+    const { behindMs, steadyMs } = this.wantsCover ? BOTH_SENT : ONE_SENT;
+    const isBack = other === asked && other.at >= playing.at && other.at - other.since >= steadyMs;
+    if (isBack || other.at - playing.at > behindMs) this.receiver = other.receiver;
+  }
+}

@@ -1,0 +1,67 @@
+import { SOUNDS } from "./copies.js";
+
+/** @import { LinkReport } from "./protocol.js" */
+
+/** Repair alone hides less loss than LOSSY. The gap down to CLEAN, over half a minute of reports, keeps a path from flapping. */
+const [LOSSY, CLEAN, REPORTS_TO_CLEAN] = [0.04, 0.015, 15];
+/** So many of the last reports make a path lossy. One burst does not. */
+const [BAD_REPORTS, OF_REPORTS] = [2, 3];
+/** A link has room for full copies if it carries them for each voice beside a modest picture. */
+const [VOICE_BPS, PICTURE_BPS] = [150_000, 400_000];
+
+/** The way from one member's page, through the relay, to another's. */
+class Path {
+  /** @type {number[]} */
+  #losses = [];
+  /** Its recent loss while it is lossy, and else zero. */
+  loss = 0;
+
+  update(up = 0, down = 0) {
+    // Two legs of 8% need less waiting than one of 16%.
+    this.#losses = [...this.#losses, Math.hypot(up, down)].slice(this.loss ? -REPORTS_TO_CLEAN : -OF_REPORTS);
+    if (!this.loss) {
+      const bad = this.#losses.filter((loss) => loss > LOSSY);
+      if (bad.length < BAD_REPORTS) return;
+      this.#losses = bad;
+    }
+    const mean = this.#losses.reduce((sum, loss) => sum + loss) / this.#losses.length;
+    this.loss = mean > CLEAN ? mean : 0;
+  }
+}
+
+/** What the relays have measured on the ways to and from each other member. It outlasts a failover, as the links do. */
+export class Paths {
+  /** @type {Map<string, {to: Path, from: Path}>} by member */
+  #members = new Map();
+  #short = false;
+
+  /** @param {LinkReport} report */
+  update({ recent = {}, others = {}, uplink_estimate_bps: up }) {
+    for (const member of Object.keys(others)) {
+      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), from: new Path() });
+    }
+    for (const [member, { to, from }] of this.#members) {
+      const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
+      to.update(theirs && recent.up, theirs?.recent?.down);
+      from.update(theirs?.recent?.up, theirs && recent.down);
+      if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
+    }
+    const links = Object.values(others);
+    const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < PICTURE_BPS + voices * VOICE_BPS;
+    this.#short = lacks(up, 1) || links.some(({ limit_bps }) => lacks(limit_bps, links.length));
+  }
+
+  /** How to send the microphone. Copies must not add to a loss that comes from a full link. */
+  get sound() {
+    if (![...this.#members.values()].some(({ to }) => to.loss)) return SOUNDS.plain;
+    return this.#short ? SOUNDS.lean : SOUNDS.full;
+  }
+
+  /**
+   * The loss on the way from a member if it calls for protection, and else zero.
+   * @param {string} member
+   */
+  lossFrom(member) {
+    return this.#members.get(member)?.from.loss ?? 0;
+  }
+}

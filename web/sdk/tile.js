@@ -1,0 +1,79 @@
+/** @import { Size } from "./protocol.js" */
+
+/** In the screen's own pixels. Up to this, the small encoding is stretched by half at most. */
+const SMALL_TILE = { long: 480, short: 270 };
+/** A tile that is moved about, or scrolled past, keeps its video as it is. */
+const GRACE_MS = 2000;
+/** A tile that is scrolled toward the window is sharp before it is in view. */
+const MARGIN = "50%";
+/** Of a video element with no picture and no style. */
+const DEFAULT = { width: 300, height: 150 };
+
+/** Watches how a page shows a video element. */
+export class Tile {
+  #element;
+  /** It has been in the page at some time. Until then, the page may be using the frames in another way. */
+  #placed = false;
+  #small = false;
+  #box = { width: 0, height: 0 };
+  /** When it was hidden, and when it was scrolled away. */
+  #hiddenAt = Infinity;
+  #awayAt = Infinity;
+  #observers;
+
+  /**
+   * @param {HTMLVideoElement} element
+   * @param {() => void} changed `size` may differ
+   */
+  constructor(element, changed) {
+    this.#element = element;
+    this.#observers = [
+      new ResizeObserver((entries) => {
+        this.#box = entries[entries.length - 1].contentRect;
+        this.#measure();
+        changed();
+      }),
+      new IntersectionObserver((entries) => {
+        this.#awayAt = entries[entries.length - 1].isIntersecting ? Infinity : performance.now();
+        changed();
+      }, { rootMargin: MARGIN }),
+    ];
+    for (const observer of this.#observers) observer.observe(element);
+    // A new picture that leaves the box as it was shows that the page has sized it. Layout must come first.
+    element.addEventListener("resize", () => requestAnimationFrame(() => setTimeout(() => this.#small || this.#measure())));
+  }
+
+  /**
+   * The size that it needs, if the page has placed it. Ask often.
+   * @returns {Size | undefined}
+   */
+  size() {
+    const [element, now] = [this.#element, performance.now()];
+    if (!(this.#placed ||= element.isConnected)) return undefined;
+    if (element.ownerDocument !== document || document.pictureInPictureElement === element) return "large";
+    if (element.isConnected && (element.checkVisibility?.({ visibilityProperty: true }) ?? true)) this.#hiddenAt = Infinity;
+    // A page may hide the element until it has a picture, so the grace starts only then.
+    else if (element.videoWidth > 0) this.#hiddenAt = Math.min(this.#hiddenAt, now);
+    if (this.#hiddenAt < Infinity && this.#awayAt < Infinity) this.#awayAt = now; // hidden is not scrolled away
+    if (now - this.#hiddenAt > GRACE_MS) return "off";
+    return this.#small || now - this.#awayAt > GRACE_MS ? "small" : "large";
+  }
+
+  /** What it shows has stopped, so the page may hide it until the next picture. */
+  emptied() {
+    this.#hiddenAt = Infinity;
+  }
+
+  close() {
+    for (const observer of this.#observers) observer.disconnect();
+  }
+
+  #measure() {
+    const [{ width, height }, { videoWidth, videoHeight }] = [this.#box, this.#element];
+    if (width === 0 || height === 0) return;
+    // An element that takes its size from its picture would stay small once it had a small one.
+    const unsized = Math.round(width) === (videoWidth || DEFAULT.width) && Math.round(height) === (videoHeight || DEFAULT.height);
+    const [long, short] = [Math.max(width, height), Math.min(width, height)].map((side) => side * devicePixelRatio);
+    this.#small = !unsized && long <= SMALL_TILE.long && short <= SMALL_TILE.short;
+  }
+}

@@ -1,0 +1,101 @@
+import { copier } from "./copies.js";
+import { merger } from "./merge.js";
+
+/** Only Chromium has this, and only there have the copies and the cover been tried. */
+const SUPPORTED = "MediaStreamTrackGenerator" in globalThis && "RTCRtpScriptTransform" in globalThis;
+/** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
+const START_WITHIN_MS = 3000;
+
+/** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
+export let worker;
+/** @type {Promise<void> | undefined} */
+let starting;
+
+/** Resolves once `worker` runs, or cannot, as when the page's policy forbids it. */
+export function startWorker() {
+  return (starting ??= new Promise((resolve) => {
+    if (!SUPPORTED) return resolve();
+    // A worker's script must have the page's origin, and the SDK's may be a relay's.
+    const url = URL.createObjectURL(new Blob([`(${serve})(${copier}, ${merger})`], { type: "text/javascript" }));
+    setTimeout(resolve, START_WITHIN_MS);
+    try {
+      const started = new Worker(url);
+      started.onerror = () => resolve();
+      started.onmessage = () => resolve(void (worker = started));
+    } catch {
+      resolve();
+    }
+  }));
+}
+
+/**
+ * Runs in the worker, as do the two functions that it is given. None of them may use anything outside itself.
+ * @param {typeof copier} makeCopier
+ * @param {typeof merger} makeMerger
+ */
+function serve(makeCopier, makeMerger) {
+  /** @param {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort}}} event */
+  function addCopies({ transformer: { readable, writable, options: port } }) {
+    const withCopies = makeCopier();
+    /** @type {number[]} */
+    let distances = [];
+    port.onmessage = ({ data }) => (distances = data);
+    readable.pipeThrough(new TransformStream({
+      transform(frame, out) {
+        const { mimeType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+        if (mimeType === "audio/red") frame.data = withCopies(new Uint8Array(frame.data), rtpTimestamp, distances).buffer;
+        out.enqueue(frame);
+      },
+    })).pipeTo(writable).catch(() => {});
+  }
+
+  /** @param {MessageEvent<import("./cover.js").CoverJob>} event */
+  function cover({ data: { large, small, out, offset, port } }) {
+    const writer = out.getWriter();
+    /** @type {number | undefined} the longer side of the large picture, which a small one is shown at */
+    let side;
+    /** @param {VideoFrame} frame */
+    const write = (frame) => void writer.write(frame).catch(() => frame.close());
+    const now = () => performance.now();
+    const timestamp = () => Math.round(1000 * now());
+    const merge = makeMerger(offset, { now, wait: (then, ms) => void setTimeout(then, ms) });
+    /** @param {VideoFrame} frame @returns {number} */
+    const rtpTimestamp = (frame) => Reflect.get(frame, "metadata").call(frame).rtpTimestamp;
+
+    /** @param {VideoFrame} frame */
+    function takeLarge(frame) {
+      if (!merge.large(rtpTimestamp(frame))) return;
+      write(new VideoFrame(frame, { timestamp: timestamp() }));
+      if (!side) port.postMessage("showing");
+      side = Math.max(frame.displayWidth, frame.displayHeight);
+    }
+
+    /**
+     * A copy holds none of the decoder's buffers, and no time of rendering, which would be past by the time it is shown.
+     * @param {VideoFrame} frame
+     */
+    async function takeSmall(frame) {
+      const { format, colorSpace, displayWidth: codedWidth, displayHeight: codedHeight } = frame;
+      if (!format) return;
+      const pixels = new Uint8Array(frame.allocationSize());
+      const layout = await frame.copyTo(pixels);
+      merge.small(rtpTimestamp(frame), () => {
+        const scale = (side ?? 0) / Math.max(codedWidth, codedHeight);
+        const [displayWidth, displayHeight] = [Math.round(scale * codedWidth), Math.round(scale * codedHeight)];
+        write(new VideoFrame(pixels, { format, layout, colorSpace, codedWidth, codedHeight, displayWidth, displayHeight, timestamp: timestamp() }));
+      });
+    }
+
+    const ending = new AbortController();
+    port.onmessage = () => ending.abort();
+    for (const [readable, take] of /** @type {const} */ ([[large, takeLarge], [small, takeSmall]])) {
+      const each = new WritableStream({ write: (frame) => Promise.resolve(frame).then(take).catch(() => {}).finally(() => frame.close()) });
+      readable.pipeTo(each, { signal: ending.signal }).catch(() => {});
+    }
+  }
+
+  // If a bundler has made these lean on helpers of its own, they fail here, and not in the middle of the sound.
+  makeCopier()(Uint8Array.of(0, 0), 0, [0]);
+  Object.assign(globalThis, { onrtctransform: addCopies, onmessage: cover });
+  postMessage("running");
+}

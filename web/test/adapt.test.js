@@ -1,0 +1,136 @@
+// The SDK's rules for loss, in virtual time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buffer, bufferFor } from "../sdk/buffer.js";
+import { copier, SOUNDS } from "../sdk/copies.js";
+import { Demand } from "../sdk/demand.js";
+import { Encodings } from "../sdk/encodings.js";
+import { merger } from "../sdk/merge.js";
+import { Paths } from "../sdk/paths.js";
+
+/** @import { TestContext } from "node:test" */
+
+/** @param {TestContext} t */
+function virtualClock(t) {
+  const clock = { now: 0 };
+  t.mock.method(performance, "now", () => clock.now);
+  return clock;
+}
+
+test("a packet of sound has the frames from the chosen distances, in place of the browser's own copy", () => {
+  const withCopies = copier();
+  /** Frame n is n % 3 + 1 bytes of n. The timestamps wrap at frame 5. @type {(n: number, distances: number[]) => number[]} */
+  const send = (n, distances) => [...withCopies(Uint8Array.of(0x80 | 111, 15, 0, 2, 111, 99, 99, ...Array((n % 3) + 1).fill(n)), ((n - 5) * 960) >>> 0, distances)];
+  assert.deepEqual(send(0, []), [111, 0]);
+  for (let n = 1; n < 9; n++) send(n, [40, 160]);
+  assert.deepEqual(send(9, [40, 160]), [0xef, 120, 0, 2, 0xef, 30, 0, 2, 111, 1, 1, 7, 7, 9]);
+  assert.deepEqual(send(60, [40, 160]), [111, 60], "after a pause there is nothing to copy");
+});
+
+test("a path is lossy after two bad reports and for long after, and a full link gets no more bytes", () => {
+  const paths = new Paths();
+  /** @type {(down: number, limit_bps?: number) => unknown} */
+  const report = (down, limit_bps) => {
+    paths.update({ level: "good", recent: { up: 0.01 }, others: { ann: { recent: { down }, limit_bps }, bob: { recent: { up: down } } } });
+    return paths.sound;
+  };
+  assert.deepEqual([0.3, 0, 0, 0.03, 0.03, 0.1].map((loss) => report(loss)), Array(6).fill(SOUNDS.plain));
+  assert.equal(report(0.1), SOUNDS.full);
+  assert.deepEqual([paths.lossFrom("ann"), paths.lossFrom("bob")], [0, 0.1]);
+  assert.equal(report(0.1, 500_000), SOUNDS.lean);
+  assert.ok(SOUNDS.lean.opusBps * (1 + SOUNDS.lean.distancesMs.length) <= SOUNDS.plain.opusBps);
+  paths.update({ level: "good" }); // a new owner, which the others have yet to reach
+  assert.ok(paths.lossFrom("bob") > 0.05);
+  const after = Array.from({ length: 15 }, () => report(0));
+  assert.deepEqual([after[8], after[14]], [SOUNDS.full, SOUNDS.plain]);
+});
+
+test("a picture's buffer grows by less than a frame at a time, and not before its first frame", (t) => {
+  const clock = virtualClock(t);
+  const sources = /** @type {object[]} */ ([]);
+  const receiver = /** @type {any} */ ({ jitterBufferTarget: null, track: { kind: "video" }, getSynchronizationSources: () => sources });
+  /** @type {{at: number, by: number}[]} */
+  const steps = [];
+  for (; clock.now < 3000; clock.now += 20) {
+    if (clock.now === 500) assert.deepEqual([sources.push({}), receiver.jitterBufferTarget], [1, null]);
+    const before = receiver.jitterBufferTarget;
+    buffer(receiver, bufferFor("screen", 0.15));
+    if (receiver.jitterBufferTarget !== before) steps.push({ at: clock.now, by: receiver.jitterBufferTarget - before });
+  }
+  assert.equal(receiver.jitterBufferTarget, 400);
+  assert.ok(steps.every(({ at, by }, i) => by < 33 && at - (steps[i - 1]?.at ?? 0) >= 90));
+  assert.deepEqual([0, 0.05, 0.15, 0.5].map((loss) => bufferFor("camera", loss)), [null, 190, 210, 270]);
+});
+
+test("an encoding is sent from a request for its keyframe, and through a failover", (t) => {
+  const [clock, demand] = [virtualClock(t), new Demand()];
+  const sent = () => [0, 1].filter((rank) => demand.has("camera", rank)).join();
+  demand.moved();
+  demand.tell([]);
+  assert.equal(sent(), "0");
+  clock.now += 5000;
+  assert.equal(sent(), "");
+  demand.requested("camera", 1);
+  clock.now += 60_000;
+  assert.equal(sent(), "1", "the socket is stalled");
+  demand.settle();
+  assert.equal(sent(), "");
+  demand.tell([{ source: "camera", encoding: 1 }]);
+  demand.moved();
+  demand.tell([]);
+  assert.equal(sent(), "0,1");
+});
+
+test("the encoding that the relay sends is played, whichever was asked for", () => {
+  const latest = /** @type {number[]} */ ([]);
+  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({ track: {}, getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank] }] : []) })));
+  const encodings = new Encodings("camera");
+  /** @type {(large: number, small: number) => number} */
+  const played = (large, small) => {
+    latest.splice(0, 2, large, small);
+    encodings.update(receivers, "large", { loss: 0 });
+    return receivers.indexOf(encodings.receiver);
+  };
+  assert.deepEqual([played(0, 0), played(0, 100), played(210, 200), played(300, 320), played(330, 440), played(330, 540)], [0, 1, 0, 0, 1, 1]);
+});
+
+/**
+ * Plays 30 frames a second through a merger. The small encoding has every other one, 40 ms after its capture.
+ * @param {(captured: number) => number} arrival of a large frame
+ * @param {number} error in the offset, in milliseconds
+ */
+function merge(arrival, error = 0) {
+  const [start, offset] = [2 ** 32 - 90 * 2100, 2 ** 31 + 12_345];
+  /** @type {{at: number, then: () => void}[]} */
+  const events = [];
+  /** @type {{at: number, captured: number, small: boolean}[]} */
+  const shown = [];
+  let now = 0;
+  const { large, small } = merger(offset + 90 * error, { now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
+  for (let n = 0; n < 150; n++) {
+    const [captured, rtp] = [(n * 100) / 3, start + n * 3000];
+    events.push({ at: arrival(captured), then: () => large(rtp >>> 0) && shown.push({ at: now, captured, small: false }) });
+    if (n % 2) events.push({ at: captured + 40, then: () => small((rtp + offset) >>> 0, () => shown.push({ at: now, captured, small: true })) });
+  }
+  for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 5000; next.then()) now = next.at;
+  return shown;
+}
+
+test("the small encoding covers a stall in step with the sound, and the picture never steps back", () => {
+  const LAG = 250;
+  assert.ok(!merge((captured) => Math.max(captured + LAG, captured > 2000 ? 2400 : 0)).some(({ small }) => small), "a short stall is left alone");
+  for (const error of [0, -20, 20]) {
+    for (const stallMs of [200, 330, 700, 1500]) {
+      // The stalled frames come in a rush, or never.
+      for (const late of [2000 + LAG + stallMs, Infinity]) {
+        const shown = merge((captured) => (captured > 2000 && captured < 2000 + stallMs ? late : captured + LAG), error);
+        const steps = shown.slice(1).map((frame, i) => ({ gap: frame.at - shown[i].at, forward: frame.captured - shown[i].captured }));
+        const what = `a stall of ${stallMs} ms until ${late}, with the offset ${error} ms out`;
+        assert.ok(steps.every(({ gap, forward }) => gap < 200 && forward >= 0), what);
+        assert.ok(shown.every(({ at, captured, small }) => !small || Math.abs(at - captured - LAG) < 110), what);
+        assert.deepEqual([shown.some(({ small }) => small), shown.at(-1)?.small], [true, false], what);
+      }
+    }
+  }
+});

@@ -1,0 +1,245 @@
+// What the SDK sends, fetches and shows, by loss and by the size of a tile.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium, firefox } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** @import { Browser } from "puppeteer-core" */
+/** @import { Lesson } from "../sdk/index.js" */
+/** @import { Member } from "./lib/cluster.js" */
+/** @typedef {{captured: number, at: number, lines: number, width: number}} Shown */
+
+/**
+ * Runs in a page, and joins. Its camera draws the time as 24 bars.
+ * @param {{urls: string[], token: string, camera?: boolean, policy?: string}} options
+ */
+async function join({ urls, token, camera = false, policy }) {
+  const [BITS, WIDTH, HEIGHT] = [24, 480, 270];
+  const time = () => Date.now() % 2 ** BITS;
+  const newPen = (/** @type {number} */ width, /** @type {number} */ height) =>
+    /** @type {CanvasRenderingContext2D} */ (Object.assign(document.createElement("canvas"), { width, height }).getContext("2d", { willReadFrequently: true }));
+  if (policy) document.head.append(Object.assign(document.createElement("meta"), { httpEquiv: "Content-Security-Policy", content: policy }));
+
+  // The large encoding can be held up on its way out, and then comes in a rush, as after a repair.
+  // Three frames of sound in ten can be lost on their way in, for good.
+  const faults = policy ? undefined : new Worker(URL.createObjectURL(new Blob([`
+    let fault;
+    onmessage = ({ data }) => (fault = data);
+    onrtctransform = ({ transformer: { readable, writable, options: kind } }) => readable.pipeThrough(new TransformStream({
+      async transform(frame, out) {
+        while (kind === "video" && fault === "stall") await new Promise((resolve) => setTimeout(resolve, 10));
+        if (kind === "video" || fault !== "bursts" || Math.floor(frame.timestamp / 960) % 10 >= 3) out.enqueue(frame);
+      },
+    })).pipeTo(writable).catch(() => {});`])));
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    async setLocalDescription() {
+      for (const { mid, sender, receiver } of faults && "MediaStreamTrackGenerator" in window ? this.getTransceivers() : []) {
+        const end = mid === "1" ? sender : mid !== "0" && receiver.track.kind === "audio" && receiver;
+        if (end && faults) end.transform ??= new RTCRtpScriptTransform(faults, receiver.track.kind);
+      }
+      return super.setLocalDescription();
+    }
+  };
+
+  /** @type {Lesson} */
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  /** @type {Shown[]} */
+  const shown = [];
+  const reader = newPen(BITS * 4, 1);
+  /** @param {MediaStreamTrack} track */
+  async function watch(track) {
+    for await (const frame of new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 }).readable) {
+      reader.drawImage(frame, 0, 0, BITS * 4, 1);
+      const { data } = reader.getImageData(0, 0, BITS * 4, 1);
+      const captured = Array.from({ length: BITS }, (_, bit) => Number(data[16 * bit + 8] > 128) << bit).reduce((a, b) => a + b);
+      const inPlay = /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id);
+      if (inPlay) shown.push({ captured, at: time(), lines: frame.visibleRect.height, width: frame.displayWidth });
+      frame.close();
+    }
+  }
+  const watched = new Set();
+  lesson.on("track", ({ track }) => {
+    if (track.kind === "video" && "MediaStreamTrackGenerator" in window && !watched.has(track)) watch(track);
+    watched.add(track);
+  });
+  lesson.on("joined", ({ role, video }) => role === "tutor" && document.body.replaceChildren(video));
+  const video = () => /** @type {HTMLVideoElement} */ (document.querySelector("body > video"));
+  if (camera) {
+    const pen = newPen(WIDTH, HEIGHT);
+    setInterval(() => {
+      for (let bit = 0, now = time(); bit < BITS; bit++) {
+        Object.assign(pen, { fillStyle: (now >> bit) & 1 ? "white" : "black" }).fillRect((bit * WIDTH) / BITS, 0, WIDTH / BITS, HEIGHT);
+      }
+    }, 50);
+    await lesson.setCamera(pen.canvas.captureStream().getTracks()[0]);
+  }
+  // A steady sound fills each frame of Opus, as speech does.
+  const audio = new AudioContext();
+  const [voice, microphone] = [new OscillatorNode(audio, { type: "sawtooth", frequency: 217 }), audio.createMediaStreamDestination()];
+  voice.connect(microphone);
+  voice.start();
+  await lesson.setMicrophone(microphone.stream.getTracks()[0]);
+  await lesson.join({ url: urls, token });
+
+  Object.assign(window, {
+    remote: {
+      relay: () => lesson.relay,
+      /** The frames since the last call. */
+      shown: () => shown.splice(0),
+      fault: (/** @type {string} */ name) => faults?.postMessage(name),
+      style: (/** @type {string} */ text) => void (video().style.cssText = text),
+      limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
+      blank: (/** @type {boolean} */ on) => void Object.assign(lesson.devices.camera ?? {}, { enabled: !on }),
+      /** The limit of each video encoding that is being sent, in kbit/s. */
+      sending: () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap((connection) => connection.getSenders())
+        .flatMap((sender) => (sender.track?.kind === "video" && sender.transport?.state === "connected" ? sender.getParameters().encodings : []))
+        .flatMap(({ active, maxBitrate = 0 }) => (active ? maxBitrate / 1000 : [])).join(),
+      /** The lines of the picture, if it moves. */
+      moving: () => new Promise((resolve) => {
+        video().requestVideoFrameCallback(() => video().requestVideoFrameCallback(() => resolve(video().videoHeight)));
+        setTimeout(resolve, 700, 0);
+      }),
+      /** Whether `video` plays a track that the SDK has made. */
+      covered: () => /** @type {MediaStream | null} */ (video().srcObject)?.getTracks().some((track) => "writable" in track && track.readyState === "live"),
+    },
+  });
+}
+
+const [LARGE, SMALL] = [270, 180];
+
+/** @type {(tab: Tab, name: string, ...args: unknown[]) => Promise<any>} */
+const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
+/** @type {(tab: Tab, name: string, wanted: unknown) => Promise<unknown>} */
+const becomes = (tab, name, wanted) => until(`${name} to be ${wanted}`, () => call(tab, name), (value) => value === wanted);
+
+/**
+ * How much some counters of a tab's streams grow in a second.
+ * @param {Tab} tab
+ * @param {string} type
+ * @param {"audio" | "video"} kind
+ */
+async function growth(tab, type, kind) {
+  const before = await tab.stats(type, kind);
+  await sleep(1000);
+  const after = await tab.stats(type, kind);
+  const sum = (/** @type {typeof after} */ all, /** @type {string} */ field) => all.reduce((total, stats) => total + (stats[field] ?? 0), 0);
+  return (/** @type {string} */ field) => sum(after, field) - sum(before, field);
+}
+
+/**
+ * Waits until a tab hears the sound in a codec, in packets of a size. Opus at 64 kbit/s has 160 bytes a frame.
+ * @param {Tab} tab
+ * @param {boolean} copies
+ */
+function hears(tab, copies) {
+  return until(`sound with${copies ? "" : "out"} copies`, async () => {
+    const grew = await growth(tab, "inbound-rtp", "audio");
+    return { packets: grew("packetsReceived"), bytes: grew("bytesReceived") / grew("packetsReceived"), energy: grew("totalAudioEnergy") };
+  }, ({ packets, bytes, energy }) => packets > 25 && energy > 0 && bytes > 200 === copies);
+}
+
+test("loss and tiles", async (t) => {
+  const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  /** @type {(browser: Browser, member: Member, options?: {camera?: boolean, policy?: string}) => Promise<Tab>} */
+  async function enter(browser, { urls, token }, options) {
+    const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin, and has made no Lesson
+    await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
+    await tab.page.evaluate(join, { urls, token, ...options });
+    return tab;
+  }
+  const [clean, lossy] = [{ name: "clean" }, { name: "wifi8" }];
+
+  await t.test("a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too", async () => {
+    const { id, members } = await cluster.room({}, { link: clean });
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1])];
+    await Promise.all([hears(student, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500")]);
+    assert.equal(await call(student, "covered"), false);
+
+    await members[1].setLink(lossy);
+    await Promise.all([hears(student, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
+    await call(student, "fault", "bursts");
+    await until("the copies to fill in for lost sound", async () => {
+      const grew = await growth(student, "inbound-rtp", "audio");
+      return grew("concealedSamples") / grew("totalSamplesReceived");
+    }, (share) => share < 0.1);
+
+    /** @type {Shown[]} */
+    const shown = [];
+    /** @type {(lines: number) => Promise<unknown>} */
+    const shows = (lines) => {
+      const from = shown.length;
+      return until(`frames of ${lines} lines`, async () => {
+        shown.push(...(await call(student, "shown")));
+        return shown.slice(from).slice(-5);
+      }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
+    };
+    async function isCovered() {
+      await call(tutor, "fault", "stall");
+      await shows(SMALL);
+      assert.equal(shown.at(-1)?.width, 480, "the element must keep its size");
+      await call(tutor, "fault", "none");
+      await shows(LARGE);
+    }
+    await call(student, "shown");
+    await (await student.page.browserContext().newPage()).bringToFront();
+    await until("the tab to hide", () => student.page.evaluate(() => document.hidden));
+    await isCovered();
+
+    await Promise.all([tutor.isWarm(), student.isWarm()]);
+    const owner = await cluster.node(id, "owner");
+    process.kill(owner.pid, "SIGSTOP");
+    try {
+      await until("the next relay", () => call(student, "relay"), (relay) => relay && relay !== owner.id);
+    } finally {
+      process.kill(owner.pid, "SIGCONT");
+    }
+    await Promise.all([hears(student, true), shows(LARGE), becomes(student, "covered", true)]);
+    await isCovered();
+    assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], "steps back in time");
+    await closeWithoutErrors([tutor, student]);
+  });
+
+  await t.test("a page with no worker, and Firefox, play as they would with no copies and no cover", async (t) => {
+    const { members } = await cluster.room({}, { link: lossy }, { link: lossy });
+    const fox = browserFor(t, firefox());
+    const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
+    await hears(strict, true); // it needs no worker to play them
+    await Promise.all([hears(tutor, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1500")]);
+
+    const other = await enter(await fox, members[2]);
+    await Promise.all([hears(strict, false), until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2)]);
+    await call(other, "style", "width: 160px");
+    await becomes(other, "moving", SMALL);
+    await closeWithoutErrors([tutor, strict, other]);
+  });
+
+  await t.test("a tile's size chooses the encoding, and one that nobody needs is not sent", async () => {
+    const { id, members } = await cluster.room({ link: clean }, {});
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1])];
+    await becomes(student, "moving", LARGE);
+    await call(student, "style", "width: 160px");
+    await Promise.all([becomes(student, "moving", SMALL), becomes(tutor, "sending", "100")]);
+    await call(tutor, "blank", true);
+    await until("a black picture", async () => (await call(student, "shown")).at(-1)?.captured === 0);
+    await call(tutor, "blank", false);
+
+    await call(tutor, "limit", 240_000);
+    await call(student, "style", "width: 600px");
+    await becomes(tutor, "sending", "240");
+    await assert.rejects(call(tutor, "limit", 240), /at least 100000 bits a second/);
+    await call(tutor, "limit", 1e9);
+
+    await call(student, "style", "display: none");
+    await becomes(tutor, "sending", "");
+    assert.equal((await growth(tutor, "outbound-rtp", "video"))("framesSent"), 0);
+
+    // With no style it takes its picture's size. The request for a keyframe alone must start the camera.
+    await members[0].stall((await cluster.node(id, "owner")).url);
+    await call(student, "style", "");
+    await becomes(student, "moving", LARGE);
+    await closeWithoutErrors([tutor, student]);
+  });
+});
