@@ -11,10 +11,11 @@ import (
 // A price is the share of a core that one stream of a pair takes.
 const (
 	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
-	// The rest is for heartbeats, signalling and handshakes, and for a core that slows down.
+	// The rest is for heartbeats, signalling and handshakes.
 	targetBusy = 0.75
 	// priorPrice is that of a slow server core. Fast ones take half as much.
-	priorPrice = targetBusy / 260
+	priorPrice   = targetBusy / priorStreams
+	priorStreams = 260
 	// Lessons that cost less than leastPrice send little, which says nothing of the next ones.
 	// Those that cost more than mostPrice are a flood, which must not shut the relay for good.
 	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
@@ -24,13 +25,13 @@ const (
 	mostOverhead = 0.1
 	// learnsIn is how soon a price is believed.
 	learnsIn = 3 * time.Second
+	// A core takes up to this much longer while another tenant works on its other thread, and lessons let in at its
+	// best moments stay through its worst. So new lessons must also fit slowestBusy with one core slowed, as far as
+	// the worst price that has been seen. That starts as a slow core's, and fades in forgetsIn.
+	slowdown, slowestBusy = 0.75, 0.85
+	forgetsIn             = 10 * time.Minute
 	// From nearlyFull on, even a moment's price counts, or a full relay would let more in at each lull.
-	// That price fades in forgetsIn.
-	nearlyFull = 0.65
-	forgetsIn  = time.Minute
-	// A core takes up to this much longer while another tenant works on its other thread.
-	// Cores seldom do so together, so time is kept for one.
-	slowdown = 0.75
+	nearlyFull = 0.7
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
@@ -93,26 +94,31 @@ type Estimator struct {
 
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
-	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice}
+	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice, worst: slowestBusy / priorStreams}
 }
 
 // Capacity takes the usage of all shards, and their lessons as they would be with every member present.
 // It returns those lessons' streams, plus as many more like them as the rest of the time would pay for.
 // An error in the price thus matters less and less as the relay fills.
-func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) int {
+//
+// Safe is the same with time kept for a slow spell. That is no part of the capacity, since
+// the slack for a dead neighbour serves for it too, where there is enough.
+func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capacity, safe int) {
 	e.learn(min(now-e.at, smoothing), u)
 	e.at = now
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
 	atSlowest := func(cost, worst float64) float64 { return min(max(cost, worst), cost*(1+slowdown/max(1, e.cores))) }
-	spare := targetBusy*e.cores - atSlowest(u.CPU, e.worst*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)
 	awaited := booked.asPairs() - u.Booked
-	free := spare/(atSlowest(price, e.worst)*forwarded) - awaited
 	// The slack is a share of this figure, and a dead neighbour's lessons are like these. A lone class proves no mix.
 	mix := (booked.Streams + weight/4) / (booked.asPairs() + weight/4)
-	return max(0, int(math.Round(booked.Streams+free*mix)))
+	streams := func(spare, price float64) int {
+		return max(0, int(math.Round(booked.Streams+mix*(spare/(price*forwarded)-awaited))))
+	}
+	capacity = streams(targetBusy*e.cores-u.CPU, price)
+	return capacity, min(capacity, streams(slowestBusy*e.cores-atSlowest(u.CPU, e.worst*u.asPairs()), atSlowest(price, e.worst)))
 }
 
 // bounded returns the price nearest to a guess that a measure allows. Streams cost at most all
@@ -128,8 +134,10 @@ func (e *Estimator) bounded(guess float64, u Usage) float64 {
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
 	plausible := func(price float64) float64 { return min(max(price, leastPrice), mostPrice) }
 	approach(&e.usual, plausible(e.bounded(e.usual, u)), elapsed, learnsIn)
-	approach(&e.worst, min(e.worst, e.bounded(e.usual, u)), elapsed, forgetsIn)
-	if u.CPU >= nearlyFull*e.cores && u.asPairs() >= 1 {
+	if u.asPairs() >= 1 { // an idle relay has seen nothing of its speed
+		approach(&e.worst, e.usual, elapsed, forgetsIn)
+	}
+	if e.worst = max(e.worst, e.usual); u.CPU >= nearlyFull*e.cores && u.asPairs() >= 1 {
 		e.worst = max(e.worst, min(u.CPU/u.asPairs(), mostPrice))
 	}
 }

@@ -17,7 +17,7 @@ type relay struct {
 	booked, playing Lessons
 	joining         []Lessons // by window
 	usage           Usage
-	capacity        int
+	capacity, safe  int
 }
 
 func newRelay(cores int, price float64) *relay {
@@ -43,9 +43,9 @@ func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
 		r.usage.Follow(Usage{r.cpu(), r.playing.times(r.weight), r.playing.asPairs()}, Window)
 		var admitted Lessons
 		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
-			if r.capacity = r.Capacity(r.now, r.usage, r.booked); n == 0 {
+			if r.capacity, r.safe = r.Capacity(r.now, r.usage, r.booked); n == 0 {
 				break
-			} else if r.booked.Streams+room.Streams > r.share*float64(r.capacity) {
+			} else if r.booked.Streams+room.Streams > min(r.share*float64(r.capacity), float64(r.safe)) {
 				refused++
 			} else {
 				r.booked.add(room)
@@ -115,7 +115,7 @@ func TestTicksOnManyNearlyIdleShardsAreNotTakenForThePrice(t *testing.T) {
 
 func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
 	classes := Lessons{Streams: 7 * 56, People: 7 * 8}
-	if got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}, 5}, classes); got < 7*56 {
+	if _, got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}, 5}, classes); got < 7*56 {
 		t.Errorf("capacity %d", got)
 	}
 }
@@ -136,18 +136,17 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 	}
 }
 
-func TestTimeIsKeptForASlowSpellOnlyOnceOneHasBeenSeen(t *testing.T) {
+func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
-	r := newRelay(1, slow)
-	r.offer(1000, 2, 10*time.Second)
-	r.price = fast
-	r.offer(1000, 2, 10*time.Second)
-	if r.price = slow; r.cpu() > 0.85 {
-		t.Errorf("%v streams need %.2f of a slow core", r.booked.Streams, r.cpu())
+	r := newRelay(1, fast)
+	r.offer(3000, 2, 30*time.Second)
+	wary := r.booked.Streams
+	if r.price = slow; r.cpu() > 1 {
+		t.Errorf("%v streams need %.2f of a slow core", wary, r.cpu())
 	}
 	r.price = fast
-	if r.offer(3000, 2, 10*time.Minute); r.cpu() < 0.72 {
-		t.Errorf("a core that was fast for ten minutes is only %.2f busy", r.cpu())
+	if r.offer(3000, 2, time.Hour); r.cpu() < targetBusy-0.03 {
+		t.Errorf("a core that was fast for an hour is only %.2f busy", r.cpu())
 	}
 }
 

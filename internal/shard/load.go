@@ -14,6 +14,8 @@ type Load struct {
 	// Capacity is the outgoing video streams that it can carry in all, with its
 	// running lessons unharmed. It follows the measured cost of those lessons.
 	Capacity int
+	// Safe is the part of that which it could also carry through a core's slow spell.
+	Safe int
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
 	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
@@ -37,7 +39,7 @@ func (e *Engine) Load() Load {
 	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
-	load.Capacity = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
+	load.Capacity, load.Safe = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
 	return load
 }
 

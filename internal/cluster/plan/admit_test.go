@@ -201,6 +201,16 @@ func TestNoSlackIsKeptForARelayThatIsDraining(t *testing.T) {
 	}
 }
 
+func TestTheSlackForADeathAlsoServesForASlowSpell(t *testing.T) {
+	for relays, want := range map[int]int{1: 3500, 3: 3000} {
+		f := newFixture(relays)
+		f.health.Reserve = 1000
+		if f.run(time.Second); f.Report(f.now).Limit != want {
+			t.Errorf("%d relays: the limit is %d", relays, f.Report(f.now).Limit)
+		}
+	}
+}
+
 func TestAReleasedNodesReportCountsAsThatOfALikeRelay(t *testing.T) {
 	f := newFixture(2)
 	f.report("n1", func(r *detect.Report) { *r = detect.Report{Reserved: 2, Limit: 3000} })

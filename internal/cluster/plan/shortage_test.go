@@ -51,6 +51,19 @@ func TestARelayThatHasJustShedVideoTakesNoRoomForLoad(t *testing.T) {
 	}
 }
 
+func TestOnlyARoomThatIsLosingVideoMayUseTheSlack(t *testing.T) {
+	for ownersLimit, want := range map[int]int{0: 1, 3000: 0} {
+		f := newFixture(3)
+		f.health.Capacity = 4
+		f.write(running("own", 2, "n0"))
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Crowded, r.Limit = "3", ownersLimit })
+		if taken := f.takeFor(10*time.Second, nil); taken != want {
+			t.Errorf("from an owner with the limit %d, it took %d", ownersLimit, taken)
+		}
+	}
+}
+
 // Each stands still for some of every 100 ms, as under a quota.
 func TestOnlyARelayThatKeepsTimeRelievesAStarvedOne(t *testing.T) {
 	for stopped, want := range map[time.Duration]int{0: 5, 25 * time.Millisecond: 5, 50 * time.Millisecond: 0, 75 * time.Millisecond: 0} {
