@@ -14,8 +14,8 @@ import (
 type faults struct {
 	recorder *record.Recorder
 	members  int
-	// fault is nil while the cluster is whole.
-	fault *record.Fault
+	// present is nil while the cluster is whole.
+	present *record.Fault
 	// suspects are the nodes of which each alone would explain all its blows.
 	suspects []*lab.Node
 	inForce  map[ailment]bool
@@ -38,14 +38,14 @@ func newFaults(recorder *record.Recorder, members int) faults {
 func (f *faults) blow(step script.Step, cure string, hit, suspects []*lab.Node) {
 	now := f.recorder.Now()
 	// What overlapping faults or torn rooms have left behind takes until the cluster is whole.
-	if before := f.fault; before == nil || before.Ready != 0 && before.Overlap == 0 {
+	if before := f.present; before == nil || before.Ready != 0 && before.Overlap == 0 {
 		f.end()
-		f.fault, f.suspects = &record.Fault{Span: record.Span{From: now}, Hurried: before != nil}, suspects
+		f.present, f.suspects = &record.Fault{Span: record.Span{From: now}, Hurried: before != nil}, suspects
 		if before != nil {
-			f.fault.Torn = slices.Clone(before.Torn)
+			f.present.Torn = slices.Clone(before.Torn)
 		}
 	}
-	fault := f.fault
+	fault := f.present
 	fault.Blows, fault.Cured, fault.Ready = append(fault.Blows, record.Blow{At: now, Step: step.String()}), 0, 0
 	f.suspects = slices.DeleteFunc(slices.Clone(f.suspects), func(node *lab.Node) bool { return !slices.Contains(suspects, node) })
 	if len(f.suspects) == 0 && fault.Overlap == 0 {
@@ -61,22 +61,22 @@ func (f *faults) blow(step script.Step, cure string, hit, suspects []*lab.Node) 
 // cured is called after a cure of one node, or with nil of all.
 func (f *faults) cured(cure string, node *lab.Node) {
 	maps.DeleteFunc(f.inForce, func(a ailment, _ bool) bool { return a.cure == cure && (node == nil || a.node == node) })
-	if f.fault != nil && f.fault.Cured == 0 && len(f.inForce) == 0 {
-		f.fault.Cured = f.recorder.Now()
+	if f.present != nil && f.present.Cured == 0 && len(f.inForce) == 0 {
+		f.present.Cured = f.recorder.Now()
 	}
 }
 
 func (f *faults) ready() {
-	if f.fault != nil && f.fault.Ready == 0 {
-		f.fault.Ready = f.recorder.Now()
+	if f.present != nil && f.present.Ready == 0 {
+		f.present.Ready = f.recorder.Now()
 	}
 }
 
 func (f *faults) end() {
-	if f.fault != nil {
-		f.fault.To = f.recorder.Now()
-		f.recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, *f.fault) })
-		f.fault = nil
+	if f.present != nil {
+		f.present.To = f.recorder.Now()
+		f.recorder.Edit(func(r *record.Record) { r.Faults = append(r.Faults, *f.present) })
+		f.present = nil
 	}
 }
 
@@ -99,11 +99,14 @@ func (f *faults) starting(node *lab.Node) {
 
 func (f *faults) draining(node *lab.Node) { f.drains[node] = f.recorder.Now() }
 
-// undrained is called before a drain is ended, and reports whether there is one.
-func (f *faults) undrained(node *lab.Node) bool {
-	spell := record.Spell{Node: node.Name, Span: record.Span{From: f.drains[node], To: f.recorder.Now()}}
-	if delete(f.drains, node); spell.From != 0 {
-		f.recorder.Edit(func(r *record.Record) { r.Drains = append(r.Drains, spell) })
+// undrained is called before a drain is ended, and gives its length.
+func (f *faults) undrained(node *lab.Node) record.Time {
+	since, draining := f.drains[node]
+	if !draining {
+		return 0
 	}
-	return f.inForce[ailment{"undrain", node}]
+	delete(f.drains, node)
+	spell := record.Spell{Node: node.Name, Span: record.Span{From: since, To: f.recorder.Now()}}
+	f.recorder.Edit(func(r *record.Record) { r.Drains = append(r.Drains, spell) })
+	return spell.To - spell.From
 }

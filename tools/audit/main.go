@@ -36,7 +36,7 @@ type options struct {
 	Binary  string `default:"bin/brightrelay" type:"path" help:"The program to audit."`
 	Seed    uint64 `default:"1" help:"That of the first round. It decides the script, the links and the clients' habits."`
 	Rounds  uint64 `default:"1" help:"How many to play, each with the next seed."`
-	Jobs    int    `default:"1" help:"How many to play at once. Each needs two cores."`
+	Jobs    int    `default:"1" help:"How many to play at once. Each needs three cores."`
 	Script  string `help:"Play this in place of the seed's script."`
 	Lessons int    `default:"8" help:"How many each round has."`
 	Keep    string `type:"path" placeholder:"DIR" help:"Keep each round's logs, disks and record in this directory, also if it passes."`

@@ -32,7 +32,7 @@ type player struct {
 	random  *rand.Rand
 	// letters are A to F, and those of L, R and S that have been used since the last `aim`.
 	letters map[rune]*lab.Node
-	faults
+	faults  faults
 	// careless is an application whose calls a node's fault is holding up.
 	careless *careless
 	// outdated is a relay that a rebuild left running.
@@ -72,7 +72,7 @@ func (p *player) do(step script.Step) error {
 		return p.ctx.Err()
 	}
 	fmt.Printf("%7.2fs  %v\n", p.api.recorder.Now().Seconds(), step)
-	defer func() { p.troubled.Store(len(p.inForce) > 0) }()
+	defer func() { p.troubled.Store(len(p.faults.inForce) > 0) }()
 	switch step.Word() {
 	case "aim":
 		for _, letter := range "LRS" {
@@ -109,7 +109,7 @@ func (p *player) awaitNewcomer(step script.Step) {
 	since := p.api.recorder.Now()
 	p.operate(step, p.random)
 	playing := func(taken *seat) bool { return taken.Since > since && taken.Standing().Playing }
-	if len(p.inForce) == 0 {
+	if len(p.faults.inForce) == 0 {
 		await(p.ctx, quickJoin, func() bool {
 			return slices.ContainsFunc(p.lessons, func(l *lesson) bool { return slices.ContainsFunc(l.present(), playing) })
 		})
@@ -118,7 +118,7 @@ func (p *player) awaitNewcomer(step script.Step) {
 
 // awaitReady first cures whatever is still in force.
 func (p *player) awaitReady() error {
-	if len(p.inForce) > 0 {
+	if len(p.faults.inForce) > 0 {
 		for _, cure := range []script.Step{{"heal"}, {"unside"}, {"cont", "*"}, {"up", "*"}, {"undrain", "*"}} {
 			if err := p.strike(cure); err != nil {
 				return err

@@ -38,30 +38,30 @@ func (p *player) strike(step script.Step) (err error) {
 		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, fork(p.random))
 	case "heal":
 		p.releaseCareless(true)
-		defer p.cured(word, nil)
+		defer p.faults.cured(word, nil)
 		return p.network.Heal()
 	case "unside":
 		p.network.Unside()
-		p.cured(word, nil)
+		p.faults.cured(word, nil)
 		return nil
 	}
 	if word == "stop" {
 		defer p.prepareCareless(nodes, false)()
 	}
 	if cure, isBlow := cures[word]; isBlow {
-		p.blow(step, cure, nodes, sole(nodes))
+		p.faults.blow(step, cure, nodes, sole(nodes))
 	}
 	for _, node := range nodes {
 		err = errors.Join(err, p.strikeNode(step, node))
 	}
-	p.noteQuorum(p.nodes)
+	p.faults.noteQuorum(p.nodes)
 	return err
 }
 
 func (p *player) strikeNode(step script.Step, node *lab.Node) error {
 	word := step.Word()
 	if cures[word] == "" {
-		defer p.cured(word, node)
+		defer p.faults.cured(word, node)
 	}
 	switch word {
 	case "up":
@@ -100,9 +100,7 @@ func (p *player) strikeNode(step script.Step, node *lab.Node) error {
 	case "drain":
 		p.drain(node)
 	case "undrain":
-		if p.faults.undrained(node) {
-			p.setDrain(http.MethodDelete, node)
-		}
+		p.undrain(node)
 	}
 	return nil
 }
@@ -123,7 +121,7 @@ func (p *player) sever(step script.Step) (err error) {
 		if (inbound || bothWays) && traffic != "udp" {
 			defer p.prepareCareless(nodes, true)()
 		}
-		p.blow(step, "heal", nodes, sole(nodes))
+		p.faults.blow(step, "heal", nodes, sole(nodes))
 		for _, node := range nodes {
 			if err = errors.Join(err, p.network.DropPeople(node, inbound, traffic)); bothWays {
 				err = errors.Join(err, p.network.DropPeople(node, !inbound, traffic))
@@ -136,13 +134,13 @@ func (p *player) sever(step script.Step) (err error) {
 	if len(suspects) == 1 && !slices.ContainsFunc(p.nodes, func(node *lab.Node) bool { return !slices.Contains(hit, node) }) {
 		hit = suspects
 	}
-	p.blow(step, "heal", hit, suspects)
+	p.faults.blow(step, "heal", hit, suspects)
 	return p.network.Drop(from, to, traffic, bothWays)
 }
 
 // side gives each lesson a mix in turn. Its last letter is for the last person, who is the next to be removed.
 func (p *player) side(step script.Step, side []*lab.Node) {
-	p.blow(step, "unside", side, sole(side))
+	p.faults.blow(step, "unside", side, sole(side))
 	others, mixes := p.named("*", step.Arg(1)), strings.Split(step.Arg(2), ",")
 	for place, number := range p.random.Perm(len(p.lessons)) {
 		l := p.lessons[number]
@@ -162,16 +160,27 @@ func (p *player) side(step script.Step, side []*lab.Node) {
 		p.trace("side", l.room+" "+mix)
 		// It takes two members to move a room at any time, and one of those may yet be removed or leave.
 		if far := strings.Count(mix, "f"); strings.ContainsAny(mix, "bd") || far > 0 && far < min(3, len(mix)) {
-			p.fault.Torn = append(p.fault.Torn, l.room)
+			p.faults.present.Torn = append(p.faults.present.Torn, l.room)
 		}
 	}
 }
 
 func (p *player) drain(node *lab.Node) {
-	if !p.setDrain(http.MethodPut, node) {
+	if p.setDrain(http.MethodPut, node) {
+		p.faults.draining(node)
+	}
+}
+
+func (p *player) undrain(node *lab.Node) {
+	if !p.faults.inForce[ailment{"undrain", node}] {
 		return
 	}
-	p.faults.draining(node)
+	if lasted := p.faults.undrained(node); lasted > time.Second && p.faults.present.Overlap == 0 {
+		if status, _ := p.api.call(p.ctx, http.MethodGet, node.URL+"/readyz", nil); status == http.StatusOK {
+			p.api.recorder.Mishap("%s is ready while it drains", node.Name)
+		}
+	}
+	p.setDrain(http.MethodDelete, node)
 }
 
 func (p *player) setDrain(method string, node *lab.Node) bool {
@@ -183,10 +192,10 @@ func (p *player) setDrain(method string, node *lab.Node) bool {
 
 // replaceStore stops every node, moves each store aside, and starts them again. A relay that is spared is cut off instead.
 func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
-	p.blow(step, "up", p.nodes, nil)
+	p.faults.blow(step, "up", p.nodes, nil)
 	err := p.network.Drop(spared, p.nodes, "", true)
 	for _, node := range spared {
-		p.blow(step, "heal", spared, nil)
+		p.faults.blow(step, "heal", spared, nil)
 		node.AllowExit()
 		p.outdated = &record.Spell{Node: node.Name, Span: record.Span{From: p.api.recorder.Now()}}
 	}
@@ -198,7 +207,7 @@ func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
 		err = errors.Join(err, node.KeepOldDisk(), node.Start(lab.Empty))
 	}
 	for _, node := range p.nodes {
-		p.cured("up", node)
+		p.faults.cured("up", node)
 	}
 	return err
 }
@@ -220,7 +229,7 @@ func (p *player) restartOutdated() error {
 
 // prepareCareless opens connections to a node that is about to fail alone, and returns what sends changes on them.
 func (p *player) prepareCareless(nodes []*lab.Node, cut bool) (send func()) {
-	if p.fault != nil || len(nodes) != 1 {
+	if p.faults.present != nil || len(nodes) != 1 {
 		return func() {}
 	}
 	p.careless = p.newCareless(nodes[0].URL, cut)

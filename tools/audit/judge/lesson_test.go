@@ -106,17 +106,19 @@ func silence(session *record.Session, kind record.Kind, from, to record.Time) {
 	session.Played = slices.DeleteFunc(session.Played, func(p record.Play) bool { return p.Kind == kind && p.At > from && p.At < to })
 }
 
-func span(fromMS, toMS time.Duration) record.Span {
-	return record.Span{From: fromMS * ms, To: toMS * ms}
+func millis(count int) record.Time { return time.Duration(count) * ms }
+
+func span(fromMS, toMS int) record.Span {
+	return record.Span{From: millis(fromMS), To: millis(toMS)}
 }
 
 // fault is one blow at a node, which is cured and ready at its end.
-func fault(node string, fromMS, toMS time.Duration) record.Fault {
-	return record.Fault{Span: span(fromMS, toMS), Nodes: []string{node}, Blows: []record.Blow{{At: fromMS * ms, Step: "kill"}}, Cured: toMS * ms, Ready: toMS * ms}
+func fault(node string, fromMS, toMS int) record.Fault {
+	return record.Fault{Span: span(fromMS, toMS), Nodes: []string{node}, Blows: []record.Blow{{At: millis(fromMS), Step: "kill"}}, Cured: millis(toMS), Ready: millis(toMS)}
 }
 
 // strike adds a fault at some nodes at once.
-func strike(r *record.Record, fromMS, toMS time.Duration, nodes ...string) *record.Fault {
+func strike(r *record.Record, fromMS, toMS int, nodes ...string) *record.Fault {
 	f := fault(nodes[0], fromMS, toMS)
 	if f.Nodes = nodes; len(nodes) > 1 {
 		f.Overlap = f.From
@@ -132,9 +134,9 @@ func hurry(r *record.Record, node string) {
 }
 
 // moveTo gives the room one owner after another, a tenth of a second apart.
-func moveTo(r *record.Record, atMS time.Duration, owners ...string) {
+func moveTo(r *record.Record, atMS int, owners ...string) {
 	for i, owner := range owners {
-		r.Routes = append(r.Routes, record.Route{At: (atMS + 100*time.Duration(i)) * ms, Room: "r", Owner: owner, Epoch: int64(len(r.Routes) + 1)})
+		r.Routes = append(r.Routes, record.Route{At: millis(atMS + 100*i), Room: "r", Owner: owner, Epoch: int64(len(r.Routes) + 1)})
 	}
 }
 
@@ -164,9 +166,9 @@ func remake(r *record.Record, hasty bool) {
 }
 
 // endAt takes away what the new relay sent from then on.
-func endAt(r *record.Record, atMS time.Duration) {
+func endAt(r *record.Record, atMS int) {
 	for i, session := range r.Sessions[annNew : bobNew+1] {
-		session.Received = slices.DeleteFunc(session.Received, func(p record.Packet) bool { return p.At > atMS*ms })
+		session.Received = slices.DeleteFunc(session.Received, func(p record.Packet) bool { return p.At > millis(atMS) })
 		r.Stays[i].To = 8000 * ms
 	}
 }
