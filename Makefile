@@ -33,6 +33,7 @@ bin/etcd: go.mod
 
 test-web: browsers web/node_modules
 	cd web && npm test
+	node --test tools/viewer/figures.test.js
 
 browsers:
 	@tools/install-browsers
@@ -59,6 +60,7 @@ lint-go: $(GOLANGCI_LINT)
 
 lint-web: web/node_modules
 	cd web && npm run check
+	cd tools/viewer && PATH="$(CURDIR)/web/node_modules/.bin:$$PATH" && eslint . && tsc -p .
 
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

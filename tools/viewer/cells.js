@@ -1,0 +1,52 @@
+// The lessons that can be played. Person 0 is the tutor, and person 1 the student, who joins last.
+
+/** @typedef {{loss: number, burstMs: number, delayMs: number, jitterMs: number, queueMs: number, downBps: number, upBps: number}} Link */
+
+/**
+ * @typedef {object} Cell
+ * @property {Link[]} links one for each person
+ * @property {number[][]} tiles the size at which the others show each person
+ * @property {number[]} judged the people whose view is recorded
+ * @property {boolean} [slides] the tutor shares slides, in place of a camera
+ * @property {boolean} [cameraToo] or beside it
+ * @property {boolean} [kill] the room's relay, one of three, is killed in the measured time
+ * @property {boolean} [stall] the student's page stops the picture for a second in every ten
+ */
+
+/** Twice what one person's 1.5 Mbit/s of video and 64 kbit/s of audio take on the wire. */
+const DOWN_PER_STREAM = 3_364_000;
+const [LARGE, SMALL] = [[1280, 720], [320, 180]];
+
+/** @type {Link} */
+const clean = { loss: 0, burstMs: 0, delayMs: 10, jitterMs: 0, queueMs: 100, downBps: DOWN_PER_STREAM, upBps: 4e6 };
+const wifi8 = { ...clean, loss: 0.08, burstMs: 25, delayMs: 20, jitterMs: 5 };
+const mobile15 = { ...clean, loss: 0.15, burstMs: 40, delayMs: 35, jitterMs: 10 };
+const village = { loss: 0.02, burstMs: 15, delayMs: 25, jitterMs: 3, queueMs: 200, downBps: 1e6, upBps: 500e3 };
+const [farWifi8, farMobile15] = [{ ...wifi8, delayMs: 60 }, { ...mobile15, delayMs: 75 }];
+const roomy = { ...clean, downBps: 3 * DOWN_PER_STREAM };
+
+/** @type {(tutor: Link, student: Link, more?: Partial<Cell>) => Cell} */
+const pair = (tutor, student, more) => ({ links: [tutor, student], tiles: [LARGE, LARGE], judged: more ? [1] : [0, 1], ...more });
+const slides = { slides: true };
+
+/** @type {Record<string, Cell>} */
+export const CELLS = {
+  a: pair(clean, mobile15),
+  b: pair(mobile15, mobile15),
+  c: pair(wifi8, wifi8),
+  d: { links: [roomy, { ...clean, downBps: 2.5e6 }, roomy, roomy], tiles: [LARGE, SMALL, SMALL, SMALL], judged: [1] },
+  e: pair({ ...clean, upBps: 800e3 }, clean, { judged: [1] }),
+  f: pair(clean, clean),
+  g: pair(clean, farMobile15),
+  h: pair(farWifi8, farWifi8),
+  aslide: pair(clean, mobile15, slides),
+  bslide: pair(mobile15, mobile15, slides),
+  eslide: pair({ ...clean, upBps: 800e3 }, clean, slides),
+  fslide: pair(clean, clean, slides),
+  gslide: pair(clean, farMobile15, slides),
+  vslide: pair(clean, village, slides),
+  beside: pair(clean, { ...clean, downBps: 1.5e6 }, { slides: true, cameraToo: true }),
+  takeover: pair({ ...clean, upBps: 500e3 }, clean, { kill: true }),
+  aslidetakeover: pair(clean, mobile15, { slides: true, kill: true }),
+  control: pair(clean, clean, { stall: true }),
+};

@@ -1,0 +1,160 @@
+//go:build linux
+
+// Command linkemu joins a relay's network namespace to each person's, through an emulated access link.
+// Every IP packet crosses it, signalling included. The model is that of the scenario files.
+//
+//	linkemu SEED LINKS_AS_JSON
+//
+// It makes the TUN devices "hub", and "seat0", "seat1"... for the caller to move and address.
+// Person i must have the address 10.88.1.(i+1), and can reach only 10.88.0.1. It answers each
+// line of its input with its counters as JSON. The links lose nothing until the line "loss".
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// tardyAfter is how late a packet may leave before it counts against the run.
+const tardyAfter = 5 * time.Millisecond
+
+var (
+	relayAddress = [4]byte{10, 88, 0, 1}
+	epoch        = time.Now()
+)
+
+// access is one person's link, as cells.js gives it.
+type access struct {
+	Loss, DownBps, UpBps                float64
+	BurstMs, DelayMs, JitterMs, QueueMs int
+}
+
+func (a access) config(bps float64) link.Config {
+	ms := func(n int) time.Duration { return time.Duration(n) * time.Millisecond }
+	return link.Config{Bps: bps, Loss: a.Loss, Burst: ms(a.BurstMs), Delay: ms(a.DelayMs), Jitter: ms(a.JitterMs), Queue: ms(a.QueueMs)}
+}
+
+// way is one direction of a link.
+type way struct {
+	link            *link.Link
+	lossy           link.Config
+	flight          chan packet
+	udpBytes, tardy atomic.Uint64
+}
+
+type packet struct {
+	data []byte
+	due  time.Duration
+}
+
+func newWay(config link.Config, seed uint64, id, device int) *way {
+	const longestFlight = 8192 // packets
+	w := &way{lossy: config, flight: make(chan packet, longestFlight)}
+	config.Loss = 0
+	w.link = link.New(config, seed, uint64(id))
+	go w.deliver(device)
+	return w
+}
+
+func (w *way) send(data []byte) {
+	if fate := w.link.Admit(time.Since(epoch), len(data)-wire.IPOverhead, false); fate.Copies > 0 {
+		w.flight <- packet{bytes.Clone(data), fate.Due}
+	}
+}
+
+func (w *way) deliver(device int) {
+	const protocolAt = 9
+	for p := range w.flight {
+		time.Sleep(p.due - time.Since(epoch))
+		if _, err := unix.Write(device, p.data); err == nil && p.data[protocolAt] == unix.IPPROTO_UDP {
+			w.udpBytes.Add(uint64(len(p.data)))
+		}
+		if time.Since(epoch)-p.due > tardyAfter {
+			w.tardy.Add(1)
+		}
+	}
+}
+
+// MarshalJSON gives the counters.
+func (w *way) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		link.Stats
+		UDPBytesOut, Tardy uint64
+	}{w.link.Stats(), w.udpBytes.Load(), w.tardy.Load()})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func openTUN(name string) int {
+	device, request := must(unix.Open("/dev/net/tun", unix.O_RDWR, 0)), must(unix.NewIfreq(name))
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	return must(device, unix.IoctlIfreq(device, unix.TUNSETIFF, request))
+}
+
+// pump hands on each IPv4 packet of a device, with its destination.
+func pump(device int, handle func(data []byte, to [4]byte)) {
+	buffer := make([]byte, 1<<16)
+	for {
+		n, err := unix.Read(device, buffer)
+		if err != nil { // It is not up yet.
+			time.Sleep(10 * time.Millisecond)
+		} else if n >= ipv4.HeaderLen && buffer[0]>>4 == ipv4.Version {
+			handle(buffer[:n], [4]byte(buffer[16:ipv4.HeaderLen]))
+		}
+	}
+}
+
+type person struct{ Down, Up *way }
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: linkemu SEED LINKS_AS_JSON")
+	}
+	var links []access
+	seed := must(strconv.ParseUint(os.Args[1], 10, 64))
+	must(links, json.Unmarshal([]byte(os.Args[2]), &links))
+
+	hub, people := openTUN("hub"), make([]person, len(links))
+	for i, a := range links {
+		seat := openTUN(fmt.Sprint("seat", i))
+		people[i] = person{newWay(a.config(a.DownBps), seed, 2*i, seat), newWay(a.config(a.UpBps), seed, 2*i+1, hub)}
+		go pump(seat, func(data []byte, to [4]byte) {
+			if to == relayAddress {
+				people[i].Up.send(data)
+			}
+		})
+	}
+	go pump(hub, func(data []byte, to [4]byte) {
+		if i := int(to[3]) - 1; to[2] == 1 && i >= 0 && i < len(people) {
+			people[i].Down.send(data)
+		}
+	})
+
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		for _, p := range people {
+			if lines.Text() == "loss" {
+				p.Down.link.Set(p.Down.lossy)
+				p.Up.link.Set(p.Up.lossy)
+			}
+		}
+		fmt.Printf("%s\n", must(json.Marshal(people)))
+	}
+}

@@ -1,0 +1,143 @@
+// One person: joins through the relay's own SDK, and records what is put on screen.
+
+/** @import { Cell } from "../cells.js" */
+/** @import { Seat, Stats } from "../record.js" */
+
+const SAMPLE_MS = 500;
+const [WIDTH, HEIGHT] = [1280, 720];
+/** Chromium's, which the DOM's types lack. @type {Record<string, any>} */
+const { MediaStreamTrackProcessor, MediaStreamTrackGenerator } = globalThis;
+
+const wall = () => performance.timeOrigin + performance.now();
+const judge = new Worker("judge.js", { type: "module" });
+/** @param {object} message */
+const ask = (message) => new Promise((resolve) => {
+  judge.onmessage = ({ data }) => resolve(data);
+  judge.postMessage(message);
+});
+
+/** @type {RTCPeerConnection[]} */
+const connections = [];
+window.RTCPeerConnection = class extends RTCPeerConnection {
+  /** @param {RTCConfiguration} [config] */
+  constructor(config) {
+    super(config);
+    connections.push(this);
+  }
+};
+
+/** @type {Pick<Seat, "samples" | "beside" | "joinAt">} */
+const record = { samples: [], beside: [], joinAt: 0 };
+
+/**
+ * Puts a video on the page, and calls back for each frame that it presents.
+ * @param {HTMLVideoElement} video
+ * @param {number[]} size
+ * @param {number} order
+ * @param {(at: number, presented: number) => void} [onFrame]
+ */
+function show(video, [width, height], order, onFrame) {
+  Object.assign(video.style, { width: `${width}px`, height: `${height}px`, order });
+  document.body.append(video);
+  if (!onFrame) return;
+  video.requestVideoFrameCallback(function next(_, { expectedDisplayTime, presentedFrames }) {
+    video.requestVideoFrameCallback(next);
+    onFrame(performance.timeOrigin + expectedDisplayTime, presentedFrames);
+  });
+}
+
+/** @param {HTMLVideoElement} video */
+function stallNowAndThen(video) {
+  setInterval(() => {
+    video.play = async () => {}; // The SDK would start it again at once.
+    video.pause();
+    setTimeout(() => Reflect.deleteProperty(video, "play") && video.play(), 1000);
+  }, 10_000);
+}
+
+/** The camera's clip as a track, for a tutor whose only fake device plays the slides. */
+async function secondCamera() {
+  const bytes = new Uint8Array(await (await fetch("/camera.y4m")).arrayBuffer());
+  const [first, header, size] = [bytes.indexOf("\n".charCodeAt(0)) + 1, "FRAME\n".length, WIDTH * HEIGHT * 1.5];
+  const frames = (bytes.length - first) / (header + size);
+  const track = new MediaStreamTrackGenerator({ kind: "video" });
+  const writer = track.writable.getWriter();
+  let n = 0;
+  setInterval(() => {
+    const data = bytes.subarray(first + header + (n++ % frames) * (header + size)).subarray(0, size);
+    writer.write(new VideoFrame(data, { format: "I420", codedWidth: WIDTH, codedHeight: HEIGHT, timestamp: performance.now() * 1000 }));
+  }, 1000 / 30);
+  return track;
+}
+
+/**
+ * Whose an m-line is. Only some name their member, but all of one member's share a CNAME.
+ * @param {RTCPeerConnection} connection
+ * @param {string} mid
+ */
+function publisherOf(connection, mid) {
+  const sections = (connection.remoteDescription?.sdp ?? "").split("\nm=").map((text) => ({
+    mid: /a=mid:(\S+)/.exec(text)?.[1], cname: /cname:(\S+)/.exec(text)?.[1], member: /a=msid:p(\d+) /.exec(text)?.[1],
+  }));
+  const own = sections.find((section) => section.mid === mid);
+  return Number(sections.find(({ cname, member }) => member && cname === own?.cname)?.member);
+}
+
+async function sample() {
+  const all = await Promise.all(connections.map(async (connection, i) => {
+    /** @type {Stats[]} */
+    const report = connection.connectionState === "closed" ? [] : [...(await connection.getStats()).values()];
+    return report.filter(({ type }) => /^(in|out)bound-rtp|^transport/.test(type)).map((stats) => ({
+      ...stats, id: `${i}/${stats.id}`, who: stats.type === "inbound-rtp" ? publisherOf(connection, stats.mid) : undefined,
+    }));
+  }));
+  record.samples.push({ at: wall(), stats: all.flat() });
+}
+
+/** @type {() => Promise<void>} */
+let join;
+
+Reflect.set(window, "seat", {
+  /** @param {{cell: Cell, me: number, url: string, token: string, source: string}} options */
+  async prepare({ cell, me, url, token, source }) {
+    const judged = cell.judged.includes(me);
+    /** @type {import("../../../web/sdk/index.js").Lesson} */
+    const lesson = new (await import(`${url}/sdk/index.js`)).Lesson();
+    lesson.on("joined", ({ id, video, tracks }) => {
+      const who = Number(id.slice(1));
+      const tile = cell.tiles[who];
+      if (!judged) return show(video, tile, who);
+      show(video, tile, who, (at, presented) => {
+        const frame = new VideoFrame(video);
+        judge.postMessage({ frame, who, at, presented, tile }, [frame]);
+      });
+      if (cell.stall) stallNowAndThen(video);
+      if (!cell.cameraToo) return;
+      tracks.camera.view("small");
+      show(tracks.camera.element, [320, 180], cell.tiles.length, (at) => record.beside.push(at));
+    });
+    if (judged) await ask({ source });
+
+    const stream = await navigator.mediaDevices.getUserMedia({
+      video: { width: WIDTH, height: HEIGHT },
+      audio: { echoCancellation: false, noiseSuppression: true, autoGainControl: true }, // Everyone says the same words.
+    });
+    const [picture] = stream.getVideoTracks();
+    const { readable } = new MediaStreamTrackProcessor({ track: picture.clone(), maxBufferSize: 5 });
+    judge.postMessage({ camera: readable }, [readable]);
+    if (cell.slides && me === 0) {
+      await lesson.setScreen(Object.assign(picture, { contentHint: "detail" }));
+      if (cell.cameraToo) await lesson.setCamera(await secondCamera());
+    } else {
+      await lesson.setCamera(picture);
+    }
+    await lesson.setMicrophone(stream.getAudioTracks()[0]);
+    join = () => lesson.join({ url, token });
+  },
+  join() {
+    record.joinAt = wall();
+    setInterval(sample, SAMPLE_MS);
+    return join();
+  },
+  collect: async () => JSON.stringify({ ...record, ...(await ask({})) }),
+});
