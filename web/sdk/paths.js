@@ -34,6 +34,8 @@ export class Paths {
   /** @type {Map<string, {to: Path, from: Path}>} by member */
   #members = new Map();
   #short = false;
+  /** What our own uplink carries. */
+  uplinkBps = Infinity;
 
   /** @param {LinkReport} report */
   update({ recent = {}, others = {}, uplink_estimate_bps: up }) {
@@ -46,6 +48,7 @@ export class Paths {
       from.update(theirs?.recent?.up, theirs && recent.down);
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
     }
+    this.uplinkBps = up || Infinity;
     const links = Object.values(others);
     const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < PICTURE_BPS + voices * VOICE_BPS;
     this.#short = lacks(up, 1) || links.some(({ limit_bps }) => lacks(limit_bps, links.length));

@@ -5,7 +5,7 @@ import { worker } from "./worker.js";
 /** @import { Demand } from "./demand.js" */
 /** @import { MediaState, PublishedTrack, TrackSource } from "./protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
-/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number}} Output what to send to the owner */
+/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number}} Output what to send to the owner */
 /**
  * One encoding's m-line.
  * @typedef {object} Line
@@ -33,6 +33,8 @@ export const SMALL = { lines: 180, frameRate: 15, bps: 100_000, share: 1 / 3 };
  * With less than 500 kbit/s, Chromium would start at a lower resolution.
  */
 const OPENING_VIDEO_BPS = 550_000;
+/** On a thinner uplink it should, since a keyframe at 720p would take seconds. This much of one is left beside the sound. */
+const OPENING_SHARE = 0.75;
 /** Chromium takes this off the limit of a sender of RED. */
 const RED_OVERHEAD_BPS = 10_000;
 
@@ -170,7 +172,8 @@ export class Publisher {
     }
     const beside = small ? smallBps : 0;
     const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
-    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps };
+    const opening = Math.min(OPENING_VIDEO_BPS, Math.round(OPENING_SHARE * (this.#output?.uplinkBps ?? Infinity)));
+    return { active, maxBitrate: this.#opening ? Math.min(bps, opening) : bps };
   }
 
   /** @param {Line} line */

@@ -108,7 +108,7 @@ export class Relays {
   }
 
   get #output() {
-    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound: this.paths.sound };
+    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound: this.paths.sound, uplinkBps: this.paths.uplinkBps };
   }
 
   /** Brings every relay that has welcomed us up to date. */
