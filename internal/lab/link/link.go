@@ -8,6 +8,7 @@
 package link
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -26,7 +27,8 @@ type Config struct {
 	Loss                 float64
 	Burst, Delay, Jitter time.Duration
 	Reorder, Duplicate   float64
-	SparePublished       bool // published media escapes Loss, but not the queue or an outage
+	ReorderBy            time.Duration // zero: reorderHold
+	SparePublished       bool          // published media escapes Loss, but not the queue or an outage
 	Stall                scenario.Stall
 }
 
@@ -34,7 +36,7 @@ type Config struct {
 func Resolve(l scenario.Link, subscribedBps, publishedBps float64) (down, up Config) {
 	down = Config{
 		Queue: l.Queue, Loss: l.Loss, Burst: l.Burst, Delay: l.Delay, Jitter: l.Jitter,
-		Reorder: l.Reorder, Duplicate: l.Duplicate, Stall: l.Stall,
+		Reorder: l.Reorder, ReorderBy: l.ReorderBy, Duplicate: l.Duplicate, Stall: l.Stall,
 	}
 	up = down
 	down.Bps, up.Bps, up.SparePublished = l.Down.Of(subscribedBps), l.Up.Of(publishedBps), !l.LossyPublish
@@ -135,7 +137,7 @@ func (l *Link) Admit(now time.Duration, size int, published bool) Fate {
 	l.lastDue = max(l.lastDue, left+config.Delay+time.Duration(l.random.Float64()*float64(config.Jitter)))
 	fate := Fate{Copies: 1, Due: l.lastDue}
 	if l.chance(config.Reorder) {
-		fate.Due += reorderHold
+		fate.Due += cmp.Or(config.ReorderBy, reorderHold)
 	}
 	if l.chance(config.Duplicate) {
 		fate.Copies++

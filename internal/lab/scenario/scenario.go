@@ -169,6 +169,7 @@ type Link struct {
 	Loss                 float64
 	Burst, Delay, Jitter time.Duration
 	Reorder, Duplicate   float64
+	ReorderBy            time.Duration // zero for the usual
 	Down, Up             Rate
 	Queue                time.Duration
 	LossyPublish         bool

@@ -46,6 +46,7 @@ const (
 	Probe                    // as part of a probe
 	suspected
 	arrived
+	missed // and counted as lost
 )
 
 // Send is one packet under a transport-wide number.
@@ -85,6 +86,7 @@ type Path struct {
 	silence    silence
 
 	suspicions meter.Average
+	reordering reordering
 
 	farLead     time.Duration // roughly, of the subscriber's clock
 	confirmedAt time.Duration

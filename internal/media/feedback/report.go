@@ -44,7 +44,9 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	for n := max(first, p.sends.First()); n < end; n++ {
 		arrival, s := arrivals[n-first], p.sends.At(n)
 		if n >= p.unreported {
-			observer.OnReported(s, arrival, follows)
+			if arrival.Received || !p.Reorders() {
+				observer.OnReported(s, arrival, follows)
+			}
 			if p.onNews(now, s, arrival.Received); arrival.Received {
 				newest = s.At
 			}
@@ -76,6 +78,7 @@ func (p *Path) onNews(now time.Duration, s *Send, received bool) {
 	}
 	if !p.silence.outage || p.silence.brief() { // A long outage says nothing of the link that comes back.
 		p.Down.Add(1, 0)
+		p.noteMissed(s)
 	}
 	if s.Stream != nil {
 		s.Stream.OnLost(now, s)
@@ -83,7 +86,9 @@ func (p *Path) onNews(now time.Duration, s *Send, received bool) {
 }
 
 func (p *Path) confirm(now time.Duration, s *Send) {
-	p.confirmedAt = now
+	if p.confirmedAt = now; s.Is(missed) {
+		p.noteOvertaken(s)
+	}
 	if s.Stream != nil && !s.Is(arrived) {
 		s.Flags |= arrived
 		s.Stream.OnArrived(s)

@@ -37,7 +37,7 @@ func (c Counts) LossSince(earlier Counts) float64 {
 func (m *Loss) Total() Counts { return m.total }
 
 // Share is the loss of about the last ten seconds.
-func (m *Loss) Share() float64 { return m.average.Mean }
+func (m *Loss) Share() float64 { return max(0, m.average.Mean) }
 
 // Expected assumes a bad link until it has shown what it is.
 func (m *Loss) Expected() float64 {
