@@ -17,7 +17,7 @@ const coveredAskFor = 700 * ms
 // patient reports whether the subscriber would rather wait for a repair than have a keyframe on a guess.
 func (sub *subscription) patient() bool {
 	c := sub.claim
-	return sub.stream.isScreen() || c.view.Covered && c.Rung() == allocate.Top && !sub.stream.small && c.view.Low.Sending()
+	return sub.stream.costly() || c.view.Covered && c.Rung() == allocate.Top && !sub.stream.small && c.view.Low.Sending()
 }
 
 // patient reports whether every viewer is.
@@ -32,7 +32,10 @@ func (s *stream) patient() bool {
 
 // askFor is the age up to which the publisher is asked for a missing packet.
 func (s *stream) askFor() time.Duration {
-	maxAge := max(s.up.peer.room.budget.MaxAge, s.worthWaiting())
+	maxAge := s.up.peer.room.budget.MaxAge
+	if s.costly() {
+		return max(maxAge, costlyAskFor)
+	}
 	if s.video && s.patient() {
 		return max(maxAge, coveredAskFor)
 	}

@@ -21,6 +21,9 @@ func (sub *subscription) watchPicture(now time.Duration) {
 
 // watchOpening takes a picture that a newcomer has yet to see, at each upkeep.
 func (sub *subscription) watchOpening(now time.Duration) {
+	if sub.stream.costly() {
+		return
+	}
 	up, down, maxAge := sub.stream.up.link, &sub.down.path, sub.down.peer.room.budget.MaxAge
 	if keyframe.TooFewTries(down.Down.Share(), down.RTT(), maxAge) || keyframe.TooFewTries(up.Up.Share(), up.RTT(), maxAge) {
 		sub.need(now, keyframe.Need{Risk: keyframe.Certain}) // Waiting to see each keyframe fail would halve the tries.
@@ -31,7 +34,7 @@ func (sub *subscription) watchOpening(now time.Duration) {
 func (sub *subscription) onKeyframeRequest(now time.Duration) {
 	newest := sub.stream.keyframes.Newest()
 	justSent := sub.stream.packets.Has(newest) && now-sub.stream.keyframes.At() < sub.down.peer.room.budget.MaxAge+hindsight
-	if !sub.flowing || sub.pageUnderWay(now) || justSent && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
+	if !sub.flowing || sub.frameUnderWay(now) || justSent && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
 		sub.down.core.count(counter.KeyframeRequestsLimited)
 		return
 	}
@@ -64,7 +67,7 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 
 // doubt takes a packet that the uplink is unlikely to repair.
 func (s *stream) doubt(now time.Duration, seq int64) {
-	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() && s.worthWaiting() == 0 {
+	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() {
 		s.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }

@@ -18,7 +18,7 @@ const (
 	limitRepeats = 3
 	// limitStep is the least fall in a limit that is sent at once.
 	limitStep = 0.97
-	// limitLeap is the least rise that is sent early.
+	// limitLeap is the least rise that is sent early. An encoder that is held low for a second gives up lines.
 	limitLeap = 1.25
 	// senderReportSize is that of a report, its name and an echo.
 	senderReportSize = 28 + 20 + 24

@@ -17,24 +17,21 @@ func (u *uplink) sendRequests(now time.Duration) {
 	empty := len(packet)
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
-		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), Congested: u.estimator.Congested(), KnowsRTT: u.peer.reports.echoed,
+		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), KnowsRTT: u.peer.reports.echoed,
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
 		brokenAt := s.brokenAt
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
-		if s.brokenAt > brokenAt && s.isScreen() {
+		if s.brokenAt > brokenAt && s.costly() {
 			s.dropSpoiled(now)
 		}
 		s.doubt(now, requests.Doubted)
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
-		if repair.Bursty(u.link.Up.Expected()) && !publisher.Congested && !s.source.Withheld() {
+		if repair.Bursty(u.link.Up.Expected()) && !u.estimator.Overflows() && !s.source.Withheld() {
 			packet = u.appendNACK(now, packet, s, s.tail(now))
-		}
-		if s.isScreen() && s.midFrame && !s.source.Withheld() {
-			packet = u.appendNACK(now, packet, s, s.gaps.Rest(now, &s.packets, publisher.RTT, screenAskFor, u.core.seqs))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}

@@ -46,7 +46,7 @@ type stream struct {
 	run           openRun
 	keyframes     keyframe.Recent
 	midFrame      bool          // its newest packet ends no frame
-	partialSince  time.Duration // of a screen: from when some frame has been incomplete, or zero
+	partialSince  time.Duration // from when some frame has been incomplete, or zero
 
 	id track.Source
 	// The SSRCs of its resends, from the publisher and to the subscribers.
@@ -108,9 +108,7 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		s.run.add(seq, len(bytes), h.Marker)
 		s.midFrame = !h.Marker
 	}
-	if s.isScreen() {
-		s.followPage(now)
-	}
+	s.followFrame(now)
 	if s.video && seq > s.keyframes.Newest() && s.codec.StartsKeyframe(h.Payload(bytes)) {
 		s.keyframes.Begin(now, seq, h.Timestamp)
 		s.requests.Arrived(now)
@@ -141,7 +139,7 @@ func (s *stream) wake(now time.Duration) {
 func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	skipped, gap := int(seq-s.packets.End()), history.Missing
 	switch {
-	case skipped > maxGap || skipped > outageGap && now-s.packets.AdvancedAt() > max(outagePastRepair, s.worthWaiting()):
+	case skipped > maxGap || skipped > outageGap && s.outlastedRepair(now):
 		s.writeOff(now, seq)
 		skipped = 0
 	case skipped > 0 && s.source.Withheld():
@@ -151,9 +149,17 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		s.gaps.Add(s.packets.End(), seq)
 		s.up.dueAt = 0
 	}
-	s.up.link.Up.Add(skipped, 1)
+	if !s.up.estimator.Overflows() { // That loss is the publisher's own doing, and says nothing of its link.
+		s.up.link.Up.Add(skipped, 1)
+	}
 	s.reception.expected += uint32(skipped) + 1
 	s.packets.Advance(now, seq, gap, s.up.core.overflowedAt, resent)
+}
+
+// outlastedRepair reports a silence after which a keyframe is the quicker cure.
+func (s *stream) outlastedRepair(now time.Duration) bool {
+	silent := now - s.packets.AdvancedAt()
+	return silent > outagePastRepair && (!s.isScreen() || silent > costlyAskFor)
 }
 
 // writeOff gives up everything before seq. After an outage, repairs would come too
@@ -202,7 +208,7 @@ func (s *stream) broke(now time.Duration, seq int64) {
 func (s *stream) upkeep(now time.Duration) {
 	s.source.Upkeep(now - s.packets.AdvancedAt())
 	known := s.up.peer.room.budget.MaxAge
-	if s.isScreen() {
+	if s.costly() {
 		known = max(known, screenQueued)
 	}
 	s.packets.ForgetBefore(now - known - hindsight)

@@ -39,7 +39,7 @@ type subscription struct {
 	castAt, startedAt, stoppedAt time.Duration
 	// decoded is about the last number that the subscriber's decoder has had, or zero.
 	decoded, refreshFrom int64
-	behindAt             time.Duration // when a page of a screen was last late
+	behindAt             time.Duration // when a costly frame was last late
 }
 
 func (c *claim) newSubscription(s *stream) *subscription {
@@ -218,7 +218,7 @@ func (sub *subscription) upkeep(now time.Duration) {
 	}
 	if sub.stream.video {
 		sub.refresh(now)
-		sub.watchPage(now)
+		sub.watchLag(now)
 		sub.watchPicture(now)
 	}
 	if !sub.flowing && (sub.stream.video || sub.role == idle) {

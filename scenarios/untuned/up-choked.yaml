@@ -6,4 +6,4 @@ links: {home: {delay: 35ms, queue: 220ms}}
 rooms: [{name: lessons, count: 6, join_over: 1s, people: [{link: clean}, {link: home}]}]
 events: [{at: 2s, set_link: home, to: {up: 0.9Mbps}}]
 expect:
-  total.late_tutor_frames: {max: 0.076} # holds up-ask-once
+  total.late_tutor_frames: {max: 0.076}

@@ -31,6 +31,9 @@ func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
 	}
 }
 
+// Limited reports whether the link has ever shown a limit. Until then the estimate is a guess.
+func (e *Estimator) Limited() bool { return e.limitedAt != 0 }
+
 // LimitedLately reports whether the link has shown a limit that is still respected.
 func (e *Estimator) LimitedLately(now time.Duration) bool {
 	return e.limitedAt != 0 && now-e.limitedAt < limitMemory

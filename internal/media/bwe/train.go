@@ -14,8 +14,6 @@ const (
 	longestOnWire = 100 * ms
 	// trainExpiry is how long a rate is believed with no new evidence.
 	trainExpiry = 30 * time.Second
-	// rushGain times the known rate is fast enough to show whether a link has grown.
-	rushGain = 1.5
 )
 
 // trainMeter measures a link's own rate, whatever the media's. A sender's frames leave in bursts,
@@ -30,9 +28,7 @@ type trainMeter struct {
 // add takes a packet, and how long it took beyond the least delay.
 func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	sending, arriving := sent-m.lastSent, arrived-m.lastArrival
-	rate := m.rate(arrived)
-	caughtUp := sending <= m.lastWaited || rate != 0 && rate.Times(rushGain).BytesIn(sending) < float64(size)
-	if caughtUp && sending >= 0 && arriving >= 0 && arriving < longestOnWire {
+	if sending >= 0 && sending <= m.lastWaited && arriving >= 0 && arriving < longestOnWire {
 		if m.train.bytes > trainMemory {
 			m.train.halve()
 		}

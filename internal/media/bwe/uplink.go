@@ -77,8 +77,8 @@ func (u *Uplink) Link() unit.Rate { return cmp.Or(u.link, 10*MaxPublish) }
 // Queue is the wait at the link's bottleneck.
 func (u *Uplink) Queue() time.Duration { return u.delay.queue }
 
-// Congested reports a queue that resends would only lengthen.
-func (u *Uplink) Congested() bool { return u.congested && u.delay.queue > 2*uplinkQueue }
+// Overflows reports a queue so long that a packet which is missing now was probably lost to it.
+func (u *Uplink) Overflows() bool { return u.delay.queue > uplinkQueue }
 
 // ForVideo is the Estimate less the audio and the feedback, which a browser sends on top of its limit. It takes its
 // resends out of the limit, but they come in bursts, so a link with this loss gets as much room again.
@@ -90,10 +90,7 @@ func (u *Uplink) ForVideo(loss float64) unit.Rate {
 	if u.beside.Rolled() < meter.Spans/2 {
 		beside = usualBeside
 	}
-	room := u.Estimate().Times(1-min(loss, meter.WorstChance)) - beside
-	// Under this limit, not even a burst with its resends can outrun the link. Less would only hold a page up.
-	burstProof := (u.link*uplinkFill - beside) / PublisherPace
-	return min(max(room, burstProof, MinPublish), MaxPublish)
+	return max(u.Estimate().Times(1-min(loss, meter.WorstChance))-beside, MinPublish)
 }
 
 // OnBeside takes the size on the link of any audio or RTCP packet.

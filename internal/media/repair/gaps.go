@@ -24,12 +24,8 @@ const (
 	windowQueue = 40 * ms
 	leastWindow = 3
 	usualPacket = 1100
-	// congestedRepeat is how often a congested one is asked again, for a packet that is worth so long a wait.
-	congestedRepeat = 400 * ms
-	// RestAfter is longer than any pause of a pacer within a frame. Each number that is then
-	// asked for is restStride times as far ahead as the last, so that a few span a whole page.
-	RestAfter  = 100 * ms
-	restStride = 3
+	// Behind congestedQueue, it is asked again only for a packet that is worth waiting congestedRepeat for.
+	congestedQueue, congestedRepeat = 120 * ms, 400 * ms
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
 	// upstreamDoubt is the age at which a missing packet is less likely to come than a
@@ -48,19 +44,16 @@ type Publisher struct {
 	Loss        float64       // in the worse direction
 	Rate        unit.Rate     // the link's own
 	Video       bool
-	Congested   bool
 	KnowsRTT    bool // a report has let it measure its round trip
 }
 
 // repeat is the time between two NACKs for one of so many missing packets.
 func (p Publisher) repeat(missing int) time.Duration {
-	if p.Congested {
+	if p.Queue > congestedQueue {
 		return min(p.MaxAge, congestedRepeat) // More resends would only lengthen the queue that lost them.
 	}
 	repeat := p.RTT + upstreamRepeat
-	if p.Queue > windowQueue { // The last resend may still be in it.
-		repeat += p.Queue
-	} else if p.Loss > meter.Lossy {
+	if p.Loss > meter.Lossy {
 		repeat = min(repeat, upstreamRepeat+time.Duration(missing)*repeatPerMissing)
 	}
 	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
@@ -80,10 +73,9 @@ func (p Publisher) window() int {
 
 // Gaps is the packets of one stream that its publisher is asked for. The zero Gaps has none.
 type Gaps struct {
-	missing     int
-	gaps        []gap // in rising order, and some may have come since
-	restAskedAt time.Duration
-	askedAhead  int64 // numbers below this were asked for before they came
+	missing    int
+	gaps       []gap // in rising order, and some may have come since
+	askedAhead int64 // numbers below this were asked for before they came
 }
 
 type gap struct {
@@ -206,23 +198,6 @@ func (g *Gaps) Overdue(now, lastAt time.Duration, end int64, seqs []uint16) Requ
 		}
 		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
 	}
-}
-
-// Rest appends to seqs some numbers that would show how much is lost of a frame whose end has not come.
-// A still screen may send nothing for seconds that would show it. A publisher ignores those that it has not used.
-func (g *Gaps) Rest(now time.Duration, packets *history.Log, rtt, askFor time.Duration, seqs []uint16) Requests {
-	if now-packets.AdvancedAt() > askFor {
-		return Requests{Seqs: seqs, NextAt: unit.Never}
-	}
-	if due := max(packets.AdvancedAt()+RestAfter, g.restAskedAt+max(rtt, RestAfter)); now < due {
-		return Requests{Seqs: seqs, NextAt: due}
-	}
-	for ahead := int64(1); ahead <= MaxNACKed; ahead *= restStride {
-		seqs = append(seqs, uint16(packets.End()-1+ahead))
-		g.askedAhead = max(g.askedAhead, packets.End()+ahead)
-	}
-	g.restAskedAt = now
-	return Requests{Seqs: seqs, NextAt: now + RestAfter}
 }
 
 // AskedAhead reports whether Tail has asked for a number, so that its packet may be a repeat.

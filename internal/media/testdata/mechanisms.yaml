@@ -241,11 +241,11 @@
   package: internal/media/repair
   test: TestALargeGapIsAskedForLessOftenThanItsResendsCanLeave
 - name: up-ask-once
-  file: bwe/uplink.go
-  text: "return u.congested &&"
-  with: "return false &&"
-  package: scenarios
-  test: TestUntunedLinks/^up-choked$
+  file: repair/gaps.go
+  text: "p.Queue > congestedQueue"
+  with: "false"
+  package: internal/media/repair
+  test: TestAPublisherBehindALongQueueIsSeldomAskedAgain
 - name: up-knows-rtt
   file: repair/gaps.go
   text: "!p.KnowsRTT"
@@ -281,7 +281,7 @@
   text: "standingSpan = 100"
   with: "standingSpan = 100000"
   package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^thin-uplinks$
+  test: TestUntunedLinks/^up-thin$
 - name: up-inherited
   file: peer.go
   text: "config.UplinkBps > 0"
@@ -768,3 +768,129 @@
   with: "left := l.PlayDeadline(t.born(seq)) - now"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoCluster/^patient-budget$
+- name: up-trains
+  file: bwe/train.go
+  text: "leastTrain  = 8_000"
+  with: "leastTrain = 8e9"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-proving-queue
+  file: bwe/uplink.go
+  text: "provingQueue = 25"
+  with: "provingQueue = 25000"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-return
+  file: bwe/uplink.go
+  text: "returnTime = 500"
+  with: "returnTime = 20000"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-creep
+  file: bwe/uplink.go
+  text: "creep = 0.02"
+  with: "creep = 0"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-beside
+  file: bwe/uplink.go
+  text: "meter.WorstChance))-beside"
+  with: "meter.WorstChance))-0*beside"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-loss-room
+  file: bwe/uplink.go
+  text: "min(loss, meter.WorstChance)"
+  with: "min(loss, 0)"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-costly
+  file: costly.go
+  text: "thinUplink = 1200"
+  with: "thinUplink = 0"
+  package: scenarios
+  test: TestUntunedLinks/^up-thin$
+- name: up-window
+  file: repair/gaps.go
+  text: "if !p.Video {"
+  with: "if true {"
+  package: internal/media/repair
+  test: TestAThinUplinkIsAskedForAFewPacketsAtATimeFromTheOldest
+- name: costly-ask-for
+  file: costly.go
+  text: "costlyAskFor = 2500"
+  with: "costlyAskFor = 400"
+  package: scenarios
+  test: TestUntunedLinks/^slides-up$
+- name: costly-drop-spoiled
+  file: requests.go
+  text: "s.brokenAt > brokenAt &&"
+  with: "false && s.brokenAt > brokenAt &&"
+  package: internal/media
+  test: TestTheRestOfAScreensBrokenChainIsNotAskedFor
+- name: costly-keyframe-under-way
+  file: requests.go
+  text: "if s.keyframeUnderWay(now)"
+  with: "if false"
+  package: internal/media
+  test: TestAScreenIsNotAskedAgainWhileItsKeyframeMayBeOnItsWay
+- name: screen-limit
+  file: screen.go
+  text: "screenLimit = 1650"
+  with: "screenLimit = 16500"
+  package: scenarios
+  test: TestUntunedLinks/^slides-up$
+- name: costly-patient
+  file: cover.go
+  text: "sub.stream.costly() || "
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: costly-frame-under-way
+  file: picture.go
+  text: "sub.frameUnderWay(now) || "
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: screen-queued
+  file: subscription.go
+  text: "if sub.stream.isScreen() {"
+  with: "if false {"
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: screen-backlog
+  file: screen.go
+  text: "screenBacklog = screenQueued - time.Second"
+  with: "screenBacklog = 0"
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: screen-ahead
+  file: screen.go
+  text: "screenAhead = 150"
+  with: "screenAhead = 150000"
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: screen-page-limit
+  file: screen.go
+  text: "150_000, 0.002"
+  with: "150_000, 2"
+  package: scenarios
+  test: TestUntunedLinks/^slides-down$
+- name: reordering
+  file: feedback/report.go
+  text: "s.Is(missed) {"
+  with: "false {"
+  package: scenarios
+  test: TestUntunedLinks/^reorder$
+- name: up-tail-muted
+  file: requests.go
+  text: "!s.midFrame && !s.up.speaking()"
+  with: "false"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^muted-publisher$
+- name: hold-while-publishing
+  file: transmit.go
+  text: " || sub.stream.up.advancedSince(now-LongestHold)"
+  with: ""
+  package: internal/media
+  test: TestAQueuedPageOutlastsLongestHoldOnlyWhileItsPublisherSends
