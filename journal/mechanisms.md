@@ -153,14 +153,13 @@ and their faults were one in thousands on real relays.
 | `useful-age` | Plan for 400 ms at most | `loss-age`: late frames 2.18% → 6.38% | `untuned/loss-age` |
 | `up-fast-repeat` | Repeat upstream NACKs fast | `loss-far`: late frames 8.98% → 13.5% | `untuned/loss-far` |
 | `up-repeat-per-missing` | Slower for a large gap | `open-iid`: p99 delay (ms) 790 → 900 | `TestALargeGapIsAskedForLessOftenThanItsResendsCanLeave` |
-| `up-ask-once` | Once, behind a queue | `up-choked`: late tutor frames 1.5% → 30.5% | `untuned/up-choked` |
+| `up-ask-once` | Once, behind a queue | Slides on 500 kbit/s: resent 31% → 69% | `TestAPublisherBehindALongQueueIsSeldomAskedAgain` |
 | `up-knows-rtt` | Slowly until the publisher has a round trip | `open-iid`: late audio 30.9% → 34.6% | `TestPublisherThatKnowsNoRoundTripYetIsNotMadeToResendWithoutEnd` |
 | `up-tail` | NACK before the gap shows | `loss-far`: late frames 8.98% → 10.6% | `TestABurstOnALossyUplinkIsAskedForBeforeItEnds` |
 | `up-doubt` | A keyframe for an old upstream gap | `loss-far`: kbit/s 1,444 → 1,431 | `TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp` |
 | `up-write-off` | No repair of an upstream outage | `storm-dark`: late frames 30.8% → 43.1% | `untuned/storm-dark` |
 | `up-queue` | Steer the uplink by delay | `up-small`: late frames 3.53% → 28.1% | `untuned/up-small` |
-| `up-standing` | A lasting queue is no jitter | `thin-uplinks`: late frames 0.3% → 30% | `thin-uplinks` |
-| `up-resends` | The limit leaves out resends | `thin-uplinks`: late frames 0.9% → 4.9% | `thin-uplinks` |
+| `up-standing` | A lasting queue is no jitter | 15% loss on 800 kbit/s: late frames 1.2% → 7.6% | `untuned/up-thin` |
 | `up-inherited` | A new owner knows a thin uplink | The median resume on such links, 0.5 s → 7 s | `TestAPublisherHearsOfAnInheritedLimitInItsFirstTick` |
 | `remb-hurry` | Send a lower limit at once | `rtts`: late frames 0.0593% → 1.8% | `untuned/rtts` |
 | `kf-publisher-limit` | The keyframe allowance | `greedy`: keyframes a minute 28.7 → 36.1 | `TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe` |
@@ -221,3 +220,5 @@ and their faults were one in thousands on real relays.
 | `socket-stamps` | Send times at the socket | See [estimator.md](estimator.md) | `TestOwnQueueCutsTheRateOnlyWithoutSocketStamps` |
 | `proportional-cut` | A short queue cuts in proportion | `two-limits`: late frames 2.1 → 2.5% | `TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate` |
 | `first-guess-unproven` | But not from a first guess | `address-changes`: late frames 9.3 → 9.8% | `TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut` |
+
+The later rules for thin uplinks, screens and reordering have their figures in [uplink.md](uplink.md), [slides.md](slides.md) and [reordering.md](reordering.md).
