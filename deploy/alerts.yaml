@@ -13,7 +13,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Running calls go on, but nobody can join, and no room can be changed.
+          summary: Running calls go on, but nobody can join, no room can be changed, and none fails over.
       - alert: StoreMemberOut
         expr: brightrelay_store_caught_up == 0 or brightrelay_store_has_leader == 0
         for: 2m

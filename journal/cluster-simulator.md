@@ -17,7 +17,7 @@ themselves, apart from the test of determinism, and `make test` runs the package
 - **Clocks.** Each process has its own origin, a rate error of up to 0.2%, and a time of day up to 2 s off.
 - **The network.** Hops of 1 to 3 ms, up to 1% loss, TCP's 200 ms timeout, cuts in one or both directions, and partitions.
 - **The store.** Compare-and-swap, writes that land after their sender has died, watches that lag by up to 2 s,
-  elections of 0.8 to 1.6 s, disks that take up to 450 ms a write, no quorum, and an external store.
+  elections that begin after 0.8 to 1.6 s, or after 0.3 to 0.5 s if the leader's node is silent, disks that take up to 450 ms a write, no quorum, and an external store.
 - **The hub and the clients.** Sessions, mirroring, lost touch and complaints, with the real periods. A handshake takes 100 to
   400 ms, and one in twenty up to a second more. Lessons have 2 to 8 members, who rush, leave, vanish and lose their own links.
 - **Faults.** Crash, pause, a stuck shard, starvation, drain, stop, and cuts from everyone, the cluster, one peer, the store or the clients.
@@ -36,13 +36,14 @@ Relays carry 300 or 600 streams and not 4,500, which keeps runs short and makes 
 | --- | --- |
 | durable | No relay passes media between two clients by a record older than an acknowledged one. |
 | epoch | No epoch is carried by two relays, and the store never gives one to two. |
-| resume | 1 s from the fault if the lesson was connected to both standbys, on any disks. 3 s if a handshake was under way. If a standby was down, or a client had no offer from it yet, the store is needed, and the bound is 3 s and six disk writes. |
+| resume | 1 s from the fault if the lesson was connected to its standbys and the store keeps its leader, and otherwise 3 s. On the disks of 450 ms, one write is added to the 1 s, and nothing to the 3 s. [Some seeds miss that](claims.md#what-is-still-missed). |
 | needless, circling, restless | Only a faulty relay loses rooms, except to even the load. That moves a lesson at most twice after a return, and ends. |
 | uneven | The busiest relay has at most 1.3 of the mean load, and of the mean of first standbys' streams. |
 | overfilled, underfilled, slack | A rush of 130% fills no relay past its limit, and the cluster to 90% of it. A death then leaves none more than 2% over its capacity. |
-| pending | A change ends within 30 s, and six disk writes, of the loss of a relay whose room has lost a client. |
 
 ## Faults that it found, or that reading for it did
+
+Those that mention a claim, a seconder or abandoning were faults of [a design that has since been replaced](claims.md).
 
 1. **Two standbys behind a partition took rooms from a sound owner.** They witnessed and seconded each other. With two
    zones, that is every room in a cut between them. In 5 relays, 50 to 100 rooms a run moved to the side without the store.
