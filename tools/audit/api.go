@@ -160,8 +160,6 @@ func (a *api) scrape(ctx context.Context, relay relayState) {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name {
 		case `brightrelay_nacks_refused_total{reason="late"}`:
 			scrape.LateNACKs, _ = strconv.ParseFloat(value, 64)
-		case "brightrelay_reserved_streams":
-			scrape.Streams, _ = strconv.ParseFloat(value, 64)
 		case "brightrelay_socket_resends_in_gap_total":
 			scrape.InGap, _ = strconv.ParseFloat(value, 64)
 		}

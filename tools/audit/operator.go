@@ -153,20 +153,25 @@ func (s *school) restore(random *rand.Rand) {
 		lessons = append(lessons, s.lessons[place])
 	}
 	former := make([][]*seat, len(lessons))
-	var deleting sync.WaitGroup
-	for i, l := range lessons {
-		own := fork(random)
-		deleting.Go(func() { former[i] = s.abolish(l, own) })
-	}
-	deleting.Wait()
+	inEach(lessons, random, func(i int, l *lesson, own *rand.Rand) { former[i] = s.abolish(l, own) })
 	s.api.steady.RLock()
 	tried := record.Write{Began: s.api.recorder.Now()}
 	tried.Acked = s.command("restore", s.backup)
 	s.api.steady.RUnlock()
-	for i, l := range lessons {
+	inEach(lessons, random, func(i int, l *lesson, own *rand.Rand) {
 		s.api.note(tried, l.room, l.saved, l.held())
-		s.reopen(l, l.saved, former[i], random)
+		s.reopen(l, l.saved, former[i], own)
+	})
+}
+
+// inEach acts on lessons side by side, and waits for all.
+func inEach(lessons []*lesson, random *rand.Rand, act func(place int, l *lesson, own *rand.Rand)) {
+	var acting sync.WaitGroup
+	for place, l := range lessons {
+		own := fork(random)
+		acting.Go(func() { act(place, l, own) })
 	}
+	acting.Wait()
 }
 
 func (s *school) holdAll() (release func()) {
@@ -206,9 +211,7 @@ func (s *school) rebuild(replace func() error, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	for i, l := range s.lessons {
-		s.reopen(l, l.held(), former[i], random)
-	}
+	inEach(s.lessons, random, func(i int, l *lesson, own *rand.Rand) { s.reopen(l, l.held(), former[i], own) })
 	return nil
 }
 

@@ -167,12 +167,13 @@ func (s *school) watchForCrowding() {
 }
 
 // unsettled lists those who are timed, and lack a connection with the owner or a standby, or someone's sound.
+// A direct client's offer may lie in TCP's back-off for any time, and it has no second socket to get it on.
 func (s *school) unsettled() (people []record.Person) {
 	for _, l := range s.lessons {
 		seats := l.present()
 		for _, taken := range seats {
 			speakers := slices.DeleteFunc(slices.Clone(seats), func(other *seat) bool { return other == taken || other.Habits.Muted.Audio })
-			if !l.harsh && (!taken.Standing().Settled || taken.Voices() < len(speakers)) {
+			if !l.harsh && (!taken.Standing().Settled || !taken.Habits.Direct && taken.Voices() < len(speakers)) {
 				people = append(people, taken.Person)
 			}
 		}

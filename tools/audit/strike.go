@@ -197,7 +197,7 @@ func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
 	for _, node := range spared {
 		p.faults.blow(step, "heal", spared, nil)
 		node.AllowExit()
-		p.outdated = &record.Spell{Node: node.Name, Span: record.Span{From: p.api.recorder.Now()}}
+		p.outdated = &record.Spell{Node: node.Name, URL: node.URL, Span: record.Span{From: p.api.recorder.Now()}}
 	}
 	rest := p.named("*", step.Arg(1))
 	for _, node := range rest {

@@ -65,7 +65,7 @@ func (t *trial) describeRemoval(who record.Person) string {
 func (t *trial) tokens() *Check {
 	c := &Check{Name: "tokens", Unit: "tries of a void token", Checked: len(t.Replays), optional: !t.anyRemoved()}
 	for _, replay := range t.Replays {
-		if replay.Welcomed {
+		if replay.Welcomed && !t.outdated(replay.URL, replay.At) {
 			c.fail(replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
 		}
 	}
@@ -76,7 +76,7 @@ func (t *trial) tokens() *Check {
 func (t *trial) attached() *Check {
 	c := &Check{Name: "attached", Unit: "tries by a removed member", optional: true}
 	for _, attach := range t.Attaches {
-		if attach.At <= t.removal(attach.Person) {
+		if attach.At <= t.removal(attach.Person) || t.outdated(attach.URL, attach.At) {
 			continue // The removal was not yet acknowledged.
 		}
 		if c.Checked++; attach.Welcomed {

@@ -99,9 +99,9 @@ func (t *trial) failUnlessBehind(c *Check, span record.Span, format string, args
 	}
 }
 
-// outdated reports whether a relay could not yet know that its store had been replaced.
+// outdated reports whether a relay, given by name or URL, could not yet know that its store had been replaced.
 func (t *trial) outdated(relay string, at record.Time) bool {
-	return slices.ContainsFunc(t.Outdated, func(s record.Spell) bool { return s.Node == relay && s.From <= at && at <= s.To })
+	return slices.ContainsFunc(t.Outdated, func(s record.Spell) bool { return (s.Node == relay || s.URL == relay) && s.From <= at && at <= s.To })
 }
 
 // stalled is how long the audit did not run within span.

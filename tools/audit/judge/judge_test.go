@@ -109,12 +109,13 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"moves", "a war of takeovers", func(r *record.Record, _ *record.Session) { moveTo(r, 6000, "old", "third", "new") }},
 		{"bystanders", "a move for another relay's fault", func(r *record.Record, _ *record.Session) {
 			strike(r, 8000, 11000, "fourth")
-			load(r, map[string]float64{"new": 12, "third": 10})
+			load(r, "new", 8)
+			load(r, "third", 8)
 			moveTo(r, 9000, "third")
 		}},
 		{"bystanders", "a move to a relay that is still at fault", func(r *record.Record, _ *record.Session) {
 			strike(r, 8000, 11000, "third")
-			load(r, map[string]float64{"new": 20, "third": 10})
+			load(r, "new", 8)
 			moveTo(r, 9000, "third")
 		}},
 		{"bystanders", "a short silence", func(r *record.Record, _ *record.Session) {
@@ -263,7 +264,8 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		},
 		"evening out": func(r *record.Record) {
-			load(r, map[string]float64{"new": 20, "old": 10})
+			load(r, "new", 8)
+			load(r, "old", 6)
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		},
@@ -330,6 +332,7 @@ func TestAWeakRoundIsInconclusive(t *testing.T) {
 		},
 		"a move after a stall": func(r *record.Record) {
 			r.Stalls = []record.Span{span(8500, 8650)}
+			load(r, "third", 2)
 			strike(r, 8000, 11000, "fourth")
 			moveTo(r, 9000, "third")
 		},

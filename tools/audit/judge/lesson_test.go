@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -140,10 +141,11 @@ func moveTo(r *record.Record, atMS int, owners ...string) {
 	}
 }
 
-// load gives relays' streams at 8 s.
-func load(r *record.Record, streams map[string]float64) {
-	for relay, count := range streams {
-		r.Scrapes = append(r.Scrapes, record.Scrape{Relay: relay, Span: span(8000, 8001), Streams: count})
+// load gives a relay another room with so many members.
+func load(r *record.Record, relay string, members int) {
+	r.Routes = append(r.Routes, record.Route{Room: "on " + relay, Epoch: 1, Owner: relay})
+	for number := range members {
+		r.Writes = append(r.Writes, record.Write{Room: "on " + relay, Key: fmt.Sprint(number), Value: record.Value{Name: "M"}, Began: ms, Acked: 2 * ms})
 	}
 }
 

@@ -3,7 +3,6 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -162,18 +161,29 @@ func (t *trial) silence(room string, span record.Span) (feed, gap, bool) {
 
 // evensOut reports whether the relay that a room left had lately had a third more streams than the one that took it.
 func (t *trial) evensOut(m move) bool {
-	const lately, uneven = 5 * time.Second, 4.0 / 3
-	fullest, emptiest := 0.0, math.Inf(1)
-	for _, scrape := range t.Scrapes {
-		switch {
-		case scrape.From > m.at || scrape.From < m.at-lately:
-		case scrape.Relay == m.from:
-			fullest = max(fullest, scrape.Streams)
-		case scrape.Relay == m.to:
-			emptiest = min(emptiest, scrape.Streams)
+	const lately, step = 5 * time.Second, 50 * time.Millisecond
+	for at := m.at - 1; at > m.at-lately; at -= step {
+		if 3*t.streamsOn(m.from, at) >= 4*t.streamsOn(m.to, at) {
+			return true
 		}
 	}
-	return fullest >= uneven*emptiest
+	return false
+}
+
+// streamsOn is a relay's load as docs/cluster.md counts it.
+func (t *trial) streamsOn(relay string, at record.Time) (streams int) {
+	members := map[string]int{}
+	for name, writes := range t.writes {
+		if latest := possible(writes, record.Span{From: at, To: at}); latest[len(latest)-1].Value.Name != "" {
+			members[name.room]++
+		}
+	}
+	for room, count := range members {
+		if t.ownerAt(room, at) == relay {
+			streams += max(2, count*(count-1))
+		}
+	}
+	return streams
 }
 
 // drained wants a relay that drains to give its lessons up. One that kept them would pass every other check.

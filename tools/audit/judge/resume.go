@@ -26,6 +26,8 @@ type clock struct {
 	step string
 	// hit says that a fault had hit the relay, and hurried that clients had no time to prepare for it.
 	hit, hurried bool
+	// cold says that the feed had no time limit until the cluster was whole.
+	cold bool
 }
 
 // clockFor starts at the blow that stopped the feed, or else at the last thing played. A new fault on the room's owner starts
@@ -56,7 +58,7 @@ func (t *trial) clockFor(g gap, room string) clock {
 			since = f.Overlap
 		}
 		if since <= min(g.next.at, c.from+ResumeLimit) {
-			c.from, c.step = max(c.from, f.To), "after overlapping faults"
+			c.from, c.step, c.cold = max(c.from, f.To), "after overlapping faults", true
 		}
 	}
 	return c
@@ -88,7 +90,7 @@ func (t *trial) resume(check string, direct bool) *Check {
 			room, picture := name.to.Room, name.kind == record.Video
 			clock := t.clockFor(g, room)
 			took := g.next.at - clock.from
-			if direct && clock.hurried || picture && !t.canRepair(room, g.span()) {
+			if direct && (clock.hurried || clock.cold) || picture && !t.canRepair(room, g.span()) {
 				continue
 			}
 			if g.moved() && !t.overlapped(room, g.span()) {

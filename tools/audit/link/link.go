@@ -13,6 +13,9 @@ const (
 	meanBurst  = 3                      // Packets lost in a row.
 	queueLimit = 150 * time.Millisecond // A home router's buffer.
 	inFlight   = 8192                   // Far more packets than any link here holds.
+	// forgetting is the silence after which a packet's fate owes nothing to the last. A burst that waited
+	// for packets would eat TCP's repeats one by one, for as long as they back off.
+	forgetting = 200 * time.Millisecond
 )
 
 // Shape describes a link. Loss and Delay apply each way.
@@ -46,10 +49,10 @@ type Lane struct {
 	line  chan delivery
 	done  <-chan struct{}
 
-	mu                   sync.Mutex
-	random               *rand.Rand
-	losing               bool
-	busyUntil, downUntil time.Time
+	mu                               sync.Mutex
+	random                           *rand.Rand
+	losing                           bool
+	lastPacket, busyUntil, downUntil time.Time
 }
 
 type delivery struct {
@@ -92,11 +95,15 @@ func (l *Lane) Carry(path Path, size int, arrive func(lost bool, delay time.Dura
 func (l *Lane) fate(now time.Time, path Path, size int) (due time.Time, lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.losing {
-		l.losing = l.random.Float64() >= 1.0/meanBurst
-	} else {
-		l.losing = l.random.Float64() < l.shape.Loss/(1-l.shape.Loss)/meanBurst
+	switch chance := l.random.Float64(); {
+	case now.Sub(l.lastPacket) > forgetting:
+		l.losing = chance < l.shape.Loss
+	case l.losing:
+		l.losing = chance >= 1.0/meanBurst
+	default:
+		l.losing = chance < l.shape.Loss/(1-l.shape.Loss)/meanBurst
 	}
+	l.lastPacket = now
 	cut := l.Barred != nil && l.Barred(path)
 	if l.losing || now.Before(l.downUntil) || cut || l.busyUntil.Sub(now) > queueLimit {
 		return now, true

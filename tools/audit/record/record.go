@@ -59,7 +59,7 @@ func (s Span) Holds(o Span) bool { return s.From <= o.From && o.To <= s.To }
 // Spell is a time in which something held for one node.
 type Spell struct {
 	Span
-	Node string
+	Node, URL string
 }
 
 // Person is one device of a member of a room.
@@ -242,8 +242,6 @@ type Scrape struct {
 	Span
 	Relay            string
 	LateNACKs, InGap float64
-	// Streams is the load by which rooms are placed.
-	Streams float64
 }
 
 // Mishap is a broken promise that needs no analysis, such as a node that exited by itself.
