@@ -255,3 +255,24 @@ func TestAnEncodingThatNobodyNeedsAnyMoreIsNotAskedForAKeyframe(t *testing.T) {
 		t.Errorf("asked for %v", asked)
 	}
 }
+
+func TestAViewerWhoCannotDecodeAVideoThatReturnsOutOfStepIsToldToReconnect(t *testing.T) {
+	for _, c := range []struct {
+		withheld     int
+		asksAfter    time.Duration
+		wantDesynced bool
+	}{{40_000, time.Second, true}, {40_000, 8 * time.Second, false}, {30_000, time.Second, false}, {70_000, time.Second, false}} {
+		p := newPresentation(t)
+		p.adapt(track.Large)
+		p.play()
+		p.adapt(track.Off)
+		p.ignoreRequests(time.Duration(c.withheld)*TickInterval, largeCamera)
+		p.adapt(track.Large)
+		p.play()
+		p.ignoreRequests(c.asksAfter, largeCamera)
+		p.viewer.ReceiveRTCP(p.now, wire.AppendPLI(nil, 1, largeCamera))
+		if p.ignoreRequests(200*ms, largeCamera); p.seen.desynced != c.wantDesynced {
+			t.Errorf("%+v: desynced is %v", c, p.seen.desynced)
+		}
+	}
+}

@@ -32,6 +32,10 @@ func (sub *subscription) watchOpening(now time.Duration) {
 
 // onKeyframeRequest takes the subscriber's own word, unless a keyframe has just gone to it.
 func (sub *subscription) onKeyframeRequest(now time.Duration) {
+	if sub.stuck(now) {
+		sub.down.peer.desync()
+		return
+	}
 	newest := sub.stream.keyframes.Newest()
 	justSent := sub.stream.packets.Has(newest) && now-sub.stream.keyframes.At() < sub.down.peer.room.budget.MaxAge+hindsight
 	if !sub.flowing || sub.frameUnderWay(now) || justSent && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {

@@ -16,6 +16,8 @@ const (
 	refreshAfter = 12_000
 	refreshBy    = 21_000
 	refreshRetry = 3000
+	// If they all fail, a viewer whose decoder cannot follow asks for keyframes in this span after the video returns.
+	stuckFrom, stuckUntil = 700 * ms, 5 * time.Second
 )
 
 // keepInStep sends a stopped stream's newest packet, if the subscriber's SRTP would otherwise lose count.
@@ -40,20 +42,30 @@ func (sub *subscription) refresh(now time.Duration) {
 	end := s.packets.End()
 	switch behind := end - sub.decoded; {
 	case sub.role >= leaving:
-		if sub.flowing {
+		if sub.flowing && (!sub.outOfStep() || now-sub.startedAt > stuckUntil) {
 			sub.decoded = sub.repair.Next()
 		}
 	case sub.role == idle:
-		if sub.decoded != 0 && behind >= refreshAfter && end >= sub.refreshFrom && !s.source.Withheld() {
+		if sub.decoded != 0 && behind >= refreshAfter && end >= sub.refreshFrom && !sub.outOfStep() && !s.source.Withheld() {
 			sub.setRole(now, refreshing)
 		}
 	case sub.plays(now):
 		sub.decoded = sub.repair.Next()
 		sub.setRole(now, idle)
-	case sub.startedAt >= sub.castAt && !sub.flowing || s.source.Withheld():
+	case sub.startedAt >= sub.castAt && !sub.flowing || sub.outOfStep() || s.source.Withheld():
 		sub.refreshFrom = end + refreshRetry
 		sub.setRole(now, idle)
-	case !sub.flowing && behind >= refreshBy && behind < halfCycle && s.source.Sending() && !sub.down.path.Dark():
+	case !sub.flowing && behind%(2*halfCycle) >= refreshBy && s.source.Sending() && !sub.down.path.Dark():
 		s.need(now, keyframe.Need{Risk: keyframe.Certain, Viewer: sub.viewer})
 	}
+}
+
+// outOfStep reports whether the stream's new packets would look older than the last that the viewer decoded.
+func (sub *subscription) outOfStep() bool {
+	return sub.decoded != 0 && (sub.stream.packets.End()-sub.decoded)&halfCycle != 0
+}
+
+// stuck reports whether a viewer's request for a keyframe shows that only a new connection can bring the picture back.
+func (sub *subscription) stuck(now time.Duration) bool {
+	return sub.role == chosen && sub.outOfStep() && now-sub.startedAt > stuckFrom && sub.plays(now)
 }

@@ -214,3 +214,13 @@ rooms: [{name: pair, people: [{count: 2, link: mobile15}]}]
 		t.Errorf("without a cover: %+v\nwith one: %+v", bare, covered)
 	}
 }
+
+func TestSmallEncodingsDoNotTakeAThinLinkFromAudiosRepair(t *testing.T) {
+	play(t, `
+duration: 50s
+media: {client: sdk, adapts: true, audio: 32kbps, small_video: 100kbps}
+links: {thin: {down: 1.2Mbps, loss: 0.12, burst: 40ms, delay: 30ms, jitter: 10ms, lossy_publish: false}}
+rooms: [{name: class, count: 3, people: [{count: 4, link: thin, tiles: speaker}]}]
+expect: {class.late_audio: {max: 0.025}}
+`, nil)
+}

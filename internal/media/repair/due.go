@@ -60,6 +60,8 @@ func (t *Track) Need(seq int64) (need Need, reserve int) {
 // Lead is how much sooner than a large video's the track's packets leave a queue.
 func (t *Track) Lead() time.Duration {
 	switch {
+	case !t.stream.Video && t.link.CarriesSmall: // Audio stays ahead of every video.
+		return audioLead + smallLead
 	case !t.stream.Video:
 		return audioLead
 	case t.stream.Small:

@@ -19,10 +19,11 @@ const ms = time.Millisecond
 
 // Conditions are what the send loop knows of a link, and repair goes by.
 type Conditions struct {
-	Demand    unit.Rate     // of the streams that are not paused
-	Waited    time.Duration // in the pacer, by the last new video packet
-	Congested bool
-	Short     bool // the link is too small for its media
+	Demand       unit.Rate     // of the streams that are not paused
+	Waited       time.Duration // in the pacer, by the last new video packet
+	Congested    bool
+	CarriesSmall bool // a small encoding is being sent
+	Short        bool // the link is too small for its media
 }
 
 // Link is what the tracks of one subscriber share. It only reads what it is given, but for

@@ -57,7 +57,7 @@
 - name: silent-sooner
   file: repair/insurance.go
   text: "record.flying.count() > 1 &&"
-  with: "false &&"
+  with: "false && behind"
   package: scenarios
   test: TestUntunedLinks/^storm-far$
 - name: silent-gain
@@ -686,8 +686,8 @@
   test: TestALargeEncodingThatIsBeingLeft
 - name: refresh
   file: step.go
-  text: "sub.decoded != 0 &&"
-  with: "false &&"
+  text: "sub.decoded != 0 && behind"
+  with: "false && behind"
   package: internal/media
   test: TestAnIdleVideoGetsAWholeKeyframe
 - name: needs-newcomer
@@ -894,3 +894,15 @@
   with: ""
   package: internal/media
   test: TestAQueuedPageOutlastsLongestHoldOnlyWhileItsPublisherSends
+- name: stuck-decoder
+  file: picture.go
+  text: "if sub.stuck(now)"
+  with: "if false"
+  package: internal/media
+  test: TestAViewerWhoCannotDecode
+- name: audio-before-small
+  file: repair/due.go
+  text: "return audioLead + smallLead"
+  with: "return audioLead"
+  package: internal/lab/edgecases
+  test: TestSmallEncodingsDoNotTake
