@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// These are the link rates of the service's usual media. They stand in for a
-	// stream's own until it has been measured.
+	// UsualVideo and the next three are the link rates of the service's usual media.
+	// They stand in for a stream's own until it has been measured.
 	UsualVideo  = 1600 * unit.Kbps
 	usualSmall  = 120 * unit.Kbps
 	usualScreen = 300 * unit.Kbps

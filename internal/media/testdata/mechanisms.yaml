@@ -57,7 +57,7 @@
 - name: silent-sooner
   file: repair/insurance.go
   text: "record.flying.count() > 1 &&"
-  with: "false && behind"
+  with: "false &&"
   package: scenarios
   test: TestUntunedLinks/^storm-far$
 - name: silent-gain
