@@ -54,8 +54,9 @@ export class Encodings {
     this.#choose(size);
     // The picture that an unplayed one may have kept is old by the time it is played again.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
-    if (!this.wantsCover) this.close();
-    else if (smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers, smallOffset);
+    // A cover outlasts the loss, since each change of the element's track costs a gap.
+    if (size !== "large") this.close();
+    else if (this.wantsCover && smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers, smallOffset);
     // A cover holds the small frames itself, and can still use one that comes late.
     receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && this.#cover ? null : bufferFor(this.#source, loss)));
   }

@@ -2,8 +2,10 @@ import { SOUNDS } from "./copies.js";
 
 /** @import { LinkReport } from "./protocol.js" */
 
-/** Repair alone hides less loss than LOSSY. The gap down to CLEAN, over half a minute of reports, keeps a path from flapping. */
-const [LOSSY, CLEAN, REPORTS_TO_CLEAN] = [0.04, 0.015, 15];
+/** Repair alone hides less loss than LOSSY. The gap down to CLEAN keeps a path from flapping. */
+const [LOSSY, CLEAN] = [0.04, 0.015];
+/** A lossy path is judged by half a minute of reports. A short spell, as when a call starts too fast for its link, is over once twice as long has been clean. */
+const [REPORTS_KEPT, CLEAN_FOR_EACH_LOSSY] = [15, 2];
 /** So many of the last reports make a path lossy. One burst does not. */
 const [BAD_REPORTS, OF_REPORTS] = [2, 3];
 /** A link has room for full copies if it carries them for each voice beside a modest picture. */
@@ -18,14 +20,15 @@ class Path {
 
   update(up = 0, down = 0) {
     // Two legs of 8% need less waiting than one of 16%.
-    this.#losses = [...this.#losses, Math.hypot(up, down)].slice(this.loss ? -REPORTS_TO_CLEAN : -OF_REPORTS);
+    this.#losses = [...this.#losses, Math.hypot(up, down)].slice(this.loss ? -REPORTS_KEPT : -OF_REPORTS);
     if (!this.loss) {
       const bad = this.#losses.filter((loss) => loss > LOSSY);
       if (bad.length < BAD_REPORTS) return;
       this.#losses = bad;
     }
     const mean = this.#losses.reduce((sum, loss) => sum + loss) / this.#losses.length;
-    this.loss = mean > CLEAN ? mean : 0;
+    const spell = this.#losses.findLastIndex((loss) => loss > CLEAN) + 1;
+    this.loss = mean > CLEAN && this.#losses.length - spell < CLEAN_FOR_EACH_LOSSY * spell ? mean : 0;
   }
 }
 

@@ -2,7 +2,7 @@ import { copier } from "./copies.js";
 import { merger } from "./merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
-const SUPPORTED = "MediaStreamTrackGenerator" in globalThis && "RTCRtpScriptTransform" in globalThis;
+export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
 const START_WITHIN_MS = 3000;
 
@@ -14,7 +14,7 @@ let starting;
 /** Resolves once `worker` runs, or cannot, as when the page's policy forbids it. */
 export function startWorker() {
   return (starting ??= new Promise((resolve) => {
-    if (!SUPPORTED) return resolve();
+    if (!IS_CHROMIUM || !globalThis.RTCRtpScriptTransform) return resolve();
     // A worker's script must have the page's origin, and the SDK's may be a relay's.
     const url = URL.createObjectURL(new Blob([`(${serve})(${copier}, ${merger})`], { type: "text/javascript" }));
     setTimeout(resolve, START_WITHIN_MS);
@@ -75,14 +75,16 @@ function serve(makeCopier, makeMerger) {
      * @param {VideoFrame} frame
      */
     async function takeSmall(frame) {
-      const { format, colorSpace, displayWidth: codedWidth, displayHeight: codedHeight } = frame;
-      if (!format) return;
+      const { format, colorSpace, visibleRect } = frame;
+      if (!format || !visibleRect) return;
+      const { width, height } = visibleRect; // before it is turned
+      const init = { format, colorSpace, codedWidth: width, codedHeight: height, rotation: Reflect.get(frame, "rotation") };
       const pixels = new Uint8Array(frame.allocationSize());
       const layout = await frame.copyTo(pixels);
       merge.small(rtpTimestamp(frame), () => {
-        const scale = (side ?? 0) / Math.max(codedWidth, codedHeight);
-        const [displayWidth, displayHeight] = [Math.round(scale * codedWidth), Math.round(scale * codedHeight)];
-        write(new VideoFrame(pixels, { format, layout, colorSpace, codedWidth, codedHeight, displayWidth, displayHeight, timestamp: timestamp() }));
+        const scale = (side ?? 0) / Math.max(width, height);
+        const [displayWidth, displayHeight] = [Math.round(scale * width), Math.round(scale * height)];
+        write(new VideoFrame(pixels, { ...init, layout, displayWidth, displayHeight, timestamp: timestamp() }));
       });
     }
 

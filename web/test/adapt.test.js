@@ -28,7 +28,7 @@ test("a packet of sound has the frames from the chosen distances, in place of th
   assert.deepEqual(send(60, [40, 160]), [111, 60], "after a pause there is nothing to copy");
 });
 
-test("a path is lossy after two bad reports and for long after, and a full link gets no more bytes", () => {
+test("a path is lossy after two bad reports and for longer the longer it lasts, and a full link gets no more bytes", () => {
   const paths = new Paths();
   /** @type {(down: number, limit_bps?: number) => unknown} */
   const report = (down, limit_bps) => {
@@ -42,8 +42,11 @@ test("a path is lossy after two bad reports and for long after, and a full link 
   assert.ok(SOUNDS.lean.opusBps * (1 + SOUNDS.lean.distancesMs.length) <= SOUNDS.plain.opusBps);
   paths.update({ level: "good" }); // a new owner, which the others have yet to reach
   assert.ok(paths.lossFrom("bob") > 0.05);
-  const after = Array.from({ length: 15 }, () => report(0));
-  assert.deepEqual([after[8], after[14]], [SOUNDS.full, SOUNDS.plain]);
+  const reportsToClean = (/** @type {number} */ lossy) => {
+    for (let i = 0; i < lossy; i++) report(0.3);
+    return Array.from({ length: 20 }, () => report(0)).indexOf(SOUNDS.plain) + 1;
+  };
+  assert.deepEqual([reportsToClean(100), reportsToClean(2)], [10, 4]);
 });
 
 test("a picture's buffer grows by less than a frame at a time, and not before its first frame", (t) => {
