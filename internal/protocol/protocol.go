@@ -149,6 +149,8 @@ type State struct {
 	AudioMuted bool `json:"audio_muted"`
 	VideoMuted bool `json:"video_muted"`
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
+	// SmallCamera says that the camera's picture is no larger than its small encoding's.
+	SmallCamera bool `json:"small_camera,omitempty"`
 }
 
 // Quality describes the receiver's own link. Counts run from the session's start.

@@ -100,7 +100,9 @@ export class Publisher {
    * @returns {MediaState}
    */
   state(devices) {
-    return { audio_muted: !devices.microphone, video_muted: !this.#carried(devices).camera, screen: Boolean(devices.screen) };
+    const { camera } = this.#carried(devices);
+    const state = { audio_muted: !devices.microphone, video_muted: !camera, screen: Boolean(devices.screen) };
+    return linesOf(camera) <= SMALL.lines ? { ...state, small_camera: true } : state;
   }
 
   /** @param {{mid: string, bytesSent: number, pliCount?: number}[]} videos the statistics of the video senders */
@@ -136,10 +138,12 @@ export class Publisher {
   /** @param {Line} line */
   async #set(line) {
     const sound = this.#output?.sound ?? SOUNDS.plain;
-    const wanted = line.source === "microphone" ? sound : this.#video(line);
+    // With only its track taken away, Chromium's listeners take a short mute for a delay, and lag by as much for half a minute.
+    const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
     if (JSON.stringify(wanted) === line.applied) return;
     const parameters = line.sender.getParameters();
     const [encoding] = parameters.encodings;
+    encoding.active = wanted.active;
     if (line.source !== "microphone") {
       Object.assign(encoding, wanted);
       if (line.rank > 0) parameters.degradationPreference = "maintain-resolution";
@@ -166,8 +170,7 @@ export class Publisher {
     const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     const active = !this.#output || !line.onDemand || this.#output.demand.has(source, rank);
     if (rank > 0) {
-      const { width = 0, height = 0 } = this.#clone?.track.getSettings() ?? {};
-      const scaleResolutionDownBy = Math.max(1, Math.min(width, height) / SMALL.lines);
+      const scaleResolutionDownBy = Math.max(1, linesOf(this.#clone?.track) / SMALL.lines || 1);
       return { active, maxBitrate: smallBps, maxFramerate: SMALL.frameRate, scaleResolutionDownBy };
     }
     const beside = small ? smallBps : 0;
@@ -207,4 +210,13 @@ export class Publisher {
   #carried(devices) {
     return this.#plain ? { ...devices, camera: devices.screen ?? devices.camera, screen: null } : devices;
   }
+}
+
+/**
+ * The shorter side of a video's picture, or NaN while that is unknown.
+ * @param {MediaStreamTrack | null | undefined} track
+ */
+function linesOf(track) {
+  const { width, height } = track?.getSettings() ?? {};
+  return Math.min(width || NaN, height || NaN);
 }

@@ -202,7 +202,9 @@ export class Seat {
     if (source === "microphone") return "large";
     if (source === "camera" && this.person.screen) return "off";
     const sizes = this.#tilesOf(source).map((tile) => tile.size());
-    return SIZES.findLast((size) => sizes.includes(size)) ?? "large";
+    const size = SIZES.findLast((size) => sizes.includes(size)) ?? "large";
+    // Where there is no smaller picture to be had, a small tile would only lose frames and sharpness.
+    return size === "small" && source === "camera" && this.entry?.state?.small_camera ? "large" : size;
   }
 
   /** @param {TrackSource} source */
