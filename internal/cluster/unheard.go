@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 )
 
@@ -13,8 +14,13 @@ import (
 // Some of it therefore goes the same way, in a datagram, and only the rest in a call. If the
 // owner has lost most of its people, one of those rooms is enough for a standby to take them all.
 
-// unheardPerDatagram leaves space for a heartbeat's other fields within any path's MTU. It holds the largest room.
-const unheardPerDatagram = 800
+const (
+	// unheardPerDatagram leaves space for a heartbeat's other fields within any path's MTU. It holds the largest room.
+	unheardPerDatagram = 800
+	// unheardCopies get most reports through a loss of 60%, at which the owner still looks alive.
+	// A standby starts its proof afresh when four reports in a row are missing.
+	unheardCopies = 3
+)
 
 // stamp is the Run and Sent of a ping. Repeating them shows its sender that a message is fresh.
 type stamp struct {
@@ -30,13 +36,14 @@ func (c *Cluster) reportUnheard(context.Context) {
 	})
 	for standby, share := range shares {
 		c.sendUnheard(standby, share)
-		if len(share) > 0 {
+		isAlive := ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Peers.Verdict(now, standby) == detect.Alive })
+		if len(share) > 0 && isAlive {
 			go c.tellOnce(tell{addressee: addressee{standby}, Unheard: share, From: c.name})
 		}
 	}
 }
 
-// sendUnheard takes out of share what it has sent. A room that came both ways would be probed twice as often.
+// sendUnheard takes out of share what it has sent.
 func (c *Cluster) sendUnheard(standby string, share map[string][]string) {
 	c.mu.Lock()
 	addr, known := c.addrs[standby]
@@ -57,7 +64,9 @@ func (c *Cluster) sendUnheard(standby string, share map[string][]string) {
 		word.Unheard[id] = share[id]
 		delete(share, id)
 	}
-	c.send(word, addr)
+	for range unheardCopies {
+		c.send(word, addr)
+	}
 }
 
 func (c *Cluster) onUnheard(h heartbeat) {

@@ -35,7 +35,12 @@ func TestWordOfUnheardClientsGoesWithTheHeartbeatsAsFarAsItFits(t *testing.T) {
 
 	packet := make([]byte, 64<<10)
 	_ = socket.SetReadDeadline(time.Now().Add(time.Minute))
-	n, _ := socket.Read(packet)
+	var n int
+	for copies := range 3 {
+		if n, err = socket.Read(packet); err != nil {
+			t.Fatalf("after %d copies: %v", copies, err)
+		}
+	}
 	word, ok := owner.sealer.open(packet[:n])
 	if !ok || n > 1232 || len(word.Unheard) == 0 || len(word.Unheard)+len(share) != 10 {
 		t.Errorf("%d bytes hold %d rooms, and %d are left for a call", n, len(word.Unheard), len(share))

@@ -122,3 +122,19 @@ func TestRepliesThatProvedOneOwnerDeafSayNothingOfTheNext(t *testing.T) {
 		t.Error("the next owner's first report of a gap blames it")
 	}
 }
+
+func TestCopiesOfTheOwnersWordCountOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lesson{record: room.Room{Owner: "owner"}}
+		hub := &Hub{lessons: map[string]*lesson{"maths": l}}
+		for _, step := range []struct {
+			after  time.Duration
+			counts bool
+		}{{0, true}, {time.Millisecond, false}, {UnheardEvery / 2, true}} {
+			time.Sleep(step.after)
+			if hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}); l.unheardAt.Equal(time.Now()) != step.counts {
+				t.Errorf("%+v", step)
+			}
+		}
+	})
+}
