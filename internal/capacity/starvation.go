@@ -29,3 +29,6 @@ func (b Behind) Starved() bool { return b >= Behind(starvedAt) }
 
 // Deprived reports whether a process that is behind got so little of its cores that its own load is not the cause.
 func Deprived(used, cores float64) bool { return used < cores/2 }
+
+// Saturated reports whether a process uses more than its shards' full load and its usual signalling would.
+func Saturated(used, cores float64) bool { return used >= (targetBusy+mostOverhead)*cores }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
@@ -19,8 +18,6 @@ const (
 	heartbeatVersion = 1
 	// stalePong bounds how long a delayed or replayed pong counts as life.
 	stalePong = time.Second
-	// heartbeatBacklog is several seconds' worth.
-	heartbeatBacklog = 4096
 )
 
 // heartbeat is a ping, or with a Clock or a Report a pong. A pong repeats its ping's Run
@@ -87,11 +84,7 @@ func (c *Cluster) ping(pings []plan.Ping) {
 
 func (c *Cluster) tick(context.Context) {
 	health := c.health()
-	c.ping(ask(c, func(p *plan.Planner, now time.Duration) []plan.Ping {
-		pings := p.Tick(now, health)
-		c.report.Store(&datedReport{p.Report(now), now})
-		return pings
-	}))
+	c.ping(ask(c, func(p *plan.Planner, now time.Duration) []plan.Ping { return p.Tick(now, health) }))
 	c.wakeTakeovers()
 }
 
@@ -108,74 +101,35 @@ func (c *Cluster) probe(names ...string) {
 	c.ping(pings)
 }
 
-// receiveHeartbeats never waits for the planner. When a crowd queues for its lock on a
-// core that has no time to spare, that wait alone can be as long as a death's silence.
 func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _ = c.config.Heartbeats.Close() })
-	backlog := make(chan func(), heartbeatBacklog)
-	var handling sync.WaitGroup
-	defer handling.Wait()
-	defer close(backlog)
-	handling.Go(func() {
-		for handle := range backlog {
-			handle()
-		}
-	})
 	packet := make([]byte, 64<<10)
 	for {
 		n, from, err := c.config.Heartbeats.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if handle := c.sort(packet[:max(n, 0)], from); handle != nil {
-			backlog <- handle
+		switch h, ok := c.sealer.open(packet[:max(n, 0)]); {
+		case !ok || h.To != c.name:
+			c.count("heartbeats_rejected", 1)
+		case c.config.Store.Identity() != "" && c.isOtherStore(h.Store):
+			c.onStranger(h, from)
+		case h.Ask != nil:
+			c.onAsk(h, from)
+		case h.Applied != nil:
+			c.onApplied(h)
+		case h.Unheard != nil:
+			c.onUnheard(h)
+		case h.Report != nil || !h.Clock.IsZero():
+			c.onPong(h)
+		case !c.hasJoined():
+			// Without a report, this node stays as good as dead. But nodes that start together need each other's clocks.
+			c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
+		case h.Sent != 0:
+			c.lastPings.Store(h.From, stamp{h.Run, h.Sent})
+			c.onPing(h, from)
 		}
 	}
-}
-
-// sort answers a ping at once, and returns whatever is left to do with the planner.
-func (c *Cluster) sort(packet []byte, from netip.AddrPort) (rest func()) {
-	switch h, ok := c.sealer.open(packet); {
-	case !ok || h.To != c.name:
-		return func() { c.count("heartbeats_rejected", 1) }
-	case c.config.Store.Identity() != "" && c.isOtherStore(h.Store):
-		return func() { c.onStranger(h, from) }
-	case h.Ask != nil:
-		return func() { c.onAsk(h, from) }
-	case h.Applied != nil:
-		c.onApplied(h)
-	case h.Unheard != nil:
-		return func() { c.onUnheard(h) }
-	case h.Report != nil || !h.Clock.IsZero():
-		return func() { c.onPong(h) }
-	case !c.hasJoined():
-		// Without a report, this node stays as good as dead. But nodes that start together need each other's clocks.
-		c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
-	case h.Sent != 0:
-		c.lastPings.Store(h.From, stamp{h.Run, h.Sent})
-		if !c.showLife(h, from) || len(h.About) > 0 || h.Unreached {
-			return func() { c.onPing(h, from) }
-		}
-	}
-	return nil
-}
-
-// datedReport is this relay's report as of a tick.
-type datedReport struct {
-	detect.Report
-	at time.Duration
-}
-
-// showLife answers with the last tick's report, unless the planner has been stuck for long.
-func (c *Cluster) showLife(h heartbeat, from netip.AddrPort) (answered bool) {
-	last := c.report.Load()
-	if last == nil || c.now()-last.at > stalePong {
-		return false
-	}
-	report := last.Report
-	report.Stall = c.config.Engine.Overdue()
-	c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: &report, Clock: c.config.Clock.System()}, from)
-	return true
 }
 
 func (c *Cluster) onPing(h heartbeat, from netip.AddrPort) {

@@ -1,18 +1,11 @@
 package cluster
 
 import (
-	"log/slog"
-	"net"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
-	"github.com/brightbay/brightrelay/internal/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/shard"
-	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 func TestHeartbeatsNeedTheClustersSecret(t *testing.T) {
@@ -30,52 +23,6 @@ func TestHeartbeatsNeedTheClustersSecret(t *testing.T) {
 		if _, ok := ours.open(altered); ok {
 			t.Errorf("opened with byte %d altered", i)
 		}
-	}
-}
-
-func TestPingsAreAnsweredWhileThePlannerIsBusyButNotOnceItIsStuck(t *testing.T) {
-	loopback := netip.MustParseAddrPort("127.0.0.1:0")
-	engine, err := shard.Start(shard.Config{Shards: 1, Listen: loopback, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer engine.Close()
-	listen := func() *net.UDPConn {
-		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(loopback))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = conn.Close() })
-		return conn
-	}
-	c, peer := &Cluster{
-		config: Config{Engine: engine, Heartbeats: listen(), Clock: wallclock.New(time.Now), Store: &store.Store{}},
-		name:   "a", origin: time.Now().Add(-time.Hour), joined: make(chan struct{}), counters: map[string]uint64{},
-	}, listen()
-	c.planner = plan.New(c.now(), store.Relay{Name: "a"})
-	close(c.joined)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	go c.receiveHeartbeats(t.Context())
-
-	answers := func(reportAt, within time.Duration) bool {
-		c.report.Store(&datedReport{at: reportAt})
-		// The pong and the question both need the planner.
-		for _, h := range []heartbeat{{Report: &detect.Report{}}, {Sent: 1, About: []string{"c"}}} {
-			h.From, h.To = "b", "a"
-			_, _ = peer.WriteTo(c.sealer.seal(h), c.config.Heartbeats.LocalAddr())
-		}
-		_ = peer.SetReadDeadline(time.Now().Add(within))
-		packet := make([]byte, 2000)
-		n, _ := peer.Read(packet)
-		pong, _ := c.sealer.open(packet[:n])
-		return pong.Report != nil
-	}
-	if !answers(c.now()+time.Minute, 30*time.Second) {
-		t.Error("the answer waits for the planner")
-	}
-	if answers(c.now()-2*stalePong, 100*time.Millisecond) {
-		t.Error("a relay whose planner is stuck seems alive")
 	}
 }
 

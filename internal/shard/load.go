@@ -22,6 +22,8 @@ type Load struct {
 	Overloaded bool
 	// Starved says that it runs too seldom because it is not given its cores, and not because it has used them up.
 	Starved bool
+	// Saturated says that the process has just used nearly all of its cores.
+	Saturated bool
 }
 
 // Load never waits for a shard.
@@ -35,6 +37,7 @@ func (e *Engine) Load() Load {
 		all.Booked += s.shared.carriedBooked.Load()
 		behind := capacity.Behind(s.shared.behind.Load()).Starved()
 		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
+		load.Saturated = load.Saturated || capacity.Saturated(s.shared.processCPU.Load(), cores)
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
 	e.estimating.Lock()

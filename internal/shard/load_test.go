@@ -52,6 +52,11 @@ func TestOnlyAShardThatIsBehindWithoutUsingItsCoreIsStarved(t *testing.T) {
 				t.Errorf("%+v: %+v", c, load)
 			}
 		}
+		for used, want := range map[float64]bool{0.8: false, 0.9: true} {
+			if s.shared.processCPU.Store(used * cores); r.engine.Load().Saturated != want {
+				t.Errorf("at %v of its cores, saturated is not %v", used, want)
+			}
+		}
 	})
 }
 

@@ -149,7 +149,14 @@ func TestOnlyARelayThatHasBeenSoundEvensOut(t *testing.T) {
 	}{
 		"took the rooms on": {func(*fixture) {}, 4},
 		"stalled":           {func(f *fixture) { f.now += time.Second }, 29},
-		"overloaded":        {func(f *fixture) { f.Tick(f.now, Health{Starved: true}) }, 59},
+		"lost a room to a complaint": {func(f *fixture) {
+			r := running("lost", 2, "n0", "n2")
+			f.write(r)
+			r.Promote("n2", 2)
+			r.Complained = map[string]time.Time{"ann": noon}
+			f.write(r)
+		}, 29},
+		"overloaded": {func(f *fixture) { f.Tick(f.now, Health{Starved: true}) }, 59},
 	} {
 		f := newFixture(3)
 		test.trouble(f)

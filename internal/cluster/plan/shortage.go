@@ -34,8 +34,8 @@ type shortage struct {
 	// away is measured on the heartbeats' ticks, which run also on a relay without lessons.
 	away float64
 	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
-	tickAt, starvedAt, shedAt, graveAt time.Duration
-	sheddingSince, keepsTimeSince      time.Duration
+	tickAt, starvedAt, shedAt, graveAt         time.Duration
+	saturatedAt, sheddingSince, keepsTimeSince time.Duration
 }
 
 func (s *shortage) tick(now time.Duration, health Health) {
@@ -52,6 +52,9 @@ func (s *shortage) tick(now time.Duration, health Health) {
 	if s.tickAt = now; health.Starved {
 		s.starvedAt = now
 	}
+	if health.Saturated {
+		s.saturatedAt = now
+	}
 	if slices.ContainsFunc(health.Shed, func(streams int) bool { return streams > 0 }) {
 		if now-s.shedAt >= shortageLasts {
 			s.sheddingSince = now
@@ -64,6 +67,8 @@ func (s *shortage) tick(now time.Duration, health Health) {
 }
 
 func (s *shortage) starved(now time.Duration) bool { return now-s.starvedAt < shortageLasts }
+
+func (s *shortage) saturated(now time.Duration) bool { return now-s.saturatedAt < shortageLasts }
 
 func (s *shortage) present(now time.Duration) bool {
 	return now-max(s.starvedAt, s.shedAt) < shortageLasts

@@ -120,6 +120,22 @@ func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
 	}
 }
 
+func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
+	owner := newFixture(3)
+	owner.Tick(owner.now, Health{Saturated: true})
+	owner.run(500 * time.Millisecond)
+	f := newFixture(3)
+	f.standBy(5)
+	f.report("n1", func(r *detect.Report) { r.Saturated = owner.Report(owner.now).Saturated })
+	delete(f.reports, "n1")
+	if early := f.takeFor(700*time.Millisecond, nil); early > 0 || f.takeFor(300*time.Millisecond, nil) != 5 {
+		t.Errorf("took %d early, or none later", early)
+	}
+	if owner.run(time.Second); owner.Report(owner.now).Saturated {
+		t.Error("it stays saturated")
+	}
+}
+
 func TestTheLastRelayNeedsAClientAsItsWitness(t *testing.T) {
 	for _, standbys := range [][]string{{"n0", "n2"}, {"n2", "n0"}} {
 		f := newFixture(3)
