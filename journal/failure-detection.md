@@ -73,6 +73,8 @@ Moves that had no fault behind them are in [needless-moves.md](needless-moves.md
 
 ## Starved in turn
 
+The rules of this section were later replaced by those of [shedding-in-place.md](shedding-in-place.md).
+
 When the audit starved one node after another, the standby had always been starved within the minute, and took nothing. Pictures froze for up to 6 s, in 33 of
 76 such faults. The bar mixed up two things: a relay that was starved by something else, and one that starves of the rooms that it takes. Only the second passes overload
 on. It is now barred only if it starves within 3 s of relieving a starved owner (ed034a5), and 0 of 37 were late.
@@ -106,7 +108,20 @@ With the first two changed, 4 of 86 faults were late, all behind the bar. With a
 traced; [the audit](audit.md#results) then ran fresh ones. On the overloaded core, four more pairs of runs moved no room, against 0, 29, 41 and 51 under the first rule.
 Telling load from deprivation by the CPU time received would be sharper than any count. It was not built.
 
-## Left as it is
+## A node that loses only its heartbeats
 
-A node whose heartbeat port is blocked but which reaches the store
-thinks its peers dead, and takes rooms from them.
+I had left this as one wrong move: a node whose peer port is blocked, but which reaches the store, takes the store as its witness and thinks all its peers dead.
+Then the loser of a takeover was made to stay a standby, and the two rules met. Each side took each room back for ever. On three real nodes a room changed epoch
+100 to 260 times in 10 s, and lessons on sound relays were silent for up to 16 s.
+
+| Option | |
+| --- | --- |
+| One bound on all moves, three in 30 s | Simulated. It delayed real failovers in 4 runs of 29, and with deaths exempt the war stayed whole. |
+| The store is a witness only for a node with one peer | It ends the war. But with an external store, the last survivor of three would never take a room. |
+| A peer that has taken a room since it fell silent is alive | Not built. A write can land after its writer's death, and that relay would then never be found dead. |
+| **With several peers, the store is a witness only beside a client that reaches this node and not that peer** | Kept. A second standby takes such a client's word against the first standby too. |
+
+With UDP cut between one node of three and the others, in each direction and both, 54 lessons moved once at most, and the longest gap was 0.2 s.
+
+That rule does nothing when heartbeats fail between two groups, since each side then has witnesses. What bounds that case is that an owner adds only standbys that it hears, and that
+a former owner is not kept as one. Five nodes split two from three, on UDP or on the whole peer port, reached epoch 4 at most in 30 lessons, with gaps of 0.3 s at most.
