@@ -128,7 +128,7 @@ func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
 	f.standBy(5)
 	f.report("n1", func(r *detect.Report) { r.Saturated = owner.Report(owner.now).Saturated })
 	delete(f.reports, "n1")
-	if early := f.takeFor(700*time.Millisecond, nil); early > 0 || f.takeFor(300*time.Millisecond, nil) != 5 {
+	if early := f.takeFor(600*time.Millisecond, nil); early > 0 || f.takeFor(300*time.Millisecond, nil) != 5 {
 		t.Errorf("took %d early, or none later", early)
 	}
 	if owner.run(time.Second); owner.Report(owner.now).Saturated {
