@@ -8,6 +8,7 @@ package allocate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -170,36 +171,44 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 		return false, 0
 	}
 	a.sort()
-	largeWaits := false
-	for _, sharpens := range [...]bool{false, true} {
-		for _, c := range a.claims {
-			next, due := c.nextRung(now)
-			if next == Paused || next > c.bottom() != sharpens {
-				continue
-			}
-			// A small encoding may pass a large video that waits, but another large one would only take its room.
-			large := !sharpens && !c.sourceOf(next).small
-			passes := large && largeWaits
-			if largeWaits = largeWaits || large; passes || !due {
-				continue
-			}
-			need := a.roomFor(now, c, next) * resumeMargin
-			if !l.Measured {
-				c.raise(now, next)
-				return true, 0
-			}
-			// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that.
-			if l.Usable >= need && (!l.Congested || l.Rival) && (!sharpens || l.Proven) {
-				c.raise(now, next)
-				a.fit(now, l.Usable)
-				return true, 0
-			}
-			if !sharpens || now >= a.probedAt+a.rest {
-				needed = min(need, cmp.Or(needed, need))
-			}
+	for c, next := range a.dueSteps(now) {
+		if !l.Measured {
+			c.raise(now, next)
+			return true, 0
+		}
+		need, moves := a.roomFor(now, c, next)*resumeMargin, c.allowed != Paused
+		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that.
+		if l.Usable >= need && (!l.Congested || l.Rival) && (!moves || l.Proven) {
+			c.raise(now, next)
+			a.fit(now, l.Usable)
+			return true, 0
+		}
+		if !moves || now >= a.probedAt+a.rest {
+			needed = min(need, cmp.Or(needed, need))
 		}
 	}
 	return false, needed
+}
+
+// dueSteps yields the steps that may be tried now, in the ladder's order.
+func (a *Allocator) dueSteps(now time.Duration) iter.Seq2[*Claim, Rung] {
+	return func(yield func(*Claim, Rung) bool) {
+		largeWaits := false
+		for _, from := range [...]Rung{Paused, Low} {
+			for _, c := range a.claims {
+				next, due := c.nextRung(now)
+				if c.allowed != from || next == Paused {
+					continue
+				}
+				// A small encoding may pass a large video that waits, but another large one would only take its room.
+				large := from == Paused && !c.sourceOf(next).small
+				passes := large && largeWaits
+				if largeWaits = largeWaits || large; due && !passes && !yield(c, next) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // OnProbe takes the start of one.

@@ -183,3 +183,13 @@ func TestAPublisherSlowsForAWeakViewerOnlyWhereThatIsWorthIt(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkThatHoldsVideoBackAllocatesNothing(t *testing.T) {
+	var v viewer
+	v.watch(camera(true))
+	v.watch(View{Top: sending(large, false, false)})
+	v.play(5*time.Second, unit.Mbps)
+	if allocations := testing.AllocsPerRun(5, func() { v.play(time.Second, unit.Mbps) }); allocations != 0 {
+		t.Errorf("%v allocations a second", allocations)
+	}
+}

@@ -716,13 +716,13 @@
   test: TestARungThatKeepsFailing
 - name: probe-rest
   file: allocate/allocate.go
-  text: "!sharpens || now >= a.probedAt+a.rest"
+  text: "!moves || now >= a.probedAt+a.rest"
   with: "true"
   package: internal/media/allocate
   test: TestALinkThatStaysSmall
 - name: raise-proven
   file: allocate/allocate.go
-  text: " && (!sharpens || l.Proven)"
+  text: " && (!moves || l.Proven)"
   with: ""
   package: internal/media/allocate
   test: TestOnlyAProbeRaises
