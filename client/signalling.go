@@ -15,6 +15,7 @@ func (c *Client) dial(dial failover.Action) {
 	join := protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
 		Tracks: c.layout(), Standbys: true, Connection: dial.Connection, Unreached: dial.Unreached,
+		Features: protocol.Features{Adaptive: c.adaptive()},
 	}
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
@@ -98,6 +99,14 @@ func (c *Client) take(s *socket, m protocol.Message) {
 	case protocol.TypeQuality:
 		if fromOwner && c.config.OnQuality != nil {
 			c.config.OnQuality(*m.Quality)
+		}
+	case protocol.TypeNeeds:
+		if fromOwner && c.adaptive() {
+			var needs track.Needs
+			for _, need := range m.Needs {
+				needs = needs.With(need.Source, need.Encoding)
+			}
+			c.conduct.OnNeeds(needs)
 		}
 	case protocol.TypeToken:
 		c.token = m.Token

@@ -147,10 +147,14 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 	if err := checkSource(source); err != nil {
 		return err
 	}
+	cover := size == track.Covered && c.adaptive()
+	if cover {
+		size = Large
+	}
 	if member == "" || size != Large && size != Small && size != Off {
 		return fmt.Errorf("a view needs a member, and the size large, small or off, not %q and %q", member, size)
 	}
-	views := []protocol.View{{Member: member, Track: source, Size: size}}
+	views := []protocol.View{{Member: member, Track: source, Size: size, Cover: cover}}
 	if c.layout() == track.Plain && source.Video() {
 		// The one video is whichever of the two the member sends.
 		views = []protocol.View{{Member: member, Track: Camera, Size: size}, {Member: member, Track: Screen, Size: size}}
@@ -158,7 +162,7 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 	c.mail.Post(func() {
 		for _, view := range views {
 			c.views = slices.DeleteFunc(slices.Clone(c.views), func(v protocol.View) bool { return v.Member == member && v.Track == view.Track })
-			if size != Large {
+			if size != Large || cover {
 				c.views = append(c.views, view)
 			}
 		}
@@ -174,13 +178,20 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 	return nil
 }
 
+func (c *Client) adaptive() bool { return c.conduct.OnNeeds != nil }
+
+// sizeOf says which encodings of a track to deliver.
 func (c *Client) sizeOf(member string, source Source) Size {
+	size := Large
 	for _, v := range c.views {
 		if v.Member == member && v.Track == source {
-			return v.Size
+			size = v.Size
 		}
 	}
-	return Large
+	if size != Off && c.adaptive() {
+		return track.Covered
+	}
+	return size
 }
 
 func (c *Client) sendViews(s *socket) {

@@ -1,6 +1,7 @@
 // The SDK's rules for loss, in virtual time.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { buffer, bufferFor } from "../sdk/buffer.js";
 import { copier, SOUNDS } from "../sdk/copies.js";
@@ -47,6 +48,16 @@ test("a path is lossy after two bad reports and for longer the longer it lasts, 
     return Array.from({ length: 20 }, () => report(0)).indexOf(SOUNDS.plain) + 1;
   };
   assert.deepEqual([reportsToClean(100), reportsToClean(2)], [10, 4]);
+});
+
+test("the SDK answers reports of loss as its stand-in does", () => {
+  const paths = new Paths();
+  const steps = JSON.parse(readFileSync(new URL("../../internal/lab/standin/testdata/reports.json", import.meta.url), "utf8"));
+  for (const { why, times = 1, own = {}, theirs = {}, opus_bps, copies_ms, buffer_ms = null } of steps) {
+    const others = { ann: { recent: theirs, limit_bps: theirs.limit } };
+    for (let i = 0; i < times; i++) paths.update({ level: "good", recent: own, uplink_estimate_bps: own.limit, others });
+    assert.deepEqual([paths.sound, bufferFor("camera", paths.lossFrom("ann"))], [{ opusBps: opus_bps, distancesMs: copies_ms }, buffer_ms], why);
+  }
 });
 
 test("a picture's buffer grows by less than a frame at a time, and not before its first frame", (t) => {

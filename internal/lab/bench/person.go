@@ -33,6 +33,7 @@ type person struct {
 	down, up *link.Pipe
 	legs     []*leg
 	packet   endpoint.Packet
+	views    []client.Size // of each seat's camera, as the latest client was told
 
 	joinedAt, refusedAfter time.Duration
 	leaveAt                time.Duration
@@ -95,10 +96,14 @@ func (p *person) connect() {
 	} else {
 		config.Audio, config.Video = true, true
 	}
-	c, err := client.New(config, directed{p, clienthooks.Conduct{
+	conduct := clienthooks.Conduct{
 		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser,
 		NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
-	}})
+	}
+	if like.Browser {
+		conduct.OnNeeds, config.OnQuality = p.standin.SetNeeds, func(q client.Quality) { p.takeReport(c, q) }
+	}
+	c, err := client.New(config, directed{p, conduct})
 	if err != nil {
 		run.log.trouble(err)
 		return
@@ -120,11 +125,36 @@ func (p *person) arrange(c *client.Client) {
 	if p.lesson.People[p.seat].Screen != "" {
 		c.SetTrackState(client.TrackState{Screen: true})
 	}
-	for _, other := range p.lesson.people {
-		if size := p.standin.Size(other.standin, client.Camera); other != p && size != client.Large {
+	p.views = slices.Repeat([]client.Size{client.Large}, len(p.lesson.people))
+	p.sendViews(c)
+}
+
+// sendViews passes on those that have changed.
+func (p *person) sendViews(c *client.Client) {
+	for seat, other := range p.lesson.people {
+		if other == p {
+			continue
+		}
+		if size := p.standin.View(other.standin, client.Camera); size != p.views[seat] {
+			p.views[seat] = size
 			p.lesson.worker.run.log.trouble(c.SetView(other.member, client.Camera, size))
 		}
 	}
+}
+
+func (p *person) takeReport(c *client.Client, q client.Quality) {
+	if c != p.speaker {
+		return
+	}
+	links := make([]*standin.Link, len(p.lesson.people))
+	for seat, other := range p.lesson.people {
+		if link, present := q.Others[other.member]; present {
+			links[seat] = &standin.Link{DownLoss: link.Recent.Down, UpLoss: link.Recent.Up, LimitBps: link.LimitBps}
+		}
+	}
+	links[p.seat] = &standin.Link{DownLoss: q.Recent.Down, UpLoss: q.Recent.Up, LimitBps: q.UplinkEstimateBps}
+	p.standin.Report(links)
+	p.sendViews(c)
 }
 
 func (p *person) connected(c *client.Client, relay string, epoch uint64) {

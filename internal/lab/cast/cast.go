@@ -39,7 +39,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	m := plan.Rooms.Media
 	media := standin.Media{
 		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS), AudioPackets: m.AudioPackets,
-		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK,
+		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK, NoWorker: m.NoWorker,
 	}
 	for _, p := range plan.People {
 		l.Standins = append(l.Standins, l.Room.Add(standin.Config{
@@ -59,7 +59,7 @@ func (l *Lesson) Seed() uint64 { return l.seeds.Uint64() }
 func (l *Lesson) Endpoint(seat int) endpoint.Config {
 	media := l.Rooms.Media
 	config := endpoint.Config{
-		Encoder: l.Standins[seat], CameraBps: media.VideoBps, Adapts: media.Adapts, Browser: media.Client == scenario.SDK,
+		Encoder: l.Standins[seat], CameraBps: l.Standins[seat].CameraBps(), Adapts: media.Adapts, Browser: media.Client == scenario.SDK,
 		Quirks: quirks[l.People[seat].Behaviour], Seed: l.Seed(),
 	}
 	if l.People[seat].Screen != "" {

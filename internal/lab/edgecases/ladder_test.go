@@ -161,7 +161,7 @@ func TestAViewerWhoseTokensCannotRepairTheLargeEncodingGetsTheSmallOne(t *testin
 	play(t, `
 duration: 60s
 budget: {ratio: 0.03}
-media: {client: sdk, adapts: true, small_video: 100kbps}
+media: {client: sdk, adapts: true, no_worker: true}
 links: {lossy: {down: 6Mbps, loss: 0.07, burst: 30ms, delay: 20ms, lossy_publish: false}}
 rooms: [{name: lessons, count: 3, people: [{link: clean}, {link: lossy, camera: false}]}]
 expect:

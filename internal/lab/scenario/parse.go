@@ -98,9 +98,10 @@ func (m *Media) read(v value) {
 		"audio_packets":   integer(&m.AudioPackets, 5, 100),
 		"fps":             integer(&m.FPS, 1, 120),
 		"client":          orZero(&m.Client, "plain", SDK),
-		"small_video":     bitrate(&m.SmallBps, maxVideoKbps),
+		"small_video":     func(v value) { m.smallGiven = true; bitrate(&m.SmallBps, maxVideoKbps)(v) },
 		"frame_spread":    func(v value) { m.spreadGiven = true; number(&m.FrameSpread, 0, 2)(v) },
 		"keyframe_factor": func(v value) { m.factorGiven = true; number(&m.KeyframeFactor, 1, 100)(v) },
+		"no_worker":       boolean(&m.NoWorker),
 		"adapts":          boolean(&m.Adapts),
 		"first_seq": func(v value) {
 			if m.FirstSeq = RandomSeq; v.text() != "random" {
@@ -108,12 +109,14 @@ func (m *Media) read(v value) {
 			}
 		},
 	})
-	if m.SmallBps > m.VideoBps/2 {
-		v.fail("small_video is part of video, and at most half of it")
-	}
-	spread, factor := DefaultMedia.FrameSpread, DefaultMedia.KeyframeFactor
+	spread, factor, small := DefaultMedia.FrameSpread, DefaultMedia.KeyframeFactor, 0
 	if m.Client == SDK {
-		spread, factor = sdkFrameSpread, sdkKeyframeFactor
+		spread, factor, small = sdkFrameSpread, sdkKeyframeFactor, min(sdkSmallBps, m.VideoBps/3)
+	}
+	if !m.smallGiven {
+		m.SmallBps = small
+	} else if m.SmallBps > m.VideoBps/2 {
+		v.fail("small_video is part of video, and at most half of it")
 	}
 	if !m.spreadGiven {
 		m.FrameSpread = spread

@@ -52,7 +52,7 @@ func (s *Scenario) readExpectation(v value) {
 // bounds one, or has more than plain clients with one large video each.
 func (s *Scenario) ReportsTracks() bool {
 	return slices.ContainsFunc(s.Expect, func(e report.Expectation) bool { return slices.Contains(report.TrackFields, e.Field) }) ||
-		slices.ContainsFunc(s.Rooms, func(r Rooms) bool { return r.Media.Client == SDK || r.ByTracks() })
+		slices.ContainsFunc(s.Rooms, func(r Rooms) bool { return r.ByTracks() })
 }
 
 // ByTracks says whether the people need more of the protocol than a plain client has.

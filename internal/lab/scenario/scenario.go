@@ -98,9 +98,10 @@ type Media struct {
 	FrameSpread        float64
 	KeyframeFactor     float64
 	Adapts             bool
+	NoWorker           bool
 	FirstSeq           int // or RandomSeq
 
-	spreadGiven, factorGiven bool // so that they outlast a choice of Client
+	spreadGiven, factorGiven, smallGiven bool // so that they outlast a choice of Client
 }
 
 // RandomSeq is the FirstSeq of streams that start at a random number.
@@ -113,6 +114,9 @@ var DefaultMedia = Media{
 
 // What Chromium's VP8 encoder makes of a camera at 720p. web/test/standin.test.js holds these to it.
 const sdkFrameSpread, sdkKeyframeFactor = 0.17, 9
+
+// sdkSmallBps is the rate of the SDK's small encoding, up to a third of the camera's.
+const sdkSmallBps = 100_000
 
 const (
 	// MaxPacket is the largest RTP packet that a stand-in publishes.

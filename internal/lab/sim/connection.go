@@ -38,6 +38,10 @@ type connection struct {
 	endpoint *endpoint.Endpoint
 	peer     *media.Peer
 	offered  []offer
+	viewed   []*connection
+
+	messages []message // on their way, in either direction
+	sampled  media.PeerStats
 
 	port, provedPort   uint8 // where the relay believes the client to be, and will from provedAt
 	provedAt, checkDue time.Duration
@@ -75,8 +79,11 @@ func newConnection(p *person) *connection {
 
 func (c *connection) subscribe(from *connection) {
 	p := c.person
+	if !slices.Contains(c.viewed, from) {
+		c.viewed = append(c.viewed, from)
+	}
 	for _, t := range from.tracks {
-		size := p.standin.Size(from.person.standin, t.Source)
+		size := p.standin.View(from.person.standin, t.Source)
 		views := t.Views(size)
 		if p.lesson.Rooms.Media.Client == scenario.SDK { // It shows whichever encoding has the newest frame.
 			size = track.Covered
@@ -152,7 +159,7 @@ func (c *connection) SendRTCP(packet []byte) {
 func (c *connection) VideoPaused(*media.Peer, track.Source, bool) {}
 
 func (c *connection) NeedsChanged(needs track.Needs) {
-	c.person.standin.SetNeeds(c.person.lesson.now, needs)
+	c.signal(func() { c.person.standin.SetNeeds(needs) })
 }
 
 func (c *connection) Desynced() {

@@ -34,6 +34,7 @@ type lesson struct {
 	events    []scenario.Event // still to come
 	lastSSRC  uint32
 	sampleDue time.Duration
+	reportDue time.Duration
 
 	counts, beforeMeasured Counters
 	measuring              bool
@@ -113,6 +114,7 @@ func (l *lesson) step(start time.Duration) {
 	for _, p := range l.people {
 		p.signal()
 	}
+	l.reportLinks()
 	l.measure(l.now >= l.run.measured.From && l.now < l.run.measured.To)
 	l.room.Tick(l.relayNow())
 	if l.run.timeline != nil && l.now >= l.sampleDue {

@@ -91,6 +91,7 @@ func (p *person) signal() {
 			c.subscribe(c.offered[0].from)
 			c.offered = c.offered[1:]
 		}
+		c.deliverMessages()
 		if l.now >= c.checkDue {
 			c.checkDue += checkInterval
 			c.proveAddress()
@@ -124,6 +125,7 @@ func (p *person) disconnect() {
 	for _, other := range p.lesson.people {
 		if theirs := other.connection; theirs != nil {
 			theirs.endpoint.Forget(c.tracks...)
+			theirs.viewed = slices.DeleteFunc(theirs.viewed, func(from *connection) bool { return from == c })
 			theirs.offered = slices.DeleteFunc(theirs.offered, func(o offer) bool { return o.from == c })
 		}
 	}

@@ -22,7 +22,8 @@ expect:
   slides.page_p99_ms: {min: 50, max: 2000}
   slides.keyframes_made_per_min: {min: 1}
   tiles.late_frames: {max: 0}
-  tiles.video_kbps: {min: 280, max: 320}
+  # The tutor has all 400, and each student leaves 100 to a small encoding.
+  tiles.video_kbps: {min: 325, max: 365}
   total.shown_low: {max: 0}
   relay.video_streams: {min: 20, max: 20}
 `), sim.Options{}).Report)

@@ -61,7 +61,10 @@ func (p *Person) nominalBytes(in Span) (bytes float64) {
 	for _, v := range p.views {
 		if v != nil {
 			from, span := v.publisher, v.together().within(in)
-			cameraBps := from.camera.media.VideoBps - from.camera.media.SmallBps
+			cameraBps := from.camera.media.VideoBps
+			if !from.camera.media.Browser { // which sends a small encoding only when it is needed
+				cameraBps -= from.camera.media.SmallBps
+			}
 			if from.camera.media.SmallBps > 0 && p.Size(from, track.Camera) == track.Small {
 				cameraBps = from.camera.media.SmallBps
 			}

@@ -30,6 +30,7 @@ type Person struct {
 	camera      camera
 	microphone  microphone
 	screen      *screen // or nil
+	demand      demand
 	payload     [maxPayload]byte
 
 	views  []*view // by publisher; nil at the person's own index
@@ -51,6 +52,9 @@ func (p *Person) Layout() track.Layout {
 	return track.NewLayout(sources...)
 }
 
+// CameraBps is the full rate of the person's camera, over all its encodings.
+func (p *Person) CameraBps() int { return p.camera.media.VideoBps }
+
 // Size is how large the person shows a track of another's.
 func (p *Person) Size(from *Person, id track.Source) track.Size {
 	if !p.speakerTiles || id != track.Camera {
@@ -61,6 +65,15 @@ func (p *Person) Size(from *Person, id track.Source) track.Size {
 		return track.Large
 	}
 	return track.Small
+}
+
+// View is the size that the person asks the relay for: as Size, but a Browser has a large camera covered while its path is lossy.
+func (p *Person) View(from *Person, id track.Source) track.Size {
+	size := p.Size(from, id)
+	if size == track.Large && id == track.Camera && p.views[from.index].from.loss > 0 {
+		return track.Covered
+	}
+	return size
 }
 
 // Join marks the start of the person's attempt to get in. Media is made from
@@ -79,6 +92,7 @@ func (p *Person) Join(now time.Duration) {
 func (p *Person) Connect(sink Sink) {
 	p.sink = sink
 	p.connections++
+	p.demand.moved()
 	p.camera.restart()
 	if s := p.screen; s != nil {
 		s.restart()
@@ -125,6 +139,7 @@ func (p *Person) RequestKeyframe(now time.Duration, stream endpoint.Stream) {
 	} else {
 		e, on = &p.camera.encoders[stream.Encoding].encoding, !p.camera.off.contains(now)
 	}
+	p.demand.requested = p.demand.requested.With(stream.Track, stream.Encoding)
 	if now >= e.deafUntil {
 		e.keyframeWanted, e.deafUntil = true, now+keyframeGap
 	}

@@ -67,7 +67,7 @@ func (r *Room) Add(config Config) *Person {
 		room: r, index: len(r.people), tutor: config.Tutor, present: Span{Never, Never},
 		rand: rand.New(rand.NewPCG(config.Seed, 0)), recordsDelivery: config.RecordDelivery, speakerTiles: config.SpeakerTiles,
 	}
-	p.camera.init(config.Media)
+	p.camera.init(config.Media, config.Screen)
 	p.microphone.init(config.Media)
 	if config.Screen {
 		p.screen = newScreen(config.Canvas)

@@ -31,8 +31,10 @@ const (
 const (
 	// openingBps is the SDK's limit on a connection's first frame.
 	openingBps = 550_000
-	// linger is how long the SDK goes on sending an encoding that nobody needs.
-	linger = 3 * time.Second
+	// smallFPS is the small encoding's frame rate.
+	smallFPS = 15
+	// besideScreen is the part of its rate that is left to it while a screen is sent.
+	besideScreen = 0.2
 	// encodeJitter is how much the time to capture and encode a frame varies on a machine that is not busy.
 	encodeJitter = 2 * time.Millisecond
 	// Below this share of its full rate, it encodes fewer lines, which makes keyframes smaller.
@@ -49,6 +51,8 @@ type Media struct {
 	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
 	// Browser adds what Chromium's encoder does under the SDK.
 	Browser bool
+	// NoWorker is a Browser that can make neither a cover nor copies of its audio.
+	NoWorker bool
 }
 
 // sentFrame is a video frame or an audio packet, as its publisher made it.
@@ -58,6 +62,7 @@ type sentFrame struct {
 	page    int32 // of a screen
 	packets uint16
 	key     bool
+	sound   uint8 // of audio
 }
 
 // frameLog holds the frames that have been sent and not yet scored.
@@ -95,31 +100,16 @@ type encoding struct {
 	log            frameLog
 	keyframeWanted bool
 	deafUntil      time.Duration
-	restsFrom      time.Duration // when it stops because nobody needs it, or zero
 }
 
-func (e *encoding) restart() { e.keyframeWanted, e.deafUntil, e.restsFrom = true, 0, 0 }
+func (e *encoding) restart() { e.keyframeWanted, e.deafUntil = true, 0 }
 
-// SetNeeds has a Browser send only those of a camera's two encodings that somebody needs.
-func (p *Person) SetNeeds(now time.Duration, needs track.Needs) {
-	if !p.camera.media.Browser || len(p.camera.encoders) < 2 {
-		return
-	}
-	for i, e := range p.camera.encoders {
-		switch needed := needs.Has(track.Camera, i); {
-		case needed && e.restsFrom != 0:
-			e.keyframeWanted, e.restsFrom = e.keyframeWanted || now >= e.restsFrom, 0
-		case !needed && e.restsFrom == 0:
-			e.restsFrom = now + linger
-		}
-	}
-}
-
-// sendEncoded makes a frame, which is a keyframe if one is wanted.
+// sendEncoded makes a frame, which is a keyframe if one is wanted. One that nobody needs
+// is not sent, but still counts: a viewer who should have had it finds it late.
 func (p *Person) sendEncoded(now time.Duration, e *encoding, timestamp uint32, size, page int) {
-	resting := e.restsFrom != 0 && now >= e.restsFrom
+	resting := !p.sends(now, e.stream)
 	key := e.keyframeWanted && !resting
-	e.keyframeWanted = false
+	e.keyframeWanted = resting
 	if key && e.stream.Encoding == 0 && p.room.measured.contains(now) {
 		p.room.tally.Keyframes++
 	}
@@ -139,6 +129,8 @@ func (p *Person) sendEncoded(now time.Duration, e *encoding, timestamp uint32, s
 
 type camera struct {
 	media         Media
+	bps, fullBps  int // fullBps is its rate without a screen
+	frames        int
 	interval, due time.Duration
 	sigma         float64 // of the logarithm of a delta frame's size
 	opening       bool    // the next frame is a connection's first
@@ -151,15 +143,24 @@ type camera struct {
 // encoder holds one of a camera's encodings to its rate.
 type encoder struct {
 	encoding
+	every       int // it takes one in so many of the camera's frames
 	meanBytes   float64
 	excessBytes float64 // of keyframes, still to be repaid
 }
 
-func (c *camera) init(media Media) {
+func (c *camera) init(media Media, sharesScreen bool) {
+	if c.fullBps = media.VideoBps; media.Browser && sharesScreen {
+		media.VideoBps = int(besideScreen * float64(media.VideoBps))
+		media.SmallBps = min(media.SmallBps, media.VideoBps/3)
+	}
 	c.media, c.interval = media, time.Duration(float64(time.Second)/media.FPS)
 	c.sigma = math.Sqrt(math.Log1p(media.FrameSpread * media.FrameSpread))
 	for i := range 1 + min(media.SmallBps, 1) {
-		c.encoders = append(c.encoders, &encoder{encoding: encoding{
+		every := 1
+		if i > 0 && media.Browser {
+			every = int(math.Ceil(media.FPS / smallFPS))
+		}
+		c.encoders = append(c.encoders, &encoder{every: every, encoding: encoding{
 			stream: endpoint.Stream{Track: track.Camera, Encoding: i}, log: newFrameLog(videoHorizon, c.interval),
 		}})
 	}
@@ -174,13 +175,23 @@ func (c *camera) restart() {
 	c.setRate(c.media.VideoBps)
 }
 
-// setRate serves the small encoding first, as Chromium does, but with no more than half.
 func (c *camera) setRate(bps int) {
-	bps = min(bps, c.media.VideoBps)
-	c.scaled = c.media.Browser && float64(bps) < scaledBelow*float64(c.media.VideoBps)
-	small := min(c.media.SmallBps, bps/2)
+	c.bps = min(bps, c.media.VideoBps)
+	c.scaled = c.media.Browser && float64(c.bps) < scaledBelow*float64(c.fullBps)
+}
+
+// share serves the small encoding first, as Chromium does, but beside the large one with no more than half.
+func (c *camera) share(sendsLarge, sendsSmall bool) {
+	small := min(c.media.SmallBps, c.bps)
+	if sendsLarge {
+		small = min(small, c.bps/2)
+	}
+	large := c.bps
+	if sendsSmall {
+		large -= small
+	}
 	for i, e := range c.encoders {
-		mean := float64([...]int{bps - small, small}[i]) / 8 / c.media.FPS
+		mean := float64([...]int{large, small}[i]*e.every) / 8 / c.media.FPS
 		if mean < e.meanBytes {
 			e.excessBytes *= mean / e.meanBytes
 		}
@@ -193,9 +204,9 @@ func (c *camera) setRate(bps int) {
 func (c *camera) nextSize(e *encoder, deviation float64) float64 {
 	if e.keyframeWanted {
 		factor := c.media.KeyframeFactor
-		if c.opening {
+		if c.opening && e.stream.Encoding == 0 {
 			factor = max(1, factor*min(1, openingBps/float64(c.media.VideoBps)))
-		} else if c.scaled {
+		} else if c.scaled || c.media.Browser && e.stream.Encoding > 0 {
 			factor = min(factor, scaledKeyframeFactor)
 		}
 		e.excessBytes += (factor - 1) * e.meanBytes
@@ -220,23 +231,30 @@ func (p *Person) sendFrame(now time.Duration) {
 	if c.off.contains(now) {
 		return
 	}
+	c.share(p.sends(now, c.encoders[0].stream), len(c.encoders) > 1 && p.sends(now, c.encoders[1].stream))
 	for _, e := range c.encoders {
+		if c.frames%e.every != 0 {
+			continue
+		}
 		size := min(largestFrame, max(minVideoPayload, int(c.nextSize(e, p.rand.NormFloat64()))))
 		p.sendEncoded(now, &e.encoding, timestamp, size, 0)
+		if !p.sends(now, e.stream) {
+			e.excessBytes = 0 // it will start afresh
+		}
 	}
-	c.opening = false
+	c.opening, c.frames = false, c.frames+1
 }
 
 type microphone struct {
 	interval, due time.Duration
 	log           frameLog
-	payload       []byte
+	frameBytes    int
+	sound         uint8
 	off           offTimes
 }
 
 func (m *microphone) init(media Media) {
-	size := media.AudioBps / 8 / media.AudioPackets
-	m.payload = make([]byte, min(maxPayload, max(minAudioPayload, size)))
+	m.frameBytes = media.AudioBps / 8 / media.AudioPackets
 	m.interval = time.Second / time.Duration(media.AudioPackets)
 	m.log = newFrameLog(audioHorizon, m.interval)
 }
@@ -249,12 +267,16 @@ func (p *Person) sendAudio(now time.Duration) {
 	if m.off.contains(now) {
 		return
 	}
-	number := m.log.add(sentFrame{at: now})
+	number := m.log.add(sentFrame{at: now, sound: m.sound})
 	if p.sink == nil {
 		return
 	}
-	fill(m.payload, p.rand.Uint32())
-	m.payload[0] = opusFullBand20ms
-	stamp{source: uint8(p.index), frame: number}.writeTo(m.payload)
-	p.sink.WriteAudio(now, timestamp, audioLevel, m.payload)
+	const copyHeader = 4
+	s := sounds[m.sound]
+	size := int(s.share*float64(m.frameBytes))*(1+len(s.copies)) + copyHeader*len(s.copies)
+	payload := p.payload[:min(maxPayload, max(minAudioPayload, size))]
+	fill(payload, p.rand.Uint32())
+	payload[0] = opusFullBand20ms
+	stamp{source: uint8(p.index), frame: number}.writeTo(payload)
+	p.sink.WriteAudio(now, timestamp, audioLevel, payload)
 }

@@ -23,10 +23,13 @@ type view struct {
 	nearby       []smallFrame    // that may stand in for the frames being scored
 	slides       *screenView     // or nil
 	audio        []time.Duration // arrival times, in step with the publisher's frameLog
+	to, from     lossPath        // the ways to the publisher, and from them
 	transit      time.Duration   // usual time from a frame's send to a packet's arrival
 
 	picture, sound  playback
-	screen          playback // the picture behind a jitter buffer
+	screen          playback      // the picture behind a jitter buffer
+	screenHas       time.Duration // the send time of its newest frame
+	largeShown      time.Duration // when it last took one of the large encoding
 	buffer          jitterBuffer
 	framesSeen      Counts
 	lateSpans       []Span
@@ -94,10 +97,13 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 		v.buffer.onRepair(now, packet.RTT)
 	}
 	if f.complete != 0 {
-		if !f.asked {
+		covers := d == &v.small && v.viewer.View(v.publisher, track.Camera) == track.Covered
+		if !f.asked && !covers {
 			v.buffer.onFrame(now - sent.at)
 		}
-		f.shown = sent.at + v.buffer.delay(now)
+		if f.shown = sent.at + max(v.buffer.delay(now), v.transit+v.from.bufferTarget()); covers {
+			f.shown += coverLag
+		}
 	}
 	v.timeRepair(now, sent.at, packet)
 }
@@ -105,11 +111,29 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet) {
 	log := &v.publisher.microphone.log
 	v.sound.play(now, v.pathOf(packet))
-	if !log.holds(s.frame) || v.audio[log.slot(s.frame)] != 0 {
+	if !log.holds(s.frame) {
 		return
 	}
-	v.audio[log.slot(s.frame)] = now
-	v.timeRepair(now, log.frame(s.frame).at, packet)
+	sent, interval := log.frame(s.frame), v.publisher.microphone.interval
+	if v.hear(now, s.frame) {
+		v.timeRepair(now, sent.at, packet)
+	}
+	for _, distance := range sounds[sent.sound].copies {
+		// The frame before a mute is too old to be copied.
+		if n := s.frame - uint32(distance/interval); log.holds(n) && sent.at-log.frame(n).at < distance+interval {
+			v.hear(now, n)
+		}
+	}
+}
+
+// hear reports whether a frame of audio is new.
+func (v *view) hear(now time.Duration, n uint32) bool {
+	arrived := &v.audio[v.publisher.microphone.log.slot(n)]
+	if *arrived != 0 {
+		return false
+	}
+	*arrived = now
+	return true
 }
 
 // timeRepair measures a repair from when the lost packet would have arrived: after
@@ -168,7 +192,18 @@ func (v *view) standIn(at time.Duration) (best *smallFrame) {
 func (v *view) scoreFrame(n uint32) {
 	f := v.large.decode(n)
 	sent, low, overtaken := f.at, false, f.ready == Never || v.large.overtaken(n)
-	if small := v.standIn(sent); small != nil && f.delay() > Deadline && (small.delay() <= Deadline || f.ready == Never) {
+	small := v.standIn(sent)
+	if small != nil && !small.overtaken && v.screen.first != 0 {
+		// The page does not wait for the deadline: it shows a small frame as soon as the large ones have stalled.
+		if at := max(small.shown, v.largeShown+coverAfter); at < f.shown && small.at > v.screenHas {
+			v.screen.play(at, small.path)
+			v.screenHas = small.at
+		}
+	}
+	if !overtaken {
+		v.largeShown = f.shown
+	}
+	if small != nil && f.delay() > Deadline && (small.delay() <= Deadline || f.ready == Never) {
 		f, low, overtaken = small.decodedFrame, true, small.overtaken
 		small.bytes = 0 // they count once
 	}
@@ -177,7 +212,10 @@ func (v *view) scoreFrame(n uint32) {
 	}
 	if !overtaken {
 		v.picture.play(f.ready, f.path)
+	}
+	if !overtaken && f.at > v.screenHas { // it never steps back in time
 		v.screen.play(f.shown, f.path)
+		v.screenHas = f.at
 	}
 	if v.counted(v.countFrom).contains(sent) {
 		v.count(sent, f, low)

@@ -1,0 +1,124 @@
+package standin
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// This file follows web/sdk/paths.js, copies.js and buffer.js: what the SDK does about measured loss.
+
+const (
+	lossyAbove, cleanBelow         = 0.04, 0.015
+	badReports, ofReports          = 2, 3
+	reportsKept, cleanForEachLossy = 15, 2
+	// A link has room for full copies if it carries them for each voice beside a picture.
+	voiceBps, pictureBps = 150_000, 400_000
+
+	// A frame of the small encoding is shown once the large one has stalled for coverAfter,
+	// and coverLag later than the large one's would have been.
+	coverAfter, coverLag = 170 * time.Millisecond, 20 * time.Millisecond
+)
+
+// sound is how a microphone is sent.
+type sound struct {
+	share  float64         // of the plain rate, for each frame
+	copies []time.Duration // each packet also has the frames from so long before
+}
+
+const (
+	plainSound = iota
+	leanSound
+	fullSound
+)
+
+var sounds = [...]sound{
+	plainSound: {1, nil},
+	leanSound:  {20.0 / 64, []time.Duration{60 * time.Millisecond, 140 * time.Millisecond}},
+	fullSound:  {24.0 / 64, []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 160 * time.Millisecond}},
+}
+
+// Link is what a relay has measured of one person's link since its last report.
+type Link struct {
+	DownLoss, UpLoss float64
+	// LimitBps is the estimate of a link that is too small, or zero. A person's own is that of their uplink.
+	LimitBps int
+}
+
+func (l *Link) lacksRoomFor(voices int) bool {
+	return l.LimitBps > 0 && l.LimitBps < pictureBps+voices*voiceBps
+}
+
+// lossPath is the way from one person, through the relay, to another.
+type lossPath struct {
+	losses []float64
+	loss   float64 // while it is lossy, and else zero
+}
+
+func (p *lossPath) update(from, to *Link) {
+	var loss float64
+	if from != nil && to != nil {
+		loss = math.Hypot(from.UpLoss, to.DownLoss)
+	}
+	keep := reportsKept
+	if p.loss == 0 {
+		keep = ofReports
+	}
+	p.losses = append(p.losses, loss)
+	p.losses = p.losses[max(0, len(p.losses)-keep):]
+	if p.loss == 0 {
+		bad := slices.DeleteFunc(slices.Clone(p.losses), func(loss float64) bool { return loss <= lossyAbove })
+		if len(bad) < badReports {
+			return
+		}
+		p.losses = bad
+	}
+	mean, spell := 0.0, 0
+	for i, loss := range p.losses {
+		if mean += loss / float64(len(p.losses)); loss > cleanBelow {
+			spell = i + 1
+		}
+	}
+	if p.loss = 0; mean > cleanBelow && len(p.losses)-spell < cleanForEachLossy*spell {
+		p.loss = mean
+	}
+}
+
+// bufferTarget is how long a camera's frames are held after their usual arrival, at the least.
+func (p *lossPath) bufferTarget() time.Duration {
+	const base, perLoss, least, most = 100, 730, 190, 270
+	if p.loss == 0 {
+		return 0
+	}
+	return time.Duration(min(max(base+perLoss*p.loss, least), most)) * time.Millisecond
+}
+
+// Report gives a Browser the relay's word on everyone's links, in the order in which they
+// were added, and nil for anyone absent. It may change which cameras the person Covers.
+func (p *Person) Report(links []*Link) {
+	if p.demand.requested = 0; !p.camera.media.Browser || p.camera.media.NoWorker {
+		return
+	}
+	own, others := links[p.index], -1
+	for _, link := range links {
+		if link != nil {
+			others++
+		}
+	}
+	lossy, short := false, own.lacksRoomFor(1)
+	for i, v := range p.views {
+		if v != nil {
+			v.to.update(own, links[i])
+			v.from.update(links[i], own)
+			lossy, short = lossy || v.to.loss > 0, short || links[i] != nil && links[i].lacksRoomFor(others)
+		}
+	}
+	switch {
+	case !lossy:
+		p.microphone.sound = plainSound
+	case short:
+		p.microphone.sound = leanSound
+	default:
+		p.microphone.sound = fullSound
+	}
+}
