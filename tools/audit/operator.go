@@ -15,7 +15,11 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/script"
 )
 
-const fullRoom = 8
+const (
+	fullRoom = 8
+	// longestDial is over what a client gives one. A relay cannot tell the younger of two devices that began closer together.
+	longestDial = 5 * time.Second
+)
 
 // operations are the words that act on each lesson. They run beside the script, for as long as their changes take.
 var operations = map[string][]func(*school, *lesson, *rand.Rand){
@@ -103,7 +107,7 @@ func (s *school) join(l *lesson, random *rand.Rand) {
 // rejoin has the first member join from a second device, and leave the first as it is.
 func (s *school) rejoin(l *lesson, random *rand.Rand) {
 	defer l.hold(&l.membership)()
-	if seats := l.present(); len(seats) > 0 && random.IntN(2) == 0 {
+	if seats := l.present(); len(seats) > 0 && random.IntN(2) == 0 && s.api.recorder.Now()-seats[0].Since > longestDial {
 		s.dismiss(l, seats[0])
 		s.enter(l, seats[0].Member, peer.Habits{}, random)
 	}

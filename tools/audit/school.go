@@ -113,6 +113,7 @@ func (s *school) wire(access *link.Link) netip.Addr {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.links = append(s.links, access)
+	access.Up.Late, access.Down.Late = s.noteDelay, s.noteDelay
 	return s.attach(len(s.links), access)
 }
 
@@ -143,11 +144,17 @@ func (s *school) watchForStalls() {
 	last := s.api.recorder.Now()
 	s.every(5*time.Millisecond, func() {
 		now := s.api.recorder.Now()
-		if stall := (record.Span{From: last, To: now}); now-last > stallLimit {
-			s.api.recorder.Edit(func(r *record.Record) { r.Stalls = append(r.Stalls, stall) })
-		}
+		s.noteDelay(now - last)
 		last = now
 	})
+}
+
+// noteDelay takes the time for which some part of the audit has just not run. One core may stall by itself.
+func (s *school) noteDelay(delay time.Duration) {
+	if delay > stallLimit {
+		now := s.api.recorder.Now()
+		s.api.recorder.Edit(func(r *record.Record) { r.Stalls = append(r.Stalls, record.Span{From: now - delay, To: now}) })
+	}
 }
 
 // watchForCrowding notes when the cores were full. A relay that is short of CPU may rightly be late, or pause videos.

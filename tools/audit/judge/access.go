@@ -40,8 +40,8 @@ func (t *trial) removed() *Check {
 				c.fail(packet.At, "%s sent media to %v, %v after %s", session.Relay, session.Person, packet.At-removals[session], t.describeRemoval(session.Person))
 				break
 			}
-			if sent.born > removals[source]+t.Transit {
-				c.fail(packet.At, "%s forwarded what %v sent %v after %s", session.Relay, source.Person, sent.born-removals[source], t.describeRemoval(source.Person))
+			if len(sent.copies) > 0 && sent.copies[0].Began > removals[source]+t.Transit {
+				c.fail(packet.At, "%s forwarded what %v sent %v after %s", session.Relay, source.Person, sent.copies[0].Began-removals[source], t.describeRemoval(source.Person))
 				break
 			}
 		}

@@ -2,6 +2,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,9 +108,11 @@ func (t *trial) outdated(relay string, at record.Time) bool {
 // stalled is how long the audit did not run within span.
 func (t *trial) stalled(span record.Span) time.Duration { return within(t.Stalls, span) }
 
+// within is how much of span the parts cover. They may overlap.
 func within(parts []record.Span, span record.Span) (total time.Duration) {
-	for _, part := range parts {
+	for _, part := range slices.SortedFunc(slices.Values(parts), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }) {
 		total += max(0, min(part.To, span.To)-max(part.From, span.From))
+		span.From = max(span.From, part.To)
 	}
 	return total
 }

@@ -278,6 +278,10 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			endAt(r, 8950)
 			r.Routes = append(r.Routes, record.Route{At: 9500 * ms, Since: 9100 * ms, Room: "r", Epoch: 1, Owner: "third"})
 		},
+		"a packet whose send returned only after the removal": func(r *record.Record) {
+			stream(r.Sessions[guestOld], r.Sessions[bobOld], 99, record.Audio, span(2900, 2950))
+			r.Sessions[guestOld].Sent[0].At = 3100 * ms
+		},
 		"a socket attached before the acknowledgement": func(r *record.Record) {
 			r.Attaches = []record.Replay{{Person: guest, At: 2999 * ms, Welcomed: true}}
 		},

@@ -30,7 +30,7 @@ const (
 // stream sends a 1,000-byte packet every 100 ms, and delivers and plays each.
 func stream(from, to *record.Session, ssrc uint32, kind record.Kind, span record.Span) {
 	for at, seq := span.From, uint16(0); at < span.To; at, seq = at+100*ms, seq+1 {
-		packet := record.Packet{ID: record.ID{SSRC: ssrc, Seq: seq}, At: at, Size: 1000, Kind: kind, StartsKey: seq == 0, Content: uint64(seq)}
+		packet := record.Packet{ID: record.ID{SSRC: ssrc, Seq: seq}, Began: at, At: at, Size: 1000, Kind: kind, StartsKey: seq == 0, Content: uint64(seq)}
 		from.Sent = append(from.Sent, packet)
 		packet.At += ms
 		to.Received = append(to.Received, packet)

@@ -43,6 +43,8 @@ type Path struct {
 type Lane struct {
 	// Barred says which paths are cut just now. It may be nil, and is set before the first packet.
 	Barred func(Path) bool
+	// Late hears how far behind each packet was delivered. The same holds for it.
+	Late func(time.Duration)
 
 	shape Shape
 	bps   int
@@ -75,6 +77,9 @@ func newLane(ctx context.Context, shape Shape, bps int, seed uint64) *Lane {
 			case next := <-lane.line:
 				time.Sleep(time.Until(next.due))
 				next.arrive(next.lost, next.delay)
+				if lane.Late != nil && !next.lost {
+					lane.Late(time.Since(next.due))
+				}
 			}
 		}
 	}()

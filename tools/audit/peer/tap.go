@@ -88,7 +88,7 @@ func (t *tap) receive() {
 		}
 		datagram := slices.Clone(buffer[:size])
 		at := t.recorder.At(capture.Stamp(control))
-		number, numbered := t.note(datagram, false, at)
+		number, numbered := t.note(datagram, false, record.Span{To: at})
 		t.link.Down.Carry(link.Path{Relay: from.Addr()}, size, func(lost bool, delay time.Duration) {
 			if lost {
 				return
@@ -147,13 +147,13 @@ func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
 		t.keys.watch(datagram, true)
 	}
 	t.link.Up.Carry(link.Path{Relay: relay.AddrPort().Addr().Unmap()}, len(b), func(lost bool, _ time.Duration) {
-		var at record.Time
+		call := record.Span{From: t.recorder.Now()}
 		if !lost {
 			if _, err := t.socket.WriteToUDP(datagram, relay); err == nil {
-				at = t.recorder.Now()
+				call.To = t.recorder.Now()
 			}
 		}
-		t.note(datagram, true, at)
+		t.note(datagram, true, call)
 	})
 	return len(b), nil
 }
@@ -162,7 +162,7 @@ func (t *tap) WriteTo(b []byte, to net.Addr) (int, error) {
 func (t *tap) Close() error { return errors.Join(t.socket.Close(), t.inbox.Close()) }
 
 // note records a datagram, and gives its transport-wide number if it has one.
-func (t *tap) note(datagram []byte, ours bool, at record.Time) (number uint16, numbered bool) {
+func (t *tap) note(datagram []byte, ours bool, when record.Span) (number uint16, numbered bool) {
 	if isDTLS(datagram) && !ours {
 		t.keys.watch(datagram, false)
 	}
@@ -172,7 +172,7 @@ func (t *tap) note(datagram []byte, ours bool, at record.Time) (number uint16, n
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	packet, number := t.open(datagram, ours)
-	packet.At, packet.Size, packet.Wire = at, uint16(len(datagram)), record.Wire(datagram)
+	packet.Began, packet.At, packet.Size, packet.Wire = when.From, when.To, uint16(len(datagram)), record.Wire(datagram)
 	if ours {
 		t.log.Sent = append(t.log.Sent, packet)
 	} else {

@@ -119,6 +119,8 @@ type Packet struct {
 	// when the system call returned, or zero if the link lost it. So a stall of
 	// the audit can make a resend look younger, but never older.
 	At Time
+	// Began is when the system call for a sent packet began.
+	Began Time
 	// Content is a hash of the packet without what a hop adds, and Wire of the datagram.
 	Content, Wire uint64
 	Size          uint16

@@ -47,10 +47,15 @@ func Draw(seed uint64) Script {
 		d.Members = 5
 	}
 	d.left = pick(d, Longest/2, Longest, Longest)
-	d.partings, d.divided, d.flapping = pick(d, 0.15, 0.4, 0.9), pick(d, 0, 0.6, 1, 1), pick(d, 0, 0.25, 0.7)
+	d.partings, d.divided, d.flapping = pick(d, 0.15, 0.4, 0.9), pick(d, 0, 0.5, 1), pick(d, 0, 0, 0.25, 0.7)
 	overlapping := pick(d, 0, 0, 0.5, 1) // The share of episodes. Half of the rounds have one fault at a time.
+	if d.chance(0.4) {
+		d.givePast()
+	}
 	for d.left > 2*outlast {
 		switch d.badDisks = 1; {
+		case d.left > long && d.chance(0.4):
+			d.strand(overlapping)
 		case d.chance(0.1 * overlapping):
 			d.rebuild()
 		case d.chance(overlapping):
@@ -116,12 +121,44 @@ func (d *drawing) endEpisode() {
 
 // length is that of an episode: over during the takeover, past the time to resume, or past every timer.
 func (d *drawing) length() float64 {
-	if d.left > long && d.chance(0.3) {
-		return d.between(long, d.left) - 1
+	if d.left > long && d.chance(0.15) {
+		return d.left - 1
 	}
 	medium := d.between(outlast, 2*outlast)
 	return min(d.left-1, pick(d, d.between(0.05, 1), medium, medium, medium, d.between(2*outlast, 16)))
 }
+
+// givePast moves some rooms, and then makes rooms again. So what follows meets ids whose counters have started over.
+func (d *drawing) givePast() {
+	for range pick(d, 1, 2) {
+		f := pick(d, fault{begin: []string{"stop R"}, cure: "cont R"}, cuts("cut R c"), cuts("cut R *"))
+		d.add(f.begin...)
+		d.wait(d.between(1, 2))
+		d.add(f.cure, "whole", "aim")
+	}
+	d.add(pick(d, "remake", "remake", "remake", "restore"))
+	d.wait(1)
+	d.add("whole", "aim")
+}
+
+// strand parts relays from the others for the rest of the round, with people who can reach only them. A cluster that gives
+// a relay up after some time, and acknowledges a change, is wrong only then.
+func (d *drawing) strand(overlapping float64) {
+	side, others, length := pick(d, "R", "R", "R", "L", "A"), "*", d.left-1
+	if d.chance(overlapping) {
+		side = d.half()
+	} else if d.chance(0.2) {
+		others = d.someOthers(side)
+	}
+	d.at(0, "side "+side+" "+d.mixes("bbbb", "bbbb", "bbbb", "ffbb", "ffbb", "nnbb", "fbbb"))
+	d.at(length, "unside")
+	d.inflict(cuts(pick(d, "cut "+side+" "+others, d.sever(side, others)+d.traffic())), 0, length)
+	d.at(d.between(0, 3), pick(d, "chg", "remove"))
+	d.operate(length)
+}
+
+// half names one side of a partition.
+func (d *drawing) half() string { return "ABCDEF"[:d.Nodes/2+d.random.IntN(2)] }
 
 // single is one node's fault. It may have two stages, such as a pause from which the node wakes into a cut.
 func (d *drawing) single() {
@@ -168,7 +205,7 @@ func (d *drawing) overlap() {
 
 // partition splits the nodes in two.
 func (d *drawing) partition(length float64) {
-	side := "ABCDEF"[:d.Nodes/2+d.random.IntN(2)]
+	side := d.half()
 	d.divide(side, length)
 	d.inflict(cuts("cut "+side+" *"+d.traffic()), 0, length)
 }
@@ -207,17 +244,17 @@ func (d *drawing) rebuild() {
 	}
 }
 
-// divide may cut some clients from these nodes, and others from the rest. One lesson in each few is left whole, and so is timed.
+// divide may cut some clients from these nodes, and others from the rest.
 func (d *drawing) divide(side string, length float64) {
-	if !d.chance(d.divided) {
-		return
+	if d.chance(d.divided) {
+		d.at(0, "side "+side+" "+d.mixes("ffbb", "nnbb", "fbbb", "bbbb", "nnnd", "nndd", "nnnf", "nfff", "ffff"))
+		d.at(length, "unside")
 	}
-	mixes := []string{"nnnn"}
-	for range 3 {
-		mixes = append(mixes, pick(d, "ffbb", "ffbb", "nnbb", "fbbb", "bbbb", "bbbb", "nnnd", "nndd", "nnnf", "nfff", "ffff"))
-	}
-	d.at(0, "side "+side+" "+strings.Join(mixes, ","))
-	d.at(length, "unside")
+}
+
+// mixes leaves one lesson in four whole, so that it is timed.
+func (d *drawing) mixes(choices ...string) string {
+	return strings.Join([]string{"nnnn", pick(d, choices...), pick(d, choices...), pick(d, choices...)}, ",")
 }
 
 // operate draws what the application and the people do, from just before an episode's first fault until its end.
