@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 // The store's keys. A relay watches its own part of assignedPrefix, which holds
@@ -19,7 +20,7 @@ const (
 	relayPrefix    = keyPrefix + "relays/"   // + relay
 	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
 	fencePrefix    = keyPrefix + "fences/"   // + hash
-	sweepKey       = keyPrefix + "sweep"
+	sweepKey       = member.SweepKey
 	epochKey       = keyPrefix + "epoch"
 )
 

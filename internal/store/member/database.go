@@ -20,7 +20,7 @@ import (
 type database struct {
 	Applied uint64 // the index of the last log entry in it
 	Members []membership.Member
-	Label   Label
+	Store   identity
 	Bad     badRecordsError
 }
 
@@ -67,7 +67,9 @@ func (db *database) checkRevision(revision, record []byte) error {
 	if !checksum.Holds(kv.Key, kv.Value) {
 		db.Bad = append(db.Bad, string(kv.Key))
 	} else if string(kv.Key) == LabelKey {
-		db.Label = ParseLabel(kv.Value)
+		db.Store.Label = ParseLabel(kv.Value)
+	} else if string(kv.Key) == SweepKey {
+		db.Store.FirstSweep = kv.CreateRevision
 	}
 	return nil
 }

@@ -152,6 +152,6 @@ func (m *server) inspectDisk() (diskState, error) {
 		return diskState{Damaged: true}, nil
 	}
 	state := disk.log.diskState()
-	state.Store, state.members = disk.log.storeOf(disk.db.Label), len(disk.log.members(disk.db))
+	state.Store, state.members = disk.log.storeOf(disk.db.Store), len(disk.log.members(disk.db))
 	return state, nil
 }

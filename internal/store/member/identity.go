@@ -15,6 +15,9 @@ import (
 // LabelKey holds a store's Label. It is written once, before a node makes any other call.
 const LabelKey = "brightrelay/identity"
 
+// SweepKey is first written in a store's first minutes, and never deleted.
+const SweepKey = "brightrelay/sweep"
+
 // Label tells a store from every other, even one at the same addresses with the same keys.
 type Label struct {
 	ID string `json:"id"`
@@ -41,15 +44,22 @@ type identity struct {
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Label is zero on a disk that has not got that far in the log.
 	Label Label `json:"label,omitzero"`
+	// These two tell apart most disks of releases that gave no label. Each is zero where a disk does not show it.
+	FirstCall  uint64 `json:"first_call,omitempty"`  // etcd's ID for it, until the log is cut short
+	FirstSweep int64  `json:"first_sweep,omitempty"` // its revision
 }
 
 func (i identity) sharesRaft(other identity) bool {
-	return i.Cluster == other.Cluster || i.Cluster == 0 || other.Cluster == 0
+	return mayEqual(i.Cluster, other.Cluster)
 }
+
+// mayEqual takes zero for unknown.
+func mayEqual[T int64 | uint64](a, b T) bool { return a == b || a == 0 || b == 0 }
 
 // mayPrecede reports whether a disk of this identity may hold an earlier state of the other's store.
 func (i identity) mayPrecede(other identity) bool {
-	return i.sharesRaft(other) && (i.Label.ID == "" || i.Label.ID == other.Label.ID || other.Cluster == 0)
+	return i.sharesRaft(other) && mayEqual(i.FirstCall, other.FirstCall) && mayEqual(i.FirstSweep, other.FirstSweep) &&
+		(i.Label.ID == "" || i.Label.ID == other.Label.ID || other.Cluster == 0)
 }
 
 // isLaterThan reports whether this is another store, and a later one.
@@ -76,9 +86,9 @@ func (p progress) isOn(disk diskState) bool {
 	return p.Store.mayPrecede(disk.Store) && disk.Last.Index >= p.Applied
 }
 
-// storeOf identifies the log's store, given the label in its database.
-func (l *raftLog) storeOf(stored Label) identity {
-	store := identity{l.metadata.GetClusterID(), stored}
+// storeOf identifies the log's store, given what its database shows.
+func (l *raftLog) storeOf(store identity) identity {
+	store.Cluster = l.metadata.GetClusterID()
 	for _, entry := range l.entries {
 		if store.Label.ID != "" {
 			break
@@ -86,6 +96,9 @@ func (l *raftLog) storeOf(stored Label) identity {
 		var request pb.InternalRaftRequest
 		if proto.Unmarshal(entry.Data, &request) != nil || len(request.GetTxn().GetSuccess()) == 0 {
 			continue
+		}
+		if store.FirstCall == 0 && l.start.GetIndex() == 0 && entry.GetIndex() <= l.state.GetCommit() {
+			store.FirstCall = request.GetHeader().GetID()
 		}
 		if put := request.Txn.Success[0].GetRequestPut(); bytes.Equal(put.GetKey(), []byte(LabelKey)) {
 			if store.Label = ParseLabel(put.Value); entry.GetIndex() > l.state.GetCommit() {

@@ -120,7 +120,7 @@ func (m *server) status() (status, error) {
 		return status{}, err
 	}
 	disk := log.diskState()
-	disk.Store = log.storeOf(store.Label)
+	disk.Store = log.storeOf(store)
 	return status{Running: true, diskState: disk}, nil
 }
 

@@ -10,8 +10,8 @@ import (
 // A released program founded the store of unlabelled, which was labelled when it was upgraded.
 var (
 	unlabelled = identity{Cluster: 1}
-	current    = identity{1, Label{"current", time.Unix(2000, 0)}}
-	earlier    = identity{2, Label{"earlier", time.Unix(1000, 0)}}
+	current    = identity{Cluster: 1, Label: Label{"current", time.Unix(2000, 0)}}
+	earlier    = identity{Cluster: 2, Label: Label{"earlier", time.Unix(1000, 0)}}
 )
 
 // Every quorum that may have acknowledged a write, with every one bad disk, and
@@ -92,7 +92,9 @@ func TestDecisions(t *testing.T) {
 		return status{diskState: diskState{Store: store, Last: position{8, 90}, Term: 8}}
 	}
 	running := func(s status) status { s.Running = true; return s }
-	proposed, own, others := identity{1, Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
+	swept := func(revision int64) identity { return identity{Cluster: 1, FirstSweep: revision} }
+	called := func(id uint64) identity { return identity{Cluster: 1, FirstCall: id} }
+	proposed, own, others := identity{Cluster: 1, Label: Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
 	for name, c := range map[string]struct {
 		answers map[string]status
 		want    *decision // nil: wait
@@ -105,7 +107,9 @@ func TestDecisions(t *testing.T) {
 		"all are damaged":         {map[string]status{"a": {diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, nil},
 		"a tie needs no copy":     {map[string]status{"a": {diskState: used}, "b": {diskState: used}, "c": {}}, &decision{donor: "a", term: 4}},
 
-		"an earlier store that a release rebuilt": {map[string]status{"a": short(current), "b": short(current), "c": long(unlabelled)}, own},
+		"an earlier store that a release rebuilt":  {map[string]status{"a": short(current), "b": short(current), "c": long(unlabelled)}, own},
+		"no disk has a label":                      {map[string]status{"a": short(swept(7)), "b": short(swept(7)), "c": long(swept(8))}, own},
+		"no disk has been swept":                   {map[string]status{"a": short(called(7)), "b": short(called(7)), "c": long(called(8))}, own},
 		"two such disks":                           {map[string]status{"a": short(current), "b": long(unlabelled), "c": long(unlabelled)}, nil},
 		"two disks of an earlier store":            {map[string]status{"a": long(current), "b": short(earlier), "c": short(earlier)}, nil},
 		"an earlier disk and an empty one":         {map[string]status{"a": short(current), "b": {}, "c": long(earlier)}, nil},
