@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -70,11 +71,11 @@ func RelayAlive(sign string) *Error {
 
 // Pending is the answer to a change that these relays have yet to confirm.
 func Pending(relays ...string) *Error {
-	message := "the change is stored, but a relay that may carry the room has not applied it yet; repeat the call"
+	sentences := []string{"the change is stored, but a relay that may carry the room has not applied it yet; repeat the call"}
 	for _, relay := range relays {
-		message += fmt.Sprintf(". It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay)
+		sentences = append(sentences, fmt.Sprintf("It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay))
 	}
-	return &Error{Code: CodePending, Message: message, Relays: relays}
+	return &Error{Code: CodePending, Message: strings.Join(sentences, ". "), Relays: relays}
 }
 
 // CodeOf returns the code of an API error, or "" for any other, such as a network error.

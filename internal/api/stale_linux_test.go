@@ -9,20 +9,27 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
-func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T) {
-	r := newRig(t)
+// pausedNode returns a node that has not started, a connection to it, and a call that adds a pupil who is a member already.
+func (r *rig) pausedNode() (*httptest.Server, net.Conn, *http.Request) {
+	t := r.t
 	r.lesson("a")
-	paused := httptest.NewUnstartedServer(r.handler)
-	paused.Listener = Listener(paused.Listener)
-	defer paused.Close()
+	paused := r.listen()
 	conn, err := net.Dial("tcp", paused.Listener.Addr().String())
 	must(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
 	add, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://relay/v1/rooms/a/members/pupil", nil)
 	must(t, err)
 	add.Header.Set("Authorization", "Bearer "+r.Key)
+	return paused, conn, add
+}
+
+func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T) {
+	r := newRig(t)
+	paused, conn, add := r.pausedNode()
 	answers := bufio.NewReader(conn)
 	expect := func(status, members int) {
 		t.Helper()
@@ -36,7 +43,11 @@ func TestAChangeThatLayInTheSocketOfAPausedNodeDoesNotUndoARemoval(t *testing.T)
 
 	must(t, add.Write(conn))
 	time.Sleep(900 * time.Millisecond) // the manual says 1 s
-	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+	_, err := r.stores.Stores[0].Update(t.Context(), "a", func(record *room.Room) error {
+		record.RemoveMember("pupil") // and not through the API, whose note of it would refuse the call too
+		return nil
+	})
+	must(t, err)
 	paused.Start()
 	expect(http.StatusServiceUnavailable, 1)
 	must(t, add.Write(conn))
@@ -66,14 +77,7 @@ func TestAnAnswerThatIsNotAcknowledgedEndsItsConnection(t *testing.T) {
 
 func TestAnAdditionThatLayInTheSocketForAMomentDoesNotUndoARemoval(t *testing.T) {
 	r := newRig(t)
-	r.lesson("a")
-	paused := r.listen()
-	conn, err := net.Dial("tcp", paused.Listener.Addr().String())
-	must(t, err)
-	defer conn.Close()
-	add, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://relay/v1/rooms/a/members/pupil", nil)
-	must(t, err)
-	add.Header.Set("Authorization", "Bearer "+r.Key)
+	paused, conn, add := r.pausedNode()
 	must(t, add.Write(conn))
 	time.Sleep(100 * time.Millisecond)
 	must(t, r.RemoveMember(t.Context(), "a", "pupil"))

@@ -64,11 +64,12 @@ func (db *database) checkRevision(revision, record []byte) error {
 	if !sound {
 		return fmt.Errorf("revision %.32x is garbled", revision)
 	}
-	if !checksum.Holds(kv.Key, kv.Value) {
+	switch {
+	case !checksum.Holds(kv.Key, kv.Value):
 		db.Bad = append(db.Bad, string(kv.Key))
-	} else if string(kv.Key) == LabelKey {
+	case string(kv.Key) == LabelKey:
 		db.Store.Label = ParseLabel(kv.Value)
-	} else if string(kv.Key) == SweepKey {
+	case string(kv.Key) == SweepKey:
 		db.Store.FirstSweep = kv.CreateRevision
 	}
 	return nil
