@@ -69,3 +69,28 @@ Once in 857 starvations, the audit saw a change land after its deadline and undo
 retry that won. The first guess was a context whose timer had not fired yet, but gRPC reads the clock before each call. The gap was ours: we took the time
 left by the cluster's clock, and then started a timer. A process that was stopped between the two gained that long. A test with a clock that sleeps reproduces it.
 The monotonic clock is now read first, and the store checks it again between its read and its write.
+
+## Safe without a deadline
+
+A deadline is an option, and an outside test without one made a removed member a member again. The bound in the first row of the table above is strict, and it turned out not to need closing any
+connection: a call cannot be older than its connection's last answer. A room now remembers its removals for five minutes, and a node refuses an addition only if one of them falls after that
+answer. The refusal is itself an answer, so a caller who still waits gets through on the repeat, and one who has given up never repeats.
+
+| Option, weighed by argument | Why not |
+| --- | --- |
+| Bar a removed ID for 20 s | It also covers proxies, but removing and adding again is how an application voids a token. |
+| Answer with a redirect that carries a ticket | It covers proxies too, and most libraries follow it unseen. But `curl`, as the manual uses it, would take it for a success. |
+| Refuse any change of a room that has changed since the connection's last answer | Every application with a pool of connections would be refused all day. |
+| Compare revisions, and not times | A node learns of another's write up to 400 ms late, so a new connection would be refused after a removal elsewhere. |
+
+A list of members removes everyone who is not on it, so it counts as a removal of all other IDs. The list that creates a room does not, since adding members right after that is the commonest use of the API.
+A deleted room remembers nothing. The API's page lists what is left.
+
+## A clock that is corrected
+
+The same test ran a node's clock 4.5 s fast, just inside the 5 s that the nodes tolerated, and then corrected it. A deadline that had passed lay ahead again, and a second restore got a lower epoch than the first.
+
+- Nodes now follow the median once they are 250 ms from it. With three, the fast clock is never used.
+- The time that deadlines go by does not step back. It loses a millisecond each second, so a 12 s deadline is late by 12 ms. Refusing all short deadlines for a minute after a step was the other
+  choice, and would have refused sound calls. A step of over a minute is taken at once, and deadlines from before it are recognised by how far ahead they lie.
+- The store keeps the last epoch that a restore has given, and the next is at least 100 higher. A step of 1,000 would carry a restore of 600 pages ten minutes past the clock, which is all that a rebuilt store has to go by.

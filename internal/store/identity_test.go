@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -14,11 +15,16 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-func stopAll(c *storetest.Cluster) {
-	for i := range c.Stores {
-		c.Stop(i)
+// stop stops members together, since the last would each try to hand over the lead in vain.
+func stop(c *storetest.Cluster, members ...int) {
+	var stopping sync.WaitGroup
+	for _, i := range members {
+		stopping.Go(func() { c.Stop(i) })
 	}
+	stopping.Wait()
 }
+
+func stopAll(c *storetest.Cluster) { stop(c, []int{0, 1, 2, 3, 4}[:len(c.Stores)]...) }
 
 func startAll(c *storetest.Cluster) {
 	for i := range c.Stores {
@@ -38,8 +44,8 @@ func age(t *testing.T, c *storetest.Cluster) {
 
 // rebuild moves the given members' disks aside, as the runbook does, and starts them.
 func rebuild(t *testing.T, c *storetest.Cluster, members ...int) {
+	stop(c, members...)
 	for _, i := range members {
-		c.Stop(i)
 		must(t, os.Rename(c.Dir(i), c.Dir(i)+".old"))
 	}
 	for _, i := range members {
@@ -116,21 +122,23 @@ func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {
 	}
 }
 
-// Raft must not hear that member, whose term and log would win. The founder is absent too.
-func TestAMemberThatSleepsThroughARebuildYields(t *testing.T) {
+// Raft must not hear that member, whose log is the longest. The founder is absent too.
+func TestAMemberThatIsCutOffDuringARebuildYields(t *testing.T) {
 	t.Parallel()
-	c := storetest.NewCluster(t, 5)
-	age(t, c)
-	sleeper := c.Stores[0]
-	signalMember(t, sleeper, syscall.SIGSTOP)
+	var doors []*jammer
+	c := storetest.NewClusterBehind(t, 5, func(address string) string {
+		doors = append(doors, &jammer{})
+		return doors[len(doors)-1].before(t, address)
+	})
+	left := c.Stores[0]
+	putMany(t, left, 30)
+	doors[0].shut.Store(true)
 	rebuild(t, c, 1, 2, 3, 4)
 	saved := put(t, c.Stores[1], "saved", "", "")
-	if pid := sleeper.Stats().PID; pid != 0 { // on a slow machine its parent has replaced it by now
-		_ = syscall.Kill(pid, syscall.SIGCONT)
-	}
-	eventually(t, "the member's return", func() bool { return sleeper.Stats().Restarts > 0 && sleeper.Stats().CaughtUp })
+	doors[0].shut.Store(false)
+	eventually(t, "the member's return", func() bool { return left.Stats().Restarts > 0 && left.Stats().CaughtUp })
 	holdsOnly(t, c.Stores[1], saved)
-	if _, err := sleeper.Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) || len(sleeper.Failed()) == 0 {
+	if _, err := left.Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) || len(left.Failed()) == 0 {
 		t.Errorf("its node goes on: %v", err)
 	}
 }

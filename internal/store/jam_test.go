@@ -10,7 +10,10 @@ import (
 )
 
 // jammer stands before ports. Once jammed, the connections that it has carry nothing more, as in TCP's back-off, but can still end.
-type jammer struct{ jams atomic.Int32 }
+type jammer struct {
+	jams atomic.Int32
+	shut atomic.Bool // to new connections
+}
 
 func (j *jammer) before(t *testing.T, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -20,6 +23,10 @@ func (j *jammer) before(t *testing.T, address string) string {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if j.shut.Load() {
+				near.Close()
+				continue
+			}
 			far, err := net.Dial("tcp", address)
 			if err != nil {
 				near.Close()
