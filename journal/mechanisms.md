@@ -167,7 +167,7 @@ and their faults were one in thousands on real relays.
 | `kf-echoes` | Repeat a PLI against loss | `open-iid`: kbit/s 677 → 651 | `TestARequestIsRepeatedOnlyOnALossyLink` |
 | `kf-idle` | Ask a silent video seldom | Three PLIs a second to each camera that is off | `TestCameraThatIsOffIsSeldomAskedForAKeyframeAndAtOnceWhenItIsOn` |
 | `kf-request-filter` | Ignore a PLI just after a keyframe | `greedy`: late tutor frames 0.9 → 2.6% | `TestAViewersRequestIsPassedOnUnlessAKeyframeHasJustGoneToIt` |
-| `kf-patience` | Wait longer behind a keyframe | `sdk-tiles`: keyframes a minute 30.6 → 42.2 | `untuned/sdk-tiles` |
+| `kf-patience` | Wait longer behind a keyframe | `sdk-tiles`: keyframes a minute 30.6 → 42.2. Since screens have their own wait, only cameras with very large keyframes gain: late frames 0.43% → 0.49% | A direct test |
 | `kf-peak-demand` | Pace thin video for its keyframes | `big-keyframes`: late frames 0.674% → 0.883% | `TestThinVideoIsPacedForItsKeyframe` |
 | `gentle` | The gentle pace | `storm-far`: queue drops 0% → 4.94% | `untuned/storm-far` |
 | `gentle-lead` | It starts before the outage | `storm-far`: peak load 0.967 → 1.33 | `untuned/storm-far` |
@@ -208,7 +208,7 @@ and their faults were one in thousands on real relays.
 | `min-pause` | A least pause | `crowd-fixed`: keyframes a minute 17.3 → 22.9 | `TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue` |
 | `resume-uncongested` | No resume into a queue | `crowd-full`: fairness 0.953 → 0.848 | `TestAVideoResumesNeitherAtOnceNorIntoItsOwnQueue` |
 | `recent-demand` | A slowed stream's new rate | `sdk-tiles`: late tutor frames 11.4% → 16% | `TestAPublisherThatWasSlowedCountsAtItsNewRateWithinHalfASecond` |
-| `tutor-lead` | The tutor's video leaves first | `sdk-tiles`: late tutor frames 11.4% → 17.6% | `untuned/sdk-tiles` |
+| `tutor-lead` | The tutor's video leaves first | `sdk-tiles`: late tutor frames 11.4% → 17.6%. Since the ladder, on 3 Mbit/s at 15% loss: 2.6% → 3.8% | A direct test |
 | `rival-creep` | A full queue does not creep | `crowd-full`: late audio 0.0687% → 25.3% | `TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled` |
 | `rival-clear` | A queue that clears briefly still lasts | `download-shallow`: late frames 30% → 46.8% | `untuned/download-shallow` |
 | `growth-ramp` | Late multiplicative growth | `download-deep`: kbit/s 562 → 428 | `untuned/download-deep` |

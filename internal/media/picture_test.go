@@ -53,3 +53,22 @@ func TestThinVideoIsPacedForItsKeyframe(t *testing.T) {
 		t.Errorf("%d bytes of it have left", p.viewed.mediaBytes-sent)
 	}
 }
+
+func TestAKeyframeThatOutlastsTheUsualWaitStillGetsThrough(t *testing.T) {
+	const keyframePackets = 120
+	p := newPair(t, DefaultBudget)
+	p.play(2 * time.Second)
+	sent, timestamp := p.viewed.mediaBytes, uint32(p.seq)
+	for i := range keyframePackets {
+		p.publishAt(timestamp, i == 0)
+	}
+	for range 700 * ms / TickInterval { // A link that takes a packet a tick, and so 600 ms for this.
+		p.now += TickInterval
+		if sub := p.viewer.down.subscriptionTo(videoSSRC); sub.next(p.now) != nil {
+			p.viewer.down.sendFirst(p.now, sub, sub.repair.Next())
+		}
+	}
+	if got := p.viewed.mediaBytes - sent; got < keyframePackets*payloadSize {
+		t.Errorf("%d bytes of it were sent", got)
+	}
+}

@@ -6,5 +6,5 @@ media: {client: sdk, adapts: true}
 links: {home: {loss: 0.02, burst: 20ms, delay: 25ms, down: 2Mbps, stall: {every: 3s, for: 110ms}}}
 rooms: [{name: lessons, count: 15, join_over: 1s, people: [{link: clean, screen: true}, {count: 3, link: home, tiles: speaker}]}]
 expect:
-  total.late_tutor_frames: {max: 0.132} # holds tutor-lead
-  total.late_frames: {max: 0.19} # holds kf-patience
+  total.late_tutor_frames: {max: 0.01}
+  total.late_frames: {max: 0.01}

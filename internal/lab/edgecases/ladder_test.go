@@ -224,3 +224,15 @@ rooms: [{name: class, count: 3, people: [{count: 4, link: thin, tiles: speaker}]
 expect: {class.late_audio: {max: 0.025}}
 `, nil)
 }
+
+func TestOnALinkThatIsTooSmallTheTutorsVideoLeavesFirst(t *testing.T) {
+	total := simulate(t, `
+duration: 25s
+media: {adapts: true}
+links: {thin: {down: 3Mbps, loss: 0.15, burst: 40ms, delay: 35ms, lossy_publish: false}}
+rooms: [{name: class, count: 12, people: [{link: clean}, {count: 3, link: thin}]}]
+`, sim.Options{}).Report.Total
+	if total.LateTutorFrames > 1.1*total.LateFrames { // A quarter of all frames go to the tutor, and those are never late.
+		t.Errorf("%v of the tutor's frames are late, and %v of all", total.LateTutorFrames, total.LateFrames)
+	}
+}

@@ -328,8 +328,8 @@
   file: subscription.go
   text: "return min(maxQueued+"
   with: "return min(maxQueued, maxQueued+"
-  package: scenarios
-  test: TestUntunedLinks/^sdk-tiles$
+  package: internal/media
+  test: TestAKeyframeThatOutlastsTheUsualWait
 - name: kf-peak-demand
   file: upkeep.go
   text: "unit.RateOf(s.recentKeyframe(now), keyframeTime)"
@@ -574,8 +574,8 @@
   file: downlink.go
   text: "tutorLead = 100"
   with: "tutorLead = 0"
-  package: scenarios
-  test: TestUntunedLinks/^sdk-tiles$
+  package: internal/lab/edgecases
+  test: TestOnALinkThatIsTooSmallTheTutor
 - name: rival-creep
   file: bwe/rival.go
   text: "leastCreep = 2"
@@ -627,7 +627,7 @@
 - name: socket-stamps
   file: transmit.go
   text: "s.At, s.Size = now,"
-  with: "s.At, s.Size = now-d.waited,"
+  with: "s.At, s.Size = now-d.repair.Waited,"
   package: internal/lab/edgecases
   test: TestOwnQueueCutsTheRateOnlyWithoutSocketStamps
 - name: proportional-cut
