@@ -54,6 +54,9 @@ Three seeds of `sim`, with the one rule taken out.
 **That tokens should lower everyone.** With a `ratio` of 0.1 at 15% loss, lowering cut an uncovered viewer's lesson from 16.8% late to 6.9%, and at 0.05 from 33% to 12%. For a covered viewer it made
 things worse, from 1.5% to 5.1%. Tokens are earned by media, and the large encoding was earning those that repaired the small one. So a covered viewer is left alone, at the price of 27 keyframes a minute for 19.
 
+**That an encoding which nobody needs can be taken to be on.** It is silent either way. So each camera that was off counted as a small encoding that might start, and six of them took the whole of a thin link's share.
+Seven silent students on 1.2 Mbit/s each then saw the tutor small 78% of the time. A track is now off if neither encoding comes and one has been needed for a second, and it then costs nothing on any rung. They get 926 kbit/s, as a lone student does.
+
 **That probes worked.** At a round trip of 180 ms a lowered picture never became large again. A probe was judged as soon as the next unreported packet was not part of it, and on a far link that is true before reports
 have reached its start. It had gone unnoticed, probably because a paused video also resumes once the estimate has grown by itself. Now the probe's last number must be covered, and the time on the small picture fell from 13.1% to 5.8%, as on a near link.
 

@@ -121,7 +121,11 @@ func (r *rig) open(room *Room, id string) *client {
 		rig: r, conn: r.socket(), identity: must(transport.NewIdentity()),
 		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1),
 	}
-	c.session = must(room.OpenSession(SessionConfig{ID: id, OnEvent: func(e Event) { c.events <- e }}))
+	c.session = must(room.OpenSession(SessionConfig{ID: id, OnEvent: func(e Event) {
+		if e.Kind != NeedsChanged { // It comes at any time, and these clients send everything.
+			c.events <- e
+		}
+	}}))
 	if r.offers[room] == nil {
 		r.offers[room] = &negotiate.Room{}
 	}

@@ -113,7 +113,7 @@ func (a *Allocator) OnCongestion(now time.Duration) {
 func (a *Allocator) Shed(now time.Duration, l Link) (lowered bool) {
 	var load unit.Rate
 	for _, c := range a.claims {
-		load += c.cost(now, c.rung, a.short)
+		load += c.cost(c.rung, a.short)
 	}
 	if load <= l.Usable || l.Outage {
 		a.deficit = 0
@@ -137,7 +137,7 @@ func (a *Allocator) fit(now time.Duration, room unit.Rate) (lowered bool) {
 	a.sort()
 	for _, c := range a.claims {
 		if !c.view.Top.video {
-			room -= c.cost(now, Top, a.short)
+			room -= c.cost(Top, a.short)
 		}
 	}
 	keep := func(c *Claim, cost unit.Rate, otherwise Rung) {
@@ -150,12 +150,12 @@ func (a *Allocator) fit(now time.Duration, room unit.Rate) (lowered bool) {
 	}
 	for _, c := range a.claims {
 		if c.view.Top.video && c.rung != Paused {
-			keep(c, c.cost(now, c.bottom(), a.short), Paused)
+			keep(c, c.cost(c.bottom(), a.short), Paused)
 		}
 	}
 	for _, c := range a.claims {
 		if c.rung > c.bottom() {
-			keep(c, c.cost(now, Top, a.short)-c.cost(now, Low, a.short), Low)
+			keep(c, c.cost(Top, a.short)-c.cost(Low, a.short), Low)
 		}
 	}
 	return lowered
@@ -176,7 +176,7 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 			c.raise(now, next)
 			return true, 0
 		}
-		need, moves := a.roomFor(now, c, next)*resumeMargin, c.allowed != Paused
+		need, moves := a.roomFor(c, next)*resumeMargin, c.allowed != Paused
 		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that.
 		if l.Usable >= need && (!l.Congested || l.Rival) && (!moves || l.Proven) {
 			c.raise(now, next)
@@ -225,8 +225,8 @@ func (a *Allocator) holdsBack() bool {
 }
 
 // roomFor is the cost of a step, and of those in force that do not come after it on the ladder. The rest would give way.
-func (a *Allocator) roomFor(now time.Duration, c *Claim, next Rung) unit.Rate {
-	room, sharpens := c.cost(now, next, a.short), next > c.bottom()
+func (a *Allocator) roomFor(c *Claim, next Rung) unit.Rate {
+	room, sharpens := c.cost(next, a.short), next > c.bottom()
 	for _, other := range a.claims {
 		kept, ahead := other.rung, !other.view.Top.video || other.priority() >= c.priority()
 		switch {
@@ -235,7 +235,7 @@ func (a *Allocator) roomFor(now time.Duration, c *Claim, next Rung) unit.Rate {
 		case !sharpens || !ahead:
 			kept = min(kept, other.bottom())
 		}
-		room += other.cost(now, kept, a.short)
+		room += other.cost(kept, a.short)
 	}
 	return room
 }

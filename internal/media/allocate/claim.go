@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -13,8 +14,6 @@ const (
 	// within onTrial of rising stays low for twice as long, from shortestStay up to longestStay.
 	onTrial                   = 15 * time.Second
 	shortestStay, longestStay = time.Second, 32 * time.Second
-	// startsWithin is how long a publisher may take to start an encoding that it is asked for.
-	startsWithin = time.Second
 	// A video that loses starvedBreaks chains for lack of tokens, each within starvedWithin of the last, is lowered.
 	starvedBreaks = 3
 	starvedWithin = 4 * time.Second
@@ -135,7 +134,7 @@ func (c *Claim) nextRung(now time.Duration) (next Rung, due bool) {
 	switch ceiling := c.view.Top.ceiling; {
 	case c.allowed == Paused && ceiling != Paused:
 		return c.bottom(), now-c.loweredAt >= minPause
-	case c.allowed == Low && ceiling == Top:
+	case c.allowed == Low && ceiling == Top && !c.off():
 		return Top, now-c.loweredAt >= c.stay
 	}
 	return Paused, false
@@ -167,11 +166,26 @@ func (c *Claim) sum(r Rung, rate func(*Source) unit.Rate) (sum unit.Rate) {
 	return sum
 }
 
+// off reports whether the track is turned off: nothing of it comes, though something has been asked for.
+func (c *Claim) off() bool {
+	top, low := c.view.Top, cmp.Or(c.view.Low, c.view.Top)
+	return !top.sending && !low.sending && (!top.On() || !low.On())
+}
+
+// slowable reports whether the track takes a share of the link. A publisher
+// slows its large encodings first, so a small one takes what it takes.
+func (c *Claim) slowable() bool {
+	top := c.view.Top
+	return top.video && !top.small && !top.Withheld() && !c.off()
+}
+
 // cost is the room that a rung takes, or would.
-func (c *Claim) cost(now time.Duration, r Rung, slowed bool) unit.Rate {
-	starting := now-max(c.raisedAt, c.loweredAt) < startsWithin && c.view.Low != nil
+func (c *Claim) cost(r Rung, slowed bool) unit.Rate {
+	if c.off() {
+		return 0
+	}
 	return c.sum(r, func(s *Source) unit.Rate {
-		if !s.sending && (starting || !s.needed && !c.Gets(s)) {
+		if !s.sending && s.On() {
 			return s.expected()
 		}
 		return s.load(slowed)

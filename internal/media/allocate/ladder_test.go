@@ -193,3 +193,18 @@ func TestALinkThatHoldsVideoBackAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations a second", allocations)
 	}
 }
+
+func TestCamerasThatAreOffTakeNoRoomOnAnyRung(t *testing.T) {
+	var v viewer
+	view := camera(true)
+	claims := []*Claim{v.watch(view)}
+	for range 6 {
+		top, low := NewSource(track.Camera, false, false), NewSource(track.Camera, true, false)
+		low.SetNeeded(false)
+		claims = append(claims, v.watch(View{Top: &top, Low: &low}))
+	}
+	v.play(5*time.Second, 600*unit.Kbps)
+	if limit := view.Top.Elect(claims[0].AppendVote(nil, view.Top)); rungs(claims...) != "sLLLLLL" || limit < 500*unit.Kbps || limit > 600*unit.Kbps {
+		t.Errorf("%s, and the tutor is told %v", rungs(claims...), limit)
+	}
+}

@@ -33,7 +33,7 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 			usable -= s.Demand()
 		case s.small:
 			small += s.Demand()
-		case s.slowable():
+		case c.slowable():
 			if weights += s.weight(); c.view.Covered {
 				small += c.view.Low.Demand()
 			}
@@ -41,7 +41,7 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 	}
 	limited, room := false, usable*bwe.FillShare-small
 	for _, c := range a.claims {
-		if s := c.view.Top; s.slowable() {
+		if s := c.view.Top; c.slowable() {
 			c.share = room * s.weight() / weights
 			limited = limited || c.share < UsualVideo*resumeMargin
 		} else { // It starts at what it would get.

@@ -17,6 +17,8 @@ const (
 	usualAudio  = 90 * unit.Kbps
 	// idleAfter is the silence that shows a stream to be turned off. A still screen sends a frame a second.
 	idleAfter = 1500 * ms
+	// startsWithin is how long a publisher may take to start an encoding that it is asked for.
+	startsWithin = time.Second
 	// recentSpans is how many upkeep intervals show a publisher's new rate.
 	recentSpans = 3
 	// screenMemory evens out a screen's pages, each of which is a burst of up to 3 s and no evidence of a rate.
@@ -28,7 +30,8 @@ type Source struct {
 	video, screen, tutor bool
 	small                bool
 	sending              bool
-	needed, rested       bool // rested: it has ever been silent for not being needed
+	needed, rested       bool          // rested: it has ever been silent for not being needed
+	excused              time.Duration // how much longer it may be silent without being taken for off
 	ceiling              Rung
 	limit                unit.Rate // that its publisher is told
 	mean                 unit.Rate // over screenMemory
@@ -50,7 +53,11 @@ func (s *Source) SetTutor(tutor bool) { s.tutor = tutor }
 func (s *Source) Sending() bool { return s.sending }
 
 // SetNeeded says whether its publisher is asked for it. The silence of one that is not says nothing of its rate.
-func (s *Source) SetNeeded(needed bool) { s.needed = needed }
+func (s *Source) SetNeeded(needed bool) {
+	if s.needed = needed; !needed {
+		s.excused = startsWithin
+	}
+}
 
 // Ceiling is the highest rung that any viewer gets.
 func (s *Source) Ceiling() Rung { return s.ceiling }
@@ -80,6 +87,9 @@ func (s *Source) Upkeep(silent time.Duration) {
 	s.meter.Roll()
 	s.mean += (s.meter.Rate() - s.mean).Times(float64(unit.Upkeep) / float64(screenMemory))
 	s.sending = s.sending && silent < idleAfter
+	if s.needed {
+		s.excused = max(0, s.excused-unit.Upkeep)
+	}
 	s.rested = s.rested || !s.sending && !s.needed
 }
 
@@ -127,14 +137,10 @@ func (s *Source) load(slowed bool) unit.Rate {
 }
 
 // On reports whether the stream flows, or may if it is asked for.
-func (s *Source) On() bool { return s.sending || !s.needed }
+func (s *Source) On() bool { return s.sending || s.excused > 0 }
 
 // ShareOfUsual is the stream's mean rate over UsualVideo, up to 1.
 func (s *Source) ShareOfUsual() float64 { return float64(min(1, s.mean/UsualVideo)) }
-
-// slowable reports whether the stream is a video that takes a share of its viewers' links.
-// A publisher slows its large encodings first, so a small one takes what it takes.
-func (s *Source) slowable() bool { return s.video && !s.small && s.On() && s.ceiling != Paused }
 
 func (s *Source) weight() unit.Rate {
 	if s.tutor {

@@ -906,3 +906,9 @@
   with: "return audioLead"
   package: internal/lab/edgecases
   test: TestSmallEncodingsDoNotTake
+- name: track-off
+  file: allocate/claim.go
+  text: "return !top.sending &&"
+  with: "return false && !top.sending &&"
+  package: internal/media/allocate
+  test: TestCamerasThatAreOff
