@@ -15,8 +15,8 @@ the store. So after a takeover a removed member could stay on the old relay, and
 
 **Chosen: the record lists the clients.** An owner stores a client before it lets it in, and drops it after
 the session has closed. A takeover moves that list to a former owner's entry. The entry goes when the
-old relay has applied a later record, or when each client has said `switched` or `leave` and 3 s have
-passed: the highest age limit, and a second for the uplink's queue. It lists clients and not members,
+old relay has applied a later record, or when each client has said `switched` or `leave` and 3.5 s have
+passed: the highest age limit, half a second in the outbox, and a second for the uplink's queue. It lists clients and not members,
 because a new tab cannot speak for an old one.
 
 Three details matter:

@@ -1,57 +1,121 @@
-# A takeover that does not wait for the store
+# Claims against the store
 
-## Problem
+Who may give a room to a standby: the room's own relays, or only the store? We built both. 38a3309 used the store, bcdecc3 used claims, and the store is back.
+[The early election](early-election.md) won back most of the time that this cost.
+
+## The first problem
 
 A takeover was a write to the store. With every disk at 50 operations a second, one kill left 33 of 33 viewers late, at 4.3 s. When the dead relay led the store, the
-election was on the path as well, and its timers had been cut to 30 and 300 ms for that, which made slow disks worse.
+election was on the path as well. But the write was also what kept acknowledged removals safe: a standby could only serve the record that it had just swapped.
 
-But the write was also what kept acknowledged removals safe: a standby could only serve the record that it had just swapped. If it may serve first, it may serve a record that lacks a removal.
-
-## Options
-
-These were weighed by argument. The chosen one is checked by the [simulator](cluster-simulator.md) and the [audit](audit.md).
-
-| Option | Why not |
+| Option, weighed by argument | Why not |
 | --- | --- |
 | Make the write faster | There is always a slower disk. |
 | A linearizable read in place of the write | After the leader's death it waits for the same election and syncs, and it fences no later change. |
 | Every change waits for the standby too | A dead standby blocks changes, and taking it off the record does not take away its right to serve. |
 | The standby may serve for some seconds after its last read | After any relay's death, changes to its standby rooms wait that long. If the store stays away, media stops again. |
 | Clients confirm that they have left a replaced standby | It puts TCP on a lossy link in the way of every acknowledgement. |
-| **A majority of the room's three relays** | |
+| **A majority of the room's three relays** | It was built, as follows. |
 
-A change is confirmed by the owner and by either standby. A claim is made by the first standby and seconded by either of the others. Any two such pairs share a relay. The seconder
-refuses a claim on an older record than its own, and confirms no change until the store shows the claim. One dead relay of the three blocks neither a change nor a takeover.
+## Design 1: claims
 
-Both relays lay their claims over every record that they read or write, and the highest epoch wins. So nothing has to be undone, whichever of them writes first, and a room can fail over with no quorum at all.
-Each standby holds one of the next epochs in advance. A move that passes over one, as when the owner and the first standby are both dead, skips its epoch and lists it as a former owner.
+A change was confirmed by the owner and by either standby. A **claim** to the next epoch was made by the first standby, and **seconded** by either of the others. Both served by it at once, and wrote it afterwards.
+Any two such pairs share a relay, which handed the claimant its newer record, and confirmed no change until the store showed the claim. A room could fail over with no quorum at all.
 
-A claim names the clients that came along. Without that, a paused owner could wake, write that they had all left, and leave a record in which the new owner had no clients and so need confirm nothing.
+To keep a change from waiting for good, a relay that had been without the store for 18 s ended each room that had lost a client, and its successor stopped waiting after 21 s. The shards sent only under a lease, so that a woken process forwarded nothing first.
 
-A reviewer found one gap, by reading. A seconder keeps its claim in memory, so it forgets it in a restart. If the claimant is also cut off from the store and from an old owner that still runs, a change could be
-acknowledged before the claimant has it. That takes two faulty nodes at once. To close it, the seconder would have to write to a disk before it answers.
+It had a simulator, an audit, and a test for each rule. Drills on real nodes, which decrypt every packet at the client, then found media after acknowledged removals:
 
-## A client that vanishes, and a relay that never returns
+| Drill | Packets against a change | Cause |
+| --- | --- | --- |
+| Five nodes split two from three | 25,226 | Any answer from the store, and any peer that also lacked it, kept the old owner going. The new owner stopped waiting after 21 s. |
+| One relay of four is cut from two of the store's members | 11,911 | Reads renewed its lease while its watch was stuck. |
+| A cut-off node's link returns for a moment | 9,756 | That moment renewed the lease. |
+| A seconder restarts while the claimant is cut off | 2,877 | It kept the claim in memory. We had known this, and dismissed it as two faults at once. |
 
-Changes to such a room stayed pending until an operator forgot the relay. From outside, that looks just like a relay that is cut off together with that client, and still forwards.
+Our wrong guess was that each of these needed one more rule. A Spin model of the mended design then found more. A owns the room, and B and C stand by.
+
+| Counterexample | What happens |
+| --- | --- |
+| Replaced standby | A replaces C with D, who confirms a removal. B and C have missed both writes, and claim the old record. "Any two pairs share a relay" holds only while the three stay the same. |
+| Replaced afterwards | C seconds B. A then replaces C with D, who confirms. It does not help that C does nothing once it is replaced. |
+| Stale judge | C seconds B, stores the claim, and then confirms. The API judges by its earlier record, and never asks B. |
+| Swap | A's swap of its standbys is in flight as it seconds B. C takes the same epoch through the store, and no list names B. |
+| Empty list | A drops its clients from the record, and seconds B. With no clients, A is not asked, and C confirms. |
+| Woken owner | B takes over and stalls. C takes over, with B as a standby. Everyone says `switched`. B wakes, and clients take its media for a takeover. This one needs no claim. |
+
+Claims can be kept with four more rules, and the model fails without any one of them. The API reads again after the confirmations. Only the second standby seconds. A restarted one is no witness.
+Changing a standby, or dropping a client, takes two writes and a standby's word. The largest search of that design had not finished after 145 million states. It is Raft's change of membership, built again for each room.
+
+## Design 2: only through the store
+
+[The manual](../docs/cluster.md#a-takeover) has its six rules, and [the model](../tools/model/README.md) finds no violation of them. It has no claim, seconder or lease, and no timer but the longest that a relay can hold a packet.
+A trial of it was 294 lines shorter. The same four drills now find no wrong packet, in 40, 72, 162 and 90 lessons.
+
+It costs three things. We accept them because a right answer comes first.
+
+- **No room fails over without a quorum.** No single node's fault takes that away.
+- **A takeover waits for one write,** and for an election if the leader died too.
+- **A change can wait for good,** for a relay that never returns, if one of its clients vanished without a word.
+
+Times to resume, as median and worst, in seconds. Each is one run of `bench` on three relays, on four to eight cores of a virtual machine.
+
+| Fault | Claims | The store | With the early election and no read |
+| --- | --- | --- | --- |
+| Eight kills of the store's leader; 45 pairs at 15% loss | 0.57, 1.79 | 1.23, 2.33 | 0.61, 2.08 |
+| Six cuts and a pause of the leader; the same pairs | 0.62, 1.73 | 1.22, 2.57 | 0.69, 2.26 |
+| Four pauses of the leader; 24 clean pairs, and one disk of 50 operations a second for all members | 0.38, 0.45 | 2.06, 2.47 | 0.94, 1.05 |
+| Four cuts from the clients, with the same disk | 0.65, 0.68 | 0.99, 1.39 | 0.96, 1.27 |
+
+The last column's first two rows still had the read, which takes about a millisecond on those disks. Their worst times are a keyframe's luck on lossy links, and vary by half a second between runs.
+
+### A wait that does not end
+
+In the trial, with the owner killed for good during a removal, 7 of 86 lessons stayed pending. The removed member's dial had been refused, and its `leave` was thrown away with the socket.
+Reading that `leave` left 1 of 89. It was still noted only on the node that got it, which need not be the owner, so that node now writes it to the store.
+
+What remains is a client that goes without a word at about the time of the death. If 5% leave so, that is about one room in 750 for each relay that never returns.
 
 | Option | Why not |
 | --- | --- |
-| Give up waiting after 30 s | In a real partition the removed member watches on, after the acknowledgement. |
-| A relay stops all calls after 20 s without the store or a peer | It is simple and airtight. But when two nodes of three are down, it ends the lessons on the third. |
-| Take a refused connection as proof that the peers are dead | A firewall refuses too. |
-| **Stop only the rooms that have lost a client** | |
+| Give up after some time | That is the 21 s wait. |
+| A relay ends all calls when it has long been alone | With two nodes of three down, it ends the lessons on the third. |
+| Do not wait for a sole remaining client | It is safe in the model if removed members' words do not count. But a deletion would still wait, so the operator's cure is needed anyway. |
+| **Name the relay, and let the operator forget it** | |
 
-The new owner waits 21 s once it knows that the old one has lost a client: one has said that it switched or left, or the old owner had just reported one silent. A relay that has been cut off for 18 s ends exactly those rooms.
-A room that is whole goes on, and its changes stay pending, which is the right answer in the one case that cannot be told apart.
+The alert's gauge is read from the store by the silent relay's neighbours. A count on the owner would miss the rooms that have emptied since, which have no owner.
+Forgetting used to ask only whether the called node heard the relay's heartbeats. That passes exactly the dangerous relay: one that is cut from the cluster and still serves. It now also asks the witnesses, the relay's public URL and its member of the store.
 
-The audit found two faults in this. With 24 s, a caller that repeats its call at each node in turn needed up to 30.8 s, and evening out started the wait afresh on a relay that was new to the room, which made it 35 s.
-And an owner that was cut from the store and from its first standby alone kept its room, since the second standby vouched for it, and then ended the call with nobody to take it. A witness no longer vouches for a relay that lacks the store.
+### The upgrade
 
-It also woke a paused former owner just after the acknowledgement. The shards forwarded at once, and the decision to stop came 250 ms later, with the next round. The shards now send only under a lease that each round renews.
+Nodes of bcdecc3 still claim, and still stop waiting after 21 s, also for a new node, which has no lease.
 
-What remains: a member who falsely claims to have switched, while another member can reach only the cut-off relay for over 18 s, watches that member after the acknowledgement. It takes a liar, a cut of the relay from the cluster, and a cut
-of a client from every other node at once. Only the second option closes it, and we judged ending sound lessons in a double fault to be worse.
+| Option | Why not |
+| --- | --- |
+| New nodes refuse to second | Two old ones still second each other. |
+| Give each room at most one old standby, and wait for it | Old owners choose their own standbys, and the 21 s wait remains. |
+| Keep the lease and the standbys' confirmation until all are new | It keeps all that code, and is only as safe as bcdecc3. |
+| **While an old node is registered, a change waits for every relay** | |
+
+That needs no record to be right: a relay that has applied the change cannot act against it. With four old nodes and a new one that took the calls, the split gave no wrong packet in 30 lessons. Without the rule it gave 26,733.
+The price is that changes to running rooms are pending while a node restarts, during this one upgrade. Nothing can make an old node's own acknowledgement safe, so the manual says to call upgraded nodes.
+
+A new node marks its registry entry with a copy of its start time. A plain flag would outlive a rollback, since bcdecc3 writes back the fields that it does not know.
+
+### What the stricter simulator found
+
+With claims, the simulator held a takeover to 1 s on any disks. Held to that again, and to 3 s when the leader is lost, it found three faults that the quicker takeover had hidden.
+
+- A standby kept its count of replies across a move, so the new owner's first report of a gap completed the proof against the old one. The room moved twice.
+- A relay that its clients could not reach relieved a starved peer, because idle connections look ready for 8 s. The loser was no standby yet, so the room had nowhere to go.
+- A standby that woke from a pause acted on a complaint although it had become the second, and so passed over a sound first one.
+
+### What is still missed
+
+The simulator's failing disks take 225 to 675 ms for a write. Noticing a cut from the clients takes about 600 ms, so 1 s cannot be met there, and its limit allows one write more. The 3 s has no allowance.
+With eight times the seeds that CI plays, 9 of about 930 runs miss those limits, all on the failing disks. With claims, none did.
+A takeover that loses its compare-and-swap to a change pays for a second write, and so does a client that must join afresh. With an election of three syncs before them, that is over 3 s.
+Keeping the owner under a key of its own would end those races, at the price of a record in two parts. It was not built.
 
 ## Reservations are gone
 

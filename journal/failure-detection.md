@@ -125,3 +125,14 @@ With UDP cut between one node of three and the others, in each direction and bot
 
 That rule does nothing when heartbeats fail between two groups, since each side then has witnesses. What bounds that case is that an owner adds only standbys that it hears, and that
 a former owner is not kept as one. Five nodes split two from three, on UDP or on the whole peer port, reached epoch 4 at most in 30 lessons, with gaps of 0.3 s at most.
+
+## The owner's word must arrive whenever its heartbeats do
+
+An owner tells its standbys which clients it does not hear. That went over TCP, and only to a standby whose pongs it had. Generated faults found two ways in which an owner looked alive while its word was lost, so that its rooms moved only after 3 s without the store.
+
+| Fault, with the owner's clients cut off too | Resume before | Change | After |
+| --- | --- | --- | --- |
+| It loses its TCP to the other nodes | 3.1 to 4.1 s | As many rooms as fit go in a datagram, and only the rest in a call. One is enough, if the owner has lost most of its people. | 0.69 s at the median, and 1.5 s at worst |
+| It loses 60% of its packets to them | 3.3 to 4.9 s, with that datagram | Three copies, whatever the standby's verdict. Four missing reports in a row restart the proof, and their chance falls from 13% to 0.2%. | 1.2 s at worst, in four rounds |
+
+The copies and the verdict were changed together, and not measured apart.

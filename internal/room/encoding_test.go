@@ -3,6 +3,7 @@ package room
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,21 @@ func TestARunningRoomOfTheLastReleaseIsReadWhole(t *testing.T) {
 	got := fmt.Sprint(r.Relays(), r.Former[0].Epoch, r.Former[0].Clients, r.Clients, len(r.Complained), r.Closed)
 	if want := "[a b c] 1 [t7/x] [t7/y] 1 true"; got != want {
 		t.Errorf("read as %s, want %s", got, want)
+	}
+}
+
+// Its former owner is a standby too, and is marked for a wait that no longer exists.
+func TestARoomThatMovedByAClaimIsReadWhole(t *testing.T) {
+	const stored = `{"v":1,"id":"maths","created":"2027-01-04T08:59:12.031Z","members":[{"id":"t7","role":"tutor","incarnation":"A"}],` +
+		`"owner":"b","standby":"c","second_standby":"a","former":[{"relay":"a","epoch":1,"clients":["t7/x"],"deserted":true}],` +
+		`"clients":["t7/x"],"epoch":2,"ratio":0.6,"burst_bytes":524288,"max_age_ms":400}`
+	var r Room
+	if err := json.Unmarshal([]byte(stored), &r); err != nil || r.Validate() != nil {
+		t.Fatal(err, r.Validate())
+	}
+	var before, after any
+	again, _ := json.Marshal(r)
+	if _, _ = json.Unmarshal([]byte(stored), &before), json.Unmarshal(again, &after); !reflect.DeepEqual(before, after) || !r.IsFormer("a") {
+		t.Errorf("written as %s", again)
 	}
 }
