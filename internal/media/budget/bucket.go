@@ -35,3 +35,6 @@ func (b *Bucket) Spend(bytes, reserve int) bool {
 
 // Bytes is how much has been saved up.
 func (b *Bucket) Bytes() int { return int(b.tokens / tokenScale) }
+
+// Depth is the most that can be saved up now.
+func (b *Bucket) Depth() int { return int(b.depth / tokenScale) }

@@ -68,7 +68,7 @@ type odds struct {
 func (l *Link) weighOdds(mediaBytes uint64) {
 	loss := meter.Plausible(l.path.Down.Expected())
 	// A new bucket is low only because it started empty, and the first keyframe is worth the most.
-	plenty := min(l.Demand.BytesIn(plentiful), float64(l.budget.BurstBytes), l.budget.Ratio*float64(mediaBytes)/2)
+	plenty := min(l.Demand.BytesIn(plentiful), float64(l.bucket.Depth()), l.budget.Ratio*float64(mediaBytes)/2)
 	price := math.Pow(scarcity, 1-min(1, float64(max(0, l.bucket.Bytes())+1)/(plenty+1)))
 	price *= min(1, max(loss*loss/(meter.WorstChance*meter.WorstChance), cheapInsurance))
 	trust := l.path.Trust()

@@ -17,7 +17,7 @@ const smallRatio = 0.4
 func (l *Link) KeepForKeyframe(bytes int) {
 	l.openingTokens = 0
 	if l.budget.Ratio < smallRatio {
-		l.openingTokens = min(bytes, l.budget.BurstBytes/2)
+		l.openingTokens = min(bytes, l.bucket.Depth()/2)
 	}
 }
 
