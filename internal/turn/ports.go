@@ -59,7 +59,7 @@ func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net
 	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), socket.cut)
 	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
 	socket.relayed = net.UDPAddrFromAddrPort(relayed)
-	m.sockets.Store(net.Addr(socket.relayed), socket)
+	m.sockets.Store(socket.relayed, socket)
 	return socket, socket.relayed, nil
 }
 

@@ -28,7 +28,7 @@ func (c *connection) configure() {
 // ready also has the kernel wake Go's poller once the socket is.
 func ready(fd uintptr, events int16) bool {
 	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
-	for err == unix.EINTR { //nolint:errorlint // a bare errno
+	for err == unix.EINTR {
 		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
 	}
 	return n != 0

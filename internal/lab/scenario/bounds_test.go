@@ -9,6 +9,7 @@ import (
 )
 
 func TestABoundThatCannotMeanWhatWasMeantIsRefused(t *testing.T) {
+	scenario, _, _ := strings.Cut(example, "expect:")
 	for bound, want := range map[string]string{
 		"total.late_frames: {max: 5}":          "is a share from 0 to 1, so 5 would be 500%; write 5% or 0.05",
 		"total.late_audio: {max: 1}":           "for one percent, write 1%",
@@ -30,7 +31,7 @@ func TestABoundThatCannotMeanWhatWasMeantIsRefused(t *testing.T) {
 		"campus.peak_load: {max: 1.2}":         "",
 		"total.failed_joins: {min: 0, max: 1}": "",
 	} {
-		_, err := Parse([]byte(example[:strings.Index(example, "expect:")] + "expect:\n  " + bound))
+		_, err := Parse([]byte(scenario + "expect:\n  " + bound))
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", bound, err, want)
 		}

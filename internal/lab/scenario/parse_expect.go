@@ -38,11 +38,12 @@ func (s *Scenario) readExpectation(v value) {
 		"min": func(v value) { e.Min = readBound(v, e.Field) },
 		"max": func(v value) { e.Max, maxText = readBound(v, e.Field), v.text() },
 	})
-	if e.Min == nil && e.Max == nil {
+	switch {
+	case e.Min == nil && e.Max == nil:
 		v.fail("give min, max or both")
-	} else if e.Min != nil && e.Max != nil && *e.Min > *e.Max {
+	case e.Min != nil && e.Max != nil && *e.Min > *e.Max:
 		v.fail("min is above max")
-	} else {
+	default:
 		checkCanMiss(v, e.Field, e.Min, e.Max, maxText)
 	}
 	s.Expect = append(s.Expect, e)
