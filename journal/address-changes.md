@@ -40,6 +40,10 @@ With six pairs whose ports changed a second before such a cut, six people resume
 | Read SRTP on standbys too | Built. It costs a standby its two receive keys. It also closed a hole: what was recorded on a standby counted as new after the takeover. But the Go client sends a standby only checks, and a browser only a report a second. |
 | Challenge the new address | Built, though the table above rejects it: every client has turned out to answer the relay's checks. |
 
-A challenge is a probe of the new address, and the path moves if the reply comes from there while the old address stays silent. Its id is odd, and an ordinary probe's is even, so no overheard reply fits.
+A challenge is a probe of the new address, and the path moves if the reply comes from there while the old address stays silent. Its id is marked as a challenge's, so no overheard reply to another probe fits.
 A bystander could pass the probe on to the client and repeat the answer, so the first reply from anywhere ends the challenge.
 The owner uses it too, which saves a viewer who sends nothing the wait for a second report. It also learns the SSRCs of authentic reports, since Firefox uses some that it never signals.
+With all ports changed, five times each, such a viewer's sound stopped for 0.1 s in Chromium and at most 0.5 s in Firefox, against 1.3 and 4.4 s before.
+
+A standby that follows may now do so before the owner, and would take that for the owner's fault. So it gives the owner until a browser's next report is due, 1.5 s after the change.
+If only the owner's port changes, and the viewer's last report is lost, the room can still move: for a second, that looks just like a cut.

@@ -36,3 +36,18 @@ therefore in packets: 8,000 numbers may be skipped, and each packet earns three 
 
 One case is left. If a stream crosses its wrap far faster than usual just as a viewer starts, and that viewer loses all that came before the wrap,
 the viewer reconnects once. Blaming the publisher there would let a viewer end a tutor's connection by withholding its reports.
+
+## A short mute
+
+After a mute of 1.5 s, Chromium listeners played the sound up to 0.9 s late for half a minute. The SDK muted by taking the track off its sender. That stops the sender's RTP clock,
+so the next packet looks 1.5 s late, and the listener's buffer grows to match. The relay may not rewrite a timestamp. We tried each way to mute between two connections in one page:
+
+| Way | The clock | Packets in a mute of 1.5 s |
+| --- | --- | --- |
+| No track | Loses 1,490 ms in Chromium, and 1,477 in Firefox | 0 |
+| A disabled track | Runs on | 75 |
+| An inactive encoding | Runs on | 0 in Chromium. Firefox ignores it, and sent 76. |
+| **Both, with a disabled clone** | Runs on | 0 in Chromium, and 76 of silence in Firefox |
+
+The clone leaves a page's own track alone, and is what keeps a muted Firefox silent. Sending silence for only a few seconds would move the fault to a slightly longer mute.
+The sound now takes 80 ms before such a mute and 79 ms after it, against 124 and 694.

@@ -163,6 +163,8 @@ type Quality struct {
 	RTTMillis         int64   `json:"rtt_ms"`
 	Resends           uint64  `json:"resends"`
 	Refusals          uint64  `json:"refusals"`
+	// NarrowPath says that the path drops packets of a video's size, and that TURN may do better.
+	NarrowPath bool `json:"narrow_path,omitempty"`
 	// The rest is only for an adaptive client.
 	Recent RecentLoss           `json:"recent,omitzero"`
 	Others map[string]OtherLink `json:"others,omitempty"` // by member

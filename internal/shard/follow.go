@@ -72,19 +72,18 @@ func (s *Session) challengeAt(p *udp.Packet) {
 		return
 	}
 	s.strayProbed = p.Arrival
-	id := s.probeID(1)
+	id := s.probeID(challengeProbe)
 	if p.From != s.challenge.addr || p.Arrival-s.challenge.began > replyWithin {
 		s.challenge = challenge{addr: p.From, began: p.Arrival, first: id}
 	}
 	s.shard.send(transport.NewProbe(s.ice, s.answer.ICE, id), p.Local, p.From, 0)
 }
 
-// takeAnswer is given each fresh reply. One from elsewhere ends the challenge too, or a bystander
+// takeAnswer is given each fresh reply to a challenge. One from elsewhere ends the challenge too, or a bystander
 // could pass the probe on to the client, and repeat its reply.
 func (s *Session) takeAnswer(p *udp.Packet, id transport.CheckID) {
-	sentAt := func(id transport.CheckID) uint32 { return binary.BigEndian.Uint32(id[len(probeKey{}):]) }
 	c := s.challenge
-	if !c.addr.IsValid() || sentAt(id)&1 == 0 || int32(sentAt(id)-sentAt(c.first)) < 0 {
+	if !c.addr.IsValid() || int32(sentAt(id)-sentAt(c.first)) < 0 {
 		return
 	}
 	if s.challenge = (challenge{}); p.From == c.addr && s.path.Heard() <= c.began {

@@ -42,6 +42,9 @@ func TestANewAddressIsFollowedWhateverTheClientSends(t *testing.T) {
 				b.send(b.report())
 				b.conn = r.socket()
 				r.until("the new address", func() bool { sends(b); return b.address() == b.conn.Addr() })
+				if contact, _ := b.session.Contact(); contact.SinceMove > patience {
+					t.Error("the move does not show")
+				}
 				room.Activate()
 				r.hears(b, a)
 			})

@@ -23,34 +23,49 @@ type Contact struct {
 	SinceFeedback time.Duration
 	// SinceAny also counts the replies to probes.
 	SinceAny time.Duration
-	Replies  uint64
+	// SinceMove is the time since its address last changed.
+	SinceMove time.Duration
+	Replies   uint64
 }
 
 // Contact describes the session's path, and says whether it has carried media.
 func (s *Session) Contact() (Contact, bool) {
 	fedBack, replied := time.Duration(s.fedBack.Load()), time.Duration(s.replied.Load())
 	now := udp.Now()
-	return Contact{SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), Replies: s.replies.Load()}, fedBack != 0
+	return Contact{SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()), Replies: s.replies.Load()}, fedBack != 0
 }
 
 // Probe sends a connected client an ICE check, without waiting.
 func (s *Session) Probe() {
 	s.shard.commands.Post(func() {
 		if s.phase == connected {
-			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(0)), 0)
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)), 0)
 		}
 	})
 }
 
-// probeID ends in the given bit, so that a challenge never shares its id with a probe of the present address.
-func (s *Session) probeID(bit uint32) (id transport.CheckID) {
-	binary.BigEndian.PutUint32(id[copy(id[:], s.probeKey[:]):], uint32(udp.Now().Milliseconds()-1)&^1|bit)
+// probeKind takes the place of the time's last bits, so that a reply says what it answers.
+type probeKind uint32
+
+const (
+	contactProbe probeKind = iota
+	challengeProbe
+	smallProbe
+	largeProbe
+	probeKinds
+)
+
+func (s *Session) probeID(kind probeKind) (id transport.CheckID) {
+	at := uint32(udp.Now().Milliseconds())/uint32(probeKinds) - 1 // rounded so that it is never in the future
+	binary.BigEndian.PutUint32(id[copy(id[:], s.probeKey[:]):], at*uint32(probeKinds)+uint32(kind))
 	return id
 }
 
+func sentAt(id transport.CheckID) uint32 { return binary.BigEndian.Uint32(id[len(probeKey{}):]) }
+
 func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
 	session := s.byProbe[probeKey(id[:])]
-	age := uint32(udp.Now().Milliseconds()) - binary.BigEndian.Uint32(id[len(probeKey{}):])
+	age := uint32(udp.Now().Milliseconds()) - sentAt(id)
 	switch {
 	case session == nil || session.phase != connected:
 		s.count(DroppedUnknownSender)
@@ -59,6 +74,14 @@ func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
 	case s.prove(session, p, false):
 		session.replied.Store(int64(p.Arrival))
 		session.replies.Add(1)
-		session.takeAnswer(p, id)
+		switch probeKind(sentAt(id)) % probeKinds {
+		case challengeProbe:
+			session.takeAnswer(p, id)
+		case smallProbe:
+			session.width.smallReplies++
+		case largeProbe:
+			session.width.wide = true
+		default:
+		}
 	}
 }

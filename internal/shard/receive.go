@@ -183,6 +183,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered time.D
 // follow takes a packet that no recording can be as the sign of where the client is.
 func (s *Session) follow(p *udp.Packet) {
 	if s.path.Follow(p.Arrival, p.From) {
+		s.moved.Store(int64(p.Arrival))
 		if s.shard.count(AddressChanges); s.peer != nil {
 			s.shard.core.Overflowed(p.Arrival) // what came before the check was dropped
 		}

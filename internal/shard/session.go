@@ -38,6 +38,7 @@ type Session struct {
 	keys               transport.Keys
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge
+	width              width
 	strayProbed        time.Duration
 	views              []track.View
 	uplinkBps          int
@@ -45,9 +46,9 @@ type Session struct {
 	published, offered []track.Track
 	ssrcs              []uint32 // of published, and then any others of its RTCP
 
-	heard, fedBack, replied atomic.Int64  // times
-	replies                 atomic.Uint64 // to probes
-	ended                   atomic.Bool
+	heard, fedBack, replied, moved atomic.Int64  // times
+	replies                        atomic.Uint64 // to probes
+	ended                          atomic.Bool
 
 	room     *Room
 	config   SessionConfig

@@ -66,6 +66,26 @@ func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T)
 	}
 }
 
+func TestTheOwnerGetsTimeToFollowAnAddressThatTheStandbyFollowedFirst(t *testing.T) {
+	began := time.Now()
+	for _, c := range []struct {
+		lasted, sinceMove time.Duration
+		awaits            bool
+	}{
+		{time.Second, 500 * time.Millisecond, true},
+		{2 * time.Second, 500 * time.Millisecond, false},
+		{500 * time.Millisecond, time.Second, false}, // the owner has heard it since
+	} {
+		var d doubt
+		for now := began; now.Sub(began) < c.lasted; now = now.Add(UnheardEvery) {
+			d.proves(now, 0)
+		}
+		if d.awaitsOwner(began.Add(c.lasted), c.sinceMove) != c.awaits {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
 func TestOneMembersRepliesSpeakForAllOnlyIfTheOwnerHasHeardNobodyThroughout(t *testing.T) {
 	ann, everyone := []string{"ann"}, []string{"ann", "bob", "cat"}
 	for name, c := range map[string]struct {

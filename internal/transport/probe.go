@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/pion/stun/v4"
 )
@@ -11,11 +12,23 @@ import (
 
 // NewProbe builds the relay's check.
 func NewProbe(relay, client Credentials, id CheckID) []byte {
-	return stun.MustBuild(stun.BindingRequest, stun.NewTransactionIDSetter(id),
-		stun.NewUsername(client.Ufrag+":"+relay.Ufrag),
+	return newProbe(relay, client, id)
+}
+
+// NewLargeProbe builds a check that is filled up to a size, or to three bytes less.
+func NewLargeProbe(relay, client Credentials, id CheckID, size int) []byte {
+	const header, filler = 4, 0xC0FF // unassigned, and of the range that a client ignores
+	fill := (size - len(NewProbe(relay, client, id)) - header) &^ 3
+	return newProbe(relay, client, id, stun.RawAttribute{Type: filler, Value: make([]byte, fill)})
+}
+
+func newProbe(relay, client Credentials, id CheckID, more ...stun.Setter) []byte {
+	return stun.MustBuild(slices.Concat([]stun.Setter{
+		stun.BindingRequest, stun.NewTransactionIDSetter(id),
+		stun.NewUsername(client.Ufrag + ":" + relay.Ufrag),
 		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
-		stun.NewShortTermIntegrity(client.Password), stun.Fingerprint).Raw
+	}, more, []stun.Setter{stun.NewShortTermIntegrity(client.Password), stun.Fingerprint})...).Raw
 }
 
 // AnswerProbe returns the client's reply, or nil if the datagram is no probe signed for it.

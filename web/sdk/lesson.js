@@ -5,6 +5,7 @@ import { People } from "./people.js";
 import { SMALL } from "./publisher.js";
 import { Relays } from "./relays.js";
 import { StillTracks } from "./still.js";
+import { Upright } from "./upright.js";
 import { startWorker } from "./worker.js";
 
 /** @import { Source } from "./devices.js" */
@@ -66,6 +67,7 @@ export class Lesson extends Emitter {
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
   #allDevices = [this.#microphone, this.#camera, this.#screen];
   #stills = new StillTracks();
+  #upright = new Upright(() => this.#publish());
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
 
   get state() {
@@ -161,7 +163,7 @@ export class Lesson extends Emitter {
       throw new RangeError(`a camera's limit is at least ${SMALL.bps} bits a second, not ${bitsPerSecond}`);
     }
     this.#cameraBps = Math.floor(bitsPerSecond);
-    this.#relays?.publish(this.#stills.replace(this.devices), this.#cameraBps);
+    this.#publish();
   }
 
   /** Call it from a click, after a `soundblocked` event. */
@@ -187,10 +189,14 @@ export class Lesson extends Emitter {
     if (this.#state === "ended") throw new LessonError("ended", "this Lesson has ended: make a new one");
   }
 
+  #publish() {
+    const published = this.#stills.replace({ ...this.devices, camera: this.#upright.replace(this.#camera.track) });
+    this.#relays?.publish(published, this.#cameraBps);
+  }
+
   /** @param {LessonError} [lost] */
   #devicesChanged(lost) {
-    const published = this.#stills.replace(this.devices);
-    this.#relays?.publish(published, this.#cameraBps);
+    this.#publish();
     this.#people.updateMe(this.devices);
     if (lost) this.emit("deviceerror", lost);
   }

@@ -23,7 +23,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{recent?: RecentLoss, limit_bps?: number, small_offset?: number}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
- *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number,
+ *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, narrow_path?: boolean,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
 /** @typedef {{type: "welcome", relay: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */

@@ -52,6 +52,8 @@ export class Publisher {
   #opening = true;
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
+  /** The last microphone, and while it is muted a clone that is disabled. @type {{of: MediaStreamTrack, silence?: MediaStreamTrack} | undefined} */
+  #microphone;
   /** @type {MessagePort | undefined} tells the worker which copies to add to the sound */
   #copies;
   /** A sender takes one change at a time. */
@@ -120,13 +122,15 @@ export class Publisher {
   close() {
     this.#output = undefined;
     this.#cloneOf(null);
+    this.#microphone?.silence?.stop();
     this.#copies?.close();
   }
 
   /** Rejects if a track cannot be sent. Settings that the browser refuses are tried again at the next call. */
   #apply() {
     const tracks = [...this.#lines.values()].map((line) => {
-      const track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
+      let track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
+      if (line.source === "microphone") track = this.#orSilence(track);
       return track === line.sender.track ? undefined : line.sender.replaceTrack(track);
     });
     this.#applying = this.#applying.then(async () => {
@@ -138,7 +142,6 @@ export class Publisher {
   /** @param {Line} line */
   async #set(line) {
     const sound = this.#output?.sound ?? SOUNDS.plain;
-    // With only its track taken away, Chromium's listeners take a short mute for a delay, and lag by as much for half a minute.
     const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
     if (JSON.stringify(wanted) === line.applied) return;
     const parameters = line.sender.getParameters();
@@ -190,6 +193,19 @@ export class Publisher {
    */
   #sent(line) {
     return !line.onDemand || this.#output?.demand.has(line.source, line.rank) ? this.#source(line) : null;
+  }
+
+  /**
+   * A sender with no track stops its clock, and listeners take a short mute for a delay of the network. So a muted one
+   * keeps a silent track, and is made inactive. Firefox then still sends the silence. See journal/muted-streams.md.
+   * @param {MediaStreamTrack | null} track
+   */
+  #orSilence(track) {
+    const last = this.#microphone;
+    if (!track && this.#output && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
+    last?.silence?.stop(); // it must not hold a device that has been released
+    this.#microphone = track ? { of: track } : undefined;
+    return track;
   }
 
   /** @param {MediaStreamTrack | null} track */

@@ -4,6 +4,7 @@ import { Failover } from "./failover.js";
 import { Paths } from "./paths.js";
 import { baseURL } from "./protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
+import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
 import { IS_CHROMIUM, worker } from "./worker.js";
 
@@ -54,8 +55,8 @@ export class Relays {
   #machine;
   #token;
   #hooks;
-  #forceTurn;
-  #wantsTurn;
+  #reach;
+  #heardAt = 0;
 
   /**
    * @param {{urls: string[], token: string, forceTurn: boolean}} options
@@ -65,7 +66,7 @@ export class Relays {
     this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
     this.#token = token;
     this.#hooks = hooks;
-    this.#forceTurn = this.#wantsTurn = forceTurn;
+    this.#reach = new Reach(forceTurn);
   }
 
   /** Whether the owner's packets are arriving. */
@@ -75,6 +76,7 @@ export class Relays {
 
   start() {
     this.#step({ kind: "tick" });
+    this.#reach.listen();
     this.#timer = setInterval(() => this.#tick(), TICK_MS);
   }
 
@@ -97,6 +99,7 @@ export class Relays {
 
   leave() {
     clearInterval(this.#timer);
+    this.#reach.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
     for (const socket of this.#sockets.values()) {
       socket.send({ type: "leave" });
@@ -204,24 +207,31 @@ export class Relays {
   }
 
   /**
-   * TURN waits until UDP has failed once, or each client would hold TCP connections that it never uses.
    * @param {Action & {kind: "open"}} action
    * @param {RTCIceServer[]} [iceServers]
    */
   #open({ relay, connection: id }, iceServers = []) {
-    /** @type {RTCConfiguration} */
-    const config = this.#wantsTurn ? { iceServers, iceTransportPolicy: this.#forceTurn ? "relay" : "all" } : {};
-    this.#connections.set(relay, new Connection({ relay, id }, config, (kind, cause) => {
+    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause) => {
+      if (kind === "heard" || kind === "up") this.#heardAt = performance.now();
       if (kind === "quiet") this.#standbysDue = 0;
       this.#report({ kind, relay }, cause);
+      if (kind === "quiet" && this.#reach.addressLost(this.#heardAt)) this.#startOver();
     }));
+  }
+
+  /** Gives up every connection and socket at once, where the machine would wait for seconds. */
+  #startOver() {
+    const [relays, sockets] = [[...this.#connections.keys()], [...this.#sockets.values()]];
+    for (const relay of relays) this.#step({ kind: "failed", relay });
+    for (const socket of sockets) if (this.#sockets.get(socket.url) === socket) this.#step({ kind: "disconnected", url: socket.url });
+    this.#hooks.changed();
   }
 
   /** @param {Action & {kind: "close"}} action */
   #close({ relay, reason }) {
     const connection = this.#connections.get(relay);
     if (reason) this.lastFailure = `no media from ${relay}: check that its media address can be reached`;
-    if (reason === "stalled" && connection?.pathless) this.#wantsTurn = true;
+    if (reason === "stalled" && connection?.pathless) this.#reach.pathless();
     if (connection === this.owner) this.owner = undefined;
     connection?.close();
     this.#connections.delete(relay);
@@ -285,6 +295,7 @@ export class Relays {
         this.#demand.settle();
         connection.publish(this.#output);
         this.#hooks.quality(message.quality);
+        if (message.quality.narrow_path && this.#reach.narrow()) this.#startOver();
         break;
       case "needs":
         if (connection !== this.owner) break;

@@ -94,3 +94,38 @@ test("a final error ends the stay", async (t) => {
   await world.socket("b").say({ type: "error", error: { code: "removed", final: true } });
   assert.deepEqual(world.refusals, ["removed"]);
 });
+
+for (const [name, { online, silent, again }] of Object.entries({
+  "a silence after a change of network starts over within a second": { online: true, silent: true, again: true },
+  "a change of network that the connection survives costs nothing": { online: true, silent: false, again: false },
+  "a silence alone leaves time for a takeover": { online: false, silent: true, again: false },
+})) {
+  test(name, async (t) => {
+    const world = await joined(t);
+    const [socket, connection] = [world.socket("a"), world.connection("a")];
+    connection.silent = silent;
+    if (online) world.window.dispatchEvent(new Event("online"));
+    await world.tick(9);
+    assert.deepEqual([connection.connectionState === "closed", world.socket("a") !== socket], [again, again]);
+  });
+}
+
+test("a path that is too narrow for video gives way to TURN, and is used again if TURN finds none", async (t) => {
+  const world = new World(t);
+  const ice_servers = [{ urls: ["turn:a"] }];
+  const narrow = { type: "quality", quality: { level: "good", narrow_path: true } };
+  /** @type {(connection: string, sdp: string) => Promise<RTCIceTransportPolicy | undefined>} */
+  async function connect(connection, sdp) {
+    await world.socket("a").say(ROUTE, { ...WELCOME, connection, ice_servers }, { type: "offer", id: 1, sdp });
+    await world.tick(25);
+    return world.connection(sdp).config.iceTransportPolicy;
+  }
+  assert.equal(await connect("a1", "udp"), undefined);
+  await world.socket("a").say(narrow);
+  await world.tick(5);
+  assert.equal(await connect("a2", "blocked"), "relay");
+  await world.tick(5);
+  assert.equal(await connect("a3", "again"), "all");
+  await world.socket("a").say(narrow);
+  assert.equal(world.connection("again").connectionState, "connected");
+});

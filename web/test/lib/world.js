@@ -15,6 +15,8 @@ export class World {
   connections = [];
   /** @type {string[]} */
   refusals = [];
+  /** Stands in for the page's `window`. */
+  window = new EventTarget();
   #timers;
 
   /** @param {TestContext} t */
@@ -24,6 +26,7 @@ export class World {
     t.mock.timers.enable({ apis: ["setInterval"] });
     t.mock.method(performance, "now", () => this.now);
     Object.assign(globalThis, {
+      addEventListener: this.window.addEventListener.bind(this.window),
       WebSocket: class extends FakeSocket {
         /** @param {string} url */
         constructor(url) {
@@ -113,6 +116,8 @@ class FakeConnection extends EventTarget {
   localDescription = { sdp: "" };
   /** What getStats gives, beside bytes that always grow. @type {object[]} */
   stats = [];
+  /** Nothing comes any more. */
+  silent = false;
   #bytes = 0;
 
   /** @param {RTCConfiguration} config */
@@ -136,7 +141,7 @@ class FakeConnection extends EventTarget {
   }
 
   async getStats() {
-    return [{ type: "candidate-pair", bytesReceived: ++this.#bytes }, ...this.stats];
+    return [{ type: "candidate-pair", bytesReceived: (this.#bytes += Number(!this.silent)) }, ...this.stats];
   }
 
   /** Fires a received track's `unmute`. */

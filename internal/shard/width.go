@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"net/netip"
+
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// Some tunnels drop large datagrams without a word. Checks and audio pass, and video does not.
+const (
+	// videoDatagram is a browser's largest packet with the relay's additions.
+	videoDatagram = 1224
+	// provingSmallReplies with no large one show that size is the cause. A round has up to probesPerRound of
+	// both, so they span four rounds at least. At 15% loss each way, chance does that once in many millions.
+	provingSmallReplies, probesPerRound = 12, 5
+)
+
+// width is what probes have shown of the size that one address can be sent.
+type width struct {
+	addr         netip.AddrPort
+	smallReplies int
+	wide         bool
+}
+
+// Narrow reports whether the session's path has proved too narrow for video. Each call probes it,
+// until that is known, so call it every few seconds. Loss is no sign: video that cannot pass is soon not sent.
+func (s *Session) Narrow() (narrow bool) {
+	s.shard.call(func() {
+		w := &s.width
+		if to := s.path.Current(); to != w.addr {
+			*w = width{addr: to}
+		}
+		if s.phase != connected || w.wide {
+			return
+		}
+		narrow = w.smallReplies >= provingSmallReplies
+		for range min(1+w.smallReplies, probesPerRound) { // one is usually enough, and a thin link feels more
+			// The large one goes first, so that a queue which is nearly full does not favour the small.
+			s.send(transport.NewLargeProbe(s.ice, s.answer.ICE, s.probeID(largeProbe), videoDatagram), 0)
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(smallProbe)), 0)
+		}
+	})
+	return narrow
+}
