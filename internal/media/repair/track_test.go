@@ -33,7 +33,9 @@ func newRig() *rig {
 	packet, _, _ := wire.NextRTCP(report)
 	path.Read(r.now, packet, make([]wire.Arrival, 1), r)
 
-	link := NewLink(new(budget.Default), &budget.Bucket{}, &path, &counter.Set{})
+	bucket := &budget.Bucket{}
+	bucket.Configure(budget.Default)
+	link := NewLink(new(budget.Default), bucket, &path, &counter.Set{})
 	packets, keyframes := rooms.NewLog(), &keyframe.Recent{}
 	r.Track = link.NewTrack(Stream{Packets: &packets, Keyframes: keyframes, Video: true, Numbered: true}, r)
 	r.keyframe = packets.Place(0)
@@ -81,5 +83,19 @@ func TestOnlyAFirstKeyframeMaySpendTheReserve(t *testing.T) {
 		if need, reserve := r.Need(seq); need != Insurance || reserve > 0 != wantReserve {
 			t.Errorf("packet %d from the keyframe: need %d, with a reserve of %d", seq-r.keyframe, need, reserve)
 		}
+	}
+}
+
+func TestTokensAreNotScarceInABucketThatIsAsFullAsItMayBe(t *testing.T) {
+	accepted := func(depth int) float64 {
+		l := newRig().link
+		l.Demand = 100 * unit.Mbps
+		l.bucket.Configure(budget.Budget{Ratio: 1, BurstBytes: depth})
+		l.bucket.Earn(depth)
+		l.Upkeep(1 << 30)
+		return l.odds.acceptedVideo
+	}
+	if whole, part := accepted(budget.Default.BurstBytes), accepted(budget.Default.BurstBytes/8); part != whole {
+		t.Errorf("it accepts a risk of %v, and %v with the whole burst", part, whole)
 	}
 }
