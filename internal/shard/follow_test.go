@@ -80,6 +80,40 @@ func TestAStandbyFollowsNoRecording(t *testing.T) {
 	}
 }
 
+func TestAReplyMovesThePathOnlyFromTheChallengedAddressWhileTheOldOneIsSilent(t *testing.T) {
+	for _, name := range []string{"from elsewhere", "the old address speaks"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			_, b := r.pair(r.room(true))
+			r.clients = nil
+			spare := r.socket()
+			var reply []byte
+			r.until("a challenge", func() bool {
+				b.sendFrom(spare, b.check())
+				for _, p := range spare.Receive(r.inbox) {
+					if reply = transport.AnswerProbe(p.Data, b.answer.ICE); reply != nil {
+						return true
+					}
+				}
+				return false
+			})
+			if name == "from elsewhere" {
+				spare = r.socket()
+			} else {
+				b.send(b.check())
+			}
+			b.sendFrom(spare, reply)
+			r.until("the reply", func() bool {
+				contact, _ := b.session.Contact()
+				return contact.Replies+r.counted(DroppedUnauthenticated) > 0
+			})
+			if b.address() != b.conn.Addr() {
+				t.Error("the path moved")
+			}
+		})
+	}
+}
+
 func TestATakeoverStartsTheHandshakesThatWaitedAsAStandbys(t *testing.T) {
 	r := newRig(t, 1)
 	s := r.engine.shards[0]

@@ -105,10 +105,10 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
     const { urls, token } = await cluster.api("POST", `rooms/${id}/members/next/token`, {});
     await call(viewer, "seen");
     const next = await Tab.open(chrome, cluster.info.api);
-    await next.page.evaluate(join, { urls, token, camera: /** @type {Colour} */ ("blue") });
-    await shows("blue");
+    await next.page.evaluate(join, { urls, token, camera: /** @type {Colour} */ ("lime") });
+    await shows("lime");
     await sleep(50);
-    assert.deepEqual(await call(viewer, "seen"), ["blue"]);
+    assert.deepEqual(await call(viewer, "seen"), ["lime"]);
     await closeWithoutErrors([viewer, first, next]);
   });
 });
