@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -176,5 +177,25 @@ func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing
 		if held, err := s.Assigned(t.Context(), relay); err != nil || len(held) != want || s.Stats().Unreadable > unreadable {
 			t.Errorf("%s holds %v, %v", relay, held, err)
 		}
+	}
+}
+
+// A program of a later version writes the record and all its copies.
+func TestDeletingARoomWithNoSoundCopyWaitsForEveryRelayThatHoldsOne(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	put(t, s, "a", "owner", "standby")
+	for _, key := range []string{"rooms/a", "assigned/owner/a", "assigned/standby/a"} {
+		raw.put(key, `{"v":2}`)
+	}
+	must(t, s.CloseUnreadable(t.Context(), "a"))
+	closed := get(t, s, "a")
+	closed.DropFormerClients(func(client string, _ uint64) bool { return client == room.ClientKey("ann", "tab") })
+	if waits := plan.Unconfirmed(closed, func(string) bool { return false }); fmt.Sprint(waits) != "[owner standby]" {
+		t.Errorf("the deletion waits for %v", waits)
+	}
+	held, err := s.Assigned(t.Context(), "owner")
+	if err != nil || len(held) != 1 || !held[0].Closed || !plan.DropFormer(&closed, "owner", held[0].Epoch) {
+		t.Errorf("the owner cannot end the wait by what it holds: %+v, %v", held, err)
 	}
 }

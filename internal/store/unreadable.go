@@ -17,7 +17,8 @@ func RoomOf(key string) string { return strings.TrimPrefix(key, roomPrefix) }
 
 // CloseUnreadable puts a closed room in place of a record that cannot be read, so that it can be
 // deleted like any other. Its relays may still carry it by their own copies, so one of those says
-// whom the deletion must wait for. A record that can be read is left as it is.
+// whom the deletion must wait for. If none can be read, it waits for all who hold one.
+// A record that can be read is left as it is.
 func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 	key := roomPrefix + id
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
@@ -32,6 +33,9 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 			return nil, err
 		}
 		closed := room.New(id, time.Now())
+		for _, held := range copies { // with no client named, only that relay's own word ends the wait
+			closed.Former = append(closed.Former, room.Former{Relay: holderOf(held), Clients: []string{"unknown"}})
+		}
 		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
 			closed = sound[0]
 		}
