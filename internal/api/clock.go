@@ -32,7 +32,10 @@ func (r timeReading) carriedTo(at time.Time) time.Time {
 }
 
 func (c *deadlineClock) now(wall *wallclock.Clock) time.Time {
-	said := wall.Now().Round(0)
+	settled, said := wall.Settled(), wall.Now().Round(0)
+	if !settled { // no caller has been told this time, and it may yet be outvoted
+		return said
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at := time.Now()

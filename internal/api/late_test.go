@@ -113,3 +113,23 @@ func TestARestoreAfterAFastClockIsCorrectedGivesAHigherEpoch(t *testing.T) {
 		must(t, r.DeleteRoom(t.Context(), "a"))
 	}
 }
+
+func TestAClockThatWasOutvotedBeforeItSettledLeavesNoLead(t *testing.T) {
+	r := newRig(t)
+	var fast atomic.Int64
+	clock := wallclock.New(func() time.Time { return time.Now().Add(time.Duration(fast.Load())) })
+	r.handler = NewHandler(Config{Store: r.stores.Stores[0], Cluster: r.cluster, APIKeys: []string{r.Key}, Clock: clock})
+	list := func() int {
+		request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/rooms", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+r.Key)
+		request.Header.Set(deadlineHeader, time.Now().Add(20*time.Second).Format(time.RFC3339Nano))
+		r.handler.ServeHTTP(answer, request)
+		return answer.Code
+	}
+	fast.Store(int64(40 * time.Second))
+	list()
+	fast.Store(0)
+	if clock.Settle(); list() != http.StatusOK {
+		t.Error("a call that is in time is refused")
+	}
+}
