@@ -340,6 +340,7 @@ components:
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}
+        relays: {type: array, items: {type: string}, description: The relays that a pending change waits for.}
         stored:
           description: What a pending restore has done. Its repeat counts those rooms as kept.
           allOf: [{$ref: "#/components/schemas/RestoreResult"}]

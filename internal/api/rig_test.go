@@ -32,7 +32,7 @@ type fakeCluster struct {
 
 func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 	if c.stuck.Load() && r.Revision > c.applied.Load() {
-		return errors.New("n0 does not answer")
+		return Pending("n0")
 	}
 	c.applied.Store(max(c.applied.Load(), r.Revision))
 	if meanwhile := c.meanwhile; meanwhile != nil {
