@@ -150,7 +150,7 @@ func (c *Cluster) onPong(h heartbeat) {
 		return
 	}
 	if !h.Clock.IsZero() {
-		c.config.Clock.Observe(h.From, h.Clock)
+		c.config.Clock.Observe(h.From, h.Clock, now-h.Sent)
 	}
 	if h.Report == nil {
 		return

@@ -1,11 +1,16 @@
 package cluster
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 func TestHeartbeatsNeedTheClustersSecret(t *testing.T) {
@@ -38,6 +43,26 @@ func FuzzHeartbeat(f *testing.F) {
 			d.Judge(time.Hour, h.From)
 			d.Testify(time.Hour, h.About)
 			d.Pong(time.Hour, h.From, *h.Report, h.Testimony)
+		}
+	})
+}
+
+// Both peers' answers lay in the socket while this node was paused.
+func TestLatePongsDoNotSetARightClockBack(t *testing.T) {
+	keys, err := pki.Generate(filepath.Join(t.TempDir(), "keys"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		clock := wallclock.New(time.Now)
+		c := New(Config{Self: store.Relay{Name: "paused"}, Keys: keys, Store: &store.Store{}, Clock: clock})
+		pong := heartbeat{Run: c.origin.UnixNano(), Sent: c.now(), Clock: time.Now()}
+		time.Sleep(stalePong - time.Millisecond)
+		for _, pong.From = range []string{"a", "b"} {
+			c.onPong(pong)
+		}
+		if behind := time.Since(clock.Now()); behind != 0 || !clock.Corroborated() {
+			t.Errorf("it is %v behind", behind)
 		}
 	})
 }

@@ -16,7 +16,7 @@ const (
 	// heartbeat's delay, and far below the minutes in which tokens are renewed.
 	tolerance = 5 * time.Second
 	// maxOffset is how far a clock may be from the median and still be used. Nodes compare each
-	// other's times of removals and restores, so it is just above a busy heartbeat's delay.
+	// other's times of removals and restores, so it is small.
 	maxOffset = 250 * time.Millisecond
 	// roughly is how far two clocks may differ without either spoiling a token of the usual length.
 	roughly = time.Minute
@@ -44,8 +44,10 @@ func New(system func() time.Time) *Clock { return &Clock{system: system, peers: 
 // System is this node's own time, which is its vote.
 func (c *Clock) System() time.Time { return c.system().Round(0) }
 
-// Observe takes what a peer's System has just said.
-func (c *Clock) Observe(peer string, said time.Time) {
+// Observe takes what a peer's System said at some moment in the last roundTrip. As far as
+// that delay can explain a difference, the peer counts as agreeing with this node.
+func (c *Clock) Observe(peer string, said time.Time, roundTrip time.Duration) {
+	said = said.Add(min(max(c.System().Sub(said), 0), roundTrip))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.peers[peer] = reading{said, time.Now()}

@@ -17,6 +17,8 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 	}{
 		"alone":            {week, nil, week, 1},
 		"nearly right":     {time.Second / 5, []time.Duration{0, 0}, time.Second / 5, 3},
+		"a second ahead":   {time.Second, []time.Duration{0, 0}, 0, 3},
+		"a second behind":  {-time.Second, []time.Duration{0, 0}, 0, 3},
 		"seconds ahead":    {4500 * time.Millisecond, []time.Duration{0, 0}, 0, 3},
 		"ahead":            {week, []time.Duration{0, 0}, 0, 2},
 		"behind":           {-week, []time.Duration{0, 0, 0}, 0, 3},
@@ -27,7 +29,7 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			clock := New(func() time.Time { return time.Now().Add(c.own) })
 			for i, lead := range c.peers {
-				clock.Observe(fmt.Sprint(i), time.Now().Add(lead))
+				clock.Observe(fmt.Sprint(i), time.Now().Add(lead), 0)
 			}
 			time.Sleep(time.Minute)
 			if now, agreeing := clock.Vote(); time.Until(now) != c.want || agreeing != c.agreeing {
@@ -40,11 +42,11 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 func TestSilentPeersOutvoteAWrongClockUntilTheyAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := New(func() time.Time { return time.Now().Add(time.Hour) })
-		clock.Observe("a", time.Now())
+		clock.Observe("a", time.Now(), 0)
 		if clock.Corroborated() {
 			t.Error("one against one is corroborated")
 		}
-		clock.Observe("b", time.Now())
+		clock.Observe("b", time.Now(), 0)
 		time.Sleep(2 * rememberFor)
 		if lead := time.Until(clock.Now()); lead != 0 || !clock.Corroborated() {
 			t.Errorf("after a long cut, it is %v ahead", lead)
@@ -58,7 +60,7 @@ func TestSilentPeersOutvoteAWrongClockUntilTheyAreForgotten(t *testing.T) {
 
 func TestTwoClocksThatDifferBySecondsCorroborateEachOther(t *testing.T) {
 	clock := New(time.Now)
-	clock.Observe("a", time.Now().Add(-30*time.Second))
+	clock.Observe("a", time.Now().Add(-30*time.Second), 0)
 	if !clock.Corroborated() {
 		t.Error("not corroborated")
 	}
