@@ -28,7 +28,8 @@ type Config struct {
 	// a Screen to give it a second, smaller encoding. It implies AllTracks.
 	Publish []Source
 	// AllTracks receives each member's camera and screen at once. Without it, a member
-	// has one video: the screen while they share one, and else the camera.
+	// has one video: the screen while they share one, and else the camera. Programs written for
+	// one video would mix the two up. Set it if yours reads Packet.Stream: journal/tracks.md.
 	AllTracks bool
 	// VideoBitrate is the camera's full rate in bits a second, over all its encodings,
 	// and ScreenBitrate the screen's. They set the pace of sending.
@@ -42,7 +43,8 @@ type Config struct {
 	// OnStreamKeyframeNeeded asks the same of any published video, that one included.
 	OnStreamKeyframeNeeded func(Stream)
 	// OnBitrate gives the camera's rate that the links allow. Set it only if the
-	// encoder follows: the client then paces at that rate too.
+	// encoder follows: the client then paces at that rate too, and a viewer on a thin link keeps
+	// a picture that would otherwise be paused. journal/switches.md weighs it.
 	OnBitrate func(bps int)
 	// OnTrackBitrate does the same for the camera and the screen.
 	OnTrackBitrate func(video Source, bps int)

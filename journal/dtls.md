@@ -46,3 +46,5 @@ The first remedy let a step keep its worker for 500 ms at most. The same seven r
 The guess about the timer was wrong. We gave pion the context that `Close` cancels. Cancelled just as the handshake completes, pion stops its loops but reports success, and never marks the
 connection as ended, so its next call blocks for ever. Unaided, 4 of 137,000 handshakes hung. With the race widened by delays 1,316 of 2,926 did, and none of 2,720 once pion had a context
 that nothing cancels. It is now stopped only by its own `Close`, and the 500 ms guard is gone.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the changes that make up "tuned".

@@ -136,3 +136,5 @@ An owner tells its standbys which clients it does not hear. That went over TCP, 
 | It loses 60% of its packets to them | 3.3 to 4.9 s, with that datagram | Three copies, whatever the standby's verdict. Four missing reports in a row restart the proof, and their chance falls from 13% to 0.2%. | 1.2 s at worst, in four rounds |
 
 The copies and the verdict were changed together, and not measured apart.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the three changes that took the late faults to none.

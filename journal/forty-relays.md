@@ -104,3 +104,5 @@ The table is in docs/performance.md. What I learnt between them:
 
 Left: the taps still take real loss for a stream that starts without a keyframe, and real delay for media after a removal. The witness could
 settle both. And nothing moves running rooms back to a relay that has returned, so each fault in a long lesson eats slack for good.
+
+**Joint gains.** These were measured only together, so no part's own share is known: run 3, where a room's changes took turns and the store's collector changed.

@@ -68,3 +68,5 @@ With a core each they had no trouble under the first rule. With three shards eac
 22,000 idle connections under a limit of 20,000 descriptors took them all. In my run the old relay lived, but joins took 7.5 s. A limit that makes newcomers wait
 would keep it alive and still lock everyone out, so a full port closes its oldest idle connection. Joins during the flood then took 0.3 to 0.5 s, on the public port
 and on TURN's. A flood that sends one byte on each connection is not idle, and locks newcomers out until its 14 s are over.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the deposit and the collector's headroom.

@@ -50,3 +50,5 @@ What stayed is free: audio is sent after video in a tick, so that it can end a r
 
 That left 69% of the bare forwarder's streams a core (61 to 80% in nine runs), against a target of 75%.
 [Gathering a frame's packets](gathering.md) is the longer run that did pay, and [cache misses](cache-misses.md) were the other attack.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the second and third variants, which also let a late tick send more.

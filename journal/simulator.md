@@ -66,3 +66,5 @@ Joins do not agree: on `mobile15` their p99 was 1.6 s in `sim` and 16 s in `benc
 
 The first model of a rebind let the relay follow any packet from the new port, and cost no frame at all. The
 real relay waits for an ICE check, which comes every 2.5 s, so the model now does.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the longer rounds and the new way to share out lessons.

@@ -124,3 +124,5 @@ The join p99 was 4.8 s, and 2.7% failed. There was no control run, so the change
 - A slow store should not make a relay look cut off from it. A probe gives up after 1 s, which is also the longest wait before
   it tries another member. That may be the cause; it was not traced.
 - With 17 relays behind one tunnel, we cannot tell late heartbeats of our making from the tunnel's.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the rows for ab7f846 and ee6117c, the gentler compaction, the receipts with the collector, and the run with tokens that write nothing.

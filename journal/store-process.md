@@ -73,3 +73,5 @@ A count inside a bucket that is too small to have a page of its own is no longer
 
 For a power loss on one machine, each node's ext4 file system was shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`), and mounted again. That drops unsynced writes,
 but the kernel still closes the sockets.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the columns that change the timers and the commit interval at once.

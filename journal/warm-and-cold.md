@@ -45,3 +45,5 @@ attempt still reached the relay. It now waits for the emulated handshake, as a r
 The first failover runs reported resumes of 10.8 s while late frames showed no such gap. A stall begins at the
 last frame played, a few milliseconds *before* its fault, so it was also charged to the fault ten seconds
 earlier. The measure was wrong, not the cluster.
+
+**Joint gains.** These were measured only together, so no part's own share is known: the fall of the cold percentile to 6 s, which came with a new model of TCP.

@@ -19,24 +19,27 @@ import (
 
 type benchCommand struct {
 	playFlags
-	Threads int  `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
-	Cold    bool `help:"Keep no standby sessions, to measure the cold path."`
+	Threads int `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
+	// Cold saves the standbys' connections, but misses the 3 s on lossy links. It is for measuring that: journal/warm-and-cold.md.
+	Cold bool `help:"Keep no standby sessions, to measure the cold path."`
 
 	RelayCores coreList `group:"Own relays" placeholder:"0-3,8" help:"Hold the relays to these cores."`
 	RelayArg   []string `group:"Own relays" placeholder:"--FLAG=VALUE" sep:"none" help:"Pass a flag to every relay."`
 	Profile    string   `group:"Own relays" type:"existingdir" placeholder:"DIR" help:"Save each relay's CPU and heap profile there."`
 	Keep       string   `group:"Own relays" type:"path" placeholder:"DIR" help:"Keep the relays' logs and disks in this new directory."`
 
-	Cluster     []string      `group:"A running cluster" placeholder:"URL" and:"cluster" help:"Load these nodes, and start none."`
-	APIKeyFile  string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" and:"cluster" help:"The cluster's API key."`
-	CA          string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" help:"Trust this authority for https."`
-	Part        int           `group:"A running cluster" help:"Which part of the rooms this machine plays, from 0."`
-	Parts       int           `group:"A running cluster" default:"1" help:"How many machines share the rooms."`
-	StartAt     time.Time     `group:"A running cluster" placeholder:"RFC3339" help:"When the measured time starts, on every machine."`
-	Transit     time.Duration `group:"A running cluster" default:"10ms" help:"The longest round trip to a relay, which the age and removal checks allow for."`
-	WitnessPort uint16        `group:"A running cluster" placeholder:"7443" help:"Allow age nothing for transit, and ask the witness on each relay's machine about resends that seem too old."`
-	SavePart    outputFile    `group:"A running cluster" placeholder:"FILE" help:"Save the raw result, for --merge."`
-	Merge       []string      `group:"A running cluster" placeholder:"FILE" xor:"plot" help:"Play nothing, and judge these saved parts together."`
+	Cluster    []string      `group:"A running cluster" placeholder:"URL" and:"cluster" help:"Load these nodes, and start none."`
+	APIKeyFile string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" and:"cluster" help:"The cluster's API key."`
+	CA         string        `group:"A running cluster" type:"existingfile" placeholder:"FILE" help:"Trust this authority for https."`
+	Part       int           `group:"A running cluster" help:"Which part of the rooms this machine plays, from 0."`
+	Parts      int           `group:"A running cluster" default:"1" help:"How many machines share the rooms."`
+	StartAt    time.Time     `group:"A running cluster" placeholder:"RFC3339" help:"When the measured time starts, on every machine."`
+	Transit    time.Duration `group:"A running cluster" default:"10ms" help:"The longest round trip to a relay, which the age and removal checks allow for."`
+	// WitnessPort keeps the network from accusing or excusing a relay, but needs root on each relay's machine.
+	// Set it for runs across machines: journal/switches.md.
+	WitnessPort uint16     `group:"A running cluster" placeholder:"7443" help:"Allow age nothing for transit, and ask the witness on each relay's machine about resends that seem too old."`
+	SavePart    outputFile `group:"A running cluster" placeholder:"FILE" help:"Save the raw result, for --merge."`
+	Merge       []string   `group:"A running cluster" placeholder:"FILE" xor:"plot" help:"Play nothing, and judge these saved parts together."`
 }
 
 func (c *benchCommand) Validate() error {

@@ -8,7 +8,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
-// Conduct makes a client repeatable, or worse than a browser.
+// Conduct makes a client repeatable, more like a browser, or worse than one. None of that
+// helps an application, so only load tests set it: journal/switches.md.
 type Conduct struct {
 	// Seed, unless zero, fixes the timers' phases and the first sequence numbers.
 	Seed uint64

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// Quirks are ways to behave worse than a browser, for testing a relay.
+// Quirks are ways to behave worse than a browser, which show whether a relay keeps its promises
+// to any client. Only a scenario's `behaviour` sets them: journal/switches.md.
 type Quirks struct {
 	NACKDelay      time.Duration // NACKs leave this late
 	NACKEverything int           // each packet is NACKed this many times, received or not

@@ -12,6 +12,7 @@ import (
 	"github.com/goccy/go-yaml"
 )
 
+// takeOut shows that each test can fail, and takes minutes. Set it after a change to the core: journal/switches.md.
 var takeOut = flag.Bool("take-out", false, "compile the core without each mechanism, and check that its test fails")
 
 // mechanism is an entry of testdata/mechanisms.yaml.

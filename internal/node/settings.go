@@ -5,41 +5,50 @@ import (
 	"time"
 )
 
-// Settings are the flags of `serve`. Empty addresses follow from URL.
+// Settings are the flags of `serve`. Empty addresses follow from URL. journal/switches.md weighs those that are off by default.
 type Settings struct {
 	Config  string `env:"CONFIG" placeholder:"FILE" help:"A YAML file of settings, named as these flags are."`
 	Name    string `env:"NAME" required:"" help:"This node's name. No two nodes may share one."`
 	URL     string `env:"URL" required:"" help:"Where clients reach this node, such as https://relay1.example.com:7440."`
 	Keys    string `env:"KEYS" required:"" placeholder:"DIR" help:"The cluster's secrets, made by 'brightrelay keys'."`
 	DataDir string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data."`
-	Zone    string `env:"ZONE" help:"A room's standby goes to another zone, where there is one."`
+	// Zone lets a lesson outlive a whole rack or site. Only the operator knows it: set it where nodes share such a risk.
+	Zone string `env:"ZONE" help:"A room's standby goes to another zone, where there is one."`
 
-	Listen        string `env:"LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Default: the port of --url."`
-	TLSCert       string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`
-	TLSKey        string `env:"TLS_KEY" group:"HTTP" placeholder:"FILE" help:"Default: server.key in --keys."`
-	PlainHTTP     bool   `env:"PLAIN_HTTP" group:"HTTP" help:"Listen without TLS, as behind a proxy that ends it."`
+	Listen  string `env:"LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Default: the port of --url."`
+	TLSCert string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`
+	TLSKey  string `env:"TLS_KEY" group:"HTTP" placeholder:"FILE" help:"Default: server.key in --keys."`
+	// PlainHTTP saves a second TLS layer, but exposes tokens. Set it only behind a proxy that ends TLS.
+	PlainHTTP bool `env:"PLAIN_HTTP" group:"HTTP" help:"Listen without TLS, as behind a proxy that ends it."`
+	// MetricsListen spares a scraper the API key, but opens a port without one. Set it on a private network.
 	MetricsListen string `env:"METRICS_LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Serve /metrics here too, in plain HTTP and with no key."`
-	Pprof         bool   `env:"PPROF" group:"HTTP" help:"Serve /debug/pprof/ to holders of the API key."`
+	// Pprof shows where time and memory go, but a profile slows the relay. Set it while you look for a cause.
+	Pprof bool `env:"PPROF" group:"HTTP" help:"Serve /debug/pprof/ to holders of the API key."`
 
 	MediaListen    string   `env:"MEDIA_LISTEN" group:"Media" placeholder:"IP" help:"Default: every address."`
 	MediaAdvertise []string `env:"MEDIA_ADVERTISE" group:"Media" placeholder:"IP" help:"Where clients send media: IP, or IP:PORT if a NAT changes the first port. Default: the addresses of --url."`
 	MediaPort      uint16   `env:"MEDIA_PORT" group:"Media" default:"7450" help:"The first of one UDP port for each shard. 0 takes free ones."`
 	Shards         int      `env:"SHARDS" group:"Media" help:"Forwarding threads. Default: one for each core."`
 
+	// TURN lets in students whose network blocks UDP. It opens a public port, and TLS needs a certificate
+	// that browsers trust. Set both wherever students join from schools: journal/turn.md.
 	TURNListen       string `env:"TURN_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TCP, for networks that block UDP."`
 	TURNAdvertise    string `env:"TURN_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
 	TURNTLSListen    string `name:"turn-tls-listen" env:"TURN_TLS_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TLS, with the certificate of --tls-cert."`
 	TURNTLSAdvertise string `name:"turn-tls-advertise" env:"TURN_TLS_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
 
-	PeerListen     string        `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`
-	PeerAdvertise  string        `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or the host of --url with its port."`
+	PeerListen    string `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`
+	PeerAdvertise string `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or the host of --url with its port."`
+	// Capacity can only lower what the relay measures of its processors. Set it where the network link is the limit: journal/capacity.md.
 	Capacity       int           `env:"CAPACITY" group:"Cluster" help:"The most outgoing video streams, a dead neighbour's share included. Default: what the relay finds that it can carry."`
 	MaxConnections int           `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
 	DrainTimeout   time.Duration `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move."`
 	RoomExpiry     time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`
 
-	StoreMembers   []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
-	StoreListen    string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`
+	StoreMembers []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
+	StoreListen  string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`
+	// StoreEndpoints keeps the store off the relays' machines, but gives up the cure for old and damaged disks.
+	// Set it if you already run etcd: journal/store.md.
 	StoreEndpoints []string `env:"STORE_ENDPOINTS" group:"Store" placeholder:"HOST:PORT" help:"Use an external etcd instead."`
 	StoreCA        string   `env:"STORE_CA" group:"Store" placeholder:"FILE" help:"The external etcd's authority."`
 	StoreCert      string   `env:"STORE_CERT" group:"Store" placeholder:"FILE" help:"This node's certificate for the external etcd."`

@@ -41,9 +41,11 @@ type Join struct {
 	Tracks track.Layout
 	// Features need Tracks.
 	Features Features
-	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time.
+	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time. It saves
+	// an offer at each join, but only 38a3309's clients ask: Standbys does more. See journal/presets.md.
 	Presets bool
-	// Standbys asks the owner to negotiate the connections with the standbys too.
+	// Standbys asks the owner to negotiate the connections with the standbys too. It is what keeps a resume
+	// within 3 s, and is off for clients that do not know it. Every new one should ask: journal/standby-connections.md.
 	Standbys bool
 	// Connection names the client's connection with this relay, for the socket to attach to.
 	Connection string

@@ -24,7 +24,8 @@ const maxRTCPSources = 64
 // Receiver checks and decrypts one direction of a connection.
 type Receiver struct {
 	// TryNextRollover accepts a stream whose first packets were lost across the
-	// sequence number's wrap. Browsers do not.
+	// sequence number's wrap. Browsers do not, so a client that stands for one leaves it
+	// off, and a relay sets it: journal/srtp-rollover.md.
 	TryNextRollover bool
 
 	rtp, rtcp   sessionKey

@@ -26,7 +26,7 @@ func SleepUntil(t time.Duration) {
 type Waiter struct {
 	// KeepP hides waits for a time alone from Go's scheduler. Otherwise its monitor
 	// thread wakes some 1,400 times a second to hand the P round. Other goroutines
-	// then need Ps of their own.
+	// then need Ps of their own, so set it only after shard.TuneRuntime: journal/shards-and-the-runtime.md.
 	KeepP bool
 
 	event int

@@ -16,7 +16,8 @@ import { startWorker } from "./worker.js";
  * @typedef {object} JoinOptions
  * @property {string | string[]} url the base URL of one or more nodes
  * @property {string} token from the HTTP API
- * @property {boolean} [forceTurn] use only TURN over TCP or TLS, never UDP
+ * @property {boolean} [forceTurn] use only TURN over TCP or TLS, never UDP. It saves 2 s on a network that blocks UDP, but
+ *   elsewhere each loss would stall the whole connection. Set it where UDP is known to be blocked: journal/turn.md.
  */
 
 /** @typedef {"idle" | "connecting" | "connected" | "reconnecting" | "ended"} LessonState */

@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
+// previous is off because it needs that program. Set it before a release: journal/switches.md.
 var previous = flag.String("previous", "", "the absolute path of an earlier program, from which to upgrade")
 
 // shell runs the program as an operator does.
