@@ -6,8 +6,7 @@ import { worker } from "./worker.js";
  * @property {ReadableStream<VideoFrame>} large
  * @property {ReadableStream<VideoFrame>} small
  * @property {WritableStream<VideoFrame>} out
- * @property {number} offset
- * @property {MessagePort} port says that a frame has been written, and is told to end
+ * @property {MessagePort} port says that a frame has been written, and is told the offset, or to end
  */
 
 /** A decoder hands over several frames at once after a repair. */
@@ -20,18 +19,22 @@ export class Cover {
   /** Frames have begun to come out of `track`. */
   showing = false;
   #port;
+  /** @type {number | undefined} */
+  #offset;
 
-  /**
-   * @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's
-   * @param {number} offset the small encoding's RTP timestamp less the large one's
-   */
-  constructor(receivers, offset) {
+  /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
+  constructor(receivers) {
     const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
     const [large, small] = receivers.map(({ track }) => new Processor({ track, maxBufferSize: BUFFERED_FRAMES }).readable);
     const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
     this.#port = port1;
     this.#port.onmessage = () => (this.showing = true);
-    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, out, offset, port }), [large, small, out, port]);
+    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, out, port }), [large, small, out, port]);
+  }
+
+  /** @param {number} offset the small encoding's RTP timestamp less the large one's, which changes if their sender connects again */
+  align(offset) {
+    if (offset !== this.#offset) this.#port.postMessage((this.#offset = offset));
   }
 
   close() {

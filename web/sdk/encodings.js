@@ -56,7 +56,8 @@ export class Encodings {
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
     // A cover outlasts the loss, since each change of the element's track costs a gap.
     if (size !== "large") this.close();
-    else if (this.wantsCover && smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers, smallOffset);
+    else if (this.wantsCover && smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers);
+    if (smallOffset !== undefined) this.#cover?.align(smallOffset);
     // A cover holds the small frames itself, and can still use one that comes late.
     receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && this.#cover ? null : bufferFor(this.#source, loss)));
   }

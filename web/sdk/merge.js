@@ -1,10 +1,9 @@
 /**
  * Decides which frames of a camera's two encodings are shown, and when: the large one's at once, and the small
  * one's while those stall. The picture never steps back in time. It runs in the worker. See journal/cover.md.
- * @param {number} offset the small encoding's RTP timestamp less the large one's
  * @param {{now: () => number, wait: (then: () => void, ms: number) => void}} clock
  */
-export function merger(offset, { now, wait }) {
+export function merger({ now, wait }) {
   const TICKS_PER_MS = 90;
   /** A shorter stall is hardly seen, and the softer picture would be. */
   const STALL_MS = 170;
@@ -61,12 +60,12 @@ export function merger(offset, { now, wait }) {
 
     /**
      * Takes a frame of the small encoding.
-     * @param {number} own its RTP timestamp
+     * @param {number} rtp its RTP timestamp, on the large encoding's clock
      * @param {() => void} show is called if and when it is to be shown
      */
-    small(own, show) {
+    small(rtp, show) {
       if (lags.length === 0) return;
-      waiting.push({ rtp: own - offset, time: timeOf(own - offset), show });
+      waiting.push({ rtp, time: timeOf(rtp), show });
       cover();
     },
   };

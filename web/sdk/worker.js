@@ -50,15 +50,17 @@ function serve(makeCopier, makeMerger) {
   }
 
   /** @param {MessageEvent<import("./cover.js").CoverJob>} event */
-  function cover({ data: { large, small, out, offset, port } }) {
+  function cover({ data: { large, small, out, port } }) {
     const writer = out.getWriter();
     /** @type {number | undefined} the longer side of the large picture, which a small one is shown at */
     let side;
+    /** @type {number | undefined} */
+    let offset;
     /** @param {VideoFrame} frame */
     const write = (frame) => void writer.write(frame).catch(() => frame.close());
     const now = () => performance.now();
     const timestamp = () => Math.round(1000 * now());
-    const merge = makeMerger(offset, { now, wait: (then, ms) => void setTimeout(then, ms) });
+    const merge = makeMerger({ now, wait: (then, ms) => void setTimeout(then, ms) });
     /** @param {VideoFrame} frame @returns {number} */
     const rtpTimestamp = (frame) => Reflect.get(frame, "metadata").call(frame).rtpTimestamp;
 
@@ -76,12 +78,13 @@ function serve(makeCopier, makeMerger) {
      */
     async function takeSmall(frame) {
       const { format, colorSpace, visibleRect } = frame;
-      if (!format || !visibleRect) return;
+      if (!format || !visibleRect || offset === undefined) return;
+      const rtp = rtpTimestamp(frame) - offset;
       const { width, height } = visibleRect; // before it is turned
       const init = { format, colorSpace, codedWidth: width, codedHeight: height, rotation: Reflect.get(frame, "rotation") };
       const pixels = new Uint8Array(frame.allocationSize());
       const layout = await frame.copyTo(pixels);
-      merge.small(rtpTimestamp(frame), () => {
+      merge.small(rtp, () => {
         const scale = (side ?? 0) / Math.max(width, height);
         const [displayWidth, displayHeight] = [Math.round(scale * width), Math.round(scale * height)];
         write(new VideoFrame(pixels, { ...init, layout, displayWidth, displayHeight, timestamp: timestamp() }));
@@ -89,7 +92,7 @@ function serve(makeCopier, makeMerger) {
     }
 
     const ending = new AbortController();
-    port.onmessage = () => ending.abort();
+    port.onmessage = ({ data }) => (data === "end" ? ending.abort() : (offset = data));
     for (const [readable, take] of /** @type {const} */ ([[large, takeLarge], [small, takeSmall]])) {
       const each = new WritableStream({ write: (frame) => Promise.resolve(frame).then(take).catch(() => {}).finally(() => frame.close()) });
       readable.pipeTo(each, { signal: ending.signal }).catch(() => {});

@@ -115,17 +115,17 @@ test("the encoding that the relay sends is played, whichever was asked for", () 
  * @param {number} error in the offset, in milliseconds
  */
 function merge(arrival, error = 0) {
-  const [start, offset] = [2 ** 32 - 90 * 2100, 2 ** 31 + 12_345];
+  const start = 2 ** 32 - 90 * 2100; // the timestamps wrap in the stall
   /** @type {{at: number, then: () => void}[]} */
   const events = [];
   /** @type {{at: number, captured: number, small: boolean}[]} */
   const shown = [];
   let now = 0;
-  const { large, small } = merger(offset + 90 * error, { now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
+  const { large, small } = merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
   for (let n = 0; n < 150; n++) {
     const [captured, rtp] = [(n * 100) / 3, start + n * 3000];
     events.push({ at: arrival(captured), then: () => large(rtp >>> 0) && shown.push({ at: now, captured, small: false }) });
-    if (n % 2) events.push({ at: captured + 40, then: () => small((rtp + offset) >>> 0, () => shown.push({ at: now, captured, small: true })) });
+    if (n % 2) events.push({ at: captured + 40, then: () => small(rtp - 90 * error, () => shown.push({ at: now, captured, small: true })) });
   }
   for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 5000; next.then()) now = next.at;
   return shown;
