@@ -178,7 +178,8 @@ type RecentLoss struct {
 
 // OtherLink is what a client needs to know of another member's link.
 type OtherLink struct {
-	Recent RecentLoss `json:"recent,omitzero"`
+	Recent    RecentLoss `json:"recent,omitzero"`
+	RTTMillis int64      `json:"rtt_ms,omitempty"`
 	// LimitBps is what their link carries to them, while that is too little for what they view.
 	LimitBps int `json:"limit_bps,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.

@@ -8,8 +8,12 @@ const [LOSSY, CLEAN] = [0.04, 0.015];
 const [REPORTS_KEPT, CLEAN_FOR_EACH_LOSSY] = [15, 2];
 /** So many of the last reports make a path lossy. One burst does not. */
 const [BAD_REPORTS, OF_REPORTS] = [2, 3];
+/** Beyond `nearMs` of round trip, resends come too late for the sound. So a far link's loss counts for more, up to `most` times. */
+const DISTANCE = { nearMs: 80, most: 3 };
 /** A link has room for full copies if it carries them for each voice beside a modest picture. */
 const [VOICE_BPS, PICTURE_BPS] = [150_000, 400_000];
+
+const lossToSound = (loss = 0, rttMs = 0) => loss * Math.min(DISTANCE.most, Math.max(1, (rttMs / DISTANCE.nearMs) ** 2));
 
 /** The way from one member's page, through the relay, to another's. */
 class Path {
@@ -41,13 +45,13 @@ export class Paths {
   uplinkBps = Infinity;
 
   /** @param {LinkReport} report */
-  update({ recent = {}, others = {}, uplink_estimate_bps: up }) {
+  update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms }) {
     for (const member of Object.keys(others)) {
       if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), from: new Path() });
     }
     for (const [member, { to, from }] of this.#members) {
       const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
-      to.update(theirs && recent.up, theirs?.recent?.down);
+      to.update(theirs && lossToSound(recent.up, rtt_ms), lossToSound(theirs?.recent?.down, theirs?.rtt_ms));
       from.update(theirs?.recent?.up, theirs && recent.down);
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
     }

@@ -54,8 +54,8 @@ test("the SDK answers reports of loss as its stand-in does", () => {
   const paths = new Paths();
   const steps = JSON.parse(readFileSync(new URL("../../internal/lab/standin/testdata/reports.json", import.meta.url), "utf8"));
   for (const { why, times = 1, own = {}, theirs = {}, opus_bps, copies_ms, buffer_ms = null } of steps) {
-    const others = { ann: { recent: theirs, limit_bps: theirs.limit } };
-    for (let i = 0; i < times; i++) paths.update({ level: "good", recent: own, uplink_estimate_bps: own.limit, others });
+    const others = { ann: { recent: theirs, limit_bps: theirs.limit, rtt_ms: theirs.rtt } };
+    for (let i = 0; i < times; i++) paths.update({ level: "good", recent: own, uplink_estimate_bps: own.limit, rtt_ms: own.rtt, others });
     assert.deepEqual([paths.sound, bufferFor("camera", paths.lossFrom("ann"))], [{ opusBps: opus_bps, distancesMs: copies_ms }, buffer_ms], why);
   }
 });

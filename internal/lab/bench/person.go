@@ -149,10 +149,12 @@ func (p *person) takeReport(c *client.Client, q client.Quality) {
 	links := make([]*standin.Link, len(p.lesson.people))
 	for seat, other := range p.lesson.people {
 		if link, present := q.Others[other.member]; present {
-			links[seat] = &standin.Link{DownLoss: link.Recent.Down, UpLoss: link.Recent.Up, LimitBps: link.LimitBps}
+			links[seat] = &standin.Link{DownLoss: link.Recent.Down, UpLoss: link.Recent.Up, LimitBps: link.LimitBps,
+				RTT: time.Duration(link.RTTMillis) * time.Millisecond}
 		}
 	}
-	links[p.seat] = &standin.Link{DownLoss: q.Recent.Down, UpLoss: q.Recent.Up, LimitBps: q.UplinkEstimateBps}
+	links[p.seat] = &standin.Link{DownLoss: q.Recent.Down, UpLoss: q.Recent.Up, LimitBps: q.UplinkEstimateBps,
+		RTT: time.Duration(q.RTTMillis) * time.Millisecond}
 	p.standin.Report(links)
 	p.sendViews(c)
 }

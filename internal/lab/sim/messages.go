@@ -41,7 +41,7 @@ func (l *lesson) reportLinks() {
 		if c := p.connection; c != nil {
 			last := c.sampled
 			c.sampled = c.peer.Stats()
-			links[seat] = &standin.Link{DownLoss: c.sampled.Down.LossSince(last.Down), UpLoss: c.sampled.Up.LossSince(last.Up)}
+			links[seat] = &standin.Link{DownLoss: c.sampled.Down.LossSince(last.Down), UpLoss: c.sampled.Up.LossSince(last.Up), RTT: c.sampled.RTT}
 			if c.sampled.Short {
 				links[seat].LimitBps = c.sampled.EstimateBps
 			}

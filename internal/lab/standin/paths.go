@@ -12,6 +12,8 @@ const (
 	lossyAbove, cleanBelow         = 0.04, 0.015
 	badReports, ofReports          = 2, 3
 	reportsKept, cleanForEachLossy = 15, 2
+	// Beyond nearRTT, resends come too late for the sound, and a link's loss counts for up to mostForDistance times as much.
+	nearRTT, mostForDistance = 80 * time.Millisecond, 3
 	// A link has room for full copies if it carries them for each voice beside a picture.
 	voiceBps, pictureBps = 150_000, 400_000
 
@@ -41,8 +43,18 @@ var sounds = [...]sound{
 // Link is what a relay has measured of one person's link since its last report.
 type Link struct {
 	DownLoss, UpLoss float64
+	RTT              time.Duration
 	// LimitBps is the estimate of a link that is too small, or zero. A person's own is that of their uplink.
 	LimitBps int
+}
+
+// forSound returns the link with its losses weighed by its distance.
+func (l *Link) forSound() *Link {
+	if l == nil {
+		return nil
+	}
+	weight := min(max(math.Pow(float64(l.RTT)/float64(nearRTT), 2), 1), mostForDistance)
+	return &Link{DownLoss: weight * l.DownLoss, UpLoss: weight * l.UpLoss}
 }
 
 func (l *Link) lacksRoomFor(voices int) bool {
@@ -108,7 +120,7 @@ func (p *Person) Report(links []*Link) {
 	lossy, short := false, own.lacksRoomFor(1)
 	for i, v := range p.views {
 		if v != nil {
-			v.to.update(own, links[i])
+			v.to.update(own.forSound(), links[i].forSound())
 			v.from.update(links[i], own)
 			lossy, short = lossy || v.to.loss > 0, short || links[i] != nil && links[i].lacksRoomFor(others)
 		}

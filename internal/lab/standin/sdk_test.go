@@ -18,6 +18,7 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 	type link struct {
 		Down, Up float64
 		Limit    int
+		RTT      time.Duration // in milliseconds
 	}
 	var steps []struct {
 		Why         string
@@ -34,7 +35,11 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 	p, other := room.Add(Config{Media: browser}), room.Add(Config{Media: browser})
 	for _, step := range steps {
 		for range max(step.Times, 1) {
-			p.Report([]*Link{{step.Own.Down, step.Own.Up, step.Own.Limit}, {step.Theirs.Down, step.Theirs.Up, step.Theirs.Limit}})
+			var links []*Link
+			for _, l := range []link{step.Own, step.Theirs} {
+				links = append(links, &Link{DownLoss: l.Down, UpLoss: l.Up, RTT: l.RTT * time.Millisecond, LimitBps: l.Limit})
+			}
+			p.Report(links)
 		}
 		sound, buffer := sounds[p.microphone.sound], p.views[1].from.bufferTarget().Round(10*time.Millisecond).Milliseconds()
 		sameCopies := slices.EqualFunc(sound.copies, step.CopiesMS, func(d time.Duration, ms int64) bool { return d.Milliseconds() == ms })
