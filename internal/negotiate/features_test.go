@@ -81,12 +81,3 @@ func TestOnlyAnAdaptiveViewerIsCoveredOrSentAnotherEncoding(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAClientThatAsksIsOfferedAFramesAngle(t *testing.T) {
-	for _, rotation := range []bool{false, true} {
-		sdp := (&rig{T: t}).enterWith("ann", protocol.Features{Rotation: rotation}).message.SDP
-		if got := strings.Count(sdp, "a=extmap:4 urn:3gpp:video-orientation"); rotation && got != strings.Count(sdp, "m=video") || !rotation && got > 0 {
-			t.Errorf("with rotation %v, %d m-lines have it", rotation, got)
-		}
-	}
-}

@@ -14,12 +14,10 @@ type Features struct {
 	RED bool `json:"red,omitempty"`
 	// Copies says that it sends RED, with no redundancy until a path loses packets.
 	Copies bool `json:"copies,omitempty"`
-	// Rotation says that it sends a turned camera's frames as they are, with their angle, and turns those that it is sent.
-	Rotation bool `json:"rotation,omitempty"`
 }
 
 func (f *Features) byName() map[string]*bool {
-	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "rotation": &f.Rotation}
+	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies}
 }
 
 func (f Features) addTo(query url.Values) {

@@ -23,7 +23,6 @@ type Offer struct {
 	Publish     []track.Codec // the first m-lines, on which the client sends
 	Slots       []Slot        // the others
 	RED         RED
-	Rotation    bool // videos have the header extension for a frame's angle
 }
 
 // RED is what an offer says of redundant audio (RFC 2198).
@@ -62,7 +61,6 @@ type Answer struct {
 
 const (
 	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
-	orientationURI  = "urn:3gpp:video-orientation"
 	absSendTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	transportSeqURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 
@@ -73,7 +71,7 @@ const (
 
 // Marshal writes the offer as SDP.
 func (o *Offer) Marshal() string {
-	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED, rotation: o.Rotation}
+	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED}
 	w.session(o)
 	w.line("a=ice-lite")
 	for _, name := range o.Publish {
@@ -129,7 +127,6 @@ type sdpWriter struct {
 	setup       string
 	candidates  []netip.AddrPort
 	red         RED
-	rotation    bool
 	mid         int
 }
 
@@ -173,8 +170,6 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	w.section(l, direction)
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
-	} else if w.rotation {
-		w.line("a=extmap:%d %s", wire.ExtensionOrientation, orientationURI)
 	}
 	w.line("a=rtpmap:%[1]d %[2]s\r\na=fmtp:%[1]d %[3]s\r\na=rtcp-fb:%[1]d nack", c.PayloadType, c.RTPMap, c.Parameters)
 	if c.Video {

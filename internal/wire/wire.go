@@ -7,7 +7,6 @@ package wire
 const (
 	ExtensionAudioLevel   = 1
 	ExtensionAbsSendTime  = 3 // publisher to relay
-	ExtensionOrientation  = 4 // publisher to subscriber
 	ExtensionTransportSeq = 5 // relay to subscriber
 
 	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.

@@ -2,7 +2,7 @@ import { copier } from "./copies.js";
 import { merger } from "./merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
-export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
+const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
 const START_WITHIN_MS = 3000;
 
@@ -80,8 +80,8 @@ function serve(makeCopier, makeMerger) {
       const { format, colorSpace, visibleRect } = frame;
       if (!format || !visibleRect || offset === undefined) return;
       const rtp = rtpTimestamp(frame) - offset;
-      const { width, height } = visibleRect; // before it is turned
-      const init = { format, colorSpace, codedWidth: width, codedHeight: height, rotation: Reflect.get(frame, "rotation") };
+      const { width, height } = visibleRect;
+      const init = { format, colorSpace, codedWidth: width, codedHeight: height };
       const pixels = new Uint8Array(frame.allocationSize());
       const layout = await frame.copyTo(pixels);
       merge.small(rtp, () => {
