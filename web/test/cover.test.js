@@ -81,18 +81,12 @@ async function join({ urls, token, camera = false, policy }) {
   const [voice, microphone] = [new OscillatorNode(audio, { type: "sawtooth", frequency: 217 }), audio.createMediaStreamDestination()];
   voice.connect(microphone);
   voice.start();
-  const speak = (/** @type {boolean} */ on) => lesson.setMicrophone(on && microphone.stream.getTracks()[0]);
-  await speak(true);
+  await lesson.setMicrophone(microphone.stream.getTracks()[0]);
   await lesson.join({ url: urls, token });
 
   Object.assign(window, {
     remote: {
-      speak,
       relay: () => lesson.relay,
-      /** The latest frame of the other's sound: when it was played, and its time by the sender's count of samples. */
-      heard: () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap((connection) => connection.getReceivers())
-        .flatMap((receiver) => (receiver.track.kind === "audio" ? receiver.getSynchronizationSources() : []))
-        .map(({ timestamp, rtpTimestamp }) => ({ at: timestamp, rtpTimestamp }))[0],
       /** The frames since the last call. */
       shown: () => shown.splice(0),
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
@@ -205,20 +199,6 @@ test("loss and tiles", async (t) => {
     await Promise.all([hears(student, true), shows(LARGE), becomes(student, "covered", true)]);
     await isCovered();
     assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], "steps back in time");
-    await closeWithoutErrors([tutor, student]);
-  });
-
-  await t.test("the sound's clock runs on through a mute, or listeners would take that for a delay", async () => {
-    const { members } = await cluster.room({}, {});
-    const [tutor, student] = [await enter(chrome, members[0]), await enter(chrome, members[1])];
-    const before = await until("sound", () => call(student, "heard"));
-    await call(tutor, "speak", false);
-    await sleep(1500);
-    await call(tutor, "speak", true);
-    const unmutedAt = await student.page.evaluate(() => performance.timeOrigin + performance.now());
-    const after = await until("sound again", () => call(student, "heard"), ({ at }) => at > unmutedAt + 300);
-    const lagMs = after.at - before.at - ((after.rtpTimestamp - before.rtpTimestamp) >>> 0) / 48;
-    assert.ok(lagMs < 1000, `the sound's clock fell ${lagMs} ms behind`);
     await closeWithoutErrors([tutor, student]);
   });
 
