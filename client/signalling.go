@@ -102,11 +102,7 @@ func (c *Client) take(s *socket, m protocol.Message) {
 		}
 	case protocol.TypeNeeds:
 		if fromOwner && c.adaptive() {
-			var needs track.Needs
-			for _, need := range m.Needs {
-				needs = needs.With(need.Source, need.Encoding)
-			}
-			c.conduct.OnNeeds(needs)
+			c.conduct.OnNeeds(protocol.SetOfNeeds(m.Needs))
 		}
 	case protocol.TypeToken:
 		c.token = m.Token

@@ -148,6 +148,9 @@ func TestAPublisherIsToldWhichEncodingsAnybodyNeeds(t *testing.T) {
 		if seen := p.settled(); !slices.Equal(p.needed(), c.want) || !slices.Equal(seen, c.want) {
 			t.Errorf("%s: needed are %v, and seen %v", c.size, p.needed(), seen)
 		}
+		if coverOnly := p.asked.needs&track.CoverOnly != 0; coverOnly != (c.size == track.Covered) {
+			t.Errorf("%s: the small encoding is only a cover: %v", c.size, coverOnly)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -15,6 +16,9 @@ func (u *uplink) tellNeeds(now time.Duration) {
 		needed := !s.video || !s.small && u.peer.newcomer(now) || slices.ContainsFunc(s.subscriptions, (*subscription).needs)
 		if s.source.SetNeeded(needed); needed {
 			needs = needs.With(s.id, s.rank())
+			if s.small && s.id == track.Camera && !slices.ContainsFunc(s.subscriptions, (*subscription).watches) {
+				needs |= track.CoverOnly
+			}
 		} else if u.needs.Has(s.id, s.rank()) {
 			s.requests.Cancel() // A request would start it again.
 		}
@@ -28,6 +32,11 @@ func (u *uplink) tellNeeds(now time.Duration) {
 // needs reports whether the subscriber is sent the stream, or is waiting for room to resume on it.
 func (sub *subscription) needs() bool {
 	return sub.role >= leaving || sub.claim.viewed() && sub.claim.Awaits(&sub.stream.source)
+}
+
+// watches reports whether the subscriber needs a small encoding for more than a cover.
+func (sub *subscription) watches() bool {
+	return sub.needs() && (!sub.claim.view.Covered || sub.claim.Rung() != allocate.Top)
 }
 
 // rank is the encoding's place among its track's.

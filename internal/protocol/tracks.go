@@ -21,6 +21,8 @@ type Publication struct {
 type Need struct {
 	Source   track.Source `json:"source"`
 	Encoding int          `json:"encoding"` // its place among the track's, from 0
+	// CoverOnly says that nobody watches it but in a stall of the large one.
+	CoverOnly bool `json:"cover_only,omitempty"`
 }
 
 // ListNeeds returns the members of a set.
@@ -28,11 +30,24 @@ func ListNeeds(needs track.Needs) (list []Need) {
 	for _, source := range track.Sources {
 		for rank := range track.MaxEncodings {
 			if needs.Has(source, rank) {
-				list = append(list, Need{source, rank})
+				list = append(list, Need{source, rank, source == track.Camera && rank > 0 && needs&track.CoverOnly != 0})
 			}
 		}
 	}
 	return list
+}
+
+// SetOfNeeds undoes ListNeeds. It leaves out what only a newer relay knows.
+func SetOfNeeds(list []Need) (needs track.Needs) {
+	for _, need := range list {
+		if slices.Contains(track.Sources, need.Source) && need.Encoding >= 0 && need.Encoding < track.MaxEncodings {
+			needs = needs.With(need.Source, need.Encoding)
+		}
+		if need.CoverOnly {
+			needs |= track.CoverOnly
+		}
+	}
+	return needs
 }
 
 // Track says where an offer carries one of another member's tracks.

@@ -101,6 +101,9 @@ const (
 // Needs is a set of one publisher's encodings: those that some viewer is sent, or waits for.
 type Needs uint8
 
+// CoverOnly is in a set whose small camera nobody watches but in a stall of the large one.
+const CoverOnly Needs = 1 << 7
+
 // With adds an encoding, by its place among the track's.
 func (n Needs) With(source Source, rank int) Needs {
 	return n | 1<<(slices.Index(Sources, source)*MaxEncodings+rank)

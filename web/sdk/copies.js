@@ -6,14 +6,16 @@
  * @typedef {{opusBps: number, distancesMs: number[]}} Sound each packet also has the frames from so long before
  */
 
-/** @type {Record<"plain" | "lean" | "full", Sound>} */
+/** @type {Record<"plain" | "lean" | "full" | "dense", Sound>} */
 export const SOUNDS = {
   /** What relays are sized for. */
   plain: { opusBps: 64_000, distancesMs: [] },
   /** No more bytes than `plain`, for a room in which some link is short of room. */
   lean: { opusBps: 20_000, distancesMs: [60, 140] },
-  /** The last copy still arrives within the listener's buffer. */
-  full: { opusBps: 24_000, distancesMs: [40, 100, 160] },
+  /** A later copy would seldom come in time. */
+  full: { opusBps: 24_000, distancesMs: [40, 100, 140] },
+  /** The same bytes in more copies, for heavy loss. More bytes would cost the picture. */
+  dense: { opusBps: 16_000, distancesMs: [20, 40, 80, 120, 140] },
 };
 
 /** Returns a function that swaps the redundant blocks in a stream's RED payloads for older frames. It runs in the worker. */

@@ -7,6 +7,8 @@ const MOVE_HOLDS_MS = 3000;
 
 /** Which of our video encodings someone needs. It outlasts a failover, so that the same ones go on at once. */
 export class Demand {
+  /** Nobody watches the camera's small encoding but in a stall of the large one. */
+  coverOnly = false;
   /** @type {Set<string>} */
   #needed = new Set();
   /** @type {Set<string>} */
@@ -17,6 +19,7 @@ export class Demand {
 
   /** @param {Need[]} needs the owner's latest word */
   tell(needs) {
+    this.coverOnly = needs.some(({ cover_only }) => cover_only);
     this.#needed = new Set(needs.map(({ source, encoding = 0 }) => nameOf(source, encoding)));
   }
 

@@ -11,8 +11,8 @@ export function merger({ now, wait }) {
   const SAME_MS = 8;
   /** A small frame is due this long after the large one usually comes, so that the large one wins. */
   const GUARD_MS = 20;
-  /** A second of each: the large frames whose lag is remembered, and the small ones that may wait. */
-  const [LAGS, MOST_WAITING] = [30, 15];
+  /** A second's worth: the large frames whose lag is remembered, and the small ones that may wait. */
+  const KEPT = 30;
 
   /** The frame on screen: its RTP timestamp and its time on the large encoding's clock, and when it was shown. */
   let shown = { rtp: 0, time: -Infinity, at: Infinity, small: false };
@@ -26,7 +26,7 @@ export function merger({ now, wait }) {
   function cover() {
     // The large encoding's lag includes its wait for the sound, so the lips stay in step on the small one.
     const lag = lags.slice().sort((a, b) => a - b)[lags.length >> 2] + GUARD_MS;
-    while (waiting[0]?.time < shown.time + SAME_MS || waiting[1]?.time + lag <= now() || waiting.length > MOST_WAITING) waiting.shift();
+    while (waiting[0]?.time < shown.time + SAME_MS || waiting[1]?.time + lag <= now() || waiting.length > KEPT) waiting.shift();
     if (waiting.length === 0) return;
     const { rtp, time, show } = waiting[0];
     const due = Math.max(time + lag, stalled ? 0 : shown.at + STALL_MS);
@@ -52,7 +52,7 @@ export function merger({ now, wait }) {
       const time = timeOf(rtp);
       const newer = time > shown.time + (shown.small ? SAME_MS : 0);
       if (newer) shown = { rtp, time, at: now(), small: false };
-      if (lags.push(now() - time) > LAGS) lags.shift();
+      if (lags.push(now() - time) > KEPT) lags.shift();
       stalled = false;
       cover();
       return newer;

@@ -4,6 +4,8 @@ import { SOUNDS } from "./copies.js";
 
 /** Repair alone hides less loss than LOSSY. The gap down to CLEAN keeps a path from flapping. */
 const [LOSSY, CLEAN] = [0.04, 0.015];
+/** From this loss on either link, three copies of the sound are too few. */
+const HEAVY = 0.1;
 /** A lossy path is judged by half a minute of reports. A short spell, as when a call starts too fast for its link, is over once twice as long has been clean. */
 const [REPORTS_KEPT, CLEAN_FOR_EACH_LOSSY] = [15, 2];
 /** So many of the last reports make a path lossy. One burst does not. */
@@ -38,7 +40,10 @@ class Path {
 
 /** What the relays have measured on the ways to and from each other member. It outlasts a failover, as the links do. */
 export class Paths {
-  /** @type {Map<string, {to: Path, from: Path}>} by member */
+  /**
+   * By member: the way to them as it bears on the sound, the worse of its two links, and the way from them.
+   * @type {Map<string, Record<"to" | "worseLink" | "from", Path>>}
+   */
   #members = new Map();
   #short = false;
   /** What our own uplink carries. */
@@ -47,10 +52,11 @@ export class Paths {
   /** @param {LinkReport} report */
   update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms }) {
     for (const member of Object.keys(others)) {
-      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), from: new Path() });
+      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path() });
     }
-    for (const [member, { to, from }] of this.#members) {
+    for (const [member, { to, worseLink, from }] of this.#members) {
       const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
+      worseLink.update(theirs && Math.max(recent.up ?? 0, theirs.recent?.down ?? 0));
       to.update(theirs && lossToSound(recent.up, rtt_ms), lossToSound(theirs?.recent?.down, theirs?.rtt_ms));
       from.update(theirs?.recent?.up, theirs && recent.down);
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
@@ -63,8 +69,10 @@ export class Paths {
 
   /** How to send the microphone. Copies must not add to a loss that comes from a full link. */
   get sound() {
-    if (![...this.#members.values()].some(({ to }) => to.loss)) return SOUNDS.plain;
-    return this.#short ? SOUNDS.lean : SOUNDS.full;
+    const members = [...this.#members.values()];
+    if (!members.some(({ to }) => to.loss)) return SOUNDS.plain;
+    if (this.#short) return SOUNDS.lean;
+    return members.some(({ worseLink }) => worseLink.loss > HEAVY) ? SOUNDS.dense : SOUNDS.full;
   }
 
   /**

@@ -10,7 +10,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
-/** @typedef {{source: TrackSource, encoding?: number}} Need */
+/** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */

@@ -26,8 +26,11 @@ const PLAIN = [{ source: "microphone", encodings: [{ mid: "0" }] }, { source: "c
 export const VIDEO_BPS = 1_500_000;
 /** The camera's part of VIDEO_BPS while a screen is sent too. */
 const CAMERA_BESIDE_SCREEN_BPS = 300_000;
-/** The small encoding. With more lines it stutters at this rate. Beside the large one, it takes at most `share` of the camera's rate. */
-export const SMALL = { lines: 180, frameRate: 15, bps: 100_000, share: 1 / 3 };
+/**
+ * The small encoding. With more lines it stutters at this rate. Beside the large one, it takes at most `share` of the camera's rate.
+ * It has every frame while someone watches it. As a mere cover it has fewer, which are sharper and have fewer packets to lose.
+ */
+export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 3 };
 /**
  * Holds until the first frame is sent. A small keyframe is through sooner, and meets fewer bursts of loss.
  * With less than 500 kbit/s, Chromium would start at a lower resolution.
@@ -174,7 +177,8 @@ export class Publisher {
     const active = !this.#output || !line.onDemand || this.#output.demand.has(source, rank);
     if (rank > 0) {
       const scaleResolutionDownBy = Math.max(1, linesOf(this.#clone?.track) / SMALL.lines || 1);
-      return { active, maxBitrate: smallBps, maxFramerate: SMALL.frameRate, scaleResolutionDownBy };
+      const maxFramerate = this.#output?.demand.coverOnly ? SMALL.coverFrameRate : undefined;
+      return { active, maxBitrate: smallBps, maxFramerate, scaleResolutionDownBy };
     }
     const beside = small ? smallBps : 0;
     const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);

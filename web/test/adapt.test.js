@@ -36,13 +36,13 @@ test("a path is lossy after two bad reports and for longer the longer it lasts, 
     paths.update({ level: "good", recent: { up: 0.01 }, others: { ann: { recent: { down }, limit_bps }, bob: { recent: { up: down } } } });
     return paths.sound;
   };
-  assert.deepEqual([0.3, 0, 0, 0.03, 0.03, 0.1].map((loss) => report(loss)), Array(6).fill(SOUNDS.plain));
-  assert.equal(report(0.1), SOUNDS.full);
-  assert.deepEqual([paths.lossFrom("ann"), paths.lossFrom("bob")], [0, 0.1]);
-  assert.equal(report(0.1, 500_000), SOUNDS.lean);
+  assert.deepEqual([0.3, 0, 0, 0.03, 0.03, 0.08].map((loss) => report(loss)), Array(6).fill(SOUNDS.plain));
+  assert.equal(report(0.08), SOUNDS.full);
+  assert.deepEqual([paths.lossFrom("ann"), paths.lossFrom("bob")], [0, 0.08]);
+  assert.equal(report(0.08, 500_000), SOUNDS.lean);
   assert.ok(SOUNDS.lean.opusBps * (1 + SOUNDS.lean.distancesMs.length) <= SOUNDS.plain.opusBps);
   paths.update({ level: "good" }); // a new owner, which the others have yet to reach
-  assert.ok(paths.lossFrom("bob") > 0.05);
+  assert.ok(paths.lossFrom("bob") > 0.04);
   const reportsToClean = (/** @type {number} */ lossy) => {
     for (let i = 0; i < lossy; i++) report(0.3);
     return Array.from({ length: 20 }, () => report(0)).indexOf(SOUNDS.plain) + 1;

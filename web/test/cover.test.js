@@ -93,10 +93,10 @@ async function join({ urls, token, camera = false, policy }) {
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
       blank: (/** @type {boolean} */ on) => void Object.assign(lesson.devices.camera ?? {}, { enabled: !on }),
-      /** The limit of each video encoding that is being sent, in kbit/s. */
+      /** The limit of each video encoding that is being sent, in kbit/s, and any on its frame rate. */
       sending: () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap((connection) => connection.getSenders())
         .flatMap((sender) => (sender.track?.kind === "video" && sender.transport?.state === "connected" ? sender.getParameters().encodings : []))
-        .flatMap(({ active, maxBitrate = 0 }) => (active ? maxBitrate / 1000 : [])).join(),
+        .flatMap(({ active, maxBitrate = 0, maxFramerate }) => (active ? `${maxBitrate / 1000}${maxFramerate ? ` at ${maxFramerate}` : ""}` : [])).join(),
       /** The lines of the picture, if it moves. */
       moving: () => new Promise((resolve) => {
         video().requestVideoFrameCallback(() => video().requestVideoFrameCallback(() => resolve(video().videoHeight)));
@@ -159,7 +159,7 @@ test("loss and tiles", async (t) => {
     assert.equal(await call(student, "covered"), false);
 
     await members[1].setLink(lossy);
-    await Promise.all([hears(student, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
+    await Promise.all([hears(student, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100 at 15")]);
     await call(student, "fault", "bursts");
     await until("the copies to fill in for lost sound", async () => {
       const grew = await growth(student, "inbound-rtp", "audio");

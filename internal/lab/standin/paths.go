@@ -9,7 +9,10 @@ import (
 // This file follows web/sdk/paths.js, copies.js and buffer.js: what the SDK does about measured loss.
 
 const (
+	ms = time.Millisecond
+
 	lossyAbove, cleanBelow         = 0.04, 0.015
+	heavyAbove                     = 0.1
 	badReports, ofReports          = 2, 3
 	reportsKept, cleanForEachLossy = 15, 2
 	// Beyond nearRTT, resends come too late for the sound, and a link's loss counts for up to mostForDistance times as much.
@@ -32,12 +35,14 @@ const (
 	plainSound = iota
 	leanSound
 	fullSound
+	denseSound
 )
 
 var sounds = [...]sound{
 	plainSound: {1, nil},
-	leanSound:  {20.0 / 64, []time.Duration{60 * time.Millisecond, 140 * time.Millisecond}},
-	fullSound:  {24.0 / 64, []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 160 * time.Millisecond}},
+	leanSound:  {20.0 / 64, []time.Duration{60 * ms, 140 * ms}},
+	fullSound:  {24.0 / 64, []time.Duration{40 * ms, 100 * ms, 140 * ms}},
+	denseSound: {16.0 / 64, []time.Duration{20 * ms, 40 * ms, 80 * ms, 120 * ms, 140 * ms}},
 }
 
 // Link is what a relay has measured of one person's link since its last report.
@@ -55,6 +60,14 @@ func (l *Link) forSound() *Link {
 	}
 	weight := min(max(math.Pow(float64(l.RTT)/float64(nearRTT), 2), 1), mostForDistance)
 	return &Link{DownLoss: weight * l.DownLoss, UpLoss: weight * l.UpLoss}
+}
+
+// orWorse returns a link that loses, upwards, what the worse of the two on the way to another does.
+func (l *Link) orWorse(to *Link) *Link {
+	if to == nil {
+		return nil
+	}
+	return &Link{UpLoss: max(l.UpLoss, to.DownLoss)}
 }
 
 func (l *Link) lacksRoomFor(voices int) bool {
@@ -117,12 +130,14 @@ func (p *Person) Report(links []*Link) {
 			others++
 		}
 	}
-	lossy, short := false, own.lacksRoomFor(1)
+	lossy, heavy, short := false, false, own.lacksRoomFor(1)
 	for i, v := range p.views {
 		if v != nil {
+			v.worseLink.update(own.orWorse(links[i]), &Link{})
 			v.to.update(own.forSound(), links[i].forSound())
 			v.from.update(links[i], own)
-			lossy, short = lossy || v.to.loss > 0, short || links[i] != nil && links[i].lacksRoomFor(others)
+			lossy, heavy = lossy || v.to.loss > 0, heavy || v.worseLink.loss > heavyAbove
+			short = short || links[i] != nil && links[i].lacksRoomFor(others)
 		}
 	}
 	switch {
@@ -130,6 +145,8 @@ func (p *Person) Report(links []*Link) {
 		p.microphone.sound = plainSound
 	case short:
 		p.microphone.sound = leanSound
+	case heavy:
+		p.microphone.sound = denseSound
 	default:
 		p.microphone.sound = fullSound
 	}

@@ -31,8 +31,8 @@ const (
 const (
 	// openingBps is the SDK's limit on a connection's first frame.
 	openingBps = 550_000
-	// smallFPS is the small encoding's frame rate.
-	smallFPS = 15
+	// coverFPS is the small encoding's frame rate while it is only a cover.
+	coverFPS = 15
 	// besideScreen is the part of its rate that is left to it while a screen is sent.
 	besideScreen = 0.2
 	// encodeJitter is how much the time to capture and encode a frame varies on a machine that is not busy.
@@ -156,11 +156,7 @@ func (c *camera) init(media Media, sharesScreen bool) {
 	c.media, c.interval = media, time.Duration(float64(time.Second)/media.FPS)
 	c.sigma = math.Sqrt(math.Log1p(media.FrameSpread * media.FrameSpread))
 	for i := range 1 + min(media.SmallBps, 1) {
-		every := 1
-		if i > 0 && media.Browser {
-			every = int(math.Ceil(media.FPS / smallFPS))
-		}
-		c.encoders = append(c.encoders, &encoder{every: every, encoding: encoding{
+		c.encoders = append(c.encoders, &encoder{every: 1, encoding: encoding{
 			stream: endpoint.Stream{Track: track.Camera, Encoding: i}, log: newFrameLog(videoHorizon, c.interval),
 		}})
 	}
@@ -230,6 +226,11 @@ func (p *Person) sendFrame(now time.Duration) {
 	}
 	if c.off.contains(now) {
 		return
+	}
+	if c.media.Browser && len(c.encoders) > 1 {
+		if c.encoders[1].every = 1; p.demand.needed&track.CoverOnly != 0 {
+			c.encoders[1].every = int(math.Ceil(c.media.FPS / coverFPS))
+		}
 	}
 	c.share(p.sends(now, c.encoders[0].stream), len(c.encoders) > 1 && p.sends(now, c.encoders[1].stream))
 	for _, e := range c.encoders {

@@ -24,6 +24,7 @@ type view struct {
 	slides       *screenView     // or nil
 	audio        []time.Duration // arrival times, in step with the publisher's frameLog
 	to, from     lossPath        // the ways to the publisher, and from them
+	worseLink    lossPath        // of the two on the way to them
 	transit      time.Duration   // usual time from a frame's send to a packet's arrival
 
 	picture, sound  playback
