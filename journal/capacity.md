@@ -43,6 +43,28 @@ Two mistakes turned away the last of seven classes, which fitted. Awaited classe
 **Not built:** subtracting other processes' use of the cores. It would refuse lessons whenever a load generator or a neighbour with a lower weight shares them.
 Three relays that each take three shared cores for their own therefore admit too much, and only pausing videos stands behind that.
 
+## One limit, and a price at any load
+
+That rule refused 24 of 36 classes on three one-core relays that were 23% busy. Four things added up. Nothing was learnt below 40% busy, which such a relay never reached. The reserve for a slow core was taken
+first, and the third for a dead neighbour from what was left. Free time was counted as pairs and a class as 56 streams, so that third was 1.75 times too large. And the manual said 75% where admission filled to 85%.
+
+A measure now bounds the price from both sides at any load: streams cost at most all of the time, and at least what a tenth of a core of overhead cannot explain. The remembered price moves only as far as those bounds push it.
+
+| Rule | Classes admitted of 36 | `overload` on one core |
+| --- | --- | --- |
+| Before | 12, at 14 to 23% busy | 271 streams, passed |
+| 75%, a price at any load, free time in the running mix, and no reserve for a slow spell | 29, at 43 to 50% | 318 streams with 19% of the running pairs' frames late; 280 and passed |
+| **The same, with the old rule as a second bound on new lessons** | 24, at 38 to 46%, on a slower day | 271, 262, 262; all passed |
+
+I had thought that the quarter above 75% would cover a slow spell. It did not. The slack for a death does, so a relay now keeps the larger of the two reserves and not their sum. I changed the first three
+things together, and do not know each one's share.
+
+Stolen time used to count as spare, because Linux leaves it out of a thread's CPU clock. A shard now counts its time awake less its waits in the run queue, from `/proc/thread-self/schedstat`. The steal column of `/proc/stat` would
+have been simpler, but is for whole processors and misses interrupts. I tested this with a shard that blocks at work, and not under a throttling hypervisor.
+
+Tutors who wait alone still count for their whole class, since their students cannot be refused later. Counting only those present would admit any number of lessons that start on the hour.
+Nine such tutors no longer close three cores, but 24 do.
+
 ## Pausing videos
 
 With admission off, 812 streams were put on one core, of which 252 were older lessons':
@@ -68,7 +90,7 @@ their own shard. They are now spread among those that wait for the same relays. 
 
 - One core admits about 850 to 1,100 of `rush`'s thin streams, where the old relay took all 3,000 by running saturated. Their cost is mostly a visit to each person
   in each tick, which shrinks as ticks stretch. Skipping idle people would raise that honestly.
-- `capacity` needs 435 streams of pairs on each of eight cores, which is beyond 85% of an EPYC's. Eight such cores admitted 2,816 streams and refused 924 people, at 6.4 cores used and 0.04% late.
+- `capacity` needs 435 streams of pairs on each of eight cores, which is beyond 85% of an EPYC's. At that limit eight such cores admitted 2,816 streams and refused 924 people, at 6.4 cores used and 0.04% late.
   On 32 cores shared with the load generator it was all admitted in three runs of four. In the fourth the host was short of processors.
 - One dear moment near the limit is remembered for minutes. A rush in a slow spell once left a core at 218 streams and 54% busy.
 - Under a quota of one core, on three, the process was throttled in 160 of 520 periods. The running pairs had 0.01% late frames, and the class 1.1% of its tutor's, against a bound of 1%.
