@@ -30,5 +30,8 @@ func (b Behind) Starved() bool { return b >= Behind(starvedAt) }
 // Deprived reports whether a process that is behind got so little of its cores that its own load is not the cause.
 func Deprived(used, cores float64) bool { return used < cores/2 }
 
-// Saturated reports whether a process uses more than its shards' full load and its usual signalling would.
-func Saturated(used, cores float64) bool { return used >= (targetBusy+mostOverhead)*cores }
+// Saturated reports whether the shards are past their full load, or the process past that and its usual signalling.
+// The process's figure alone would miss stolen time.
+func Saturated(shards, process, cores float64) bool {
+	return shards > targetBusy*cores || process > (targetBusy+mostOverhead)*cores
+}

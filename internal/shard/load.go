@@ -22,7 +22,7 @@ type Load struct {
 	Overloaded bool
 	// Starved says that it runs too seldom because it is not given its cores, and not because it has used them up.
 	Starved bool
-	// Saturated says that the process has just used nearly all of its cores.
+	// Saturated says that it is past its full load, so that other work may wait long for a processor.
 	Saturated bool
 }
 
@@ -30,6 +30,7 @@ type Load struct {
 func (e *Engine) Load() Load {
 	load := Load{Cores: e.cores}
 	var all capacity.Usage
+	var processCPU float64
 	for _, s := range e.shards {
 		all.CPU += s.shared.cpu.Load()
 		all.Streams += s.shared.carriedStreams.Load()
@@ -37,9 +38,11 @@ func (e *Engine) Load() Load {
 		all.Booked += s.shared.carriedBooked.Load()
 		behind := capacity.Behind(s.shared.behind.Load()).Starved()
 		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
-		load.Saturated = load.Saturated || capacity.Saturated(s.shared.processCPU.Load(), cores)
+		load.Saturated = load.Saturated || s.shared.shed.Load() > 0
+		processCPU = max(processCPU, s.shared.processCPU.Load())
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
+	load.Saturated = load.Saturated || capacity.Saturated(all.CPU, processCPU, cores)
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
 	load.Capacity, load.Safe = e.estimator.Capacity(udp.Now(), all, e.placement.booked())

@@ -52,9 +52,16 @@ func TestOnlyAShardThatIsBehindWithoutUsingItsCoreIsStarved(t *testing.T) {
 				t.Errorf("%+v: %+v", c, load)
 			}
 		}
-		for used, want := range map[float64]bool{0.8: false, 0.9: true} {
-			if s.shared.processCPU.Store(used * cores); r.engine.Load().Saturated != want {
-				t.Errorf("at %v of its cores, saturated is not %v", used, want)
+		for _, c := range []struct {
+			shed            int64
+			shards, process float64
+			saturated       bool
+		}{{0, 0.7, 0.8, false}, {0, 0.5, 0.9, true}, {0, 0.8, 0.7, true}, {2, 0.5, 0.6, true}} {
+			s.shared.shed.Store(c.shed)
+			s.shared.cpu.Store(c.shards * cores)
+			s.shared.processCPU.Store(c.process * cores)
+			if load := r.engine.Load(); load.Saturated != c.saturated {
+				t.Errorf("%+v: %+v", c, load)
 			}
 		}
 	})

@@ -12,7 +12,7 @@ type Report struct {
 	// Starved says that something else keeps it from running often enough to carry its calls.
 	// A relay that is only short of CPU for its own load is not: it sheds video in place.
 	Starved bool `json:"starved,omitempty"`
-	// Saturated says that its own load has just used up its cores.
+	// Saturated says that it has just been past its full load.
 	Saturated bool `json:"saturated,omitempty"`
 	// Away is the share of the last moments in which it stood still.
 	Away float64 `json:"away,omitempty"`

@@ -149,6 +149,12 @@ func TestOnlyARelayThatHasBeenSoundEvensOut(t *testing.T) {
 	}{
 		"took the rooms on": {func(*fixture) {}, 4},
 		"stalled":           {func(f *fixture) { f.now += time.Second }, 29},
+		"was cut off": {func(f *fixture) {
+			reports := f.reports
+			f.reports = nil
+			f.run(400 * time.Millisecond)
+			f.reports = reports
+		}, 29},
 		"lost a room to a complaint": {func(f *fixture) {
 			r := running("lost", 2, "n0", "n2")
 			f.write(r)
