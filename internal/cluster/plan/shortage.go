@@ -25,8 +25,10 @@ const (
 	// provenAfter outlasts a peer's report of starvation, when the same cause has just let go of both.
 	provenAfter = 3 * time.Second
 
-	// leastSpare, in cores, is what even a saturated shard leaves to other threads.
-	leastSpare = 0.1
+	// usableShare of its cores is what a relay can spend before it is saturated.
+	usableShare = 0.85
+	// ampleSpare, in cores, pays for changes of standby at their full pace. Even a saturated relay keeps leastPace of that.
+	ampleSpare, leastPace = 0.7, 0.1
 )
 
 // shortage is what a relay has seen of its own lack of CPU.
@@ -90,12 +92,17 @@ func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
 }
 
-// affords scales a round's changes of standby to the time that the shards leave. Each costs the owner
-// some milliseconds of signalling, and a round that outruns its core holds up the heartbeats behind it.
-func (h Health) affords(most int) int {
-	spare := h.Cores
+// spareCores is what the shards leave for signalling, short of the load at which it makes their ticks late.
+func (h Health) spareCores() float64 {
+	spare := usableShare * h.Cores
 	for _, busy := range h.Busy {
 		spare -= busy * h.Cores / float64(len(h.Busy))
 	}
-	return int(float64(most) * min(max(spare, leastSpare), 1))
+	return spare
+}
+
+// affords scales a round's changes of standby to the time that the shards leave. Each costs the owner
+// some milliseconds of signalling, and a round that outruns its core holds up the heartbeats behind it.
+func (h Health) affords(most int) int {
+	return int(float64(most) * min(max(h.spareCores()/ampleSpare, leastPace), 1))
 }

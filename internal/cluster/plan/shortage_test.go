@@ -108,7 +108,7 @@ func TestARelayThatWasJustStarvedRelievesOnlyOneThatHardlyRuns(t *testing.T) {
 }
 
 func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
-	for busy, want := range map[float64]int{0: 50, 0.75: 12, 1: 5} {
+	for busy, want := range map[float64]int{0: 50, 0.5: 25, 1: 5} {
 		f := newFixture(3)
 		f.health.Cores, f.health.Busy = 1, []float64{busy}
 		for i := range 100 {
@@ -116,6 +116,22 @@ func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
 		}
 		if f.run(settleFor); f.upkeep() != want {
 			t.Errorf("%v busy: the next round changes %d rooms, want %d", busy, f.upkeep(), want)
+		}
+	}
+}
+
+func TestOnlyABusyRelayDropsADeadStandbyThatItCannotReplace(t *testing.T) {
+	for busy, want := range map[float64]int{0: 2, 0.7: 1} {
+		f := newFixture(3)
+		f.health.Cores, f.health.Busy = 1, []float64{busy}
+		f.write(running("r", 2, "n0", "n1", "n2"))
+		delete(f.reports, "n2")
+		f.run(2 * time.Second)
+		f.upkeep()
+		dead := len(f.room("r").Standbys())
+		f.report("n2", func(*detect.Report) {})
+		if f.upkeep(); dead != want || f.room("r").SecondStandby != "n2" {
+			t.Errorf("%v busy: %d standbys meanwhile, and %v after its return", busy, dead, f.room("r").Standbys())
 		}
 	}
 }
