@@ -54,7 +54,7 @@ A measure now bounds the price from both sides at any load: streams cost at most
 | --- | --- | --- |
 | Before | 12, at 14 to 23% busy | 271 streams, passed |
 | 75%, a price at any load, free time in the running mix, and no reserve for a slow spell | 29, at 43 to 50% | 318 streams with 19% of the running pairs' frames late; 280 and passed |
-| **The same, with the old rule as a second bound on new lessons** | 24, at 38 to 46%, on a slower day | 271, 262, 262; all passed |
+| **The same, with the old rule as a second bound on new lessons** | 24, 33, 32, 32, at 40 to 50% | 271, 262, 262, 273, 273, which passed, and 217 on a slow core |
 
 I had thought that the quarter above 75% would cover a slow spell. It did not. The slack for a death does, so a relay now keeps the larger of the two reserves and not their sum. I changed the first three
 things together, and do not know each one's share.
@@ -63,7 +63,7 @@ Stolen time used to count as spare, because Linux leaves it out of a thread's CP
 have been simpler, but is for whole processors and misses interrupts. I tested this with a shard that blocks at work, and not under a throttling hypervisor.
 
 Tutors who wait alone still count for their whole class, since their students cannot be refused later. Counting only those present would admit any number of lessons that start on the hour.
-Nine such tutors no longer close three cores, but 24 do.
+Nine such tutors closed three cores to classes, and now leave space for nine. Fifteen still close them, since empty rooms teach no price.
 
 ## Pausing videos
 
