@@ -18,7 +18,7 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 	type link struct {
 		Down, Up float64
 		Limit    int
-		RTT      time.Duration // in milliseconds
+		RTT      int // in milliseconds
 	}
 	var steps []struct {
 		Why         string
@@ -37,7 +37,7 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 		for range max(step.Times, 1) {
 			var links []*Link
 			for _, l := range []link{step.Own, step.Theirs} {
-				links = append(links, &Link{DownLoss: l.Down, UpLoss: l.Up, RTT: l.RTT * time.Millisecond, LimitBps: l.Limit})
+				links = append(links, &Link{DownLoss: l.Down, UpLoss: l.Up, RTT: time.Duration(l.RTT) * time.Millisecond, LimitBps: l.Limit})
 			}
 			p.Report(links)
 		}
