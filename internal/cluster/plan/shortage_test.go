@@ -152,16 +152,20 @@ func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
 	}
 }
 
-func TestTheLastRelayNeedsAClientAsItsWitness(t *testing.T) {
+func TestTheLastRelayNeedsMostRoomsAsItsWitnesses(t *testing.T) {
 	for _, standbys := range [][]string{{"n0", "n2"}, {"n2", "n0"}} {
 		f := newFixture(3)
-		f.write(running("complains", 2, "n1", standbys...))
-		f.write(running("quiet", 2, "n1", standbys...))
+		for i := range 5 {
+			f.write(running(fmt.Sprint(i), 2, "n1", standbys...))
+		}
 		clear(f.reports)
-		alone := f.takeFor(5*time.Second, nil)
-		f.Complained(f.now, "complains")
-		if witnessed := f.takeFor(time.Second, nil); alone > 0 || witnessed != 2 {
-			t.Errorf("standbys %v: took %d alone, and %d on a complaint", standbys, alone, witnessed)
+		f.run(time.Second)
+		f.Complained(f.now, "0")
+		f.Complained(f.now, "1")
+		few := f.takeFor(5*time.Second, nil)
+		f.Complained(f.now, "2")
+		if most := f.takeFor(time.Second, nil); few > 0 || most != 5 {
+			t.Errorf("standbys %v: took %d on two rooms' word, and %d on three", standbys, few, most)
 		}
 	}
 }
