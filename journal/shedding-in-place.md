@@ -59,6 +59,8 @@ On a fast host the three relays admitted all 300 pairs, and the two survivors of
 The pacing had missed most of the rooms. A relay of three keeps a dead standby in its records, having no other, so those rooms needed no change of standby and all reconnected at once.
 A relay without time to spare now drops that standby, and adds it again at its own pace. In two runs at the same load no picture stopped, and each lesson moved twice on average.
 
+It is not cured on a host whose cores were half as fast and changed speed. There one run admitted only 189 pairs, and in another the survivors ran at 75 to 82% and 82 of 202 lessons lost a picture for over 3 s.
+
 ## Five relays and two deaths
 
 Eight cores cannot generate the load for five relays, so the relays ran with software AES (`GODEBUG=cpu.aes=off`) and 200 pairs. One run each, and the host's speed set the load.
