@@ -36,8 +36,11 @@ export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 
  * With less than 500 kbit/s, Chromium would start at a lower resolution.
  */
 const OPENING_VIDEO_BPS = 550_000;
-/** On a thinner uplink it should, since a keyframe at 720p would take seconds. This much of one is left beside the sound. */
-const OPENING_SHARE = 0.75;
+/**
+ * A new connection's encoder starts at the camera's full size, whose keyframe takes seconds on an uplink of under
+ * `belowBps`. So it is given no more than `lines`, until the uplink carries `untilBps`.
+ */
+const THIN_UPLINK = { belowBps: 600_000, untilBps: 1_000_000, lines: 360 };
 /** Chromium takes this off the limit of a sender of RED. */
 const RED_OVERHEAD_BPS = 10_000;
 
@@ -53,6 +56,7 @@ export class Publisher {
   /** The relay takes one video, so a screen goes in the camera's place. */
   #plain = false;
   #opening = true;
+  #thin = false;
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
   /** The last microphone, and while it is muted a clone that is disabled. @type {{of: MediaStreamTrack, silence?: MediaStreamTrack} | undefined} */
@@ -95,6 +99,7 @@ export class Publisher {
    * @param {Output} output
    */
   send(output) {
+    this.#thin = this.#output ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
     this.#output = output;
     return this.#apply();
   }
@@ -182,8 +187,8 @@ export class Publisher {
     }
     const beside = small ? smallBps : 0;
     const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
-    const opening = Math.min(OPENING_VIDEO_BPS, Math.round(OPENING_SHARE * (this.#output?.uplinkBps ?? Infinity)));
-    return { active, maxBitrate: this.#opening ? Math.min(bps, opening) : bps };
+    const scaleResolutionDownBy = (this.#thin && source === "camera" && !showsScreen && linesOf(this.#output?.devices.camera) / THIN_UPLINK.lines) || 1;
+    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, scaleResolutionDownBy: Math.max(1, scaleResolutionDownBy) };
   }
 
   /** @param {Line} line */
