@@ -12,7 +12,7 @@ Do not offer transport-wide feedback on the publishing m-lines at all. The relay
 packets a second per publisher.
 
 Chromium then kept 1,448 to 1,504 kbit/s on `mobile15`. On an uplink cut to 800 kbit/s it fell to 385–530, and was back at
-1,500 within 8 s of the link's return. That uses only about 60% of the link; we left it.
+1,500 within 8 s of the link's return. That used only about 60% of the link, until [its own rate was measured](#the-links-own-rate).
 
 ## Repair
 
@@ -64,3 +64,89 @@ With the stand-in's frames more evenly timed, as an idle Chromium's are, the fir
 The standbys now also get the owner's estimate when it is under 2 Mbit/s, and a new owner sends it in its first packet. That alone took the median resume to 0.5 s, and left a tail of 20 s. With all three,
 the worst in three runs at 800 kbit/s was 1.8 s. At 500 kbit/s, 25 resumes were still late in those runs, by up to 12 s. With the scenario's plain client in place of the SDK's stand-in, one class at 800 kbit/s was late too.
 Such a link still collapses now and then with no fault, and a join on it can take 10 s. Turning off the test for a longer route changed little. None of this was run in a browser.
+
+## The link's own rate
+
+**Problem.** In real Chromium, a tutor on a clean 800 kbit/s uplink froze 5% of the time at 31.6 dB, and used 620 kbit/s. The estimate knew only queues, so it grew until it
+made one, overflowed, and then fell far below the link. Slides on a clean 4 Mbit/s uplink were cut to between 46 and 336 kbit/s the same way. A burst had been taken for a rate.
+
+**The choice.** Chromium sends each frame as a burst, so the relay gets a free packet train 30 times a second. Their spacing gives the link's rate within 2% from the first keyframe on.
+The estimate stays there, and returns there as soon as a queue has gone.
+
+Each rule was taken out by itself in `sim`, with the SDK's stand-in before it had a cover, on two seeds of eight pairs. Entries are late frames %; frozen %; kbit/s.
+
+| Taken out | Link | With everything | Without it |
+| --- | --- | --- | --- |
+| The trains | 500 kbit/s | 0; 0; 338 | 1.0; 2.2; 336 |
+| | 800 kbit/s, 200 ms round trip | 0; 0.1; 599 | 4.1; 7.8; 578 |
+| | 800 kbit/s, 50 ms of buffer | 0; 0.3; 586 | 91; 94; 63 |
+| Believing them at a queue of 25 ms, not 60 | 500 kbit/s | 0; 0; 338 | 5.7; 6.5; 323 |
+| The quick return | 500 kbit/s that grows to 4 Mbit/s | 0; 0; 1,304 | 0; 0; 1,226 |
+| Creeping above them by 2% a second | 500 kbit/s | 0; 0; 338 | 0; 0; 298 |
+| Leaving out audio and feedback | 500 kbit/s | 0; 0; 338, at a delay of 50 ms | 0.2; 1.2; 365, at 102 ms |
+| Room for resends, as much as is lost | 800 kbit/s at 15% loss | 2.5; 9.2; 349 | 5.6; 14.8; 396 |
+| Asking for few packets at a time | Slides on 500 kbit/s | 3 keyframes a minute; 56% resent | 12; 266% |
+| No keyframe on a guess under 1.2 Mbit/s | 800 kbit/s at 15% loss | 1.1; 7.6; no keyframes | 2.5; 9.2; 11 a minute |
+
+The creep was meant only as an escape from a reading that jitter has made too low. It turned out to be worth 10% of the rate, because it lets the queue find the last of the link.
+
+**In Chromium,** on 800 kbit/s. Each line is a later build, and runs are 30 to 50 s.
+
+| Build | Runs | Frozen % | dB | Keyframes a minute |
+| --- | --- | --- | --- | --- |
+| Before | 6 | 0.9 to 7.7 | 31.4 to 31.9 | 2.4 to 7.2 |
+| Trains alone | 2 | 4.8 and 0 | 32.0 and 34.0 | 6 and 0 |
+| With the quick return, and a rising limit sent early | 8 | 0 to 1.0 | 33.4 to 34.0 | 0 to 2.4 |
+| Without sending it early | 4 | 0 to 4.3 | 31.9 to 34.0 | 0 to 6 |
+| With that again, no keyframe on a guess, and overflow not counted as loss | 6 | 0 | 33.4 to 34.0 | 0 to 2 |
+
+The bad runs all had one cause. The encoder raises its own resolution, that keyframe overflows the link, and the limit dips. If the dip lasts a second, the encoder gives
+the lines up again, and tries once more 30 s later. `sim` shows none of this, since its encoder has no such ladder. It made me delete the early sending as useless, and the browser made me put it back.
+
+**A wrong belief.** The section above says that resends come on top of the limit. That was true only of our stand-in. Chromium takes its resends out of its encoder's rate, up to half: at a limit of 150 kbit/s
+its target fell to 37. So the relay had been subtracting them twice. The stand-in now does as Chromium does.
+
+**What gained nothing,** and was deleted again: also measuring packets that left faster than the known rate; a floor on the limit at which no burst outruns the link; and adding the queue to the time between NACKs.
+
+**A takeover on 500 kbit/s,** in Chromium, four runs each. The longest gap is the resume. Frozen is of the 20 s around it.
+
+| | Longest gap, s | Frozen % |
+| --- | --- | --- |
+| The rules above | 1.1 to 4.0 | 11 to 28 |
+| The SDK opens the new connection at three quarters of the uplink | 1.0 to 1.2 | 18 to 29 |
+| **It opens it at 360 lines instead** | 0.8 to 0.9 | 4 to 6 |
+
+A new encoder starts at 720p whatever its rate, and then spends 9 s and two more keyframes coming down. I had expected a low rate to make it start smaller, as it does when that rate is negotiated. Set later, it did not.
+The price of 360 lines is that the encoder takes one more step down, to 270, before it recovers: 29.7 dB in those 20 s against 30.6.
+
+**What is left.** Jitter of 10 ms makes a 4 Mbit/s link read 2.3 under thin media. So a reading counts as a limit only once a queue has shown. A policer makes no trains and no queue, and is still not found.
+
+## A muted publisher
+
+The relay asks for packets that are due after 26 ms of quiet. A muted Chromium is that quiet between any two frames, and the NACK then arrived just after the next frame had left.
+Now quiet counts only if audio was coming, or a frame is unfinished. Resends on `wifi8` in `sim`, where 8% is lost:
+
+| | Microphone on | Muted | Muted, at 15 frames a second |
+| --- | --- | --- | --- |
+| Before | 10.2% | 12.5% | 34% |
+| After | 10.2% | 10.5% | 12.3% |
+
+A muted publisher's picture freezes a little more for it: 1.2% against 0.9% on `wifi8`, and 11.8% against 9.9% on `mobile15`, without a cover.
+
+## A short round trip for a lossy publisher
+
+Chromium resends a packet once in a round trip, so at 150 ms only two tries fit the age limit. It learns that round trip from our receiver reports. Above 4% of loss
+the relay overstates their delay, so that it reads 60 ms and answers more of the repeated NACKs. No packet is rewritten, and no token is spent.
+
+In `sim` without a cover, as late frames %; keyframes a minute; the publisher's resends %:
+
+| Told | 15% at 70 ms | 15% at 150 ms | 8% at 120 ms, both legs | 15% at 70 ms, both legs |
+| --- | --- | --- | --- | --- |
+| The truth | 1.4; 6.3; 23 | 8.6; 32; 24 | 1.8; 8.0; 12 | 7.1; 28; 25 |
+| **60 ms** | 0.9; 4.3; 33 | 4.1; 17; 50 | 1.2; 5.3; 21 | 6.5; 27; 34 |
+| 40 ms | 0.9; 4.6; 42 | 5.4; 19; 65 | 1.4; 5.1; 28 | 7.1; 27; 42 |
+| 60 ms, used only once a first resend has failed | 1.2; 5.0; 31 | 6.5; 32; 37 | 1.4; 6.9; 16 | 6.6; 27; 32 |
+
+A trial in Chromium with the cover, on six seeds, took freezes at 150 ms from 4.0 to 2.2% for 0.3 dB, and at 70 ms from 0.54 to 0.24% for 0.1 dB.
+It is off on an uplink of under 3 Mbit/s, which has no room for the copies. It is also off unless the way down loses as much, because that figure leaves out outages:
+going by the uplink's loss alone, a shared link took 1.3 s to recover from one, against 0.8.

@@ -7,9 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
-	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
 // No constant of the media core was fitted to the links in untuned, and none should be. Each bound lies
@@ -23,14 +21,7 @@ func TestUntunedLinks(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result, err := sim.Run(s, sim.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if result.Report.Verdict != report.Pass {
-				_ = result.Report.Print(t.Output())
-				t.Fail()
-			}
+			play(t, s)
 		})
 	}
 }

@@ -90,6 +90,7 @@ type Endpoint struct {
 
 	streams  []*incoming
 	arrivals arrivals
+	sendRTT  time.Duration // from receiver reports alone, as Chromium's senders have it
 	delayed  []delayedNACK
 
 	nackDue, feedbackDue, reportDue, timersDue time.Duration

@@ -102,6 +102,9 @@ func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 			worstLoss = max(worstLoss, float64(block.FractionLost)/256)
 			e.rate.onLoss(now, e.stats.RTT, worstLoss)
 		}
+		if rtt, ok := block.Echo.RoundTrip(wire.NTP(now)); ok {
+			e.sendRTT = max(rtt, time.Millisecond)
+		}
 		e.onEcho(now, block.Echo)
 	}
 }

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -103,7 +104,7 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 			continue
 		}
 		switch p := o.packet(n); {
-		case p.queued || p.resentAt != 0 && now-p.resentAt < e.stats.RTT+resendMargin:
+		case p.queued || p.resentAt != 0 && now-p.resentAt < cmp.Or(e.sendRTT, e.stats.RTT)+resendMargin:
 			e.stats.NACKedTooSoon++
 		case !o.video():
 			p.resentAt = now

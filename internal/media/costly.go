@@ -19,7 +19,10 @@ const (
 )
 
 // costly reports whether the stream is such a video.
-func (s *stream) costly() bool { return s.isScreen() || s.video && s.up.estimator.Link() < thinUplink }
+func (s *stream) costly() bool {
+	up := &s.up.estimator // Under thin media, jitter can make an ample link's rate look low, but brings no queue to lower the estimate.
+	return s.isScreen() || s.video && max(up.Link(), up.Estimate()) < thinUplink
+}
 
 // followFrame takes note of each packet that is held.
 func (s *stream) followFrame(now time.Duration) {

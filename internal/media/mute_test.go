@@ -25,7 +25,7 @@ func (p *pair) sendTimed(d time.Duration, lose func(seq uint16) bool) unit.Rate 
 			p.publisher.ReceiveRTP(p.now, append(wire.AppendAbsSendTime(header, p.now+publisherLead), 0x10, 1)[:payloadSize])
 		}
 		p.room.Tick(p.now)
-		lowest = min(lowest, p.publisher.up.limit())
+		lowest = min(lowest, p.publisher.up.limit(p.now))
 	}
 	return lowest
 }

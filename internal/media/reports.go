@@ -1,9 +1,11 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/history"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -20,6 +22,9 @@ const (
 	limitStep = 0.97
 	// limitLeap is the least rise that is sent early. An encoder that is held low for a second gives up lines.
 	limitLeap = 1.25
+	// toldRTT outlasts most bursts of loss. The further resends need a roomyUplink.
+	toldRTT     = 60 * ms
+	roomyUplink = 2750 * unit.Kbps
 	// senderReportSize is that of a report, its name and an echo.
 	senderReportSize = 28 + 20 + 24
 )
@@ -65,7 +70,7 @@ func (p *Peer) onExtendedReport(now time.Duration, packet wire.RTCP) {
 
 func (p *Peer) sendReports(now time.Duration) {
 	r := &p.reports
-	limit := p.up.limit()
+	limit := p.up.limit(now)
 	if limit < r.limit*limitStep {
 		r.hurry()
 	}
@@ -150,7 +155,20 @@ func (s *stream) report(now time.Duration) wire.Reception {
 	}
 	r.expectedThen, r.lostThen = r.expected, r.lost
 	if r.senderReportAt != 0 {
-		block.Echo = wire.NewEcho(r.senderReport.NTP, max(0, now-r.senderReportAt))
+		block.Echo = wire.NewEcho(r.senderReport.NTP, max(0, now-r.senderReportAt)+s.up.hiddenRTT())
 	}
 	return block
+}
+
+// hiddenRTT is added to the delay that a report states, so that a lossy publisher reads a round trip of
+// toldRTT. A browser resends a packet once in a round trip, which from afar leaves too few tries.
+func (u *uplink) hiddenRTT() time.Duration {
+	// The downlink's figure leaves out outages, which many may share. Their resends would be the next storm.
+	if !repair.Bursty(min(u.link.Up.Share(), u.link.Down.Expected())) || u.estimator.Estimate() < roomyUplink {
+		return 0
+	}
+	if slices.ContainsFunc(u.videos, (*stream).showsScreen) { // Its limit is low, and the copies would come out of its pages.
+		return 0
+	}
+	return max(0, u.link.RTT()-toldRTT)
 }

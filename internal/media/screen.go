@@ -24,6 +24,11 @@ const (
 	screenLimit = 1650 * unit.Kbps
 	// leastScreenLimit is as far as one viewer may lower that. A page then takes 1.7 s.
 	leastScreenLimit = 300 * unit.Kbps
+	// thinPage is a page's time on a link that is thin enough for that. On a wider one it costs 0.4 dB, and saves no keyframe.
+	thinPage = 600 * ms
+	// A low limit blurs the screen for everyone. So it holds only for that viewer's keyframes, unless a
+	// page takes hopelessPage on its link, and would nearly always break.
+	hopelessPage = 1200 * ms
 	// repairSlack is the time that a repair needs beyond word of the loss, for a burst of it and a second try.
 	repairSlack = 100 * ms
 	// usualPage is the bytes of a page of text at 1080p, and pageLoss the loss that hits one such page in five.
@@ -31,6 +36,16 @@ const (
 )
 
 func (s *stream) isScreen() bool { return s.id == track.Screen }
+
+func (s *stream) showsScreen() bool { return s.isScreen() && s.source.Sending() }
+
+// pageRate is what a screen may need from one moment to the next, however little it has lately sent.
+func (s *stream) pageRate() unit.Rate {
+	if s.showsScreen() {
+		return screenLimit
+	}
+	return 0
+}
 
 // waiting is the age of the next packet to send, or zero.
 func (sub *subscription) waiting(now time.Duration) time.Duration {
@@ -51,16 +66,16 @@ func (sub *subscription) turn(now, born time.Duration) time.Duration {
 }
 
 // screenCap is the limit of a publisher for its screen's sake.
-func (u *uplink) screenCap() unit.Rate {
+func (u *uplink) screenCap(now time.Duration) unit.Rate {
 	limit := allocate.Unlimited
 	for _, s := range u.videos {
-		if !s.isScreen() || !s.source.Sending() {
+		if !s.showsScreen() {
 			continue
 		}
 		limit = min(limit, screenLimit)
 		for _, sub := range s.subscriptions {
 			if sub.sought() {
-				limit = min(limit, sub.pageLimit())
+				limit = min(limit, sub.pageLimit(now))
 			}
 		}
 	}
@@ -70,16 +85,21 @@ func (u *uplink) screenCap() unit.Rate {
 // pageLimit is the limit under which a page reaches the relay so slowly that this link can repair all of it.
 // A packet's age runs while it waits here, and past the age limit one loss breaks the picture. It does not
 // run at the publisher. So on a link that is both thin and lossy, the page must do its waiting there.
-func (sub *subscription) pageLimit() unit.Rate {
+func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	d := sub.down
-	if d.path.Down.Share() < pageLoss || !d.estimator.Limited() {
+	link := d.estimator.Proven(now)
+	if d.path.Down.Share() < pageLoss || link == 0 {
 		return allocate.Unlimited
 	}
-	room := max(d.estimator.Estimate()*bwe.FillShare-(d.repair.Demand-sub.stream.source.Demand()), bwe.MinPublish)
-	onLink := time.Duration(usualPage / room.BytesIn(time.Second) * float64(time.Second))
+	room := max(link*bwe.FillShare-max(0, d.repair.Demand-sub.stream.source.Demand()), bwe.MinPublish)
+	onLink := func(bytes int) time.Duration {
+		return time.Duration(float64(bytes) / room.BytesIn(time.Second) * float64(time.Second))
+	}
 	mayWait := max(0, d.peer.room.budget.MaxAge-d.path.Patience()-repairSlack)
-	if onLink <= mayWait {
+	keyframes := &sub.stream.keyframes
+	recovering := !sub.flowing || sub.repair.Next() <= keyframes.Spans()[0].End
+	if onLink(usualPage) <= max(mayWait, thinPage) || !recovering && onLink(keyframes.Bytes()) <= hopelessPage {
 		return allocate.Unlimited
 	}
-	return max(unit.RateOf(usualPage, onLink-mayWait)/bwe.PublisherPace, leastScreenLimit)
+	return max(unit.RateOf(usualPage, onLink(usualPage)-mayWait)/bwe.PublisherPace, leastScreenLimit)
 }

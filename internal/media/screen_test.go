@@ -113,3 +113,14 @@ func TestAScreenIsNotAskedAgainWhileItsKeyframeMayBeOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestAStillScreenIsPacedForItsNextPage(t *testing.T) {
+	const pagePackets = 60
+	s := newShare(t)
+	for range pagePackets {
+		s.publish(false)
+	}
+	if sent := s.sentIn(func() { s.idle(100 * ms) }); sent < pagePackets*payloadSize/3 {
+		t.Errorf("%d bytes of it have left", sent)
+	}
+}

@@ -123,7 +123,7 @@ func (u *uplink) upkeep(now time.Duration) {
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.
 // A publisher takes one limit for all its videos, so one that nobody watches counts as what it sends.
-func (u *uplink) limit() unit.Rate {
+func (u *uplink) limit(now time.Duration) unit.Rate {
 	var watched, others unit.Rate
 	least := allocate.Unlimited
 	for _, s := range u.videos {
@@ -138,7 +138,7 @@ func (u *uplink) limit() unit.Rate {
 	if watched == 0 {
 		limit = least
 	}
-	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(), limit)
+	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(now), limit)
 }
 
 // limit is the most that a video's viewers can take, and whether any of them has a say in it.

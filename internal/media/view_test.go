@@ -159,7 +159,7 @@ func TestAPublishersLimitIsWhatItsViewersCanTakeOfAllItsVideos(t *testing.T) {
 	allocator.ShareOut(usable)
 	// The encodings that nobody watches neither lift the limit nor take from the others' shares.
 	unwatched := p.presenter.up.streamOf(smallCamera).source.Demand() + p.presenter.up.streamOf(otherScreen).source.Demand()
-	if got, want := p.presenter.up.limit(), usable*bwe.FillShare+unwatched; unwatched == 0 || got < 0.99*want || got > 1.01*want {
+	if got, want := p.presenter.up.limit(p.now), usable*bwe.FillShare+unwatched; unwatched == 0 || got < 0.99*want || got > 1.01*want {
 		t.Errorf("the limit is %v, want %v", got, want)
 	}
 }

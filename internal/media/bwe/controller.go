@@ -35,6 +35,7 @@ type controller struct {
 	congested bool
 	lastQueue time.Duration // when the present congestion was last judged
 	limitedAt time.Duration // when a limit was last met
+	limitedTo unit.Rate
 	updatedAt time.Duration
 }
 
@@ -82,6 +83,7 @@ func (c *controller) followQueue(now, rtt time.Duration, delivered, least unit.R
 
 func (c *controller) limit(now time.Duration, to unit.Rate) {
 	c.estimate, c.limitedAt = max(to, minEstimate), now
+	c.limitedTo = c.estimate
 }
 
 // regrowth is how much the estimate rises in a second with no queue.

@@ -127,3 +127,15 @@ func TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut(t *testing.T) {
 		t.Errorf("it was cut to %v", e.Estimate())
 	}
 }
+
+func TestOnlyALimitThatWasMetIsProven(t *testing.T) {
+	e := NewEstimator(nil)
+	if e.Expect(time.Minute, unit.Mbps); e.Proven(time.Minute) != 0 {
+		t.Errorf("a first guess proves %v", e.Proven(time.Minute))
+	}
+	e.limit(time.Minute, unit.Mbps)
+	e.estimate = 3 * unit.Mbps
+	if soon, late := e.Proven(70*time.Second), e.Proven(10*time.Minute); soon > 1.2*unit.Mbps || late != e.estimate {
+		t.Errorf("%v is proven after 10 s, and %v after minutes", soon, late)
+	}
+}

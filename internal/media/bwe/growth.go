@@ -14,6 +14,8 @@ const (
 	maxGain   = 2.25
 	// limitMemory is how long a limit that was met is respected.
 	limitMemory = 30 * time.Second
+	// provenGrowth is how much more than that limit is taken as proven, each second.
+	provenGrowth = 0.01
 
 	// idleGrowth is the growth a second with room for media and repair, when it is better to stay near the limit.
 	idleGrowth = 0.004
@@ -31,8 +33,11 @@ func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
 	}
 }
 
-// Limited reports whether the link has ever shown a limit. Until then the estimate is a guess.
-func (e *Estimator) Limited() bool { return e.limitedAt != 0 }
+// Proven is the estimate, but little more than the last limit that the link showed, or zero if there was none.
+// Thin media lets the estimate itself grow untested.
+func (e *Estimator) Proven(now time.Duration) unit.Rate {
+	return min(e.estimate, e.limitedTo.Times(1+provenGrowth*(now-e.limitedAt).Seconds()))
+}
 
 // LimitedLately reports whether the link has shown a limit that is still respected.
 func (e *Estimator) LimitedLately(now time.Duration) bool {

@@ -21,6 +21,9 @@ const (
 	keyframesPerSecond = 1
 	// A viewer who keeps needing keyframes at others' cost pays double, and leaves keptForOthers.
 	keptForOthers = 1
+	// On a viewer's word alone, others pay for wordBurst keyframes in a row, and then for one in 6 s.
+	// A decoder seldom fails unseen by the relay, and any keyframe cures all who asked.
+	wordBurst, wordsPerSecond = 3, 1.0 / 6
 
 	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
 	// pays for it, so the threshold rises by as much again for each earlyViewers.
@@ -81,6 +84,7 @@ type Policy struct {
 	echoes    int
 	idleGap   time.Duration // added to the wait, since the video has sent nothing
 	allowance meter.Allowance
+	words     meter.Allowance // of needs that are Unconfirmed
 
 	lastGranted, newest Viewer
 }
@@ -95,6 +99,12 @@ func (p *Policy) NewViewer() Viewer {
 func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 	if p.wanted || need.Risk < min(Certain, earlyRisk*(1+float64(viewers-1)/earlyViewers)) {
 		return Needless
+	}
+	if need.Unconfirmed && need.Viewer != 0 && viewers > 1 {
+		if p.words.Refill(now, wordsPerSecond, wordBurst); p.words.Left() < 1 {
+			return Refused
+		}
+		p.words.Charge(1)
 	}
 	if need.Viewer != 0 && (need.Viewer == p.lastGranted && viewers > 1 || need.Unconfirmed) {
 		if p.left(now) <= keptForOthers+1 {

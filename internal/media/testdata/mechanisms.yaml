@@ -302,10 +302,16 @@
   test: TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe
 - name: kf-viewer-quota
   file: keyframe/policy.go
-  text: "need.Viewer != 0"
-  with: "false && need.Viewer != 0"
+  text: "if need.Viewer != 0"
+  with: "if false && need.Viewer != 0"
   package: internal/media/keyframe
   test: TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe
+- name: kf-words
+  file: keyframe/policy.go
+  text: "3, 1.0 / 6"
+  with: "3, 100"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^keyframe-spam$
 - name: kf-echoes
   file: keyframe/policy.go
   text: "0.06, 3"
@@ -870,6 +876,12 @@
   with: "screenAhead = 150000"
   package: scenarios
   test: TestUntunedLinks/^slides-down$
+- name: screen-proven
+  file: bwe/growth.go
+  text: "provenGrowth = 0.01"
+  with: "provenGrowth = 1000"
+  package: internal/media/bwe
+  test: TestOnlyALimitThatWasMetIsProven
 - name: screen-page-limit
   file: screen.go
   text: "150_000, 0.002"
@@ -912,3 +924,15 @@
   with: "return false && !top.sending &&"
   package: internal/media/allocate
   test: TestCamerasThatAreOff
+- name: up-told-rtt
+  file: reports.go
+  text: "+s.up.hiddenRTT()"
+  with: ""
+  package: scenarios
+  test: TestUntunedLinks/^up-far$
+- name: screen-page-rate
+  file: upkeep.go
+  text: "+= s.pageRate()"
+  with: "+= 0"
+  package: internal/media
+  test: TestAStillScreenIsPacedForItsNextPage
