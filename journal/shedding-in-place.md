@@ -59,7 +59,9 @@ On a fast host the three relays admitted all 300 pairs, and the two survivors of
 The pacing had missed most of the rooms. A relay of three keeps a dead standby in its records, having no other, so those rooms needed no change of standby and all reconnected at once.
 A relay without time to spare now drops that standby, and adds it again at its own pace. In two runs at the same load no picture stopped, and each lesson moved twice on average.
 
-It is not cured on a host whose cores were half as fast and changed speed. There one run admitted only 189 pairs, and in another the survivors ran at 75 to 82% and 82 of 202 lessons lost a picture for over 3 s.
+Five more runs, on hosts whose cores were slower or changed speed, all missed. Two admitted only 189 and 198 pairs, where 200 are wanted. In three the survivors passed their limit and paused videos, in 82, 167 and 249 lessons.
+None passed rooms round, and no sound stopped. The last showed one more cause. A relay that had shed for 5 s was passed over as a standby for a minute, so all 107 rooms of the next dead relay went to the one other.
+Only starvation and being unreachable now have that effect.
 
 ## Five relays and two deaths
 

@@ -18,7 +18,7 @@ type Report struct {
 	Away float64 `json:"away,omitempty"`
 	// Deaf says that it has lost touch with most of its clients.
 	Deaf bool `json:"deaf,omitempty"`
-	// Shunned says that it was lately starved or long overloaded, or could not be reached by clients.
+	// Shunned says that it was lately starved, or could not be reached by clients.
 	Shunned bool `json:"shunned,omitempty"`
 	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.
 	Crowded string `json:"crowded,omitempty"`

@@ -31,8 +31,8 @@ func TestARelayShedsInPlaceAndThenOffersARoomASecond(t *testing.T) {
 		t.Errorf("after 4 s it offers %v, and reports %+v", early, r)
 	}
 	f.offers(2 * time.Second)
-	if later := f.offers(10 * time.Second); len(later) < 9 || len(later) > 11 || !f.Report(f.now).Shunned {
-		t.Errorf("in 10 s it offers %d rooms", len(later))
+	if later := f.offers(10 * time.Second); len(later) < 9 || len(later) > 11 || f.Report(f.now).Shunned {
+		t.Errorf("in 10 s it offers %d rooms, or it is passed over as a standby", len(later))
 	}
 	f.health.Shed = []int{0}
 	f.offers(time.Second)
