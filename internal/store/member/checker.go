@@ -71,6 +71,9 @@ func runChecker() {
 	if err := walkDatabase(path, db.note); err != nil {
 		fail(err)
 	}
+	if db.Applied > 0 && !db.hasTerm {
+		fail(errors.New("its last entry has no term"))
+	}
 	_ = json.NewEncoder(os.Stdout).Encode(db)
 }
 

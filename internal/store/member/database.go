@@ -22,6 +22,7 @@ type database struct {
 	Members []membership.Member
 	Store   identity
 	Bad     badRecordsError
+	hasTerm bool // which etcd writes with Applied
 }
 
 // badRecordsError lists the keys of records that do not match their checksums. etcd can
@@ -43,6 +44,8 @@ func (db *database) note(bucket, key, value []byte) error {
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
 		_, err := binary.Decode(value, binary.BigEndian, &db.Applied)
 		return err
+	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaTermKeyName):
+		db.hasTerm = true
 	case bytes.Equal(bucket, schema.Members.Name()):
 		db.Members = append(db.Members, membership.Member{})
 		return json.Unmarshal(value, &db.Members[len(db.Members)-1])

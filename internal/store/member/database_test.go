@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +33,7 @@ func must[T any](value T, err error) T {
 func usedDatabase(ctx context.Context, dir string) []byte {
 	config := must(etcdConfig("n0", map[string]string{"n0": "127.0.0.1:0"}, dir, newZap(slog.New(slog.DiscardHandler))))
 	config.UnsafeNoFsync = true
+	config.BackendBatchInterval = time.Hour // so that what each page holds does not depend on the machine's speed
 	etcd := must(etcdserver.NewServer(config))
 	etcd.Start()
 	<-etcd.ReadyNotify()
@@ -141,6 +143,16 @@ func TestAPageThatCountsTooFewRecordsIsFound(t *testing.T) {
 			{fmt.Sprint("none at ", page), func(file []byte) { file[page+countAt] = 0 }},
 		}
 	})
+}
+
+// That key comes last in its page, so a bad sector can hit it alone, and four random bytes may pass for a name.
+func TestAGarbledNameOfTheTermIsFound(t *testing.T) {
+	t.Parallel()
+	file := bytes.ReplaceAll(usedDatabase(t.Context(), t.TempDir()), []byte("term\x00"), []byte("ward\x00"))
+	path := filepath.Join(t.TempDir(), "db")
+	if _, err := readDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "no term") {
+		t.Errorf("got %v", err)
+	}
 }
 
 // bbolt's own check passes over a small bucket, which lies inside its parent's page.
