@@ -122,7 +122,7 @@ func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {
 	}
 }
 
-// Raft must not hear that member, whose log is the longest. The founder is absent too.
+// Raft must not hear that member, whose term and log would win. The founder is absent too.
 func TestAMemberThatIsCutOffDuringARebuildYields(t *testing.T) {
 	t.Parallel()
 	var doors []*jammer
@@ -130,8 +130,8 @@ func TestAMemberThatIsCutOffDuringARebuildYields(t *testing.T) {
 		doors = append(doors, &jammer{})
 		return doors[len(doors)-1].before(t, address)
 	})
+	age(t, c)
 	left := c.Stores[0]
-	putMany(t, left, 30)
 	doors[0].shut.Store(true)
 	rebuild(t, c, 1, 2, 3, 4)
 	saved := put(t, c.Stores[1], "saved", "", "")

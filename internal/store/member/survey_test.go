@@ -101,6 +101,7 @@ func TestDecisions(t *testing.T) {
 	}{
 		"all are empty":           {map[string]status{"a": {}, "b": {}, "c": {}}, &decision{}},
 		"two are empty, one away": {map[string]status{"a": {}, "b": {}}, nil},
+		"two are empty, one used": {map[string]status{"a": {}, "b": {}, "c": {diskState: used}}, nil},
 		"one has just begun":      {map[string]status{"a": {}, "b": fresh, "c": {}}, &decision{donor: "b", term: 1}},
 		"a quorum serves":         {map[string]status{"b": {Running: true, Serving: true}}, &decision{donor: "b", live: true}},
 		"a quorum is electing":    {map[string]status{"a": {}, "b": {true, false, used}, "c": {true, false, used}}, nil},
