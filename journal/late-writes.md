@@ -91,6 +91,8 @@ A deleted room remembers nothing. The API's page lists what is left.
 The same test ran a node's clock 4.5 s fast, just inside the 5 s that the nodes tolerated, and then corrected it. A deadline that had passed lay ahead again, and a second restore got a lower epoch than the first.
 
 - Nodes now follow the median once they are 250 ms from it. With three, the fast clock is never used.
+  That let two pongs which had lain in a paused node's socket set its right clock back by up to a second. A peer now counts as agreeing as far as its pong's round trip explains the difference.
 - The time that deadlines go by does not step back. It loses a millisecond each second, so a 12 s deadline is late by 12 ms. Refusing all short deadlines for a minute after a step was the other
   choice, and would have refused sound calls. A step of over a minute is taken at once, and deadlines from before it are recognised by how far ahead they lie.
+  The price is that a lead of 4.5 s lasts 75 minutes. So a clock counts only once it has settled: before that, one read at a node that started 40 s fast would have left a lead for 11 hours.
 - The store keeps the last epoch that a restore has given, and the next is at least 100 higher. A step of 1,000 would carry a restore of 600 pages ten minutes past the clock, which is all that a rebuilt store has to go by.

@@ -35,6 +35,7 @@ backup were restored twice. Recovery from a lost quorum reuses it (`backup --fro
 **A record that cannot be read** used to cost more than itself. A backup named it, wrote the rest over the last complete file, and exited with 0, so a nightly job destroyed the only
 sound copy. Failing without writing anything would stop all backups for one bad record, so the rest goes to a second file. A restore does not overwrite such a record, since it may be of a later
 version and newer than the backup. Deleting it is the way out: a relay's own copy of the record says whom that deletion must wait for.
+A later version writes all of a record's copies too, and the deletion then knew no relay and waited for none. With no sound copy, it now lists every relay that holds one as a former owner.
 
 **Found by using it.** `members remove ROOM ..` deleted the room: the path was cleaned and redirected, and the client
 followed. And a 30-day token could outlive its room, which expires after a week unused.

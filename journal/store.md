@@ -120,6 +120,10 @@ The test of this then failed one time in five: a zeroed sector can turn a small 
 The check found the audit's disk, and passed 124 others. Of 42,000 single bad sectors in a real 24 MB database, it found 37,836, and 4,094 changed nothing. Two changed one byte of
 etcd's count of a key's versions, which we never read. A flipped bit inside a name or a number passed too.
 
+The sampled test still failed now and then, while eight runs of all its 768 cases passed. The garbage depends on a page's place in the file, which changes from run to run. Trying only the sectors
+that hold a page's last few bytes, in 60 files, failed 8 times, always alike: etcd's key `term` comes last in its page, and four random bytes passed for a name. No room's data was touched.
+A database with an applied entry must now have that key, and none of 60 files fails.
+
 ## A flipped bit
 
 That was a known wrong answer, and the guard made it worse: every restart copies a peer, so one bad bit could reach all members.
