@@ -70,6 +70,7 @@ A count inside a bucket that is too small to have a page of its own is no longer
 | 5 nodes, 3 minutes | 63 | 19,412 | 194 | linearizable |
 | Power loss on one machine, two runs: 24 of one node, 12 of two, 26 of all | 62 | 96,919 | 549 | linearizable |
 | Three separate machines, 5 minutes, with real power losses of one node at a time | 34 | 98,760 | 571 | linearizable |
+| The same for 12 minutes, on one core each, with the store's identity and takeovers through the store: 11 of one node, 3 of two and 5 of all three in turn | 32 | 87,785 | 1,075 | linearizable |
 
 For a power loss on one machine, each node's ext4 file system was shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`), and mounted again. That drops unsynced writes,
 but the kernel still closes the sockets.
