@@ -50,6 +50,10 @@ A write deadline would not do: a TLS connection does not survive one. A resend a
 What is sent and unacknowledged can only be ended with the connection. `TCP_USER_TIMEOUT` counts from the first repeat and knows no packet's age, so it is only the guard for a paused process.
 The node compares acknowledged bytes with each packet's lifetime every 100 ms, and resets the connection before one passes. The end of a session resets it at once, so nothing follows an acknowledged removal.
 
+**Two limits went stale when the lifetime was shortened from 4.5 s to 2.5 s,** and a review found both. The kernel's own limit was a literal 3.5 s, so a paused node could have repeated a packet after
+a removal was acknowledged. It now derives from the lifetime. It is exact only for a packet that was fresh when it was written, and first repeated within 0.5 s.
+And the stamp counted from the packet's own arrival, where the core counts from its publisher's newest. A page of slides may queue for 4 s, and TURN dropped whatever of it had waited for 2. Both now read one time.
+
 **A drop in TURN would have earned tokens.** Each stamp has the sum of the first sends before it, so TURN finds its own drops and those of a full socket alike.
 It voids the resends that are waiting, and the shard takes the tokens back. A change of budget voids them too.
 

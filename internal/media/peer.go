@@ -180,7 +180,7 @@ func (p *Peer) LastFeedback() time.Duration { return p.down.path.ConfirmedAt() }
 // Output may call it at any time.
 func (p *Peer) Unsent(udpBytes int) { p.down.bucket.Unearn(udpBytes) }
 
-// SendingSince is, during Output.SendRTP, when the age of that packet began.
+// SendingSince is, during Output.SendRTP, when that packet's LongestHold began.
 func (p *Peer) SendingSince() time.Duration { return p.sendingSince }
 
 func (p *Peer) tick(now time.Duration) {

@@ -69,6 +69,18 @@ func TestAQueuedPageOutlastsLongestHoldOnlyWhileItsPublisherSends(t *testing.T) 
 	}
 }
 
+// TURN drops a packet by this time, after the core has let it go.
+func TestAQueuedPagesLifetimeRunsFromItsPublishersNewestPacket(t *testing.T) {
+	s := newShare(t)
+	s.turnPage()
+	s.now += LongestHold
+	s.publish(false)
+	newest := s.now
+	if sent := s.sentIn(func() { s.idle(20 * ms) }); sent == 0 || s.viewer.SendingSince() != newest {
+		t.Errorf("%d bytes were sent, with a lifetime that began %v too soon", sent, newest-s.viewer.SendingSince())
+	}
+}
+
 func TestAViewersRequestForAScreenIsPassedOnOnlyOnceItHasThePage(t *testing.T) {
 	s := newShare(t)
 	asks := func() bool {

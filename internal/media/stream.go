@@ -154,6 +154,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	}
 	s.reception.expected += uint32(skipped) + 1
 	s.packets.Advance(now, seq, gap, s.up.core.overflowedAt, resent)
+	s.up.advancedAt = max(s.up.advancedAt, s.packets.AdvancedAt())
 }
 
 // outlastedRepair reports a silence after which a keyframe is the quicker cure.

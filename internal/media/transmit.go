@@ -30,7 +30,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	if d.numbers(sub) {
 		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy)}, size)
 	}
-	if now-p.Born() <= LongestHold || sub.stream.up.advancedSince(now-LongestHold) {
+	if now-d.peer.sendingSince <= LongestHold {
 		d.transmit(now, header, payload, sub.index.of(seq), 0)
 	} else { // To the subscriber, it is lost on the way.
 		d.core.count(counter.DroppedQueued)
@@ -99,7 +99,7 @@ func (d *downlink) numbers(sub *subscription) bool {
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
 func (d *downlink) compose(sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte) {
 	bytes := sub.stream.packets.Bytes(p)
-	d.peer.sendingSince = p.Born()
+	d.peer.sendingSince = sub.stream.up.advancedAt
 	header = d.core.header[:p.HeaderSize()]
 	copy(header, bytes)
 	if d.numbers(sub) {

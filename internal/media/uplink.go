@@ -1,7 +1,6 @@
 package media
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
@@ -29,6 +28,8 @@ type uplink struct {
 	rateLimit meter.Allowance
 	needs     track.Needs
 	needsTold bool
+
+	advancedAt time.Duration // when the newest packet of any stream came
 }
 
 func (u *uplink) init(p *Peer) {
@@ -57,11 +58,6 @@ func (u *uplink) streamOf(ssrc uint32) *stream {
 		}
 	}
 	return nil
-}
-
-// advancedSince reports whether the publisher has sent anything new since then.
-func (u *uplink) advancedSince(then time.Duration) bool {
-	return slices.ContainsFunc(u.streams, func(s *stream) bool { return s.packets.AdvancedAt() >= then })
 }
 
 // streamFor returns a packet's stream or nil, and whether the packet is RTX.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -22,8 +23,9 @@ const (
 	ackWithin = 500 * time.Millisecond
 	// checkEvery is how often acknowledgements are looked for.
 	checkEvery = 100 * time.Millisecond
-	// kernelGivesUp ends a stalled connection even while the process is paused. It counts from the first repeat.
-	kernelGivesUp = 3500 * time.Millisecond
+	// kernelGivesUp ends a stalled connection even while the process is paused. It counts from the first repeat,
+	// which comes within ackWithin on any link that carries a call.
+	kernelGivesUp = shard.PacketLifetime - ackWithin
 )
 
 // clear waits until a parcel can go straight out, and reports whether it may.

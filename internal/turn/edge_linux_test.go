@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -157,6 +158,24 @@ func TestAConnectionIsCutBeforeItsKernelHoldsAPacketTooLong(t *testing.T) {
 		await(t, "the cut", func() bool { return s.Stats().Allocations == 0 })
 		if s.resume(t, func([]byte) bool { return true }); s.Stats().StalledConnections != 1 {
 			t.Errorf("%+v", s.Stats())
+		}
+	})
+}
+
+// A paused process cuts nothing, and a removal is acknowledged all the same.
+func TestTheKernelGivesUpWithinAPacketsLifetime(t *testing.T) {
+	eachTransport(t, func(t *testing.T, s *stalled) {
+		defer s.link.out.Unlock()
+		s.conns.mu.Lock()
+		defer s.conns.mu.Unlock()
+		var repeatsFor time.Duration
+		for _, conn := range s.conns.open {
+			conn.control(func(fd int) {
+				repeatsFor = time.Duration(must(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))) * time.Millisecond
+			})
+		}
+		if repeatsFor == 0 || repeatsFor >= shard.PacketLifetime {
+			t.Errorf("it repeats a packet for %v, whose lifetime is %v", repeatsFor, shard.PacketLifetime)
 		}
 	})
 }

@@ -902,8 +902,8 @@
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^muted-publisher$
 - name: hold-while-publishing
   file: transmit.go
-  text: " || sub.stream.up.advancedSince(now-LongestHold)"
-  with: ""
+  text: "sendingSince = sub.stream.up.advancedAt"
+  with: "sendingSince = p.Born()"
   package: internal/media
   test: TestAQueuedPageOutlastsLongestHoldOnlyWhileItsPublisherSends
 - name: stuck-decoder
