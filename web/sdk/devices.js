@@ -68,8 +68,9 @@ export class Device {
     try {
       await this.#start(source === true ? this.#choice : source, source !== true, request);
     } catch (error) {
-      // A switch that fails goes back to the device that worked.
-      if (before && request === this.#request) await this.#start(this.#choice, false, request).catch(() => {});
+      // A switch that fails goes back to the device that worked. A screen cannot be opened again unasked.
+      const back = before?.readyState === "live" ? before : this.#kind !== "screen" && this.#choice;
+      if (before && back !== false && request === this.#request) await this.#start(back, false, request).catch(() => {});
       if (!this.track && request === this.#request) this.#on = wasOn === undefined && source !== true ? undefined : false;
       throw error;
     }

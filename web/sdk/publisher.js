@@ -13,6 +13,7 @@ import { worker } from "./worker.js";
  * @property {number} rank 0 for the large encoding, and 1 for the small one
  * @property {boolean} onDemand the relay says when it is needed
  * @property {RTCRtpSender} sender
+ * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
  * @property {string} [applied] what it was last set to
  */
@@ -78,7 +79,7 @@ export class Publisher {
         const transceiver = transceiverAt(mid);
         if (!transceiver || this.#lines.has(mid)) return;
         transceiver.direction = "sendonly";
-        this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, keyframeRequests: 0 });
+        this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, track: null, keyframeRequests: 0 });
         if (source !== "microphone" || !worker) return;
         // Chromium ignores a transform that is set after the answer.
         const { port1, port2 } = new MessageChannel();
@@ -139,7 +140,7 @@ export class Publisher {
     const tracks = [...this.#lines.values()].map((line) => {
       let track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
       if (line.source === "microphone") track = this.#orSilence(track);
-      return track === line.sender.track ? undefined : line.sender.replaceTrack(track);
+      return track === line.track ? undefined : line.sender.replaceTrack((line.track = track));
     });
     this.#applying = this.#applying.then(async () => {
       await Promise.allSettled([...this.#lines.values()].map((line) => this.#set(line)));

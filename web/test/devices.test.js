@@ -86,3 +86,12 @@ for (const kind of /** @type {const} */ (["microphone", "camera", "screen"])) {
     await assert.rejects(device.set(track), { code: `${kind}_missing` });
   });
 }
+
+test("a picker that is cancelled leaves the page's own screen shared, and is not opened again", async () => {
+  let pickers = 0;
+  navigator.mediaDevices.getDisplayMedia = () => Promise.reject(new DOMException(`picker ${++pickers}`, "NotAllowedError"));
+  const [device, track] = [new Device("screen", () => {}), ownTrack()];
+  await device.set(track);
+  await assert.rejects(device.set(true), { code: "screen_denied" });
+  assert.deepEqual([pickers, device.track === track], [1, true]);
+});

@@ -1,3 +1,5 @@
+// What the senders are given, with the browser's senders played by the test.
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SOUNDS } from "../sdk/copies.js";
@@ -29,3 +31,35 @@ test("a connection that starts on a thin uplink sends fewer lines, until that ha
 test("one whose uplink turns out thin is left to the browser's own scaling", async () => {
   assert.deepEqual(await linesSent(Infinity, 450_000), [720, 720]);
 });
+
+/** Like a browser's, it has its new track only a task later. */
+class FakeSender {
+  /** @type {object | null} */
+  track = null;
+
+  /** @param {object | null} track */
+  async replaceTrack(track) {
+    await new Promise(setImmediate);
+    this.track = track;
+  }
+
+  getParameters() {
+    return { encodings: [{}], codecs: [] };
+  }
+
+  async setParameters() {}
+}
+
+for (const source of /** @type {const} */ (["camera", "screen"])) {
+  test(`the later of two quick switches of a ${source} is the one that holds`, async () => {
+    const [publisher, sender, track] = [new Publisher(), new FakeSender(), { getSettings: () => ({}) }];
+    publisher.accept([{ source, encodings: [{ mid: "0" }] }], () => /** @type {never} */ ({ sender }));
+    const send = (/** @type {object | null} */ track) =>
+      publisher.send({ devices: { ...NO_DEVICES, [source]: track }, demand: new Demand(), sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps: Infinity });
+    await Promise.all([send(track), send(null)]);
+    assert.equal(sender.track, null);
+    await send(track);
+    await Promise.all([send(null), send(track)]);
+    assert.equal(sender.track, track);
+  });
+}
