@@ -32,10 +32,10 @@ func TestADialIntoACutEndsBeforeItIsDeepInBackOff(t *testing.T) {
 	}
 	defer filler.Close()
 
-	ended := make(chan error, 1)
+	ended := make(chan struct{}, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { ended <- err }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(string, string, error) { ended <- struct{}{} }})
 	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+listener.Addr().String(), nil)
 	if _, err := newPeerClient(keys).Do(call); err == nil { //nolint:bodyclose // there is none
 		t.Fatal("the call was answered")
