@@ -61,7 +61,8 @@ A relay without time to spare now drops that standby, and adds it again at its o
 
 Five more runs, on hosts whose cores were slower or changed speed, all missed. Two admitted only 189 and 198 pairs, where 200 are wanted. In three the survivors passed their limit and paused videos, in 82, 167 and 249 lessons.
 None passed rooms round, and no sound stopped. The last showed one more cause. A relay that had shed for 5 s was passed over as a standby for a minute, so all 107 rooms of the next dead relay went to the one other.
-Only starvation and being unreachable now have that effect.
+Only starvation and being unreachable now have that effect. Two runs after that change missed too, with 34 and 300 lessons. In the second, the cores slowed by up to 1.6 times after all 300 pairs were in.
+The slack covers a death or a slow spell, and not both. Keeping both in reserve is what had refused two classes in three on idle relays.
 
 ## Five relays and two deaths
 
