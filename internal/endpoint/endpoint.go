@@ -42,6 +42,8 @@ type Config struct {
 	// Browser follows Chromium in what a stock client need not: it sends most frames
 	// as one burst, and reports on a muted video only once a second.
 	Browser bool
+	// ReportsOnRequest says that the relay may ask for reports, as it may of Chromium.
+	ReportsOnRequest bool
 	// Adapts lowers the rate on REMB and on reported loss.
 	Adapts bool
 	// FirstSeq, if set, starts the numbering of each stream.

@@ -57,12 +57,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 		e.stats.Malformed++
 		return
 	}
-	if extensions, ok := wire.ParseExtensions(packet[:h.HeaderSize]); ok && extensions.HasTransportSeq {
-		if !e.config.Quirks.NoFeedback {
-			e.arrivals.add(now, extensions.TransportSeq, h.SSRC)
-		}
-		packet, h = wire.RemoveTransportSeq(packet, h)
-	}
+	packet, h = e.noteArrival(now, packet, h)
 	s := e.stream(h.SSRC)
 	if s == nil {
 		e.stats.UnknownSSRC++

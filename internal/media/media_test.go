@@ -299,3 +299,21 @@ func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
 		t.Errorf("%d bytes forwarded, %d keyframes asked for", viewed.mediaBytes, asked)
 	}
 }
+
+func TestAStreamThatUsesTheIDOfARequestForAReportNeverCarriesOne(t *testing.T) {
+	for _, usesID := range []bool{false, true} {
+		p := newPair(t, DefaultBudget)
+		p.viewer.config.ReportsOnRequest = true
+		if usesID {
+			header := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq, SSRC: videoSSRC})
+			p.publisher.ReceiveRTP(p.now, append(wire.AppendReportRequest(header, wire.ReportRequest{Seq: 1, Count: 1}), 0x10, 1))
+			p.seq++
+		}
+		p.viewer.down.path.Down.Add(100, 900)
+		p.viewer.down.path.Roll()
+		p.play(time.Second)
+		if asked := p.core.Counters[counter.ReportsAsked]; (asked == 0) != usesID {
+			t.Errorf("with the id in use %v: %d requests", usesID, asked)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type PeerConfig struct {
 	UplinkBps int
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
+	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
+	ReportsOnRequest bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
 	CompoundRTCP bool
 }

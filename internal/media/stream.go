@@ -38,6 +38,7 @@ type stream struct {
 	up            *uplink
 	video         bool
 	small         bool // its track has a larger encoding
+	usesRequestID bool // for an element of its own, which a subscriber could take for the relay's
 	ssrc          uint32
 	codec         *codec.Codec
 	packets       history.Log

@@ -19,7 +19,7 @@ var paddingPayload = [maxPadding]byte{maxPadding - 1: maxPadding}
 // sendFirst sends a packet's first copy, which earns tokens.
 func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	p, transportSeq := sub.stream.packets.At(seq), d.path.NextNumber()
-	header, payload := d.compose(sub, p, transportSeq)
+	header, payload, flags := d.compose(now, sub, p, transportSeq)
 	size := udpSize(header, payload)
 	d.bucket.Earn(size)
 	d.totals.MediaBytes += uint64(size)
@@ -28,7 +28,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	sub.sentPackets++
 	sub.sentOctets += uint32(len(payload))
 	if d.numbers(sub) {
-		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy)}, size)
+		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy), Flags: flags}, size)
 	}
 	if now-d.peer.sendingSince <= LongestHold {
 		d.transmit(now, header, payload, sub.index.of(seq), 0)
@@ -52,7 +52,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	if s.video {
 		transportSeq, index = d.path.NextNumber(), sub.index.rtx
 	}
-	header, payload := d.compose(sub, p, transportSeq)
+	header, payload, flags := d.compose(now, sub, p, transportSeq)
 	size := udpSize(header, payload)
 	if s.video {
 		size += 2 // RTX carries the original number
@@ -66,7 +66,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
-		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq))}, size)
+		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq)), Flags: flags}, size)
 	} else if d.numbers(sub) {
 		d.path.Repeat(transportSeq)
 	}
@@ -97,15 +97,26 @@ func (d *downlink) numbers(sub *subscription) bool {
 }
 
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
-func (d *downlink) compose(sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte) {
+func (d *downlink) compose(now time.Duration, sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte, flags feedback.Flags) {
 	bytes := sub.stream.packets.Bytes(p)
 	d.peer.sendingSince = sub.stream.up.advancedAt
 	header = d.core.header[:p.HeaderSize()]
 	copy(header, bytes)
-	if d.numbers(sub) {
+	if count := d.ask(now, sub.stream); count > 0 {
+		header, flags = wire.AppendReportRequest(header, wire.ReportRequest{Seq: transportSeq, Count: count}), feedback.Asks
+		d.core.count(counter.ReportsAsked)
+	} else if d.numbers(sub) {
 		header = wire.AppendTransportSeq(header, transportSeq)
 	}
-	return header, bytes[p.HeaderSize():]
+	return header, bytes[p.HeaderSize():], flags
+}
+
+// ask returns how many numbers a packet asks to have reported. Audio never asks, since its repeats must be the same bytes.
+func (d *downlink) ask(now time.Duration, s *stream) uint16 {
+	if !d.peer.config.ReportsOnRequest || !s.video || s.usesRequestID || d.repair.Congested || !d.peer.up.hasRoomForReports() {
+		return 0
+	}
+	return d.path.Ask(now, d.estimator.Queue())
 }
 
 // enter gives a send the next transport-wide number. Its time is when it leaves,

@@ -87,10 +87,13 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.dueAt = min(u.dueAt, now+repair.QuietAfter)
 	}
 	size, keep := wire.LinkSize(len(bytes)), u.rateLimit.Admit(now, len(bytes), maxPublishRate)
-	switch s, wrapped := u.streamFor(h); {
-	case s == nil:
+	s, wrapped := u.streamFor(h)
+	if s == nil {
 		u.core.count(counter.DroppedUnknownStream)
 		return
+	}
+	s.usesRequestID = s.usesRequestID || extensions.HasRequest
+	switch {
 	case wrapped:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
 			s.receive(now, original, h, keep, true)
@@ -107,6 +110,12 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	if extensions.HasAbsSendTime {
 		u.estimator.OnPacket(now, extensions.AbsSendTime, size)
 	}
+}
+
+// hasRoomForReports reports whether the peer's uplink can spare about 40 kbit/s for them.
+func (u *uplink) hasRoomForReports() bool {
+	const leastLink = 1200 * unit.Kbps
+	return u.estimator.Link() >= leastLink && !u.estimator.Overflows()
 }
 
 func (u *uplink) upkeep(now time.Duration) {

@@ -81,3 +81,19 @@ func TestOnlyAnAdaptiveViewerIsCoveredOrSentAnotherEncoding(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAClientThatAsksAndAcceptsIsAskedForReports(t *testing.T) {
+	const line = "a=extmap:6 http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02\r\n"
+	for _, test := range []struct{ asks, accepts bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		c := (&rig{T: t}).join(Config{Member: "ann", Layout: track.None, Features: protocol.Features{Reports: test.asks}})
+		c.take(class)
+		sdp := c.answer.Marshal(c.offer)
+		if test.accepts {
+			sdp = strings.ReplaceAll(sdp, "a=rtpmap:96 ", line+"a=rtpmap:96 ")
+		}
+		answer, err := c.Answer(sdp)
+		if err != nil || strings.Contains(c.message.SDP, line) != test.asks || answer.ReportsOnRequest != (test.asks && test.accepts) {
+			t.Errorf("%+v: %+v, %v", test, answer, err)
+		}
+	}
+}

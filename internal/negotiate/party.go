@@ -44,6 +44,7 @@ type Party struct {
 // Join adds a connection. The member's old one must have left.
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
+	p.last.ReportRequests = config.Features.Reports
 	for _, source := range config.Layout.Sources() {
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}

@@ -14,10 +14,12 @@ type Features struct {
 	RED bool `json:"red,omitempty"`
 	// Copies says that it sends RED, with no redundancy until a path loses packets.
 	Copies bool `json:"copies,omitempty"`
+	// Reports says that it sends a transport-wide report at once when a packet asks for one.
+	Reports bool `json:"reports,omitempty"`
 }
 
 func (f *Features) byName() map[string]*bool {
-	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies}
+	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "reports": &f.Reports}
 }
 
 func (f Features) addTo(query url.Values) {

@@ -106,11 +106,17 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 		}
 	}
 	if audio := slices.IndexFunc(offer.Slots, func(s Slot) bool { return !codec.Named(s.Codec).Video }); audio >= 0 {
-		answer.UnreportedAudio = !slices.ContainsFunc(values(sections[audio], "extmap"), func(extension string) bool {
-			return strings.HasSuffix(extension, transportSeqURI)
-		})
+		answer.UnreportedAudio = !extends(sections[audio], transportSeqURI)
+	}
+	if video := slices.IndexFunc(offer.Slots, func(s Slot) bool { return codec.Named(s.Codec).Video }); video >= 0 {
+		answer.ReportsOnRequest = offer.ReportRequests && extends(sections[video], reportRequestURI)
 	}
 	return answer, nil
+}
+
+// extends reports whether an m-line has a header extension.
+func extends(section *sdp.MediaDescription, uri string) bool {
+	return slices.ContainsFunc(values(section, "extmap"), func(extension string) bool { return strings.HasSuffix(extension, uri) })
 }
 
 // checkLines refuses an answer whose m-lines are not the offer's.

@@ -16,13 +16,14 @@ import (
 
 // Offer is the relay's session description. One m-line is one encoding, and its mid is its place.
 type Offer struct {
-	Version     int // rises with each offer on a connection
-	ICE         Credentials
-	Fingerprint Fingerprint
-	Candidates  []netip.AddrPort
-	Publish     []track.Codec // the first m-lines, on which the client sends
-	Slots       []Slot        // the others
-	RED         RED
+	Version        int // rises with each offer on a connection
+	ICE            Credentials
+	Fingerprint    Fingerprint
+	Candidates     []netip.AddrPort
+	Publish        []track.Codec // the first m-lines, on which the client sends
+	Slots          []Slot        // the others
+	RED            RED
+	ReportRequests bool // the slots' videos have the one that asks for a report
 }
 
 // RED is what an offer says of redundant audio (RFC 2198).
@@ -54,15 +55,17 @@ type Answer struct {
 	// Declined lists the SSRCs of the offer's Slots that the client does not receive.
 	Declined []uint32
 
-	// The rest is set by ParseAnswer, and says what else the client declined.
-	UnreportedAudio bool // transport-wide numbers on audio
-	CompoundRTCP    bool // reduced-size RTCP
+	// The rest is set by ParseAnswer, and says what else the client accepted or declined.
+	ReportsOnRequest bool // accepted
+	UnreportedAudio  bool // transport-wide numbers on audio
+	CompoundRTCP     bool // reduced-size RTCP
 }
 
 const (
-	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
-	absSendTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
-	transportSeqURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	audioLevelURI    = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	absSendTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	transportSeqURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	reportRequestURI = "http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02"
 
 	// rtxTimeMs tells a receiver how long a resend is worth waiting for. A higher age
 	// limit does not change that: later resends come too late for their frame.
@@ -71,7 +74,7 @@ const (
 
 // Marshal writes the offer as SDP.
 func (o *Offer) Marshal() string {
-	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED}
+	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED, reportRequests: o.ReportRequests}
 	w.session(o)
 	w.line("a=ice-lite")
 	for _, name := range o.Publish {
@@ -122,12 +125,13 @@ var (
 
 type sdpWriter struct {
 	strings.Builder
-	ice         Credentials
-	fingerprint Fingerprint
-	setup       string
-	candidates  []netip.AddrPort
-	red         RED
-	mid         int
+	ice            Credentials
+	fingerprint    Fingerprint
+	setup          string
+	candidates     []netip.AddrPort
+	red            RED
+	reportRequests bool
+	mid            int
 }
 
 func (w *sdpWriter) line(format string, args ...any) {
@@ -170,6 +174,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	w.section(l, direction)
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
+	}
+	if c.Video && l == downlink && w.reportRequests {
+		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)
 	}
 	w.line("a=rtpmap:%[1]d %[2]s\r\na=fmtp:%[1]d %[3]s\r\na=rtcp-fb:%[1]d nack", c.PayloadType, c.RTPMap, c.Parameters)
 	if c.Video {

@@ -13,11 +13,22 @@ const (
 	oneByteStop        = 15
 )
 
+// withTimes is the bit of a request that asks for arrival times too.
+const withTimes = 1 << 15
+
 // Extensions holds the elements that Brightrelay reads.
 type Extensions struct {
 	HasAbsSendTime, HasTransportSeq bool
 	AbsSendTime                     uint32 // 24 bits; see AbsSendTime
 	TransportSeq                    uint16
+	// HasRequest is set by any element with ExtensionReportRequest's id. Request is valid if it is the relay's.
+	HasRequest bool
+	Request    ReportRequest
+}
+
+// ReportRequest is a transport-wide number that asks for a report at once, on Count numbers up to its own.
+type ReportRequest struct {
+	Seq, Count uint16
 }
 
 // ParseExtensions reads a header that ParseRTP accepted. It fails unless an
@@ -53,6 +64,10 @@ func ParseExtensions(header []byte) (e Extensions, ok bool) {
 			e.HasTransportSeq, e.TransportSeq = true, binary.BigEndian.Uint16(value)
 		case id == ExtensionTransportSeq:
 			return e, false
+		case id == ExtensionReportRequest:
+			if e.HasRequest = true; size == 4 {
+				e.Request = ReportRequest{binary.BigEndian.Uint16(value), binary.BigEndian.Uint16(value[2:]) &^ withTimes}
+			}
 		}
 		elements = elements[start+size:]
 	}
@@ -70,11 +85,27 @@ func AppendTransportSeq(header []byte, seq uint16) []byte {
 	return append(header, ExtensionTransportSeq<<4|1, hi, lo, 0)
 }
 
+// AppendReportRequest is AppendTransportSeq in two words, in the form of transport-wide-cc-02.
+func AppendReportRequest(header []byte, r ReportRequest) []byte {
+	value := uint32(r.Seq)<<16 | uint32(r.Count|withTimes)
+	header, _ = growBlock(header)
+	header, twoByte := growBlock(header)
+	if twoByte {
+		return append(binary.BigEndian.AppendUint32(append(header, ExtensionReportRequest, 4), value), 0, 0)
+	}
+	return append(binary.BigEndian.AppendUint32(append(header, ExtensionReportRequest<<4|3), value), 0, 0, 0)
+}
+
 // RemoveTransportSeq undoes AppendTransportSeq in place, and returns the
 // shorter packet. The packet must have the element.
-func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) {
-	length, removed := packet[extensionStart(packet)+2:], 4
-	words := binary.BigEndian.Uint16(length) - 1
+func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) { return removeWords(packet, h, 1) }
+
+// RemoveReportRequest is the same for AppendReportRequest.
+func RemoveReportRequest(packet []byte, h RTP) ([]byte, RTP) { return removeWords(packet, h, 2) }
+
+func removeWords(packet []byte, h RTP, count uint16) ([]byte, RTP) {
+	length, removed := packet[extensionStart(packet)+2:], 4*int(count)
+	words := binary.BigEndian.Uint16(length) - count
 	binary.BigEndian.PutUint16(length, words)
 	if words == 0 {
 		packet[0] &^= extensionBit

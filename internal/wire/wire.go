@@ -5,9 +5,10 @@ package wire
 // The relay makes every SDP offer, so these are the same for everyone and no
 // packet needs rewriting.
 const (
-	ExtensionAudioLevel   = 1
-	ExtensionAbsSendTime  = 3 // publisher to relay
-	ExtensionTransportSeq = 5 // relay to subscriber
+	ExtensionAudioLevel    = 1
+	ExtensionAbsSendTime   = 3 // publisher to relay
+	ExtensionTransportSeq  = 5 // relay to subscriber
+	ExtensionReportRequest = 6 // in its place, with a request for a report
 
 	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.
 	RelaySSRC = 0x62726c79

@@ -41,6 +41,10 @@ func withTransportSeq(packet []byte, h RTP, seq uint16) []byte {
 	return append(AppendTransportSeq(slices.Clone(packet[:h.HeaderSize]), seq), packet[h.HeaderSize:]...)
 }
 
+func withRequest(packet []byte, h RTP, r ReportRequest) []byte {
+	return append(AppendReportRequest(slices.Clone(packet[:h.HeaderSize]), r), packet[h.HeaderSize:]...)
+}
+
 func TestPionReadsTheAppendedElement(t *testing.T) {
 	for _, packet := range samplePackets(t) {
 		h, _ := ParseRTP(packet)
@@ -50,6 +54,12 @@ func TestPionReadsTheAppendedElement(t *testing.T) {
 		}
 		if got := p.GetExtension(ExtensionTransportSeq); !bytes.Equal(got, []byte{0xab, 0xcd}) || string(p.Payload) != "picture" {
 			t.Errorf("element %x, payload %q", got, p.Payload)
+		}
+		if err := p.Unmarshal(withRequest(packet, h, ReportRequest{0xabcd, 40})); err != nil {
+			t.Fatal(err)
+		}
+		if got := p.GetExtension(ExtensionReportRequest); !bytes.Equal(got, []byte{0xab, 0xcd, 0x80, 40}) || string(p.Payload) != "picture" {
+			t.Errorf("request %x, payload %q", got, p.Payload)
 		}
 	}
 }
@@ -74,6 +84,15 @@ func FuzzAppendedElementLeavesNoTrace(f *testing.F) {
 			t.Fatalf("the element reads back as %+v", e)
 		}
 		if undone, _ := RemoveTransportSeq(sent, h); !bytes.Equal(undone, packet) {
+			t.Fatalf("%x became %x", packet, undone)
+		}
+		h, _ = ParseRTP(packet)
+		sent = withRequest(packet, h, ReportRequest{513, 40})
+		h, _ = ParseRTP(sent)
+		if e, ok := ParseExtensions(sent[:h.HeaderSize]); !ok || e.Request != (ReportRequest{513, 40}) {
+			t.Fatalf("the request reads back as %+v", e)
+		}
+		if undone, _ := RemoveReportRequest(sent, h); !bytes.Equal(undone, packet) {
 			t.Fatalf("%x became %x", packet, undone)
 		}
 	})

@@ -1,5 +1,6 @@
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
+import { answer } from "./reports.js";
 import { withdraw } from "./withdrawn.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
@@ -122,7 +123,7 @@ export class Connection {
   async #negotiate(offer) {
     await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
     this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
-    await this.#peer.setLocalDescription();
+    await answer(this.#peer, offer.sdp ?? "");
     await this.#publisher.answered();
     this.#negotiated = true;
     if (this.#output) this.publish(this.#output);

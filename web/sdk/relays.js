@@ -6,7 +6,7 @@ import { baseURL } from "./protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
-import { worker } from "./worker.js";
+import { IS_CHROMIUM, worker } from "./worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
@@ -331,7 +331,7 @@ export class Relays {
 /** What this browser can do, as the relay names it. */
 function features() {
   const playsRED = globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red");
-  return ["adaptive", playsRED && "red", playsRED && worker && "copies"].filter(Boolean).join();
+  return ["adaptive", playsRED && "red", playsRED && worker && "copies", IS_CHROMIUM && "reports"].filter(Boolean).join();
 }
 
 /**

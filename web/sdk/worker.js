@@ -2,7 +2,7 @@ import { copier } from "./copies.js";
 import { merger } from "./merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
-const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
+export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
 const START_WITHIN_MS = 3000;
 

@@ -35,12 +35,13 @@ async function join({ urls, token, camera = false, policy }) {
       },
     })).pipeTo(writable).catch(() => {});`])));
   window.RTCPeerConnection = class extends RTCPeerConnection {
-    async setLocalDescription() {
+    /** @param {any} [options] @returns {Promise<any>} */
+    async createAnswer(options) {
       for (const { mid, sender, receiver } of faults && "MediaStreamTrackGenerator" in window ? this.getTransceivers() : []) {
         const end = mid === "1" ? sender : mid !== "0" && receiver.track.kind === "audio" && receiver;
         if (end && faults) end.transform ??= new RTCRtpScriptTransform(faults, receiver.track.kind);
       }
-      return super.setLocalDescription();
+      return super.createAnswer(options);
     }
   };
 

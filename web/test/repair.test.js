@@ -36,6 +36,13 @@ test("repair in Chromium", async (t) => {
         streams.filter((stats) => stats.framesDecoded >= 60 && stats.retransmittedPacketsReceived >= 10).length === 2);
     }
 
+    // The relay gives up after 15 requests for a report, unless the browser obeys them.
+    const asked = async () => {
+      const metrics = await fetch(`${cluster.info.nodes[0].url}/metrics`, { headers: { Authorization: `Bearer ${cluster.info.api_key}` } });
+      return Number((await metrics.text()).match(/^brightrelay_media_reports_asked_total (\S+)/m)?.[1]);
+    };
+    await until("reports on request", asked, (requests) => requests > 100);
+
     const estimate = async () => (await cluster.samples(id, members[2])).at(-1)?.estimate_bps ?? NaN;
     const narrow = 600_000;
     await until("a high estimate", estimate, (bps) => bps > 2 * narrow);

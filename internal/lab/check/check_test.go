@@ -110,6 +110,22 @@ func TestOnlyTheHopsOwnAdditionsAreUndone(t *testing.T) {
 	}
 }
 
+func TestARequestForAReportIsUndoneAndHidesNothingElse(t *testing.T) {
+	p := published(7, oneByteProfile)
+	const request = fixedHeader + 4 + 4
+	sent := slices.Insert(marshal(p), request, 0x63, 0xab, 0xcd, 0x80, 40, 0, 0, 0)
+	sent[fixedHeader+3] += 2
+	for at := range sent {
+		c, flipped := newCall(roomy), bytes.Clone(sent)
+		flipped[at] ^= 1
+		c.tutor.Arrived(ms, marshal(p))
+		c.student.Sent(ms, flipped, 100)
+		if own := at > request && at <= request+4; (c.Promises().Identical.Violations == 0) != own {
+			t.Errorf("byte %d: %+v", at, c.Promises().Identical)
+		}
+	}
+}
+
 func TestAnyFlippedBitIsCaught(t *testing.T) {
 	p := published(7, oneByteProfile)
 	const transportSeq = fixedHeader + 4 + 4 + 1

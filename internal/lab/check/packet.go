@@ -10,6 +10,7 @@ const (
 	videoPayloadType = 96
 	rtxPayloadType   = 97
 	transportSeqID   = 5
+	reportRequestID  = 6
 )
 
 // RFC 3550 and RFC 8285.
@@ -74,10 +75,14 @@ func (p *packet) unwrapRTX(videoSSRC uint32) bool {
 	return true
 }
 
-// withoutTransportSeq takes off the one word that the relay appends, if it is there.
+// withoutTransportSeq takes off the word that the relay appends, or the two of a request for a report.
 func (p packet) withoutTransportSeq() packet {
 	last := len(p.extensions) - 4
 	if last < 0 {
+		return p
+	}
+	if words := p.extensions[max(0, last-4):]; len(words) == 8 && words[6]|words[7] == 0 && isReportRequest(words, p.profile) {
+		p.extensions = p.extensions[:last-4]
 		return p
 	}
 	word := p.extensions[last:]
@@ -89,6 +94,13 @@ func (p packet) withoutTransportSeq() packet {
 		p.extensions = p.extensions[:last]
 	}
 	return p
+}
+
+func isReportRequest(words []byte, profile uint16) bool {
+	if profile == oneByteProfile {
+		return words[0] == reportRequestID<<4|3 && words[5] == 0
+	}
+	return words[0] == reportRequestID && words[1] == 4
 }
 
 // fingerprint covers every byte. An empty one-byte extension block counts as

@@ -70,10 +70,11 @@ func newConnection(p *person) *connection {
 	}
 	config := l.Endpoint(p.seat)
 	config.Tracks, config.Output = c.tracks, clientOutput{c}
+	config.ReportsOnRequest = config.Browser && !l.Rooms.Media.NoWorker
 	c.endpoint = endpoint.New(config)
 	cast.Announce(p.member, tracks)
 
-	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: tracks, Output: c})
+	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: tracks, Output: c, ReportsOnRequest: config.ReportsOnRequest})
 	return c
 }
 

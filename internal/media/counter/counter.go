@@ -11,6 +11,7 @@ const (
 	ResentLost  // the subscriber said that it lacked the packet
 	ResentBlind // feedback had not confirmed the packet near its deadline
 	ProbePackets
+	ReportsAsked
 
 	RefusedLate       // past the age limit
 	RefusedDelivered  // feedback has confirmed the packet
@@ -53,6 +54,7 @@ var names = [Len]string{
 	PacketsForwarded:        "packets_forwarded",
 	ResentLost:              "resent_lost",
 	ResentBlind:             "resent_blind",
+	ReportsAsked:            "reports_asked",
 	ProbePackets:            "probe_packets",
 	RefusedLate:             "refused_late",
 	RefusedDelivered:        "refused_delivered",

@@ -44,6 +44,7 @@ type Flags uint8
 const (
 	Rushed Flags = 1 << iota // close behind others
 	Probe                    // as part of a probe
+	Asks                     // for a report at once
 	suspected
 	arrived
 	missed // and counted as lost
@@ -87,6 +88,7 @@ type Path struct {
 
 	suspicions meter.Average
 	reordering reordering
+	asking     asking
 
 	farLead     time.Duration // roughly, of the subscriber's clock
 	confirmedAt time.Duration
@@ -154,6 +156,7 @@ func (p *Path) overdue(now time.Duration) time.Duration {
 // whole says that no report was lost before it.
 func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	p.AddRTT(max(now-sentAt, ms))
+	p.asking.onRTT(p.RTT())
 	if whole && p.reportedAt != 0 {
 		p.reportGap += (min(now-p.reportedAt, 2*p.reportGap+reportJitterSlack, MaxReportGap) - p.reportGap) / 8
 	}

@@ -89,6 +89,7 @@ func (p *Path) confirm(now time.Duration, s *Send) {
 	if p.confirmedAt = now; s.Is(missed) {
 		p.noteOvertaken(s)
 	}
+	p.asking.answered = p.asking.answered || s.Is(Asks)
 	if s.Stream != nil && !s.Is(arrived) {
 		s.Flags |= arrived
 		s.Stream.OnArrived(s)

@@ -936,3 +936,39 @@
   with: "+= 0"
   package: internal/media
   test: TestAStillScreenIsPacedForItsNextPage
+- name: ask
+  file: feedback/ask.go
+  text: "askAbove = 0.04"
+  with: "askAbove = 1"
+  package: internal/lab/edgecases
+  test: TestOnlyALossyViewerWithRoom
+- name: ask-room
+  file: transmit.go
+  text: " || !d.peer.up.hasRoomForReports()"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestOnlyALossyViewerWithRoom
+- name: ask-crowded
+  file: feedback/ask.go
+  text: "a.leastRTT != 0 &&"
+  with: "false &&"
+  package: internal/lab/edgecases
+  test: TestRequestsForReportsDoNotSwamp
+- name: ask-rest
+  file: feedback/ask.go
+  text: "a.backOff(now)"
+  with: "_ = a"
+  package: internal/lab/edgecases
+  test: TestRequestsForReportsDoNotSwamp
+- name: ask-trials
+  file: feedback/ask.go
+  text: "mostTrials = 15"
+  with: "mostTrials = 15000"
+  package: internal/lab/edgecases
+  test: TestAViewerWhoIgnoresRequests
+- name: ask-slower
+  file: feedback/ask.go
+  text: " + a.rest/restPerGap"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestRequestsForReportsDoNotSwamp

@@ -1,0 +1,74 @@
+package feedback
+
+import (
+	"cmp"
+	"time"
+)
+
+// A browser reports every 62 ms, and never repeats a report that was lost. Chromium also reports at once on
+// a packet that asks. On a lossy link that brings word of a loss sooner, and several times over.
+// journal/reports-on-request.md has the measurements.
+const (
+	// askAbove is the loss from which that is worth its bytes. Below it, hardly a repair is late.
+	askAbove = 0.04
+	// askEvery is the least time between two requests.
+	askEvery = 12 * ms
+	// mostAsked keeps a report under 200 bytes.
+	mostAsked = 128
+	// crowdedAfter is the queue on the way back at which reports would be filling an uplink, perhaps one that many share.
+	// Requests then rest for shortestRest, which doubles up to longestRest each time that they soon bring it back.
+	crowdedAfter              = 30 * ms
+	shortestRest, longestRest = time.Second, time.Minute
+	soon                      = 5 * time.Second
+	// For forgetAfter they are then further apart, by the rest over restPerGap, since a crowd that all
+	// came back at the full rate would overflow the queue before any of them saw it.
+	restPerGap  = 64
+	forgetAfter = 30 * time.Second
+	// A subscriber who ignores requests also ignores the numbers that they carry, and so seems to lose those packets.
+	// Until one has been confirmed they are trialGap apart, and they end after mostTrials.
+	trialGap   = 200 * ms
+	mostTrials = 15
+)
+
+// asking is the state of the requests to one subscriber.
+type asking struct {
+	nextAt            time.Duration
+	leastRTT          time.Duration
+	rest, restedUntil time.Duration
+	trials            int
+	answered          bool
+}
+
+// Ask returns how many numbers the next send should ask to have reported, or zero. That is all that no report
+// has covered, so a lost report costs nothing. queue is the wait on the way there. The send must then have the flag Asks.
+func (p *Path) Ask(now, queue time.Duration) (count uint16) {
+	a := &p.asking
+	if now < a.nextAt || p.Down.Share() < askAbove || p.recovering() || !a.answered && a.trials >= mostTrials {
+		return 0
+	}
+	if a.leastRTT != 0 && p.RTT()-queue > a.leastRTT+crowdedAfter {
+		a.backOff(now)
+		return 0
+	}
+	if a.nextAt = now + a.gap(now); !a.answered {
+		a.nextAt, a.trials = now+trialGap, a.trials+1
+	}
+	return uint16(min(p.sends.End()+1-p.unreported, mostAsked))
+}
+
+func (a *asking) onRTT(rtt time.Duration) { a.leastRTT = min(rtt, cmp.Or(a.leastRTT, rtt)) }
+
+func (a *asking) gap(now time.Duration) time.Duration {
+	if now-a.restedUntil > forgetAfter {
+		return askEvery
+	}
+	return askEvery + a.rest/restPerGap
+}
+
+func (a *asking) backOff(now time.Duration) {
+	if a.rest = min(2*a.rest, longestRest); now-a.restedUntil > soon {
+		a.rest = shortestRest
+	}
+	a.nextAt = now + a.rest
+	a.restedUntil = a.nextAt
+}
