@@ -101,5 +101,11 @@ func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	if onLink(usualPage) <= max(mayWait, thinPage) || !recovering && onLink(keyframes.Bytes()) <= hopelessPage {
 		return allocate.Unlimited
 	}
-	return max(unit.RateOf(usualPage, onLink(usualPage)-mayWait)/bwe.PublisherPace, leastScreenLimit)
+	pace := unit.RateOf(usualPage, onLink(usualPage)-mayWait)
+	for _, other := range sub.stream.up.videos { // They share the publisher's pace.
+		if other != sub.stream {
+			pace += other.source.Demand()
+		}
+	}
+	return max(pace/bwe.PublisherPace, leastScreenLimit)
 }
