@@ -80,7 +80,7 @@ A page takes 1.6 s on 1 Mbit/s, so most of it leaves the relay past the age limi
 | Only for that viewer's keyframes | 38; 34.1; 5.6 | All; 3.5 s; 1.5 s |
 
 I built the second row first, because `sim` has no picture, and there it took keyframes from 11 a minute to none. The browser showed what that costs. The rule is now the last row, and the second only
-where a page takes over 1.2 s on the link. At 1080p every variant that works still made 14 to 24 keyframes a minute, and I did not find out why. Chromium speeds up to empty its pacer in 2 s, which may be the cause.
+where a page takes over 1 s on the link. At 1080p every variant that works still made 14 to 24 keyframes a minute, and I did not find out why. Chromium speeds up to empty its pacer in 2 s, which may be the cause.
 
 The limit goes by the last rate at which the link showed a queue. By the estimate, which drifts to 3 Mbit/s between pages, a lecture in `sim` had 2.9 keyframes a minute against 1.7. There is no slack in the 84% of that rate which a page may fill: at 92%, a link of 1.2 Mbit/s had 3.9 keyframes a minute against 0.2.
 

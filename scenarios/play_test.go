@@ -21,7 +21,7 @@ var playedWhole = []string{"lossy"}
 // docs/repair.md gives the causes, under its limits.
 var ceilings = map[string]map[string]float64{
 	"rfc8867-download": {"pairs.late_frames": 0.17},
-	"real-lessons":     {"down.late_audio": 0.011, "both.late_audio": 0.05, "lecture.page_p99_ms": 6500},
+	"real-lessons":     {"lecture.page_p99_ms": 6500},
 }
 
 func TestEveryScenarioThatNeedsNoClusterMeetsItsBounds(t *testing.T) {

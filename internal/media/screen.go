@@ -26,9 +26,9 @@ const (
 	leastScreenLimit = 300 * unit.Kbps
 	// thinPage is a page's time on a link that is thin enough for that. On a wider one it costs 0.4 dB, and saves no keyframe.
 	thinPage = 600 * ms
-	// A low limit blurs the screen for everyone. So it holds only for that viewer's keyframes, unless a
-	// page takes hopelessPage on its link, and would nearly always break.
-	hopelessPage = 1200 * ms
+	// A low limit blurs the screen for everyone. So it holds only for a keyframe that follows one which
+	// failed, unless a page takes hopelessPage on its link, and would nearly always break.
+	hopelessPage = time.Second
 	// repairSlack is the time that a repair needs beyond word of the loss, for a burst of it and a second try.
 	repairSlack = 100 * ms
 	// usualPage is the bytes of a page of text at 1080p, and pageLoss the loss that hits one such page in five.
@@ -97,8 +97,8 @@ func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	}
 	mayWait := max(0, d.peer.room.budget.MaxAge-d.path.Patience()-repairSlack)
 	keyframes := &sub.stream.keyframes
-	recovering := !sub.flowing || sub.repair.Next() <= keyframes.Spans()[0].End
-	if onLink(usualPage) <= max(mayWait, thinPage) || !recovering && onLink(keyframes.Bytes()) <= hopelessPage {
+	retrying := keyframes.Has(sub.brokenAt) && (!sub.flowing || sub.repair.Next() <= keyframes.Spans()[0].End)
+	if onLink(usualPage) <= max(mayWait, thinPage) || !retrying && onLink(keyframes.Bytes()) <= hopelessPage {
 		return allocate.Unlimited
 	}
 	pace := unit.RateOf(usualPage, onLink(usualPage)-mayWait)

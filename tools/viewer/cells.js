@@ -9,6 +9,7 @@
  * @property {number[]} judged the people whose view is recorded
  * @property {boolean} [slides] the tutor shares slides, in place of a camera
  * @property {boolean} [cameraToo] or beside it
+ * @property {boolean} [muted] the tutor sends no sound
  * @property {boolean} [kill] the room's relay, one of three, is killed in the measured time
  * @property {boolean} [stall] the student's page stops the picture for a second in every ten
  */
@@ -46,6 +47,7 @@ export const CELLS = {
   gslide: pair(clean, farMobile15, slides),
   vslide: pair(clean, village, slides),
   beside: pair(clean, { ...clean, downBps: 1.5e6 }, { slides: true, cameraToo: true }),
+  muted: pair(wifi8, clean, { muted: true }),
   takeover: pair({ ...clean, upBps: 500e3 }, clean, { kill: true }),
   aslidetakeover: pair(clean, mobile15, { slides: true, kill: true }),
   control: pair(clean, clean, { stall: true }),

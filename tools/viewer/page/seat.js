@@ -131,7 +131,7 @@ Reflect.set(window, "seat", {
     } else {
       await lesson.setCamera(picture);
     }
-    await lesson.setMicrophone(stream.getAudioTracks()[0]);
+    if (!cell.muted || me > 0) await lesson.setMicrophone(stream.getAudioTracks()[0]);
     join = () => lesson.join({ url, token });
   },
   join() {
