@@ -67,7 +67,7 @@ Times to resume, as median and worst, in seconds. Each is one run of `bench` on 
 | Four pauses of the leader; 24 clean pairs, and one disk of 50 operations a second for all members | 0.38, 0.45 | 2.06, 2.47 | 0.94, 1.05 |
 | Four cuts from the clients, with the same disk | 0.65, 0.68 | 0.99, 1.39 | 0.96, 1.27 |
 
-The last column's first two rows still had the read, which takes about a millisecond on those disks. Their worst times are a keyframe's luck on lossy links, and vary by half a second between runs.
+The last column's first two rows still had the read, which takes about a millisecond on those disks. Their worst times are a keyframe's luck on lossy links, and vary by half a second between runs: a later run of the eight kills, with both changes, gave 0.58 and 1.59 s.
 
 ### A wait that does not end
 
@@ -113,7 +113,7 @@ With claims, the simulator held a takeover to 1 s on any disks. Held to that aga
 ### What is still missed
 
 The simulator's failing disks take 225 to 675 ms for a write. Noticing a cut from the clients takes about 600 ms, so 1 s cannot be met there, and its limit allows one write more. The 3 s has no allowance.
-With eight times the seeds that CI plays, 9 of about 930 runs miss those limits, all on the failing disks. With claims, none did.
+With eight times the seeds that CI plays, 9 of about 930 runs miss those limits, all on the failing disks. The worst resume took 3.45 s. With claims, none missed.
 A takeover that loses its compare-and-swap to a change pays for a second write, and so does a client that must join afresh. With an election of three syncs before them, that is over 3 s.
 Keeping the owner under a key of its own would end those races, at the price of a record in two parts. It was not built.
 

@@ -139,3 +139,8 @@ An owner tells its standbys which clients it does not hear. That went over TCP, 
 The copies and the verdict were changed together, and not measured apart.
 
 **Joint gains.** These were measured only together, so no part's own share is known: the three changes that took the late faults to none.
+
+## A dial must not outlive a cut
+
+After a cut of 39 s had healed, a standby's connections were not offered for over 25 s, in 2 of 33 generated rounds. Go's HTTP transport lets a dial go on when its call has timed out.
+Two such dials, deep in TCP's back-off, held both connections that a peer is allowed. A dial now ends after 1.5 s. The round that failed again on replay then passed.
