@@ -75,3 +75,24 @@ The jitter buffer follows the outline of libwebrtc's, with no constant fitted to
   score as perfect, though a browser would show nothing.
 - **A stall belongs to one fault.** A stall starts at the last frame played, which can be just before the fault.
   The first rule charged it to the previous fault as well, and reported resumes of 10.6 s that had not happened.
+
+## Following the SDK's cover
+
+Once the SDK had two encodings, a cover and copies of audio, `client: sdk` no longer stood for it. The stand-in now has the same rules: it sends what the relay
+says is needed, asks for a cover on a lossy path, and adds copies. The rules exist twice, in JavaScript and in Go. Running the SDK's own file in a
+JavaScript engine inside `sim` would have avoided that, at the price of a large dependency for about a hundred lines. So one list of reports, with the answers to each, is played to both.
+
+With no fitting, it came out near Chromium on the same links. The stand-in's figures are of 24 streams for 60 s, and Chromium's are means of four runs of 50 s, both before the relay asked for reports.
+
+| Link | Frozen on screen, %: stand-in, Chromium | Large keyframes a minute |
+| --- | --- | --- |
+| 15% on the viewer's leg | 0.33, 0 | 2.0, 4.5 |
+| On both legs | 1.4, 1.0 | 6.5, 6.1 |
+| 15% at 150 ms, the viewer's leg | 1.2, 0.8 | 7.4, 10 |
+| The publisher's leg | 6.7, 4.7 | 1.5, 3.3 |
+| 8% at 120 ms, both legs | 0.33, 0.2 | 1.2, 0 |
+
+It freezes about half as much again as Chromium, and mostly makes fewer keyframes. Neither gap has been traced.
+
+Its first runs found three things that the browser's cells had not. Seven silent students on 1.2 Mbit/s sat on the small encoding 78% of the time, because cameras that were off were given room on the ladder.
+A camera that overflowed a thin uplink as it started kept its copies and its cover for half a minute. And 2% of loss at 150 ms never switched the copies on, though no resend of audio can be in time there.
