@@ -158,16 +158,19 @@ expect:
 }
 
 func TestAViewerWhoseTokensCannotRepairTheLargeEncodingGetsTheSmallOne(t *testing.T) {
-	play(t, `
+	// With a worker it has both, and shows the small one only in the large one's stalls.
+	for noWorker, expect := range map[string]string{
+		"true":  "{lessons.shown_low: {min: 0.2}, lessons.late_frames: {max: 0.2}}",
+		"false": "{lessons.shown_low: {min: 0.05, max: 0.3}, lessons.late_frames: {max: 0.04}}",
+	} {
+		play(t, `
 duration: 60s
 budget: {ratio: 0.03}
-media: {client: sdk, adapts: true, no_worker: true}
+media: {client: sdk, adapts: true, no_worker: `+noWorker+`}
 links: {lossy: {down: 6Mbps, loss: 0.07, burst: 30ms, delay: 20ms, lossy_publish: false}}
 rooms: [{name: lessons, count: 3, people: [{link: clean}, {link: lossy, camera: false}]}]
-expect:
-  lessons.shown_low: {min: 0.2}
-  lessons.late_frames: {max: 0.2}
-`, nil)
+expect: `+expect, nil)
+	}
 }
 
 func TestOnlyTheEncodingsThatSomebodyShowsAreUploaded(t *testing.T) {

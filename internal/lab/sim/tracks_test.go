@@ -22,8 +22,8 @@ expect:
   slides.page_p99_ms: {min: 50, max: 2000}
   slides.keyframes_made_per_min: {min: 1}
   tiles.late_frames: {max: 0}
-  # The tutor has all 400, and each student leaves 100 to a small encoding.
-  tiles.video_kbps: {min: 325, max: 365}
+  # Four of the ten large views are of students who leave 100 of their 400 to a small encoding.
+  tiles.video_kbps: {min: 345, max: 375}
   total.shown_low: {max: 0}
   relay.video_streams: {min: 20, max: 20}
 `), sim.Options{}).Report)
