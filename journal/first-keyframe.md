@@ -96,3 +96,21 @@ stopping at a break. Sending the publisher its round trip sooner took late frame
 
 On a fresh seed, the four that were kept took the viewers over 2 s from 18, 15 and 55 to 1, 0 and 2. The worst took 2.2, 1.9 and 3.2 s. The median stayed at 460 ms in pairs
 and 615 ms in sixes, and no option lowered it: 300 ms of it is the way there and the keyframe's length, and most keyframes need one repair on one of the legs.
+
+## Every other request was ignored
+
+With a burst of one packet, traces of slow viewers showed keyframes 633 ms apart, where 333 ms was meant. The relay asked again exactly 300 ms after its last request.
+A publisher counts its 300 ms between their arrivals, so it ignored each request that met less jitter than the one before, and the repeat came 340 ms later.
+On a link that loses 6% or more, the echoes had hidden this. The relay now waits 20 ms longer, which usually falls on the same frame.
+
+Pictures that took over 1.2 s and over 1.6 s to appear in `sim`, with everyone connecting at once, on the same seeds:
+
+| | No margin | 15 or 20 ms | 30 or 40 ms |
+| --- | --- | --- | --- |
+| 24,000 in fours, three of them greedy on `wifi8`, ratio 0.1, burst of 1,400 bytes | 417, 63 | 270, 39 | 272, 36 |
+| The same with the default burst | 166, 28 | 106, 10 | 125, 8 |
+| 14,400 in threes on `mobile15`, `sdk`, default budget | 604, 109 | 602, 113 | 607, 109 |
+
+**A stream that "never resumed"** at that burst made us look for a state that the relay cannot leave. We found none. Four runs of `small-budget` with 36 rooms, a ratio of 0.08 and that burst
+throughout had 1,440 stalls of over 2.7 s, in calm times too, and the longest took 9 s. Such a budget repairs no keyframe, and a viewer who is no newcomer gets a try every 2 s at most.
+Nineteen were still open when their run ended, and all of those had begun in its last 5 s. One that begins near the last fault of a run would be reported as never having resumed.

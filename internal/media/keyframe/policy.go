@@ -15,6 +15,8 @@ const (
 	// keyframeGap is the least time between keyframes. Chromium ignores a request
 	// that comes sooner.
 	keyframeGap = 300 * ms
+	// requestJitter is added, since it counts that time between their arrivals. One that it ignores costs a whole try.
+	requestJitter = 20 * ms
 	// A publisher is asked for so many keyframes in a row, and then one a second: each costs
 	// every viewer five frames' worth of bits. The burst is all the tries that a resume has time for.
 	keyframeBurst      = 7
@@ -129,7 +131,7 @@ func (p *Policy) Cancel() { p.wanted, p.echoes = false, 0 }
 func (p *Policy) Arrived(now time.Duration) {
 	p.Cancel()
 	p.arrivedAt = now
-	p.nextAt = max(p.askedAt+keyframeGap, now+keyframeGap/2)
+	p.nextAt = max(p.askedAt+keyframeGap+requestJitter, now+keyframeGap/2)
 }
 
 // Wake takes a video's first packet after a silence.

@@ -55,6 +55,19 @@ func TestARequestIsRepeatedOnlyOnALossyLink(t *testing.T) {
 	}
 }
 
+func TestTheNextRequestIsNotIgnoredForMeetingLessJitterThanTheLast(t *testing.T) {
+	for _, jitter := range []time.Duration{ms, 5 * ms, 15 * ms} {
+		var p Policy
+		p.Weigh(time.Minute, Need{Risk: Certain}, 1)
+		p.Due(time.Minute, 0, true)
+		deafUntil := time.Minute + jitter + keyframeGap
+		p.Arrived(time.Minute + 60*ms)
+		if p.Weigh(time.Minute+100*ms, Need{Risk: Certain}, 1); p.DueAt() < deafUntil {
+			t.Errorf("after %v of jitter, the next request is %v too soon", jitter, deafUntil-p.DueAt())
+		}
+	}
+}
+
 func TestAViewerWhoIsAloneMayHaveTheWholeAllowance(t *testing.T) {
 	var p Policy
 	if count, _ := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer()}, 1); count < 60 {

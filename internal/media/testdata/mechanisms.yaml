@@ -906,6 +906,12 @@
   with: "sendingSince = p.Born()"
   package: internal/media
   test: TestAQueuedPageOutlastsLongestHoldOnlyWhileItsPublisherSends
+- name: request-jitter
+  file: keyframe/policy.go
+  text: "requestJitter = 20"
+  with: "requestJitter = 0"
+  package: internal/media/keyframe
+  test: TestTheNextRequestIsNotIgnoredForMeetingLessJitterThanTheLast
 - name: stuck-decoder
   file: picture.go
   text: "if sub.stuck(now)"
