@@ -45,9 +45,10 @@ web/node_modules: web/package-lock.json
 
 # Checks the promises from outside: see docs/audit.md.
 SEED ?= 1
+ROUNDS ?= 10
 audit: build
 	go -C tools/audit build -o $(CURDIR)/bin/audit .
-	bin/audit --seed $(SEED) $(AUDITFLAGS)
+	bin/audit --seed $(SEED) --rounds $(ROUNDS) $(AUDITFLAGS)
 
 # Searches the model of ownership: see tools/model/README.md.
 model:
