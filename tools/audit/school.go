@@ -175,13 +175,17 @@ func (s *school) watchForCrowding() {
 
 // unsettled lists those who are timed, and lack a connection with the owner or a standby, or someone's sound.
 // A direct client's offer may lie in TCP's back-off for any time, and it has no second socket to get it on.
-func (s *school) unsettled() (people []record.Person) {
+func (s *school) unsettled() (people []string) {
 	for _, l := range s.lessons {
 		seats := l.present()
 		for _, taken := range seats {
 			speakers := slices.DeleteFunc(slices.Clone(seats), func(other *seat) bool { return other == taken || other.Habits.Muted.Audio })
-			if !l.harsh && (!taken.Standing().Settled || !taken.Habits.Direct && taken.Voices() < len(speakers)) {
-				people = append(people, taken.Person)
+			switch now := taken.Standing(); {
+			case l.harsh:
+			case !now.Settled:
+				people = append(people, fmt.Sprintf("%v (lacks a connection; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
+			case !taken.Habits.Direct && taken.Voices() < len(speakers):
+				people = append(people, fmt.Sprintf("%v (lacks a voice; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
 			}
 		}
 	}

@@ -91,9 +91,13 @@ func (t *trial) doubt(format string, args ...any) {
 	t.Doubts = append(t.Doubts, fmt.Sprintf(format, args...))
 }
 
+func (t *trial) behind(span record.Span) bool {
+	return t.stalled(span) > 0 || within(t.Crowded, span) > 0
+}
+
 // failUnlessBehind is for what a machine that is too small would also cause.
 func (t *trial) failUnlessBehind(c *Check, span record.Span, format string, args ...any) {
-	if t.stalled(span) > 0 || within(t.Crowded, span) > 0 {
+	if t.behind(span) {
 		t.doubt(format+", but the audit's machine fell behind", args...)
 	} else {
 		c.fail(span.From, format, args...)

@@ -110,8 +110,12 @@ func (t *trial) fewMoves() *Check {
 	t.eachLessonAlone(func(room string, f record.Fault) {
 		c.Checked++
 		moves := t.movesIn(room, f.Span)
-		if most = max(most, len(moves)); len(moves) > mostMoves {
-			t.failUnlessBehind(c, record.Span{From: f.From, To: moves[mostMoves].at}, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
+		most = max(most, len(moves))
+		switch unforced := slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return t.behind(record.Span{From: m.at - time.Second, To: m.at}) }); {
+		case len(unforced) > mostMoves:
+			c.fail(f.From, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
+		case len(moves) > mostMoves:
+			t.doubt("%s moved %d times (%s), but the audit's machine fell behind", room, len(moves), f.Blows[0].Step)
 		}
 	})
 	c.Note = fmt.Sprintf("; at most %d", most)

@@ -83,8 +83,9 @@ type Client struct {
 // Standing is the relays that a client's route names.
 type Standing struct {
 	Owner, Standby string
-	Settled        bool // It is connected to all.
-	Playing        bool // Something from the owner has been played. Direct clients do not say.
+	Settled        bool        // It is connected to all.
+	Playing        bool        // Something from the owner has been played. Direct clients do not say.
+	LastMessage    record.Time // On the owner's socket. Direct clients do not say.
 }
 
 // Standing may be called while the client runs.
@@ -146,7 +147,7 @@ func (c *Client) Run(ctx context.Context) {
 // note records a message, and reports whether the client still heeds it.
 func (c *Client) note(e event) bool {
 	s, now := e.from, c.Recorder.Now()
-	s.opened = true
+	s.opened, s.lastMessage = true, now
 	switch e.Type {
 	case "route":
 		seen := record.Route{At: now, Since: c.Since, Room: c.Room, Owner: e.Route.Owner.ID, Epoch: e.Route.Epoch}

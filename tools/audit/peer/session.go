@@ -9,6 +9,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/pion/webrtc/v4"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
 // ended is the type of a session's last event. No relay sends it.
@@ -25,6 +27,7 @@ type session struct {
 	// The rest belongs to the client's loop.
 	dialled, welcomed time.Time
 	relay, connection string
+	lastMessage       record.Time
 	opened            bool
 	epoch             int64 // Of the last route that it brought.
 	publishing        bool

@@ -12,6 +12,7 @@ const (
 	reopenAfter   = 5 * time.Second
 	coldSilence   = time.Second
 	giveUpSilence = 4 * time.Second
+	socketSilence = 5 * time.Second
 )
 
 // warm is a client with standbys=1: it negotiates with the owner and the standbys on the owner's socket.
@@ -143,8 +144,13 @@ func (c *warm) step() {
 	if time.Since(c.lastSession) > searchInterval || held != nil && c.silence(held) > coldSilence {
 		c.dialAnother()
 	}
+	var lastMessage record.Time
+	if socket != nil {
+		lastMessage = socket.lastMessage
+	}
 	c.standing.Store(&Standing{
-		Owner: c.route.Owner.ID, Standby: c.route.Standby.ID,
+		LastMessage: lastMessage,
+		Owner:       c.route.Owner.ID, Standby: c.route.Standby.ID,
 		Settled: c.keepStandbys(socket) && socket != nil && held != nil && held.publishing,
 		Playing: held != nil && held.media.tap.playing.Load(),
 	})
@@ -195,6 +201,9 @@ func (c *warm) dropWhatIsStuck() {
 	case socket != nil && !held.media.connected.Load() && time.Since(socket.welcomed) > mediaTimeout<<c.timeouts:
 		c.timeouts++
 		why = "no media path"
+	case socket != nil && held.publishing && min(time.Since(held.since), c.Recorder.Now()-socket.lastMessage) > socketSilence:
+		c.hangUp(owner.URL, "it has fallen silent")
+		return
 	default:
 		return
 	}

@@ -1,0 +1,53 @@
+# Generated faults
+
+**Problem.** [The audit](audit.md) had 47 named faults, and passed them. Each outsider who then wrote a few faults of their own broke the cluster within an hour: a partition of two from three,
+heartbeats lost while the store still answered, a room id used twice, one disk from before a rebuild. None was exotic. Each was two or three ordinary things at once, and a list holds only the combinations that its author thought of.
+
+The generator was written from the brief, the design's invariants, the user docs and the outsiders' scripts, by a model that wrote none of the fixes and did not read the product's source.
+
+## Design
+
+| Choice | Why, and what else was considered |
+| --- | --- |
+| A round is a script, drawn from a seed and then played. | It can be printed, edited and played again, and the generator is tested without a cluster. Drawing while playing, as before, tied a seed to its timing. |
+| Each round has its own cluster, in its own process. | The old audit kept one cluster for 8 minutes, so a fault could not be played without those before it. Starting costs 7 s of a round's minute, and rounds run side by side. |
+| The judge works out what was one fault, from what was done. | Letters such as "the leader" and "the busiest owner" often turn out to be one node. A label from the generator would be wrong then, and a script by hand would have none. |
+| Each round draws its own shares of cuts, flaps and divided clients. | With one mix for all, a round has a little of everything and enough of nothing. This is known as swarm testing. Its gain was not measured by itself. |
+| Cuts are routing rules, and loss between nodes goes through the audit's own link. | `nft` would be one more thing to install. |
+| A change may be pending for as long as a fault lasts, and for 10 s after every node is ready. | The old limit of 30 s during a fault asked for the very timer that gave wrong answers. |
+
+The old faults that raced a kill against one client's new standby connection are gone, and nothing aims so finely now. `join` and `ready` still put a fault just after a join, or just after another fault.
+
+## Does it find what the outsiders found?
+
+OLDRESULTS
+
+The first generator drew each part evenly. It found the war and the earlier store's disk within ten rounds, and no media after a removal in 43. With shares for each round, it found none in 76 more, but once found media after a deletion.
+Scripts by hand showed that the judge could see it. The odds were the trouble: the wrong acknowledgement came 22 to 28 s into a cut, and only in a room whose people had stayed behind. The reused id also needed a move before the deletion, in the same 40 s.
+Multiplied out, that was about one round in 3,000. So two things are now drawn on purpose: a round may begin by moving rooms and making them again, and may end with relays stranded for all the time that is left.
+Both were added knowing those two bugs, so finding them proves less than the faults below, which nobody knew.
+
+## What it found in the repaired cluster
+
+FINDINGS
+
+## Where the audit was wrong
+
+Each of these first showed as a failed round.
+
+| It showed as | The cause | The change |
+| --- | --- | --- |
+| Pictures frozen for 3 to 12 s with no fault, in 9 of 67 rounds | pion dates a packet when a goroutine reads it. On busy cores the relay took that jitter for a full link, and paused videos. | The tap writes the feedback, from the kernel's time and the link's delay. Freezes of over 3 s on a sound relay then came in 2 of 228 rounds. |
+| Joins at 15% loss that took 13 to 25 s | A burst lasted three packets, however far apart. With only TCP on the link, each repeat was lost two times in three. | A burst ends after 200 ms of silence. The rate is the same. |
+| A lesson left a sound relay | It was evened out. Every relay of a round is new, so any may take rooms. | Such a move is allowed if the loads were uneven and nobody heard it. The loads first came from the relays' metrics, which were up to 500 ms old. They are now counted from the record. |
+| A packet forwarded 9 ms after its sender's removal | It had left 130 ms earlier. The audit dated it when its own system call returned. | That check uses the time before the call. |
+| A second's silence on a sound relay | One of the audit's cores had stopped, and the watch for stalls ran on another. | Every link reports its own lateness, and full cores are noted. |
+| Clients not whole 25 s after a long cut | Some never give up a silent owner, so their sockets sat in TCP's back-off. | They are patient only while a fault lasts. |
+| No sound 3 s after the cluster was whole | "Whole" meant connected, and an offer was still stalled in TCP. The cold path has no time limit. | Whole now means that everyone hears everyone, within the same 25 s. Direct clients have no second socket, so they need only be connected. |
+| The younger of two devices got `replaced` | They began 0.85 s apart, and the older one's dial took 1.3 s. `age` cannot tell those apart. | A second device comes 5 s after the first, or later. |
+| A relay welcomed a removed member | It had been left running through a rebuild, and was still cut off. | As for its media, it has until 10 s after the cut. |
+
+## Cost
+
+A round takes about a minute, and two cores on average: under one for the audit, and the rest for the nodes. Everyone's handshakes after `remake` fill three cores for a moment, which made about one round in ten inconclusive on virtual machines.
+The three rounds of `make test` have three lessons each, and take 80 s. On two cores they passed 60 times of 60.
