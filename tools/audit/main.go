@@ -122,7 +122,9 @@ func (o *options) run() (int, error) {
 			err = os.RemoveAll(dir)
 			return
 		}
-		err = r.Save(filepath.Join(dir, "record"))
+		if err = r.Save(filepath.Join(dir, "record")); code == exitInconclusive && o.Keep == "" {
+			err = errors.Join(err, lab.RemoveDisks(dir))
+		}
 		fmt.Println("The logs and the record are in", dir)
 	})
 	return code, err

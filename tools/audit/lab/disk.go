@@ -32,6 +32,17 @@ const (
 // KeepOldDisk copies the disk of a stopped node, for a later start with Old.
 func (n *Node) KeepOldDisk() error { return copyDir(n.data, n.data+".old") }
 
+// RemoveDisks leaves only the logs of a cluster in dir. Its disks can take a gigabyte.
+func RemoveDisks(dir string) error {
+	disks, err := filepath.Glob(filepath.Join(dir, "relay*"))
+	for _, disk := range disks {
+		if filepath.Ext(disk) != ".log" {
+			err = errors.Join(err, os.RemoveAll(disk))
+		}
+	}
+	return err
+}
+
 // KeepOldDiskLive is KeepOldDisk for a running node, which it pauses meanwhile.
 func (n *Node) KeepOldDiskLive() error {
 	n.Signal(syscall.SIGSTOP)
