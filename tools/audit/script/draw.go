@@ -145,9 +145,20 @@ func (d *drawing) givePast() {
 // a relay up after some time, and acknowledges a change, is wrong only then.
 func (d *drawing) strand(overlapping float64) {
 	side, others, length := pick(d, "R", "R", "R", "L", "A"), "*", d.left-1
-	if d.chance(overlapping) {
+	switch {
+	case d.Nodes > d.Members && d.chance(0.6):
+		// Relays outside the store keep some of its members, but not its quorum.
+		members := d.random.Perm(d.Members)
+		side, others = "123456"[d.Members:d.Nodes], ""
+		for _, member := range members[:d.Members/2+1] {
+			others += fmt.Sprint(member + 1)
+		}
+		if d.chance(0.5) {
+			side += fmt.Sprint(members[d.Members-1] + 1)
+		}
+	case d.chance(overlapping):
 		side = d.half()
-	} else if d.chance(0.2) {
+	case d.chance(0.2):
 		others = d.someOthers(side)
 	}
 	d.at(0, "side "+side+" "+d.mixes("bbbb", "bbbb", "bbbb", "ffbb", "ffbb", "nnbb", "fbbb"))
