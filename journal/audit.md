@@ -3,6 +3,8 @@
 The product's checker was written beside the product. `tools/audit` was written from the brief, the docs and the
 binary. The source was read only after it had landed (8eb6739). The later rounds, from d7f1f19, a16a711, a0ca055, f12199c and 9620a41, did not read it.
 
+This page is about its first form, with a fixed list of faults and the `--fault` flag. [Generated faults](generated-faults.md) have replaced that list.
+
 ## Design
 
 - **Record first, judge later.** A kept record can be judged again, and tests can spoil one in each way.
@@ -358,3 +360,19 @@ That is the cause which [the browsers showed](browser-sdk.md#faults-before-the-s
 One more `hurried` run, on 431b0c3, had 64 late feeds after 4 of its 62 faults, and 17 lessons left a relay that no fault hit. Its machine may have been slow. Only the worst fault was traced, the fourth cut from people in a row.
 A member's connection with the next relay had been offered while that relay was cut off, and never came up. The audit's client sent `reopen` to an owner that had just been replaced, and would have asked again only after 5 s.
 It then gave the dead connection 2 s more. A standby could instead ask for a new connection by itself once its cut ends, since it knows which of its connections never came up. That is untried.
+
+The last runs with the list of faults, on 1bb331e and 431b0c3, each on 8 virtual cores:
+
+| Seed and faults | Faults | Resumes | Median | Worst | Result |
+| --- | --- | --- | --- | --- | --- |
+| 300: all | 40 | 1,106 | 0.40 s | 1.43 s | Pass |
+| 301: `hurried` | 42 | 1,708 | 0.53 s | 1.46 s | Pass |
+| 302: `hurried`, 5 nodes | 41 | 1,178 | 0.49 s | 1.61 s | Pass |
+| 303: `drills` | 10 | 96 | 0.41 s | 1.05 s | Pass |
+| 304: `drills`, 4 nodes | 10 | 136 | 0.30 s | 1.00 s | Pass |
+| 305: `partial` | 8 | 110 | 0.22 s | 1.45 s | **One change was pending for 30.1 s,** where 30 s are promised |
+| 306: `partial`, 5 nodes | 4 | 0 | | | Inconclusive, as only direct clients moved |
+| 401: `hurried`, on 431b0c3 | 62 | 2,478 | 0.58 s | 7.69 s | **Late** after 4 faults |
+| 402: all, on 431b0c3 | 30 | 804 | 0.38 s | 1.31 s | Pass |
+
+With four runs on slightly earlier builds, 6 of 317 `hurried` faults had a late resume.

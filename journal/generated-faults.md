@@ -20,16 +20,30 @@ The old faults that raced a kill against one client's new standby connection are
 
 ## Does it find what the outsiders found?
 
-OLDRESULTS
+Yes. On bcdecc3, from seed 1 upwards, it finds the takeover war in round 8, the earlier store's disk in round 25, the reused id in round 68 and the removal in a partition in round 117.
+Of the first hundred rounds, 12 had a war, and one each had the disk and the id. The room in round 117 had been made again too, but had never moved before, which the other fault needs.
 
 The first generator drew each part evenly. It found the war and the earlier store's disk within ten rounds, and no media after a removal in 43. With shares for each round, it found none in 76 more, but once found media after a deletion.
 Scripts by hand showed that the judge could see it. The odds were the trouble: the wrong acknowledgement came 22 to 28 s into a cut, and only in a room whose people had stayed behind. The reused id also needed a move before the deletion, in the same 40 s.
 Multiplied out, that was about one round in 3,000. So two things are now drawn on purpose: a round may begin by moving rooms and making them again, and may end with relays stranded for all the time that is left.
-Both were added knowing those two bugs, so finding them proves less than the faults below, which nobody knew.
+A hundred rounds then found the id, and still no removal in a partition. Drawing the sides at random seldom left relays with a minority of the store, so that is now drawn too.
+All three were added knowing those two bugs, so finding them proves less than the faults below, which nobody knew.
 
 ## What it found in the repaired cluster
 
-FINDINGS
+About 600 rounds were played on main while it was being repaired. None showed a packet, a budget, an age or a stored change that was wrong, once the known faults had been cured. They showed these:
+
+| Fault | Script | Cause |
+| --- | --- | --- |
+| Resumes of 3.1 to 4.1 s, for 36 feeds of 40 | `cut R * tcp; cut R c` | The owner's word that it had lost its clients went over TCP. |
+| Resumes of 4.4 to 4.8 s | `side R ffff; lose R 60` | That word, now a datagram, was too easily lost. |
+| No standby connection for 25 s after a long cut had healed, in about one round in ten | `drop A *; w 39; heal` | Dials to a peer had no time limit, and lay in back-off. |
+| A node that heard no peer took every room. With flaps, one room moved 13 times in 32 s. | `side R bbbb,nnnn; drop * R udp` | One stranded client's complaint counted as proof that the owner was dead. |
+| Lessons on sound relays moved to the relay at fault, and were silent for up to 6 s | `cut R c`; `cut R *; w 2; heal`; `cut R * store; w 6; heal` | A relay that has just lost its rooms is the emptiest, so it evened out. A wait for each cause of loss left the next cause open, three times. |
+| One member did not hear another for 25 s, with no fault | Any | Probably a socket that the owner had given up unheard. The SDK dialled again after 5 s of silence, but the protocol's page did not say to. |
+| A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. |
+
+Most are one node's fault in two respects at once, or the moment after a fault has ended. The list had few of either.
 
 ## Where the audit was wrong
 
