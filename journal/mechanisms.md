@@ -159,7 +159,7 @@ and their faults were one in thousands on real relays.
 | `up-doubt` | A keyframe for an old upstream gap | `loss-far`: kbit/s 1,444 → 1,431 | `TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp` |
 | `up-write-off` | No repair of an upstream outage | `storm-dark`: late frames 30.8% → 43.1% | `untuned/storm-dark` |
 | `up-queue` | Steer the uplink by delay | `up-small`: late frames 3.53% → 28.1% | `untuned/up-small` |
-| `up-standing` | A lasting queue is no jitter | 15% loss on 800 kbit/s: late frames 1.2% → 7.6% | `untuned/up-thin` |
+| `up-standing` | A lasting queue is no jitter | 15% loss on 800 kbit/s: late frames 1.2% → 7.6% | `TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue` |
 | `up-inherited` | A new owner knows a thin uplink | The median resume on such links, 0.5 s → 7 s | `TestAPublisherHearsOfAnInheritedLimitInItsFirstTick` |
 | `remb-hurry` | Send a lower limit at once | `rtts`: late frames 0.0593% → 1.8% | `untuned/rtts` |
 | `kf-publisher-limit` | The keyframe allowance | `greedy`: keyframes a minute 28.7 → 36.1 | `TestOneViewerGetsHalfOfTheAllowanceAndLeavesOthersTheirKeyframe` |

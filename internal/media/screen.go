@@ -22,17 +22,21 @@ const (
 	// its headers. A browser sends a page at 2.5 times its limit, and what comes faster than a link can
 	// take it overflows the uplink, or spends its time for repair in the relay's queue.
 	screenLimit = 1650 * unit.Kbps
-	// leastScreenLimit is as far as one viewer may lower that. A page then takes 1.7 s.
-	leastScreenLimit = 300 * unit.Kbps
-	// thinPage is a page's time on a link that is thin enough for that. On a wider one it costs 0.4 dB, and saves no keyframe.
+)
+
+// For a viewer whose link is both thin and lossy: see pageLimit.
+const (
+	// usualPage is the bytes of a page of text at 1080p, and pageLoss the loss that hits one such page in five.
+	usualPage, pageLoss = 150_000, 0.002
+	// A link is thin if such a page takes thinPage. On a wider one, a lower limit costs 0.4 dB and saves few keyframes.
 	thinPage = 600 * ms
 	// A low limit blurs the screen for everyone. So it holds only for a keyframe that follows one which
-	// failed, unless a page takes hopelessPage on its link, and would nearly always break.
+	// failed, unless the screen's own pages take hopelessPage, and would nearly always break.
 	hopelessPage = time.Second
 	// repairSlack is the time that a repair needs beyond word of the loss, for a burst of it and a second try.
 	repairSlack = 100 * ms
-	// usualPage is the bytes of a page of text at 1080p, and pageLoss the loss that hits one such page in five.
-	usualPage, pageLoss = 150_000, 0.002
+	// leastScreenLimit is as far as one viewer may lower the limit. A page then takes 1.6 s.
+	leastScreenLimit = 300 * unit.Kbps
 )
 
 func (s *stream) isScreen() bool { return s.id == track.Screen }

@@ -280,8 +280,8 @@
   file: bwe/uplink.go
   text: "standingSpan = 100"
   with: "standingSpan = 100000"
-  package: scenarios
-  test: TestUntunedLinks/^up-thin$
+  package: internal/media/bwe
+  test: TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue
 - name: up-inherited
   file: peer.go
   text: "config.UplinkBps > 0"

@@ -1,0 +1,37 @@
+package bwe
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// sendFrames gives an Uplink so many frames of three packets, ten a second, over 400 kbit/s and behind a standing queue.
+func sendFrames(u *Uplink, from time.Duration, frames int, queue time.Duration) (end time.Duration) {
+	const size, onWire = 1000, 20 * ms
+	for end = from; frames > 0; frames-- {
+		for i := range 3 {
+			u.OnPacket(end+queue+time.Duration(i+1)*onWire, wire.AbsSendTime(end), size)
+		}
+		end += unit.Upkeep
+		u.Upkeep(end+queue, 50*ms)
+	}
+	return end
+}
+
+func TestBurstsShowTheLinksRateAndNotTheMedias(t *testing.T) {
+	u := NewUplink()
+	if sendFrames(&u, time.Minute, 10, 0); u.Link() < 390*unit.Kbps || u.Link() > 410*unit.Kbps {
+		t.Errorf("the link is taken to carry %v", u.Link())
+	}
+}
+
+func TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue(t *testing.T) {
+	const queue = 70 * ms
+	u := NewUplink()
+	if sendFrames(&u, sendFrames(&u, time.Minute, 50, 0), 3, queue); !u.Overflows() {
+		t.Errorf("a queue of %v reads as %v", queue, u.Queue())
+	}
+}
