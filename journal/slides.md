@@ -78,9 +78,10 @@ A page takes 1.6 s on 1 Mbit/s, so most of it leaves the relay past the age limi
 | Always, as far as 300 kbit/s | 51; 30.6; 0.3 | All; 3.2 s; 1.9 s |
 | Always, as far as 480 | 38; 32.7; 0.8 | All; 3.8 s; 2.1 s |
 | Only for that viewer's keyframes | 38; 34.1; 5.6 | All; 3.5 s; 1.5 s |
+| **Only after a keyframe has failed, or if a page takes over 1 s** | 35; 34.5; 4.1 | All of 18; 3.2 s; 1.7 s, with 1.2 s as that time |
 
-I built the second row first, because `sim` has no picture, and there it took keyframes from 11 a minute to none. The browser showed what that costs. The rule is now the last row, and the second only
-where a page takes over 1 s on the link. At 1080p every variant that works still made 14 to 24 keyframes a minute, and I did not find out why. Chromium speeds up to empty its pacer in 2 s, which may be the cause.
+I built the second row first, because `sim` has no picture, and there it took keyframes from 11 a minute to none. The browser showed what that costs. The rule is now the last row.
+At 1080p every variant that works still made 14 to 24 keyframes a minute, and I did not find out why. Chromium speeds up to empty its pacer in 2 s, which may be the cause.
 
 The limit goes by the last rate at which the link showed a queue. By the estimate, which drifts to 3 Mbit/s between pages, a lecture in `sim` had 2.9 keyframes a minute against 1.7. There is no slack in the 84% of that rate which a page may fill: at 92%, a link of 1.2 Mbit/s had 3.9 keyframes a minute against 0.2.
 
@@ -102,7 +103,10 @@ A canvas gives a frame only when it is drawn on. Chromium's encoder then has not
 
 Drawing on someone else's canvas is not ours to do, and fails for WebGL. So the SDK reads the track's frames, and repeats the last one every 250 ms. The board then came 0.1 s after a join, 0.2 s after its tile was shown again, and 0.7 s after a kill.
 
+A still tab at 1080p, which Chromium repeats by itself, was back 0.8 to 1.8 s after a kill at 15% loss, in six runs.
+
 ## What is left
 
 - On 800 kbit/s up, slides freeze half of the time. Each page appears within 2 s, but Chromium then drops most frames while it turns sharp. Only the pointer suffers.
+- On 1 Mbit/s with 2% loss, every page comes, but a third of the time is frozen, for the same reason and for broken chains.
 - A screen has no cover. A small second encoding would hide a break, but could not be read.

@@ -131,6 +131,8 @@ Now quiet counts only if audio was coming, or a frame is unfinished. Resends on 
 | Before | 10.2% | 12.5% | 34% |
 | After | 10.2% | 10.5% | 12.3% |
 
+In Chromium at 30 frames a second, two runs each, it resent 14 and 16% before, and 13% after. The link loses a resend as often as anything else, so about 9% is the least.
+
 A muted publisher's picture freezes a little more for it: 1.2% against 0.9% on `wifi8`, and 11.8% against 9.9% on `mobile15`, without a cover.
 
 ## A short round trip for a lossy publisher

@@ -108,6 +108,7 @@ Reflect.set(window, "seat", {
       const tile = cell.tiles[who];
       if (!judged) return show(video, tile, who);
       show(video, tile, who, (at, presented) => {
+        if (video.readyState < video.HAVE_CURRENT_DATA) return; // It has just been given another track.
         const frame = new VideoFrame(video);
         judge.postMessage({ frame, who, at, presented, tile }, [frame]);
       });
