@@ -24,7 +24,9 @@ share of frames shown small in %. Loss is 15% in bursts of 40 ms. The stand-in's
 - Rule 3 is within noise here. It is meant for 15 frames a second, where a gap shows twice as late. In an earlier trial in Chromium, rules 2 and 3 together took frozen time on both legs from 2.7% to 0.9%. It has not been measured alone there.
 - Rule 4 pays where the publisher is far. The late packet is a first send, so it spends no token and keeps the age promise. If it is then lost, the chain breaks.
 
-That trial also found that more insurance for the small encoding did not pay, so it was not built.
+That trial also found that more insurance for the small encoding did not pay, so at first it was not built. It does pay in `sim` once [reports come on request](reports-on-request.md), which cut the usual insurance. Accepting a tenth of the risk
+took late frames from 0.09% to 0.04% on the viewer's leg, from 0.25% to 0.14% on both, and from 1.0% to 0.53% at 150 ms, for about 1% more resent. Aiming its copies 100 ms earlier gained nothing, and was left out.
+In Chromium, with both changes, frozen time on both legs went from 0.48% to 0.32% on six seeds, which is within their noise.
 
 ## The mistake: small encodings before audio
 

@@ -33,7 +33,7 @@ Late frames in `sim`, for the worst stream of each lesson, before and after. The
 | 1.5 Mbit/s with 15% loss | 100% | 1.1% |
 
 In Chromium, over 30 s and one run each, every tile moved throughout, with no gap over 0.4 s: six small tiles on 1 Mbit/s, the same with the tutor shown large, a class of eight on 1.5 Mbit/s, and a dip from 6 to 0.7 Mbit/s.
-The pair on 1.2 Mbit/s kept 29.5 frames a second with one watcher, and went to the small encoding with two. A camera that nobody watched uploaded nothing, and its picture came 0.2 s after someone looked.
+The pair on 1.2 Mbit/s kept 29.5 frames a second with one watcher, and went to the small encoding with two. On 1 and 1.5 Mbit/s, with no loss and with 8%, eight takeovers of such classes left no tile still for over 1.6 s. A camera that nobody watched uploaded nothing, and its picture came 0.2 s after someone looked.
 
 ## Each rule by itself
 

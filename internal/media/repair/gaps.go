@@ -175,11 +175,7 @@ func (g *Gaps) Tail(now, heardAt time.Duration, end int64, rate unit.Rate, seqs 
 	case quiet < QuietAfter:
 		return Requests{Seqs: seqs, NextAt: heardAt + QuietAfter}
 	default:
-		for i := range min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed) {
-			seqs = append(seqs, uint16(end+i))
-			g.askedAhead = max(g.askedAhead, end+i+1)
-		}
-		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
+		return g.askAhead(now, end, min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed), seqs)
 	}
 }
 
@@ -192,12 +188,16 @@ func (g *Gaps) Overdue(now, lastAt time.Duration, end int64, seqs []uint16) Requ
 	case quiet < smallOverdue:
 		return Requests{Seqs: seqs, NextAt: lastAt + smallOverdue}
 	default:
-		for i := range int64(quiet/smallOverdue) + 1 {
-			seqs = append(seqs, uint16(end+i))
-			g.askedAhead = max(g.askedAhead, end+i+1)
-		}
-		return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
+		return g.askAhead(now, end, int64(quiet/smallOverdue)+1, seqs)
 	}
+}
+
+func (g *Gaps) askAhead(now time.Duration, end, count int64, seqs []uint16) Requests {
+	for i := range count {
+		seqs = append(seqs, uint16(end+i))
+		g.askedAhead = max(g.askedAhead, end+i+1)
+	}
+	return Requests{Seqs: seqs, NextAt: now + upstreamRepeat}
 }
 
 // AskedAhead reports whether Tail has asked for a number, so that its packet may be a repeat.

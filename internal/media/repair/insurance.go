@@ -26,6 +26,8 @@ const (
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.0013
 	acceptedAudioRisk = 0.14
+	// A small encoding accepts smallRisk times that. Its copies are few, and nothing covers its own stalls.
+	smallRisk = 0.1
 	// A better link needs few copies and has room for them, so they are cheaper: down to
 	// cheapInsurance times the price.
 	cheapInsurance = 0.25
@@ -120,6 +122,9 @@ func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) 
 	deadline, accepted := l.PlayDeadline(born), l.odds.acceptedVideo
 	if !video {
 		deadline, accepted = min(deadline, born+audioDeadline), l.odds.acceptedAudio
+	}
+	if t.stream.Small {
+		accepted *= smallRisk
 	}
 	overdueAt := record.sentAt + l.path.Patience()
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would

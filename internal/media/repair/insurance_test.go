@@ -112,3 +112,18 @@ func TestInsuranceRanksLowerWhileNewVideoWaits(t *testing.T) {
 		t.Errorf("it ranks %v, and %v behind waiting video", idle, busy)
 	}
 }
+
+func TestASmallEncodingIsInsuredSoonerThanALargeOne(t *testing.T) {
+	dueAt := func(small bool) time.Duration {
+		r, deadline := newDoubtfulRig()
+		r.stream.Small = small
+		now := r.now
+		for now < deadline && r.rankAt(now) == unit.Never {
+			now += ms
+		}
+		return now
+	}
+	if small, large := dueAt(true), dueAt(false); small > large-30*ms {
+		t.Errorf("its copy is due %v sooner", large-small)
+	}
+}

@@ -978,3 +978,9 @@
   with: ""
   package: internal/lab/edgecases
   test: TestRequestsForReportsDoNotSwamp
+- name: small-risk
+  file: repair/insurance.go
+  text: "smallRisk = 0.1"
+  with: "smallRisk = 1"
+  package: internal/media/repair
+  test: TestASmallEncodingIsInsuredSooner
