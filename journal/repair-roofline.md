@@ -17,7 +17,8 @@ Late frames, in %:
 | The SDK's stand-in, with that and the cover | 0.085 | 0.024 | 0.25 | 0.74 | 0.17 | 0.04 |
 | Its time on the small picture, % | 1.9 | 0.5 | 7.9 | 9.3 | 2.6 | 1.5 |
 
-The last three rows were measured before reports on request were built.
+The last three rows were measured before [reports on request](reports-on-request.md) were built. On other seeds, those and more insurance for the small encoding took the stand-in in a, b and g
+from 0.11, 0.33 and 0.92% late to 0.04, 0.14 and 0.53%, and from 2.5, 6.2 and 9.9 keyframes a minute to 1.8, 5.1 and 6.3.
 
 **Our distance.** One encoding was a hundred times or more above the oracle, which no real sender can be. Against perfect feedback it was ten to twenty times too high near the relay, and two or three times from afar.
 The short round trip brought the far publisher to that second row, since a second copy is insurance and needs no feedback. With the cover, late frames are at or below the second row in every cell but a,
