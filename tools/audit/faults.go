@@ -51,6 +51,9 @@ func (f *faults) blow(step script.Step, cure string, hit, suspects []*lab.Node) 
 	if len(f.suspects) == 0 && fault.Overlap == 0 {
 		fault.Overlap = now
 	}
+	if fault.Culprit = ""; len(f.suspects) == 1 {
+		fault.Culprit = f.suspects[0].Name
+	}
 	for _, node := range hit {
 		if f.inForce[ailment{cure, node}] = true; !fault.Hit(node.Name) {
 			fault.Nodes = append(fault.Nodes, node.Name)

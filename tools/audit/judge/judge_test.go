@@ -269,6 +269,12 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		},
+		"evening out to the far end of a cut": func(r *record.Record) {
+			cut := strike(r, 8000, 11000, "third")
+			cut.Nodes = append(cut.Nodes, "old")
+			load(r, "new", 8)
+			moveTo(r, 9000, "old")
+		},
 		"a wait for as long as a fault lasts": func(r *record.Record) {
 			r.Faults[0] = fault("old", 5000, 45000)
 			r.Writes = append(r.Writes, record.Write{Room: "q", Key: "x", Began: 5100 * ms, Acked: 50000 * ms})

@@ -115,7 +115,7 @@ func span(fromMS, toMS int) record.Span {
 
 // fault is one blow at a node, which is cured and ready at its end.
 func fault(node string, fromMS, toMS int) record.Fault {
-	return record.Fault{Span: span(fromMS, toMS), Nodes: []string{node}, Blows: []record.Blow{{At: millis(fromMS), Step: "kill"}}, Cured: millis(toMS), Ready: millis(toMS)}
+	return record.Fault{Span: span(fromMS, toMS), Nodes: []string{node}, Culprit: node, Blows: []record.Blow{{At: millis(fromMS), Step: "kill"}}, Cured: millis(toMS), Ready: millis(toMS)}
 }
 
 // strike adds a fault at some nodes at once.

@@ -136,7 +136,7 @@ func (t *trial) bystanders() *Check {
 			if f.Hit(m.from) {
 				break
 			}
-			if !t.evensOut(m) || f.Hit(m.to) && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
+			if !t.evensOut(m) || m.to == f.Culprit && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
 				t.failUnlessBehind(c, record.Span{From: m.at - ResumeLimit, To: m.at}, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
 				return
 			}

@@ -217,6 +217,8 @@ type Fault struct {
 	Blows []Blow
 	// Nodes are those that it hit. All others are sound.
 	Nodes []string
+	// Culprit is the one of them that was party to every blow, if there is just one.
+	Culprit string
 	// Overlap is when it stopped being one node's fault, if it did. From then on resuming has no time limit.
 	Overlap Time
 	// Cured is when the last blow had been undone, and Ready when every node then said that it was ready.
