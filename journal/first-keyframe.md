@@ -114,3 +114,6 @@ Pictures that took over 1.2 s and over 1.6 s to appear in `sim`, with everyone c
 **A stream that "never resumed"** at that burst made us look for a state that the relay cannot leave. We found none. Four runs of `small-budget` with 36 rooms, a ratio of 0.08 and that burst
 throughout had 1,440 stalls of over 2.7 s, in calm times too, and the longest took 9 s. Such a budget repairs no keyframe, and a viewer who is no newcomer gets a try every 2 s at most.
 Nineteen were still open when their run ended, and all of those had begun in its last 5 s. One that begins near the last fault of a run would be reported as never having resumed.
+
+On real relays the margin's gain is too rare to count. With it, that extreme budget had one resume over 3 s in 20,464 (3.08 s), against none in 20,784 without.
+`small-budget` with 36 rooms had none in 20,480, and its worst took 1.9 s. Of these twelve runs the load generator fell behind in five.

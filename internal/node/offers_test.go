@@ -30,6 +30,8 @@ type answerer struct {
 
 func (a *answerer) run(ctx context.Context, url string) {
 	const longestDelay, mostDrops = 80 * time.Millisecond, 2
+	ctx, cancel := context.WithTimeout(ctx, 28*time.Second) // later, its session begins again for lack of media
+	defer cancel()
 	s, owner, began, drops := (*socket)(nil), "", time.Now(), 0
 	redial := func() {
 		time.Sleep(time.Duration(a.random.Int64N(int64(4 * longestDelay))))
@@ -88,12 +90,20 @@ func (a *answerer) lacks(relays, tracks int) error {
 
 func TestNoOfferIsLostWhenPublishersArriveWhileOthersAreOutstanding(t *testing.T) {
 	t.Parallel()
-	const lessons = 6
+	// A standby that these clients never connect to is asked again and again, which would make up for a lost offer.
+	t.Run("alone", func(t *testing.T) { joinAtOnce(t, 1, 5) })
+	t.Run("with a standby", func(t *testing.T) { joinAtOnce(t, 2, 2) })
+}
+
+func joinAtOnce(t *testing.T, relays, lessons int) {
+	t.Parallel()
 	s := newSite(t)
 	first := s.start("first")
-	s.start("second")
+	if relays > 1 {
+		s.start("second")
+	}
 	class := []string{"ann", "bob", "cy", "di", "ed"}
-	ctx, stop := context.WithTimeout(t.Context(), 25*time.Second) // later, sessions without media begin again
+	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
@@ -101,7 +111,9 @@ func TestNoOfferIsLostWhenPublishersArriveWhileOthersAreOutstanding(t *testing.T
 	for i := range lessons {
 		id := fmt.Sprint("lesson", i)
 		tokens := makeRoom(t, first.api, id, class...)
-		placeRoom(t, first.api, id, tokens["ann"])
+		if relays > 1 {
+			placeRoom(t, first.api, id, tokens["ann"])
+		}
 		for _, member := range class {
 			a := &answerer{
 				t: t, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), join: joinAs(tokens[member]),
@@ -113,6 +125,6 @@ func TestNoOfferIsLostWhenPublishersArriveWhileOthersAreOutstanding(t *testing.T
 		}
 	}
 	for _, a := range all {
-		eventually(t, "offers of every other member", func(context.Context) error { return a.lacks(2, 2*(len(class)-1)) })
+		eventually(t, "offers of every other member", func(context.Context) error { return a.lacks(relays, 2*(len(class)-1)) })
 	}
 }
