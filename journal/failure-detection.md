@@ -120,7 +120,8 @@ Then the loser of a takeover was made to stay a standby, and the two rules met. 
 | The store is a witness only for a node with one peer | It ends the war. But with an external store, the last survivor of three would never take a room. |
 | A peer that has taken a room since it fell silent is alive | Not built. A write can land after its writer's death, and that relay would then never be found dead. |
 | With several peers, the store is a witness only beside a client that reaches this node and not that peer | One complaint in one room then let the deaf node take every room of both peers. A generated round with a flapping cut moved a room 13 times that way. |
-| **The same, but most of the rooms in which that peer is ahead of this node must complain** | Kept. A second standby takes their word against the first standby too. |
+| **The same, but most of the rooms in which that peer is ahead of this node must complain** | With few rooms, two stranded clients are most, and a sound lesson moved with theirs. |
+| **The same, and only the rooms that complain move, as often as a complaint may move them** | Kept. Most rooms' word lets a second standby pass over a silent first one. |
 
 With UDP cut between one node of three and the others, in each direction and both, 54 lessons moved once at most, and the longest gap was 0.2 s.
 

@@ -162,10 +162,16 @@ func TestTheLastRelayNeedsMostRoomsAsItsWitnesses(t *testing.T) {
 		f.run(time.Second)
 		f.Complained(f.now, "0")
 		f.Complained(f.now, "1")
+		complaining := map[string]room.Presence{}
+		for i := range 5 {
+			complaining[fmt.Sprint(i)] = room.Presence{Epoch: 1, Complaining: []string{"ann"}}
+		}
 		few := f.takeFor(5*time.Second, nil)
-		f.Complained(f.now, "2")
-		if most := f.takeFor(time.Second, nil); few > 0 || most != 5 {
-			t.Errorf("standbys %v: took %d on two rooms' word, and %d on three", standbys, few, most)
+		for i := range 3 {
+			f.Complained(f.now, fmt.Sprint(i))
+		}
+		if most := f.takeFor(time.Second, complaining); few > 0 || most != 3 {
+			t.Errorf("standbys %v: took %d on two rooms' word, and %d on three, of which it may take only those", standbys, few, most)
 		}
 	}
 }
