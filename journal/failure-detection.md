@@ -145,3 +145,9 @@ The copies and the verdict were changed together, and not measured apart.
 
 After a cut of 39 s had healed, a standby's connections were not offered for over 25 s, in 2 of 33 generated rounds. Go's HTTP transport lets a dial go on when its call has timed out.
 Two such dials, deep in TCP's back-off, held both connections that a peer is allowed. A dial now ends after 1.5 s. The round that failed again on replay then passed.
+
+## The last relay as the second standby
+
+With an external store, the owner and the first standby were killed together, and the third relay had not taken the room after a minute. It waited for a client to name the owner as unreached.
+A client does that only after three tries during which another node answered a new dial, and its one socket with the second standby stayed open. The planner's test had fed in complaints that no real client made.
+A dial to the second standby now counts as the complaint.

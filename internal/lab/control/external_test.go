@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
@@ -20,12 +21,22 @@ func freeAddress(t *testing.T) string {
 }
 
 func TestALessonOverTLSFailsOverOnAnExternalEtcd(t *testing.T) {
+	failOverOnAnExternalEtcd(t, "a", "b")
+}
+
+// It hears no peer, so only the clients can tell it that the others are dead.
+func TestTheSecondStandbyTakesOverAsTheLastRelay(t *testing.T) {
+	failOverOnAnExternalEtcd(t, "a", "b", "c")
+}
+
+// failOverOnAnExternalEtcd kills all of a lesson's relays but the last.
+func failOverOnAnExternalEtcd(t *testing.T, names ...string) {
 	needsOwnCluster(t)
 	etcd := freeAddress(t)
 	keys := storetest.External(t, etcd)
 	nodes := map[string]*exec.Cmd{}
 	var urls []string
-	for _, name := range []string{"a", "b"} {
+	for _, name := range names {
 		url := "https://" + freeAddress(t)
 		node := exec.CommandContext(t.Context(), harnesstest.Binary(t), "serve", "--name", name, "--url", url,
 			"--keys", keys.Dir, "--peer-listen", freeAddress(t), "--media-port", "0", "--shards", "1",
@@ -41,7 +52,7 @@ func TestALessonOverTLSFailsOverOnAnExternalEtcd(t *testing.T) {
 	defer lesson.end()
 	must(t, err)
 
-	var owner string
+	var owner, standby string
 	awaitRoom := func(test func(api.Room) bool) {
 		t.Helper()
 		must(t, target.insist(t.Context(), func(ctx context.Context, node *api.Client) error {
@@ -52,7 +63,14 @@ func TestALessonOverTLSFailsOverOnAnExternalEtcd(t *testing.T) {
 			return err
 		}))
 	}
-	awaitRoom(func(r api.Room) bool { owner = r.Owner; return r.Standby != "" })
+	awaitRoom(func(r api.Room) bool { return r.Standby != "" })
+	if len(names) > 2 {
+		time.Sleep(4 * time.Second) // for the connections with the second standby
+	}
+	awaitRoom(func(r api.Room) bool { owner, standby = r.Owner, r.Standby; return true })
+	if len(names) > 2 {
+		must(t, nodes[standby].Process.Kill())
+	}
 	must(t, nodes[owner].Process.Kill())
 	awaitRoom(func(r api.Room) bool { return r.Owner != owner })
 	must(t, lesson.awaitAudio(t.Context()))
