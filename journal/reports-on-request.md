@@ -30,6 +30,7 @@ Chromium, 50 s runs, the same six seeds with and without. Each entry is without,
 | Slides, the viewer's leg (two seeds) | 3.0; 2.5 | 41.1; 41.3 | 1.8; 1.8 | | 52; 43 |
 
 The rise in frozen time at 70 ms worried us, so both legs were played on six more seeds. There it fell, from 0.74% to 0.48%, with 0.2 dB more and 6.2 keyframes for 7.0.
+On the viewer's leg, six more seeds with the [small encoding's extra insurance](cover-rules.md) as well had 0.07% frozen before and 0.08% after, 39.1 and 39.5 dB, and 5.8 and 3.8 keyframes.
 So the gain is sharpness and bytes, and any change in frozen time is within the noise of twelve seeds.
 
 It costs about 40 kbit/s of the viewer's uplink. The relay's CPU did not change beyond the noise, since fewer resends pay for more reports.
