@@ -36,11 +36,16 @@ func (m *server) keepPace(ctx context.Context, etcd *running) {
 			stuck = 0
 			go m.renewStreams(ctx, etcd)
 		}
-		if p.note(time.Since(began)-readPause, led && etcd.leads()) && m.isSpare(ctx) {
-			if m.handOver(etcd); !etcd.leads() {
-				m.log.Warn("store member gave up the lead, because it is slow: look at its disk and CPU")
+		p.note(time.Since(began)-readPause, led && etcd.leads(), func() bool {
+			if !m.isSpare(ctx) {
+				return false
 			}
-		}
+			if m.handOver(etcd); etcd.leads() {
+				return false
+			}
+			m.log.Warn("store member gave up the lead, because it is slow: look at its disk and CPU")
+			return true
+		})
 	}
 }
 
@@ -78,7 +83,8 @@ type pace struct {
 }
 
 // note has a member resign only once in a spell of slow reads. If all are slow, the lead then goes round once.
-func (p *pace) note(took time.Duration, leads bool) (resign bool) {
+// A try that fails does not count, since the next stall may be what made it fail.
+func (p *pace) note(took time.Duration, leads bool, resign func() (done bool)) {
 	p.slow, p.led = p.slow<<1, p.led<<1
 	if took > slowRead {
 		p.slow |= 1
@@ -86,7 +92,6 @@ func (p *pace) note(took time.Duration, leads bool) (resign bool) {
 	if leads {
 		p.led |= 1
 	}
-	resign = leads && !p.resigned && bits.OnesCount8(uint8(p.slow)&p.led) >= slowReads
-	p.resigned = resign || p.resigned && p.slow != 0
-	return resign
+	due := leads && !p.resigned && bits.OnesCount8(uint8(p.slow)&p.led) >= slowReads
+	p.resigned = due && resign() || p.resigned && p.slow != 0
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestALeaderResignsOnceInASpellOfSlowReads(t *testing.T) {
-	// Each letter is a read: quick or slow, and a capital if the member leads.
+	// Each letter is a read: quick or slow, and a capital if the member leads. After F, which is slow, a handover fails.
 	for name, c := range map[string]struct {
 		reads string
 		want  int
@@ -18,18 +18,17 @@ func TestALeaderResignsOnceInASpellOfSlowReads(t *testing.T) {
 		"a slow follower":         {"ssssss", 0},
 		"elected after an outage": {"ssssSQQQ", 0},
 		"all members are slow":    {strings.Repeat("SSSSqsqs", 50), 1},
+		"two handovers fail":      {"SSFFSSSS", 3},
 		"slow again later":        {"SSS" + strings.Repeat("q", 64) + "SSS", 2},
 	} {
 		var p pace
 		var got int
 		for _, read := range c.reads {
 			took := time.Millisecond
-			if read == 's' || read == 'S' {
+			if read != 'q' && read != 'Q' {
 				took = 450 * time.Millisecond
 			}
-			if p.note(took, read < 'a') {
-				got++
-			}
+			p.note(took, read < 'a', func() bool { got++; return read != 'F' })
 		}
 		if got != c.want {
 			t.Errorf("%s: it resigned %d times", name, got)
