@@ -32,6 +32,7 @@ Simulcast by `rid` was passed over: one keyframe request makes a keyframe on eve
 | Change the element's `srcObject` | A gap of 50 to 110 ms at each swap, and no say in which frame comes first. It is used for rare switches, where there is no cover. |
 | Two stacked elements | Gaps of 0 to 67 ms, but `person.video` is one element, which pages style and move. |
 | **A worker that reads both tracks and writes one** | Chosen. It decides frame by frame, and a hidden tab does not slow it. Only Chromium can. |
+| Two unseen elements drawn on a canvas | Chosen for Firefox: see below. |
 
 - **Time.** Each encoding's RTP clock starts at random. The relay ties them together by their sender reports, to about 1.5 ms. The trial let a large frame replace a small one of the same instant, and stepped back once.
   Now a frame of the other encoding must be 8 ms newer, which tolerates an offset that is 25 ms out. The page follows each new offset: a member who came back within one report would have kept the old one for good.
@@ -39,8 +40,21 @@ Simulcast by `rid` was passed over: one keyframe request makes a keyframe on eve
   33 ms on a clean link, 33 ms on the large encoding at 15% loss, 12 ms on the cover, and 21 ms in a small tile.
 - **Failover.** A cover belongs to one connection's receivers, and ends with them. The new relay's tracks play directly, so its first keyframe waits for no message and no buffer. Loss, views and needs carry over.
   In 154 resumes at 15% loss in both browsers, the median was 0.85 s and the worst 1.68 s, against 0.90 and 1.68 before.
-- **It stays once it is made,** since taking it away costs another gap. Only the request for the small encoding ends with the loss.
+- **It is made at once, and stays,** since each change of the element's track costs a gap. At first it waited for the offset, and so came 5 to 11 s after the loss began. Only the request for the small encoding ends with the loss.
 - **A stall of 170 ms** is the most that leaves no gap of 200 ms, which is what we count as a freeze.
+
+## Firefox
+
+Firefox cannot hand frames to a worker, but its frame callbacks give RTP timestamps. So the same rules choose among two unseen elements, and the page draws on a canvas.
+Firefox 153 watched Chromium's 720p at 15% loss on both legs of its own link, on three seeds of 50 s:
+
+| | Frozen % | Keyframes a minute | Delay ms | Frames a second | Cores, with the test's own reading of each frame |
+| --- | --- | --- | --- | --- | --- |
+| No cover | 3.7 | 15 | 322 | 28.8 | 0.97 |
+| Covered | 0.8 | 3.2 | 332 | 28.5 | 1.33 |
+
+No frame stepped back. The callbacks stop in a hidden tab, so the cover ends there. With `resistFingerprinting`, Firefox makes up a canvas's pixels, so the SDK first reads a grey square back.
+Safari may be able to do the same, but was not tried, and is left uncovered.
 
 ## Frame rate
 

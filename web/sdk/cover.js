@@ -18,9 +18,9 @@ export class Cover {
   track = new (Reflect.get(globalThis, "MediaStreamTrackGenerator"))({ kind: "video" });
   /** Frames have begun to come out of `track`. */
   showing = false;
+  /** @type {number | undefined} the last that `align` was given */
+  offset;
   #port;
-  /** @type {number | undefined} */
-  #offset;
 
   /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
   constructor(receivers) {
@@ -34,7 +34,7 @@ export class Cover {
 
   /** @param {number} offset the small encoding's RTP timestamp less the large one's, which changes if their sender connects again */
   align(offset) {
-    if (offset !== this.#offset) this.#port.postMessage((this.#offset = offset));
+    if (offset !== this.offset) this.#port.postMessage((this.offset = offset));
   }
 
   close() {

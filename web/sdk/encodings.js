@@ -1,6 +1,7 @@
 import { buffer, bufferFor } from "./buffer.js";
+import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
-import { withdraw } from "./withdrawn.js";
+import { holdsWithdrawn, withdraw } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
 /** @import { Size, TrackSource } from "./protocol.js" */
@@ -19,9 +20,11 @@ const PAUSE_MS = 400;
 export class Encodings {
   /** @type {RTCRtpReceiver | undefined} the one to play */
   receiver;
+  /** @type {MediaStreamTrack | undefined} a track that is made of both encodings, to play in place of the receiver's */
+  covered;
   /** Whether to ask the relay for the small encoding beside the large one. */
   wantsCover = false;
-  /** @type {Cover | undefined} */
+  /** @type {Cover | CanvasCover | undefined} */
   #cover;
   /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, at: number, since: number}[]} */
   #frames = [];
@@ -33,9 +36,9 @@ export class Encodings {
     this.#source = source;
   }
 
-  /** A track that is made of both encodings, to play in place of the receiver's. */
-  get covered() {
-    return this.#cover?.showing ? this.#cover.track : undefined;
+  /** @param {MediaStreamTrack | null} track */
+  made(track) {
+    return track === this.#cover?.track;
   }
 
   /**
@@ -49,29 +52,35 @@ export class Encodings {
       this.#frames = receivers.map((receiver) => ({ receiver, at: -Infinity, since: -Infinity }));
       this.receiver = undefined;
     }
-    this.wantsCover = Boolean(worker && loss && size === "large" && this.#source === "camera" && receivers.length > 1);
+    const coverable = size === "large" && this.#source === "camera" && receivers.length > 1;
+    const Maker = coverable && (loss || this.#cover) && (worker ? Cover : CanvasCover.usable && CanvasCover);
+    this.wantsCover = Boolean(Maker && loss);
     const played = this.receiver;
     this.#choose(size);
     // The picture that an unplayed one may have kept is old by the time it is played again.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
     // A cover outlasts the loss, since each change of the element's track costs a gap.
-    if (size !== "large") this.close();
-    else if (this.wantsCover && smallOffset !== undefined && this.receiver === receivers[0]) this.#cover ??= new Cover(receivers);
+    const [large] = this.#frames;
+    if (!Maker) this.close();
+    else if (this.receiver === large.receiver && large.at > -Infinity && !holdsWithdrawn(large.receiver)) this.#cover ??= new Maker(receivers);
     if (smallOffset !== undefined) this.#cover?.align(smallOffset);
+    // It is taken up only from the large encoding, whose time it keeps. Until the relay has said how the clocks differ, it can show no other.
+    const aligned = this.#cover?.offset !== undefined;
+    this.covered = this.#cover?.showing && (this.receiver === large.receiver || (aligned && this.covered)) ? this.#cover.track : undefined;
     // A cover holds the small frames itself, and can still use one that comes late.
-    receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && this.#cover ? null : bufferFor(this.#source, loss)));
+    receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && aligned && this.covered ? null : bufferFor(this.#source, loss)));
   }
 
   close() {
     this.#cover?.close();
-    this.#cover = undefined;
+    this.#cover = this.covered = undefined;
   }
 
   /** @param {Size} size */
   #choose(size) {
     const asked = this.#frames.at(size === "small" ? -1 : 0);
     this.receiver ??= asked?.receiver;
-    if (this.#frames.length < 2) return;
+    if (this.#frames.length < 2 || size === "off") return; // each look waits for another of the browser's threads
     const unseenMs = performance.now() - this.#lookedAt;
     this.#lookedAt += unseenMs;
     for (const frames of this.#frames) {

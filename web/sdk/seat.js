@@ -152,7 +152,7 @@ export class Seat {
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
       if (covered) return player.set(covered, source);
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
-      const showsThem = theirs.some(({ track }) => track === player.track);
+      const showsThem = theirs.some(({ track }) => track === player.track) || this.#encodings.camera.made(player.track);
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
       if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
       // A live track that is not theirs any more may be handed to someone else.

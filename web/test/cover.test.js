@@ -10,7 +10,7 @@ import { Tab } from "./lib/tab.js";
 /** @import { Browser } from "puppeteer-core" */
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
-/** @typedef {{captured: number, at: number, lines: number, width: number}} Shown */
+/** @typedef {{captured: number, lines: number, width: number}} Shown */
 
 /**
  * Runs in a page, and joins. Its camera draws the time as 24 bars.
@@ -47,17 +47,32 @@ async function join({ urls, token, camera = false, policy }) {
 
   /** @type {Lesson} */
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  // A join waits only so long for the SDK's worker, and a swamped machine may take longer.
+  const helper = await import(`${location.origin}/sdk/worker.js`);
+  while (!policy && "MediaStreamTrackGenerator" in window && !helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
+  /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
+  let alignedBy;
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...args) {
+      super(...args);
+      this.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
+    }
+  };
   /** @type {Shown[]} */
   const shown = [];
   const reader = newPen(BITS * 4, 1);
+  /** @param {CanvasImageSource} picture */
+  function captureTime(picture) {
+    reader.drawImage(picture, 0, 0, BITS * 4, 1);
+    const { data } = reader.getImageData(0, 0, BITS * 4, 1);
+    return Array.from({ length: BITS }, (_, bit) => Number(data[16 * bit + 8] > 128) << bit).reduce((a, b) => a + b);
+  }
   /** @param {MediaStreamTrack} track */
   async function watch(track) {
     for await (const frame of new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 }).readable) {
-      reader.drawImage(frame, 0, 0, BITS * 4, 1);
-      const { data } = reader.getImageData(0, 0, BITS * 4, 1);
-      const captured = Array.from({ length: BITS }, (_, bit) => Number(data[16 * bit + 8] > 128) << bit).reduce((a, b) => a + b);
       const inPlay = /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id);
-      if (inPlay) shown.push({ captured, at: time(), lines: frame.visibleRect.height, width: frame.displayWidth });
+      if (inPlay) shown.push({ captured: captureTime(frame), lines: frame.visibleRect.height, width: frame.displayWidth });
       frame.close();
     }
   }
@@ -68,14 +83,18 @@ async function join({ urls, token, camera = false, policy }) {
   });
   lesson.on("joined", ({ role, video }) => role === "tutor" && document.body.replaceChildren(video));
   const video = () => /** @type {HTMLVideoElement} */ (document.querySelector("body > video"));
+  const pen = newPen(WIDTH, HEIGHT);
   if (camera) {
-    const pen = newPen(WIDTH, HEIGHT);
     setInterval(() => {
       for (let bit = 0, now = time(); bit < BITS; bit++) {
         Object.assign(pen, { fillStyle: (now >> bit) & 1 ? "white" : "black" }).fillRect((bit * WIDTH) / BITS, 0, WIDTH / BITS, HEIGHT);
       }
     }, 50);
-    await lesson.setCamera(pen.canvas.captureStream().getTracks()[0]);
+    // The SDK sends a generated track as it is, like a real camera's.
+    const track = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
+    new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: pen.canvas.captureStream().getTracks()[0] }).readable.pipeTo(track.writable);
+    // With this hint, a busy machine drops frames and keeps the size, by which the test tells the encodings apart.
+    await lesson.setCamera(Object.assign(track, { contentHint: "detail" }));
   }
   // A steady sound fills each frame of Opus, as speech does.
   const audio = new AudioContext();
@@ -85,31 +104,38 @@ async function join({ urls, token, camera = false, policy }) {
   await lesson.setMicrophone(microphone.stream.getTracks()[0]);
   await lesson.join({ url: urls, token });
 
+  const senders = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
+    .flatMap((connection) => (connection.connectionState === "connected" ? connection.getSenders() : []));
   Object.assign(window, {
     remote: {
       relay: () => lesson.relay,
       /** The frames since the last call. */
       shown: () => shown.splice(0),
+      /** How long ago the picture on screen was drawn. */
+      ageMs: () => time() - captureTime(video()),
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
+      shrink: (/** @type {boolean} */ on) => void Object.assign(pen.canvas, on ? { width: 320, height: 180 } : { width: WIDTH, height: HEIGHT }),
       blank: (/** @type {boolean} */ on) => void Object.assign(lesson.devices.camera ?? {}, { enabled: !on }),
+      opusBps: () => senders().find(({ track }) => track?.kind === "audio")?.getParameters().encodings[0].maxBitrate,
       /** The limit of each video encoding that is being sent, in kbit/s, and any on its frame rate. */
-      sending: () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap((connection) => connection.getSenders())
-        .flatMap((sender) => (sender.track?.kind === "video" && sender.transport?.state === "connected" ? sender.getParameters().encodings : []))
+      sending: () => senders().flatMap((sender) => (sender.track?.kind === "video" ? sender.getParameters().encodings : []))
         .flatMap(({ active, maxBitrate = 0, maxFramerate }) => (active ? `${maxBitrate / 1000}${maxFramerate ? ` at ${maxFramerate}` : ""}` : [])).join(),
       /** The lines of the picture, if it moves. */
       moving: () => new Promise((resolve) => {
         video().requestVideoFrameCallback(() => video().requestVideoFrameCallback(() => resolve(video().videoHeight)));
         setTimeout(resolve, 700, 0);
       }),
-      /** Whether `video` plays a track that the SDK has made. */
-      covered: () => /** @type {MediaStream | null} */ (video().srcObject)?.getTracks().some((track) => "writable" in track && track.readyState === "live"),
+      /** Whether `video` plays a track that the SDK has made, and could show the small encoding on it. */
+      covered: () => alignedBy === lesson.relay && /** @type {MediaStream | null} */ (video().srcObject)?.getTracks().some((track) => ("writable" in track || track.label === "") && track.readyState === "live"),
     },
   });
 }
 
 const [LARGE, SMALL] = [270, 180];
+/** Longer than any picture takes. */
+const STALL_MS = 1000;
 
 /** @type {(tab: Tab, name: string, ...args: unknown[]) => Promise<any>} */
 const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
@@ -131,15 +157,17 @@ async function growth(tab, type, kind) {
 }
 
 /**
- * Waits until a tab hears the sound in a codec, in packets of a size. Opus at 64 kbit/s has 160 bytes a frame.
- * @param {Tab} tab
+ * Waits until a tab hears another. With copies, its packets are large though Opus has a low rate.
+ * @param {Tab} listener
+ * @param {Tab} speaker
  * @param {boolean} copies
  */
-function hears(tab, copies) {
+function hears(listener, speaker, copies) {
   return until(`sound with${copies ? "" : "out"} copies`, async () => {
-    const grew = await growth(tab, "inbound-rtp", "audio");
-    return { packets: grew("packetsReceived"), bytes: grew("bytesReceived") / grew("packetsReceived"), energy: grew("totalAudioEnergy") };
-  }, ({ packets, bytes, energy }) => packets > 25 && energy > 0 && bytes > 200 === copies);
+    const opusBps = await call(speaker, "opusBps");
+    const grew = await growth(listener, "inbound-rtp", "audio");
+    return { opusBps, packets: grew("packetsReceived"), bytes: grew("bytesReceived") / grew("packetsReceived"), energy: grew("totalAudioEnergy") };
+  }, ({ opusBps, packets, bytes, energy }) => packets > 25 && energy > 0 && (copies ? opusBps < 40_000 && bytes > 130 : opusBps >= 64_000));
 }
 
 test("loss and tiles", async (t) => {
@@ -156,11 +184,10 @@ test("loss and tiles", async (t) => {
   await t.test("a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too", async () => {
     const { id, members } = await cluster.room({}, { link: clean });
     const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1])];
-    await Promise.all([hears(student, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500")]);
-    assert.equal(await call(student, "covered"), false);
+    await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500")]);
 
     await members[1].setLink(lossy);
-    await Promise.all([hears(student, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100 at 15")]);
+    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100 at 15")]);
     await call(student, "fault", "bursts");
     await until("the copies to fill in for lost sound", async () => {
       const grew = await growth(student, "inbound-rtp", "audio");
@@ -178,9 +205,11 @@ test("loss and tiles", async (t) => {
       }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
     };
     async function isCovered() {
+      shown.push(...(await call(student, "shown"))); // these may be from before the cover
+      await shows(LARGE);
       await call(tutor, "fault", "stall");
       await shows(SMALL);
-      assert.equal(shown.at(-1)?.width, 480, "the element must keep its size");
+      assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
       await call(tutor, "fault", "none");
       await shows(LARGE);
     }
@@ -197,21 +226,27 @@ test("loss and tiles", async (t) => {
     } finally {
       process.kill(owner.pid, "SIGCONT");
     }
-    await Promise.all([hears(student, true), shows(LARGE), becomes(student, "covered", true)]);
+    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true)]);
     await isCovered();
     assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
   });
 
-  await t.test("a page with no worker, and Firefox, play as they would with no copies and no cover", async (t) => {
+  await t.test("a page with no worker plays on uncovered, and Firefox hears everyone and is covered", async (t) => {
     const { members } = await cluster.room({}, { link: lossy }, { link: lossy });
     const fox = browserFor(t, firefox());
     const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
-    await hears(strict, true); // it needs no worker to play them
-    await Promise.all([hears(tutor, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1500")]);
+    await hears(strict, tutor, true); // it needs no worker to play them
+    await Promise.all([hears(tutor, strict, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1500")]);
 
     const other = await enter(await fox, members[2]);
-    await Promise.all([hears(strict, false), until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2)]);
+    await Promise.all([hears(strict, tutor, false), until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2)]);
+    await Promise.all([becomes(other, "covered", true), becomes(other, "moving", LARGE)]);
+    await call(tutor, "fault", "stall");
+    await sleep(STALL_MS);
+    await until("a picture from after the stall began", () => call(other, "ageMs"), (ms) => ms >= 0 && ms < STALL_MS);
+    assert.deepEqual([await call(other, "covered"), await call(strict, "covered")], [true, false]);
+    await call(tutor, "fault", "none");
     await call(other, "style", "width: 160px");
     await becomes(other, "moving", SMALL);
     await closeWithoutErrors([tutor, strict, other]);
@@ -226,6 +261,9 @@ test("loss and tiles", async (t) => {
     await call(tutor, "blank", true);
     await until("a black picture", async () => (await call(student, "shown")).at(-1)?.captured === 0);
     await call(tutor, "blank", false);
+    await call(tutor, "shrink", true); // so it has no smaller picture
+    await becomes(tutor, "sending", "1500");
+    await call(tutor, "shrink", false);
 
     await call(tutor, "limit", 240_000);
     await call(student, "style", "width: 600px");

@@ -31,7 +31,8 @@ async function playingElements() {
   const playing = { audio: 0, video: 0 };
   await Promise.all([.../** @type {Set<HTMLMediaElement>} */ (Reflect.get(window, "elements"))].map(async (element) => {
     const [track] = /** @type {MediaStream | null} */ (element.srcObject)?.getTracks() ?? [];
-    const isCover = track && "writable" in track && track.readyState === "live";
+    // A cover is a generated track in Chromium, and a canvas's, which has no label, in Firefox.
+    const isCover = track && ("writable" in track || track.label === "") && track.readyState === "live";
     if (!received.includes(track) && !isCover) return;
     const isVideo = element instanceof HTMLVideoElement;
     const advanced = await new Promise((resolve) => {

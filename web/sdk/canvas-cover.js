@@ -1,0 +1,80 @@
+import { merger } from "./merge.js";
+import { Player } from "./player.js";
+
+/** @type {boolean | undefined} */
+let supported;
+
+/**
+ * A Cover for Firefox, which cannot hand frames to a worker. Two unseen elements play the encodings, and
+ * the page draws the chosen frames on a canvas. Their callbacks stop in a hidden tab.
+ */
+export class CanvasCover {
+  static get usable() {
+    supported ??= Boolean(globalThis.navigator?.userAgent.includes("Firefox/")) && "requestVideoFrameCallback" in HTMLVideoElement.prototype && canReadCanvas();
+    return supported && !document.hidden;
+  }
+
+  showing = false;
+  /** @type {number | undefined} the last that `align` was given */
+  offset;
+  #canvas = document.createElement("canvas");
+  #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
+  track = this.#canvas.captureStream().getTracks()[0];
+  #players;
+
+  /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
+  constructor([large, small]) {
+    const merge = merger({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
+    this.#players = [
+      play(large, (video, rtp) => {
+        if (!merge.large(rtp)) return;
+        const { videoWidth: width, videoHeight: height } = video;
+        if (width !== this.#canvas.width || height !== this.#canvas.height) Object.assign(this.#canvas, { width, height });
+        this.#draw(video);
+        this.showing = true;
+      }),
+      play(small, (video, rtp) => {
+        const { offset } = this;
+        if (offset !== undefined) createImageBitmap(video).then((picture) => merge.small(rtp - offset, () => this.#draw(picture)), () => {});
+      }),
+    ];
+  }
+
+  /** @param {number} offset as for a Cover */
+  align(offset) {
+    this.offset = offset;
+  }
+
+  close() {
+    for (const player of this.#players) player.set(null);
+    this.track.stop();
+  }
+
+  /** @param {CanvasImageSource} picture */
+  #draw(picture) {
+    this.#pen.drawImage(picture, 0, 0, this.#canvas.width, this.#canvas.height);
+  }
+}
+
+/**
+ * @param {RTCRtpReceiver} receiver
+ * @param {(video: HTMLVideoElement, rtpTimestamp: number) => void} onFrame
+ */
+function play({ track }, onFrame) {
+  const player = new Player("video");
+  const video = player.element;
+  video.requestVideoFrameCallback(function presented(_, { rtpTimestamp }) {
+    video.requestVideoFrameCallback(presented);
+    if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp);
+  });
+  player.set(track);
+  return player;
+}
+
+/** A Firefox that resists fingerprinting gives a made-up picture in place of a canvas's. Milder settings only add a little noise. */
+function canReadCanvas() {
+  const [GREY, NOISE, SIDE] = [100, 8, 4];
+  const pen = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));
+  Object.assign(pen, { fillStyle: `rgb(${GREY} ${GREY} ${GREY})` }).fillRect(0, 0, SIDE, SIDE);
+  return pen.getImageData(0, 0, SIDE, SIDE).data.every((value, i) => i % 4 === 3 || Math.abs(value - GREY) < NOISE);
+}
