@@ -38,3 +38,8 @@ The relay may lower a viewer's rung at any time, and says nothing, for the same 
 Our first rule followed the encoding that had begun last. The relay sends an idle one a keyframe now and then, which would have flipped the picture, so the one in play must also have stopped.
 
 The small sender has a clone of the camera, since senders of one track share its frame rate and size. A page that blanks its camera with `enabled` would have gone on sending the clone, so the SDK copies that at each tick.
+
+## The price in the page
+
+Each member now has one more m-line on each of three connections, and the SDK reads their statistics ten times a second. Eight tabs in one browser on two slow cores took 103 s to pass the test of a full room before,
+and now took 130 to 180 s or ran out of time. That test now runs without standbys. A single page's cost was not measured apart. Offering the small encoding only once it is first needed would save most of it, but would put an offer and an answer before each first cover.

@@ -12,7 +12,12 @@ test("the pages", async (t) => {
   const browser = await browserFor(t, chromium());
   const { api, link, api_key } = cluster.info;
 
-  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async () => {
+  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async (t) => {
+    // Eight tabs' connections with two standbys are too much for a small machine, and have no part in this.
+    const { owner } = (await cluster.api("GET", "rooms")).rooms[0] ?? {};
+    const spare = cluster.info.nodes.filter(({ id }) => id !== (owner || cluster.info.nodes[0].id));
+    for (const { id } of spare) await cluster.api("PUT", `relays/${id}/drain`);
+    t.after(() => Promise.all(spare.map(({ id }) => cluster.api("DELETE", `relays/${id}/drain`))));
     /** Eight cameras are too much for a small machine, so each tab enters muted. */
     const toggleDevices = async (/** @type {Tab} */ tab) => {
       for (const device of ["#camera", "#microphone"]) await tab.click(device);

@@ -30,10 +30,11 @@ test("repair in Chromium", async (t) => {
     const link = { name: "wifi8" };
     const { id, members } = await cluster.room({ link }, { link }, { link });
     const tabs = await classOf(browser, cluster, members);
-    await tabs[2].page.setViewport({ width: 1100, height: 640 }); // for large tiles, which can fill the link
+    /** A lossy link also brings each camera's small encoding, whose frames have under 900 bytes. @param {import("./lib/tab.js").Stats} stats */
+    const isLarge = (stats) => stats.bytesReceived / stats.framesDecoded > 1200;
     for (const tab of tabs) {
       await until("frames and retransmissions of both streams", () => tab.stats("inbound-rtp", "video"), (streams) =>
-        streams.filter((stats) => stats.framesDecoded >= 60 && stats.retransmittedPacketsReceived >= 10).length === 2);
+        streams.filter((stats) => isLarge(stats) && stats.framesDecoded >= 60 && stats.retransmittedPacketsReceived >= 10).length === 2);
     }
 
     // The relay gives up after 15 requests for a report, unless the browser obeys them.
