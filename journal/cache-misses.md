@@ -34,3 +34,5 @@ Plain loads in place of prefetch instructions, which need no assembly, gave anyt
 - **Layout** was our first guess, and the journal's "next thing to try". It gave nothing.
 
 The 5% came from [fewer messages](gathering.md) instead.
+
+[Room order](room-order.md) later made prefetching simple enough to keep.

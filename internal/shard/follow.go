@@ -38,7 +38,11 @@ func (s *Session) lacksMedia(now time.Duration) bool {
 // followStray probes the unknown address of an authentic packet. The packet is dropped.
 func (s *shard) followStray(p *udp.Packet, kind transport.Kind) {
 	session := s.bySSRC[senderOf(p.Data, kind)]
-	if session == nil || p.Arrival-session.path.Heard() < strayAfter || p.Arrival-session.strayProbed < strayProbeEvery {
+	if session == nil {
+		return
+	}
+	session.room.deliver()
+	if p.Arrival-session.path.Heard() < strayAfter || p.Arrival-session.strayProbed < strayProbeEvery {
 		return
 	}
 	if _, err := session.unprotect(p, kind); err == nil && session.receiver.Newest() {

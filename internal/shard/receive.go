@@ -27,7 +27,7 @@ const (
 // receive empties the socket, but stops after maxReceive.
 func (s *shard) receive() {
 	for start := udp.Now(); ; {
-		batch := s.conn.Receive(s.inbox)
+		batch := s.conn.Receive(s.freeInbox())
 		if len(batch) == 0 {
 			return
 		}
@@ -67,8 +67,10 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 			s.followStray(p, kind)
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
-		default:
+		case session.peer == nil: // its room may get no turn
 			session.handleMedia(p, kind, entered)
+		default:
+			session.room.arrivals = append(session.room.arrivals, arrival{session, p, kind, entered})
 		}
 	}
 }
@@ -110,6 +112,7 @@ func (s *shard) handleCheck(p *udp.Packet) {
 
 // prove takes a signed STUN message as the client's consent to its address.
 func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
+	session.room.deliver()
 	if !s.claim(p.From, session, p.Arrival) {
 		s.count(DroppedAddressInUse)
 		return false
@@ -126,6 +129,7 @@ func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
 // claim gives an address to a session, unless another is still using it.
 func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) bool {
 	if holder := s.byAddr[addr]; holder != nil && holder != session {
+		holder.room.deliver()
 		hold := addrHold
 		if holder.peer == nil {
 			hold = transport.ConsentTimeout / 3 // it sends only checks, seconds apart
@@ -140,6 +144,7 @@ func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) 
 }
 
 func (s *Session) handleDTLS(p *udp.Packet) {
+	s.room.deliver()
 	if s.handshake == nil || !s.handshake.Receive(p.Data) {
 		s.shard.count(DroppedDTLS)
 	}

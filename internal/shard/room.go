@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/warm"
 )
 
 // Room is one lesson at one epoch.
@@ -25,10 +26,12 @@ type Room struct {
 	weight   weight // as last added to the shard's
 
 	// The rest belongs to the shard's thread.
-	budget media.Budget
-	media  *media.Room // nil on standby
-	open   []*Session
-	peers  int
+	budget   media.Budget
+	media    *media.Room // nil on standby
+	open     []*Session
+	peers    int
+	state    warm.List // as of the last sweep
+	arrivals []arrival // only during a tick
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {

@@ -41,9 +41,10 @@ func IsRTCP(packet []byte) bool {
 
 // sessionKey protects either RTP or RTCP in one direction.
 type sessionKey struct {
-	aead  cipher.AEAD
-	salt  [SaltSize]byte
-	nonce [SaltSize]byte // kept here, since a local would escape to the heap
+	aead   cipher.AEAD
+	memory []byte // of aead
+	salt   [SaltSize]byte
+	nonce  [SaltSize]byte // kept here, since a local would escape to the heap
 }
 
 func (m MasterKey) derive(label byte) sessionKey {
@@ -55,10 +56,8 @@ func (m MasterKey) derive(label byte) sessionKey {
 		master.Encrypt(block, block)
 		return block
 	}
-	return sessionKey{
-		aead: must(cipher.NewGCM(must(aes.NewCipher(expand(label))))),
-		salt: [SaltSize]byte(expand(label + 2)),
-	}
+	aead := must(cipher.NewGCM(must(aes.NewCipher(expand(label)))))
+	return sessionKey{aead: aead, memory: memoryOf(aead), salt: [SaltSize]byte(expand(label + 2))}
 }
 
 // must is for constructors that fail only on a wrong key size.

@@ -162,3 +162,6 @@ func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	}
 	p.reportedAt = now
 }
+
+// Warm prepares the cache for the newest send and the next.
+func (p *Path) Warm() { p.sends.Warm(p.sends.End() - 1) }

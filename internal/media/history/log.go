@@ -122,3 +122,9 @@ func (l *Log) ForgetBefore(t time.Duration) {
 		}
 	}
 }
+
+// Warm prepares the cache for the newest numbers.
+func (l *Log) Warm() {
+	const usualRun = 4 // of a frame's packets that wait to be sent together
+	l.packets.Warm(l.End() - usualRun)
+}

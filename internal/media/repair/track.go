@@ -174,3 +174,9 @@ func (t *Track) reported() bool { return t.stream.Numbered && t.link.path.Report
 func (t *Track) lookAgain(at time.Duration, seq int64) {
 	t.settled, t.dueAt = min(t.settled, seq), min(t.dueAt, at)
 }
+
+// Warm prepares the cache for the packets that may need repair.
+func (t *Track) Warm() {
+	const usualUnreported = 16 // a report interval and a round trip of video
+	t.deliveries.Warm(max(t.settled, t.deliveries.End()-usualUnreported))
+}

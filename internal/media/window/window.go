@@ -1,6 +1,8 @@
 // Package window is a ring buffer that is indexed by extended sequence numbers.
 package window
 
+import "github.com/brightbay/brightrelay/internal/warm"
+
 const (
 	// MinSize is the first size of a Window: enough for a second of audio.
 	MinSize = 64
@@ -59,3 +61,17 @@ func (w *Window[T]) ForgetBefore(n int64) { w.first = min(max(w.first, n), w.end
 
 // Restart empties the window, and makes n its next number.
 func (w *Window[T]) Restart(n int64) { w.first, w.end = n, n }
+
+// Warm prepares the cache for the items from a number on, and for the next Push.
+func (w *Window[T]) Warm(from int64) {
+	if len(w.items) == 0 {
+		return
+	}
+	mask := int64(len(w.items) - 1)
+	start, end := min(max(from, w.first), w.end)&mask, w.end&mask+1
+	if start >= end {
+		warm.Slice(w.items[start:])
+		start = 0
+	}
+	warm.Slice(w.items[start:end])
+}

@@ -1,0 +1,52 @@
+package shard
+
+import "github.com/brightbay/brightrelay/internal/warm"
+
+// warmSteps are taken for a room during the turns of those before it. Each reads only what the one before asked for.
+var warmSteps = [...]func(*Room){
+	warm.Value[Room],
+	func(r *Room) {
+		if r.busy() {
+			warm.Slice(r.state)
+			warm.Slice(r.arrivals)
+		}
+	},
+	func(r *Room) {
+		if r.busy() {
+			r.state.Warm()
+			for _, a := range r.arrivals {
+				warm.Value(a.packet)
+			}
+		}
+	},
+	func(r *Room) {
+		if r.busy() {
+			r.media.WarmRings()
+		}
+	},
+}
+
+// busy guesses whether the room's turn will read enough of its state to repay warming it.
+func (r *Room) busy() bool { return len(r.arrivals) > 0 }
+
+// warmAfter takes one step for each of the rooms that follow a turn, which may lie before the first.
+func (s *shard) warmAfter(turn int) {
+	for i, step := range warmSteps {
+		if at := turn + len(warmSteps) - i; at >= 0 && at < len(s.active) {
+			step(s.active[at])
+		}
+	}
+}
+
+// listState finds the memory that the room's turn reads.
+func (r *Room) listState() {
+	r.state = r.state[:0]
+	r.media.ListState(&r.state)
+	for _, s := range r.open {
+		if s.peer != nil {
+			warm.Add(&r.state, s)
+			s.sender.ListState(&r.state)
+			s.receiver.ListState(&r.state)
+		}
+	}
+}
