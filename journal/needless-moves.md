@@ -53,3 +53,8 @@ A browser on a link that loses all UDP and no TCP can still move its room, once 
 They were the people of one load machine that stalled. Their packets stopped reaching the owners, the owners said so, and pings
 over TCP got through: the same unfairness, and the demand for replies over UDP meets it. I could not replay that stall, so this is
 inferred. [forty-relays.md](forty-relays.md) has the count in later runs.
+
+## Evening out in the middle of a fault
+
+A relay is emptiest just as a fault takes its rooms, and a large difference was evened at once. Generated rounds showed it four times: a relay that had just been cut from its clients, its peers or the store took a sound relay's room, and its lesson was silent for up to 6 s.
+A wait for each cause did not close that. Now any difference must last 5 s, and the relay must have been that room's standby for as long.

@@ -244,6 +244,8 @@ func TestEveningOutTakesTheLongestSettledFirstAndStopsAtTheLimit(t *testing.T) {
 	f.standBy(5)
 	f.run(10 * time.Second)
 	f.report("n1", func(r *detect.Report) { r.Reserved = 1000 })
+	f.decide(nil) // it notices the difference
+	f.run(evenAfterMove)
 	if taken := f.takeFor(time.Second, nil); taken != 1 || f.room("settled").Owner != "n0" {
 		t.Errorf("took %d, and the longest settled is on %s", taken, f.room("settled").Owner)
 	}
@@ -254,6 +256,8 @@ func TestOneOfManyStandbysTakesASmallStepTowardsEven(t *testing.T) {
 	f.standBy(50)
 	f.run(10 * time.Second)
 	f.report("n1", func(r *detect.Report) { r.Reserved = 100 })
+	f.decide(nil) // it notices the difference
+	f.run(evenAfterMove)
 	if taken := f.take(f.decide(nil)); taken != 3 {
 		t.Errorf("took %d pairs of an excess of 25 in one round", taken)
 	}
@@ -266,5 +270,28 @@ func TestARelayThatClientsCannotReachRelievesNoStarvedPeer(t *testing.T) {
 	f.report("n1", overloaded)
 	if soon, later := f.takeFor(5*time.Second, nil), f.takeFor(5*time.Second, nil); soon > 0 || later != 1 {
 		t.Errorf("took %d at once, and %d once it would know of broken connections", soon, later)
+	}
+}
+
+func TestEveningOutWaitsForALastingDifferenceAndASettledStandby(t *testing.T) {
+	full := func(r *detect.Report) { r.Reserved = 1000 }
+	f := newFixture(3)
+	f.run(shunFor)
+	f.standBy(1)
+	f.takeFor(2*evenAfterMove, nil)
+	f.report("n1", full)
+	if soon, later := f.takeFor(4*time.Second, nil), f.takeFor(2*time.Second, nil); soon > 0 || later != 1 {
+		t.Errorf("took %d as the difference appeared, and %d once it had lasted", soon, later)
+	}
+
+	f.write(running("keeps it uneven", 2, "n1", "n2", "n0"))
+	r := running("lost", 2, "n0", "n1")
+	r.Promote("n1", 2)
+	f.write(r)
+	f.takeFor(2*evenAfterMove, nil)
+	r.Former, r.Standby = nil, "n0"
+	f.write(r)
+	if soon, later := f.takeFor(4*time.Second, nil), f.takeFor(2*time.Second, nil); soon > 0 || later != 1 {
+		t.Errorf("took %d as a new standby, and %d as a settled one", soon, later)
 	}
 }
