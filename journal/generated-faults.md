@@ -31,7 +31,7 @@ All three were added knowing those two bugs, so finding them proves less than th
 
 ## What it found in the repaired cluster
 
-Over 400 rounds were played on main while it was being repaired. None showed a packet, a budget, an age or a stored change that was wrong, once the known faults had been cured. They showed these:
+About 500 rounds were played on main while it was being repaired. None showed a packet, a budget, an age or a stored change that was wrong, once the known faults had been cured. They showed these:
 
 | Fault | Script | Cause |
 | --- | --- | --- |
@@ -39,9 +39,10 @@ Over 400 rounds were played on main while it was being repaired. None showed a p
 | Resumes of 4.4 to 4.8 s | `side R ffff; lose R 60` | That word, now a datagram, was too easily lost. |
 | No standby connection for 25 s after a long cut had healed, in about one round in fifteen | `drop A *; w 39; heal` | Dials to a peer had no time limit, and lay in back-off. |
 | A node that heard no peer took every room. With flaps, one room moved 13 times in 32 s. | `side R bbbb,nnnn; drop * R udp` | One stranded client's complaint counted as proof that the owner was dead. |
-| Lessons on sound relays moved to the relay at fault, and were silent for up to 6 s | `cut R c`; `cut R *; w 2; heal`; `cut R * store; w 6; heal` | A relay that has just lost its rooms is the emptiest, so it evened out. A wait for each cause of loss left the next cause open, three times. |
+| Lessons on sound relays moved to the relay at fault, and were silent for up to 6 s | `cut R c`; `cut R *; w 2; heal`; `cut R * store; w 6; heal` | A relay that has just lost its rooms is the emptiest, so it evened out. A wait for each cause of loss left the next cause open, three times. Now the difference must have lasted 5 s, whatever its cause. |
 | One member did not hear another for 25 s, with no fault | Any | Probably a socket that the owner had given up unheard. The SDK dialled again after 5 s of silence, but the protocol's page did not say to. |
-| A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. |
+| A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. It is not cured. |
+| A resume of 3.7 s at 15% loss, 6 s after one move, once | `kill R; w 6; ready; aim; drop c R` | The offer for the next standby had stalled in TCP, as in moves in a row. It is not cured. |
 | A picture frozen for 3.07 s at 15% loss, 1.7 s after it had resumed, once | `drop R * peer` | Not traced. It counts, since it began within 3 s of the fault. |
 | Five packets first sent at the age of 3.6 s, as a relay woke, once | `stop L; w 3.5; cont L` | Probably a pause between the reading of the clock and the system call. Sixteen more such pauses showed none. |
 
