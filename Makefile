@@ -24,7 +24,7 @@ test-go: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
 	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) \
 		$(filter-out $(shell go list $(SIMULATIONS)),$(shell go list ./...))
-	go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
+	nice go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
 
 # For the tests of an external store.

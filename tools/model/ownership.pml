@@ -247,7 +247,7 @@ inline apply(learner, later) {
     printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); \
     copy(w, stored[top]); w.clients = w.clients & ~BIT(c); write() }
 
-/* An entry goes on its relay's own word, or on that of its last client. The 3 s after that outlast every held packet. */
+/* An entry goes on its relay's own word, or on that of its last client. The wait after that outlasts every held packet. */
 inline tend() {
   copy(w, stored[top]);
   for (i : 1 .. EPOCHS - 1) {
