@@ -67,7 +67,9 @@ func TestNoCrowdFillsARelayPastItsTarget(t *testing.T) {
 					r := newRelay(cores, price)
 					r.offer(6000*cores/size/size, size, over)
 					r.wait(time.Second)
-					if busy := r.cpu() / float64(cores); busy > 0.9 || busy < 0.3 {
+					// A crowd that is in before it costs anything is taken at the prior price.
+					most := max(targetBusy, price*priorStreams) + 0.05
+					if busy := r.cpu() / float64(cores); busy > most || busy < 0.3 {
 						t.Errorf("%d cores at %v, rooms of %d over %v: %.2f busy", cores, price, size, over, busy)
 					}
 				}
@@ -98,7 +100,7 @@ func TestSpareTimeIsPricedAsPairs(t *testing.T) {
 	r.offer(16, 8, 10*time.Second)
 	r.wait(10 * time.Second)
 	r.offer(2000, 2, Window)
-	if r.wait(time.Second); r.cpu() > 4*0.9 {
+	if r.wait(time.Second); r.cpu() > 4*0.8 {
 		t.Errorf("pairs filled a relay of classes to %.2f cores", r.cpu())
 	}
 }

@@ -142,7 +142,11 @@ func TestTurningATrackOffAndOnNeverRepeatsANonceAndStaysDecryptable(t *testing.T
 			v.view(track.Off)
 			gap := gaps[v.random.IntN(len(gaps))]
 			withheld := int(gap/TickInterval) * hastyPerTick
-			if got, most := v.play(gap), withheld/keepInStep+withheld/refreshAfter+1; got > most { // a keyframe is one packet here
+			most := withheld/keepInStep + 1
+			if v.id != track.Microphone {
+				most += withheld / refreshAfter // a keyframe is one packet here
+			}
+			if got := v.play(gap); got > most {
 				t.Fatalf("%d packets of the %s came in %v while it was off", got, v.id, gap)
 			}
 		}
