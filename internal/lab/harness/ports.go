@@ -8,8 +8,8 @@ import (
 	"syscall"
 )
 
-// These ports lie below the range that systems give to outgoing sockets.
-const lowestPort, blocks, blockSize = 10_000, 680, 32
+// These ports lie below the range that systems give to outgoing sockets, which in some sandboxes starts at 16,000.
+const lowestPort, blocks, blockSize = 10_000, 187, 32
 
 // portBlock finds ports that stay free while a node is down. They come in blocks,
 // and listening on a block's first port keeps every other harness out of it, in
