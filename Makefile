@@ -7,12 +7,16 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build audit model test test-go test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit model test test-go test-product test-tools test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
 
-test: test-go test-web
+# The browsers come last and alone, even with --jobs: some of their tests time an encoder.
+test: test-go
+	$(MAKE) test-web
+
+test-go: test-product test-tools
 
 # One package at a time: several run whole clusters in real time, and on two
 # cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
@@ -20,11 +24,13 @@ test: test-go test-web
 # and the race detector would sleep for a second after each package. The simulations
 # run apart and without it: it makes them ten times as slow, and sim's own tests cover their threads.
 SIMULATIONS := ./internal/cluster/sim ./internal/lab/edgecases ./scenarios
-test-go: bin/etcd
+test-product: bin/etcd
 	go build $(filter -race,$(TESTFLAGS)) ./...
 	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) \
 		$(filter-out $(shell go list $(SIMULATIONS)),$(shell go list ./...))
-	nice go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
+	go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
+
+test-tools:
 	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
 
 # For the tests of an external store.
