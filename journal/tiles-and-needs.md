@@ -42,4 +42,7 @@ The small sender has a clone of the camera, since senders of one track share its
 ## The price in the page
 
 Each member now has one more m-line on each of three connections, and the SDK reads their statistics ten times a second. Eight tabs in one browser on two slow cores took 103 s to pass the test of a full room before,
-and now took 130 to 180 s or ran out of time. That test now runs without standbys. A single page's cost was not measured apart. Offering the small encoding only once it is first needed would save most of it, but would put an offer and an answer before each first cover.
+and now took 130 to 180 s or ran out of time. That test now has standbys only on eight cores or more.
+With eight muted tabs and warm standbys on two cores, Chromium used 0.14 of a core for each tab, against 0.10 before, and with two tabs 0.10 against 0.11. That is one reading of 6 s each, and another machine gave 0.14 against 0.17 for eight.
+The statistics are read as often as before and have one more entry, while each connection has 25 m-lines in place of 17. We also tried adding both standbys to all eight tabs at once, and on two cores they were not all warm within a minute.
+Offering the small encoding only once it is first needed would save those m-lines, but would put an offer and an answer before each first cover.

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
@@ -13,9 +14,10 @@ test("the pages", async (t) => {
   const { api, link, api_key } = cluster.info;
 
   await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async (t) => {
-    // Eight tabs' connections with two standbys are too much for a small machine, and have no part in this.
+    // Eight tabs' connections with two standbys are too much for a small machine.
+    const withStandbys = availableParallelism() >= 8;
     const { owner } = (await cluster.api("GET", "rooms")).rooms[0] ?? {};
-    const spare = cluster.info.nodes.filter(({ id }) => id !== (owner || cluster.info.nodes[0].id));
+    const spare = withStandbys ? [] : cluster.info.nodes.filter(({ id }) => id !== (owner || cluster.info.nodes[0].id));
     for (const { id } of spare) await cluster.api("PUT", `relays/${id}/drain`);
     t.after(() => Promise.all(spare.map(({ id }) => cluster.api("DELETE", `relays/${id}/drain`))));
     /** Eight cameras are too much for a small machine, so each tab enters muted. */
@@ -34,6 +36,7 @@ test("the pages", async (t) => {
     const tabs = [];
     for (let i = 0; i < 8; i++) tabs.push(await enter());
     for (const tab of tabs) await until("eight tiles", () => tiles(tab), (count) => count === 8);
+    if (withStandbys) await Promise.all(tabs.map((tab) => tab.isWarm()));
     const ninth = await enter();
     await ninth.shows("This lesson is full");
     await toggleDevices(tabs[0]);

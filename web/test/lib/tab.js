@@ -35,6 +35,7 @@ async function playingElements() {
     const isCover = track && ("writable" in track || track.label === "") && track.readyState === "live";
     if (!received.includes(track) && !isCover) return;
     const isVideo = element instanceof HTMLVideoElement;
+    if (isVideo && !element.isConnected) return; // Firefox's cover plays both encodings unseen
     const advanced = await new Promise((resolve) => {
       if (isVideo) element.requestVideoFrameCallback(() => resolve(true));
       else element.addEventListener("timeupdate", () => resolve(!element.paused), { once: true });
@@ -158,10 +159,14 @@ export class Tab {
     await this.page.evaluate(() => {
       const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
       const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
+      const received = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.getReceivers().map(({ track }) => track));
       videos.forEach((video, i) => {
         const old = video.srcObject;
+        const trackOf = () => /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
+        // The element may also change to the old connection's other encoding.
+        const oldTracks = received.find((tracks) => tracks.some((track) => track === trackOf())) ?? [];
         video.requestVideoFrameCallback(function presented() {
-          if (video.srcObject !== old) back[i] = Date.now();
+          if (video.srcObject !== old && oldTracks.every((track) => track !== trackOf())) back[i] = Date.now();
           else video.requestVideoFrameCallback(presented);
         });
       });
