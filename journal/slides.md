@@ -16,7 +16,7 @@ screen 400 ms. What remains is broken chains. A packet may not be resent after 4
 
 | | Breaks a minute in `sim`, with Chromium's frame sizes | In Chromium |
 | --- | --- | --- |
-| 15% on the viewer's leg | 0.8 | 1.2 |
+| 15% on the viewer's leg | 0.8 | 1.2 to 2.2 |
 | On both legs | 1.5 | 2.1 to 2.5 |
 | On the viewer's leg, at 150 ms | 3.3 to 4.1 | not run |
 
@@ -43,7 +43,7 @@ The stand-in's pages keep their size at any rate, so 500 kbit/s up is at the edg
 
 Their prices are a later recovery when a chain does break, a screen that can be 4 s behind on a slow link, and a cap on the camera and the screen together.
 
-In Chromium at 15% on the viewer's leg, these rules took slides from 26% frozen to 2 to 9%. The SDK's buffer then took them to 1.6%, and the delay from 300 to 460 ms.
+In Chromium at 15% on the viewer's leg, these rules took slides from 26% frozen to 2 to 9%. The SDK's buffer then took them to 1.6% on the seeds that I worked with, and to 3.7% on six fresh ones. It took the delay from 300 to 460 ms.
 
 ## What else was tried, with loss on both legs
 

@@ -99,8 +99,11 @@ The creep was meant only as an escape from a reading that jitter has made too lo
 | With the quick return, and a rising limit sent early | 8 | 0 to 1.0 | 33.4 to 34.0 | 0 to 2.4 |
 | Without sending it early | 4 | 0 to 4.3 | 31.9 to 34.0 | 0 to 6 |
 | With that again, no keyframe on a guess, and overflow not counted as loss | 6 | 0 | 33.4 to 34.0 | 0 to 2 |
+| The last build, with the cover, on fresh seeds | 6 | 0 to 0.5 | 32.1 to 33.3 | 1.2 to 2.4 |
 
-The bad runs all had one cause. The encoder raises its own resolution, that keyframe overflows the link, and the limit dips. If the dip lasts a second, the encoder gives
+The last row is 0.8 dB below the one before, since the first seconds now take the encoder down to 360 lines, from which it needs 35 s to return. I did not find which later change does that.
+
+The earlier bad runs all had one cause. The encoder raises its own resolution, that keyframe overflows the link, and the limit dips. If the dip lasts a second, the encoder gives
 the lines up again, and tries once more 30 s later. `sim` shows none of this, since its encoder has no such ladder. It made me delete the early sending as useless, and the browser made me put it back.
 
 **A wrong belief.** The section above says that resends come on top of the limit. That was true only of our stand-in. Chromium takes its resends out of its encoder's rate, up to half: at a limit of 150 kbit/s
