@@ -41,6 +41,7 @@ func (c *warm) disconnect(relay, why string) {
 	held.stop()
 	go held.media.close()
 	delete(c.connections, relay)
+	c.closed[held.id] = true
 	c.reopenAt[relay] = time.Now()
 }
 
@@ -62,6 +63,10 @@ func (c *warm) answer(s *session, offer message) {
 	}
 	for _, entry := range offer.Standbys {
 		if !c.route.names(entry.Relay) {
+			continue
+		}
+		if c.closed[entry.Connection] {
+			c.reopenAt[entry.Relay] = time.Now()
 			continue
 		}
 		if sdp := c.negotiateOn(c.connectionWith(entry.Relay, entry.Connection), entry); sdp != "" {

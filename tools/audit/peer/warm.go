@@ -22,6 +22,7 @@ type warm struct {
 	told        route
 	guessed     bool
 	connections map[string]*connection // By relay.
+	closed      map[string]bool        // The ids of connections that it has had. The relay would take a new one under them for a forgery.
 	relayAt     map[string]string      // By URL.
 	reopenAt    map[string]time.Time   // By standby: when to ask for a connection, unless one is up.
 	timeouts    int                    // Connections with the owner, in a row, that did not come up.
@@ -31,7 +32,7 @@ type warm struct {
 }
 
 func newWarm(c *Client) *warm {
-	return &warm{Client: c, connections: map[string]*connection{}, relayAt: map[string]string{}, reopenAt: map[string]time.Time{}}
+	return &warm{Client: c, connections: map[string]*connection{}, closed: map[string]bool{}, relayAt: map[string]string{}, reopenAt: map[string]time.Time{}}
 }
 
 func (c *warm) handle(e event) {
@@ -44,8 +45,8 @@ func (c *warm) handle(e event) {
 		s.epoch = e.Route.Epoch
 		c.follow(e.Route)
 	case "welcome":
-		if held := c.connections[e.Relay]; s.epoch < c.told.Epoch && (held == nil || held.id != e.Connection) {
-			c.hangUp(s.url, "has an old route")
+		if held := c.connections[e.Relay]; c.closed[e.Connection] || s.epoch < c.told.Epoch && (held == nil || held.id != e.Connection) {
+			c.hangUp(s.url, "has an old route, or a closed connection")
 			c.retryAt[s.url] = time.Now().Add(retryPause)
 			return
 		}
@@ -60,7 +61,7 @@ func (c *warm) handle(e event) {
 		}
 	case "error":
 		// The owner may have negotiated a newer connection with this relay since the socket was dialled.
-		if held := c.connections[c.relayAt[s.url]]; held != nil && held.id == s.connection {
+		if held := c.connections[c.relayAt[s.url]]; held != nil && held.id == s.connection && (!s.welcomed.IsZero() || e.Error.Code == "elsewhere") {
 			c.disconnect(held.relay, e.Error.Code)
 		}
 		fallthrough
