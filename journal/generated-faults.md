@@ -64,6 +64,8 @@ Each of these first showed as a failed round.
 | No sound 3 s after the cluster was whole | "Whole" meant connected, and an offer was still stalled in TCP. The cold path has no time limit. | Whole now means that everyone hears everyone, within the same 25 s. Direct clients have no second socket, so they need only be connected. |
 | The younger of two devices got `replaced` | They began 0.85 s apart, and the older one's dial took 1.3 s. `age` cannot tell those apart. | A second device comes 5 s after the first, or later. |
 | A running lesson got a final `bad_message`, once | The audit's client closed a standby connection on an `unavailable` that came before any `welcome`. An offer then named that connection, and it made a new one under the old id. | It keeps the connection, as the protocol says, and asks for a new id if an offer names a closed one. |
+| Changes accepted after 4 s in a paused node | The script had then starved that node, which let it run. | Whatever ends a pause ends its timing. |
+| Two direct clients were never heard again after a cut of 39 s | They kept sessions whose ICE had failed. | They close those, and dial again. |
 | A relay welcomed a removed member | It had been left running through a rebuild, and was still cut off. | As for its media, it has until 10 s after the cut. |
 
 ## Cost

@@ -78,6 +78,9 @@ func (p *player) strikeNode(step script.Step, node *lab.Node) error {
 	if !node.Running() {
 		return nil
 	}
+	if slices.Contains([]string{"cont", "starve", "kill", "term"}, word) && p.careless != nil && p.careless.url == node.URL {
+		p.releaseCareless(false) // Each of these ends a pause.
+	}
 	switch word {
 	case "kill":
 		node.Stop(syscall.SIGKILL)
@@ -94,7 +97,6 @@ func (p *player) strikeNode(step script.Step, node *lab.Node) error {
 	case "fill":
 		node.FillDisk(true)
 	case "cont":
-		p.releaseCareless(false)
 		node.Wake()
 		node.FillDisk(false)
 	case "drain":

@@ -107,6 +107,8 @@ func (c *direct) keepSessions() {
 			}
 		case !c.named(url):
 			c.drop(s, "not in the route")
+		case s.media.Load().failed.Load():
+			c.drop(s, "failed")
 		case s.connected():
 			if time.Since(s.welcomed) < mediaTimeout<<c.timeouts {
 				c.timeouts = 0

@@ -54,7 +54,7 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	settings.SetDTLSKeyLogWriter(&socket.keys)
 	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
 	settings.SetSRTPReplayProtectionWindow(1024) // As in browsers.
-	if habits.Patient != nil {
+	if habits.Patient != nil && !habits.Direct {
 		settings.SetICETimeouts(time.Hour, time.Hour, 2*time.Second) // The last is pion's own keepalive.
 	}
 
