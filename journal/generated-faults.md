@@ -58,6 +58,7 @@ Each of these first showed as a failed round.
 | Joins at 15% loss that took 13 to 25 s | A burst lasted three packets, however far apart. With only TCP on the link, each repeat was lost two times in three. | A burst ends after 200 ms of silence. The rate is the same. |
 | A lesson left a sound relay | It was evened out. Every relay of a round is new, so any may take rooms. | Such a move is allowed if the loads were uneven and nobody heard it. The loads first came from the relays' metrics, which were up to 500 ms old. They are now counted from the record. |
 | A lesson was evened out to a relay that a cut had hit | That relay was only the far end of the cut, and served its rooms well. | Only the node that is party to every blow may not take rooms. |
+| The same, 3 s after that relay's member was killed | Its node had started the member again within half a second, but the fault counted until the script's `cont`. | `killchild` cures itself. |
 | A packet forwarded 9 ms after its sender's removal | It had left 130 ms earlier. The audit dated it when its own system call returned. | That check uses the time before the call. |
 | A second's silence on a sound relay | One of the audit's cores had stopped, and the watch for stalls ran on another. | Every link reports its own lateness, and full cores are noted. |
 | Clients not whole 25 s after a long cut | Some never give up a silent owner, so their sockets sat in TCP's back-off. | They are patient only while a fault lasts. |

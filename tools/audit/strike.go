@@ -19,7 +19,8 @@ import (
 // cures gives the word that undoes each blow at a node.
 var cures = map[string]string{
 	"kill": "up", "term": "up", "drain": "undrain", "lose": "heal", "lag": "heal",
-	"stop": "cont", "stopchild": "cont", "killchild": "cont", "starve": "cont", "fill": "cont",
+	"stop": "cont", "stopchild": "cont", "starve": "cont", "fill": "cont",
+	"killchild": "killchild", // Its node starts it again at once.
 }
 
 // strike plays a step that breaks something, or cures it.
@@ -60,7 +61,7 @@ func (p *player) strike(step script.Step) (err error) {
 
 func (p *player) strikeNode(step script.Step, node *lab.Node) error {
 	word := step.Word()
-	if cures[word] == "" {
+	if cures[word] == "" || cures[word] == word {
 		defer p.faults.cured(word, node)
 	}
 	switch word {
