@@ -71,5 +71,5 @@ Each of these first showed as a failed round.
 
 ## Cost
 
-A round takes about a minute, and two cores on average: under one for the audit, and the rest for the nodes. Everyone's handshakes after `remake` fill three cores for a moment, which made about one round in ten inconclusive on virtual machines.
+A round takes about a minute, and two cores on average: under one for the audit, and the rest for the nodes. Everyone's handshakes after `remake` fill three cores for a moment, which made about one round in ten inconclusive on virtual machines. With four cores it was about one in fifty.
 The three rounds of `make test` have three lessons each, and take 80 s. On two cores they passed 60 times of 60.
