@@ -136,6 +136,13 @@ func (sub *subscription) patience(now time.Duration) time.Duration {
 	return min(maxQueued+time.Duration(seconds*float64(time.Second)), longestQueued)
 }
 
+// stale reports whether a packet is too old for a first send, also out of turn. The room's
+// history forgets such a packet, but only after the first tick that follows a pause.
+func (sub *subscription) stale(now time.Duration, p *history.Packet) bool {
+	age := now - p.Born()
+	return age > longestQueued && age > max(sub.down.peer.room.budget.MaxAge, sub.patience(now))
+}
+
 // start lets the stream flow if there is a place to start from: a keyframe, or the newest audio.
 func (sub *subscription) start(now time.Duration) bool {
 	s := sub.stream

@@ -30,7 +30,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	if d.numbers(sub) {
 		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy), Flags: flags}, size)
 	}
-	if now-d.peer.sendingSince <= LongestHold {
+	if now-d.peer.sendingSince <= LongestHold && !sub.stale(now, p) {
 		d.transmit(now, header, payload, sub.index.of(seq), 0)
 	} else { // To the subscriber, it is lost on the way.
 		d.core.count(counter.DroppedQueued)
