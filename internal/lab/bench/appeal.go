@@ -22,12 +22,19 @@ const (
 	witnessPatience = time.Minute
 )
 
-// appeals holds a lesson's resends that were too old at a tap that is far from
-// the relay. The network can only add to an age, so all others were in time. Each
-// of these is a violation, unless a witness on the relay's machine saw it leave in time.
+// plea is what looks like a violation at a tap that is far from the relay. It is one,
+// unless a witness on the relay's machine shows that the network caused it.
+type plea interface {
+	question() (relay netip.Addr, marks []witness.Mark)
+	hear(seen map[witness.Mark]witness.Sighting)
+}
+
+// appeals holds a lesson's resends that were too old, and its streams that began without a
+// keyframe. The network can only add to an age, so all other resends were in time.
 type appeals struct {
 	uplink []uplinked // oldest first
 	open   []*appeal
+	starts []*startAppeal
 	// inspecting is what a tap is showing the checker, for lodge.
 	inspecting inspected
 }
@@ -39,8 +46,9 @@ type inspected struct {
 
 type uplinked struct {
 	check.Number
-	at   time.Duration
-	mark witness.Mark
+	at       time.Duration
+	mark     witness.Mark
+	keyframe bool // it starts one
 }
 
 type appeal struct {
@@ -52,11 +60,11 @@ type appeal struct {
 	trueAge time.Duration // zero unless a witness has given it
 }
 
-func (a *appeals) arrived(at time.Duration, number check.Number, datagram []byte) {
+func (a *appeals) arrived(at time.Duration, number check.Number, datagram []byte, keyframe bool) {
 	for len(a.uplink) > 0 && at-a.uplink[0].at > uplinkMemory {
 		a.uplink = a.uplink[1:]
 	}
-	a.uplink = append(a.uplink, uplinked{number, at, witness.MarkOf(datagram)})
+	a.uplink = append(a.uplink, uplinked{number, at, witness.MarkOf(datagram), keyframe})
 }
 
 func (a *appeals) lodge(late check.LateResend) {
@@ -69,6 +77,10 @@ func (a *appeals) lodge(late check.LateResend) {
 	a.open = append(a.open, lodged)
 }
 
+func (a *appeal) question() (netip.Addr, []witness.Mark) {
+	return a.relay, append(a.origins, a.resend)
+}
+
 // hear takes the age from the first of the origins to arrive, to the last copy of the resend to leave.
 func (a *appeal) hear(seen map[witness.Mark]witness.Sighting) {
 	left, ok := seen[a.resend]
@@ -79,14 +91,17 @@ func (a *appeal) hear(seen map[witness.Mark]witness.Sighting) {
 	}
 }
 
-// Appealed sums up the resends that witnesses timed.
+// Appealed sums up the resends that witnesses timed, and what else they cleared.
 type Appealed struct {
 	Count  int
 	Oldest time.Duration
+	// LostStarts are streams whose first packets the network lost, and DelayedMedia removals whose last it held up.
+	LostStarts, DelayedMedia int
 }
 
 func (a *Appealed) merge(other Appealed) {
 	a.Count, a.Oldest = a.Count+other.Count, max(a.Oldest, other.Oldest)
+	a.LostStarts, a.DelayedMedia = a.LostStarts+other.LostStarts, a.DelayedMedia+other.DelayedMedia
 }
 
 func (a *appeals) judge(promise *report.Promise) (heard Appealed) {
@@ -95,9 +110,39 @@ func (a *appeals) judge(promise *report.Promise) (heard Appealed) {
 			promise.Violate("%s, and no witness saw it", appeal.Description)
 			continue
 		}
-		heard.merge(Appealed{1, appeal.trueAge})
+		heard.merge(Appealed{Count: 1, Oldest: appeal.trueAge})
 		if appeal.trueAge > appeal.Limit {
 			promise.Violate("%s, and at %v on the relay's machine", appeal.Description, appeal.trueAge)
+		}
+	}
+	for _, start := range a.starts {
+		if start.upheld() {
+			heard.LostStarts++
+		}
+	}
+	return heard
+}
+
+// pleas is valid once the lesson is over.
+func (l *lesson) pleas() (pleas []plea) {
+	for _, a := range l.appeals.open {
+		pleas = append(pleas, a)
+	}
+	for _, a := range l.appeals.starts {
+		pleas = append(pleas, a)
+	}
+	for _, p := range l.people {
+		pleas = append(pleas, p.removal.pleas()...)
+	}
+	return pleas
+}
+
+// judgeAppeals counts the late resends, and sums up what the witnesses said.
+func (l *lesson) judgeAppeals() Appealed {
+	heard := l.appeals.judge(&l.promises.Age)
+	for _, p := range l.people {
+		if r := &p.removal; len(r.pleas()) > 0 && r.lastLeft() <= r.acknowledged {
+			heard.DelayedMedia++
 		}
 	}
 	return heard
@@ -105,31 +150,33 @@ func (a *appeals) judge(promise *report.Promise) (heard Appealed) {
 
 // hearAppeals asks the witnesses, which must have been watching since before the joins began.
 func (r *run) hearAppeals(ctx context.Context, began time.Duration) {
-	byRelay := map[netip.Addr][]*appeal{}
+	byRelay := map[netip.Addr][]plea{}
 	for _, w := range r.workers {
 		w.mail.Call(func() {
 			for _, l := range w.lessons {
-				for _, a := range l.appeals.open {
-					byRelay[a.relay] = append(byRelay[a.relay], a)
+				for _, p := range l.pleas() {
+					relay, _ := p.question()
+					byRelay[relay] = append(byRelay[relay], p)
 				}
 			}
 		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 	defer cancel()
-	_ = inParallel(slices.Collect(maps.Values(byRelay)), func(appeals []*appeal) error {
-		address := netip.AddrPortFrom(appeals[0].relay, r.options.Attach.WitnessPort).String()
-		if err := hear(ctx, address, appeals, began); err != nil {
+	_ = inParallel(slices.Collect(maps.Keys(byRelay)), func(relay netip.Addr) error {
+		address := netip.AddrPortFrom(relay, r.options.Attach.WitnessPort).String()
+		if err := hear(ctx, address, byRelay[relay], began); err != nil {
 			r.log.trouble(fmt.Errorf("the witness at %s cannot testify: %w", address, err))
 		}
 		return nil
 	})
 }
 
-func hear(ctx context.Context, address string, appeals []*appeal, began time.Duration) error {
+func hear(ctx context.Context, address string, pleas []plea, began time.Duration) error {
 	var marks []witness.Mark
-	for _, a := range appeals {
-		marks = append(append(marks, a.resend), a.origins...)
+	for _, p := range pleas {
+		_, asked := p.question()
+		marks = append(marks, asked...)
 	}
 	testimony, err := witness.Ask(ctx, address, marks)
 	if err != nil {
@@ -138,8 +185,8 @@ func hear(ctx context.Context, address string, appeals []*appeal, began time.Dur
 	if testimony.Watched < client.Now()-began {
 		return errors.New("it started after the joins")
 	}
-	for _, a := range appeals {
-		a.hear(testimony.Seen)
+	for _, p := range pleas {
+		p.hear(testimony.Seen)
 	}
 	return nil
 }

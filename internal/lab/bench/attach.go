@@ -22,7 +22,7 @@ type Attach struct {
 	// then, so the checks of a packet's age and of a removal allow this much more.
 	Transit time.Duration
 	// WitnessPort, if set, is where a witness answers on each relay's machine.
-	// The check of age then allows nothing for transit.
+	// The checks then allow nothing for transit.
 	WitnessPort uint16
 }
 

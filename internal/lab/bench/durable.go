@@ -93,13 +93,20 @@ func (r *run) haunt(ctx context.Context, p *person, removedInEpoch uint64) {
 type removal struct {
 	asked        bool
 	acknowledged time.Duration
+	// packets is kept only for witnesses. It has the last ones before the removal was asked for, and all since.
+	packets []sentPacket
 }
 
 // judgeMembership checks that the relays treated the person as the API said they would.
 func (p *person) judgeMembership(promise *report.Promise) {
 	if at := p.removal.acknowledged; at != 0 {
 		promise.Checked++
-		if late := p.lastMedia - at - p.lesson.worker.run.options.Attach.transit(); late > 0 {
+		attach := p.lesson.worker.run.options.Attach
+		late := p.lastMedia - at - attach.transit()
+		if attach.witnessed() {
+			late = p.removal.lastLeft() - at
+		}
+		if late > 0 {
 			promise.Violate("%s was sent media %v after their removal was acknowledged", p, late)
 		}
 	}

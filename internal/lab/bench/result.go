@@ -77,7 +77,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		}
 		part.SocketDrops += w.sockets.drops()
 		for _, l := range w.lessons {
-			part.Appealed.merge(l.appeals.judge(&l.promises.Age))
+			part.Appealed.merge(l.judgeAppeals())
 			part.Score.Merge(l.score())
 			part.Moves += l.moves
 			if refused, admitted := l.admissions(); refused > 0 && admitted > 0 {
@@ -134,6 +134,10 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	if a := p.Appealed; a.Count > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("Witnesses timed %d resends that came too old. The oldest had left at the age of %v.",
 			a.Count, a.Oldest.Round(time.Microsecond)))
+	}
+	if a := p.Appealed; a.LostStarts+a.DelayedMedia > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("Witnesses showed that the network lost the start of %d streams, and held media past %d removals.",
+			a.LostStarts, a.DelayedMedia))
 	}
 	if acks := slices.Sorted(slices.Values(p.Acks)); len(acks) > 0 {
 		at := func(percent int) time.Duration { return acks[(len(acks)*percent+99)/100-1].Round(time.Millisecond) }

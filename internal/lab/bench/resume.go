@@ -8,26 +8,25 @@ import (
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/lab/witness"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// startPackets is how long a stream's start is watched. It is far above any
-// reordering, and far below the wrap of a sequence number.
-const startPackets = 1000
-
 // streamStart finds the lowest-numbered packet of a video stream on one leg.
 type streamStart struct {
+	witness.Start
 	ssrc     uint32
-	packets  int
-	lowest   uint16
 	keyframe bool
+	appeal   *startAppeal // nil without witnesses
 }
 
-func (s *streamStart) add(seq uint16, payload []byte) {
-	if s.packets == 0 || s.packets < startPackets && int16(seq-s.lowest) < 0 {
-		s.lowest, s.keyframe = seq, codec.VP8.StartsKeyframe(payload)
+// add reports whether the stream now seems to start without a keyframe, at this packet.
+func (s *streamStart) add(seq uint16, payload []byte) (wrong bool) {
+	if !s.Add(seq) {
+		return false
 	}
-	s.packets++
+	s.keyframe = codec.VP8.StartsKeyframe(payload)
+	return !s.keyframe
 }
 
 // resumption is what a person keeps for the promise to resume.
@@ -126,8 +125,8 @@ func (p *person) judgeResumes(promise *report.Promise) {
 	}
 	for _, l := range p.legs {
 		for _, start := range l.tap.starts {
-			if promise.Checked++; !start.keyframe {
-				promise.Violate("%s: SSRC %d starts at number %d, which does not start a keyframe", p, start.ssrc, start.lowest)
+			if promise.Checked++; !start.keyframe && !start.appeal.upheld() {
+				promise.Violate("%s: SSRC %d starts at number %d, which does not start a keyframe", p, start.ssrc, start.Lowest)
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (t *tap) toRelay(at time.Duration, datagram []byte) {
 	if attach := l.worker.run.options.Attach; !attach.witnessed() {
 		t.person.checked.Arrived(at+attach.transit(), plain)
 	} else if number, ok := t.person.checked.Arrived(at, plain); ok {
-		l.appeals.arrived(at, number, datagram)
+		l.appeals.arrived(at, number, datagram, startsKeyframe(plain, number))
 	}
 }
 
@@ -115,6 +115,9 @@ func (t *tap) inspect(at time.Duration, datagram []byte) {
 	kind := p.checked.Sent(at, plain, len(datagram))
 	if kind != check.Probe {
 		p.lastMedia = max(p.lastMedia, at)
+		if p.lesson.worker.run.options.Attach.witnessed() {
+			p.removal.sent(t.relay, at, datagram)
+		}
 	}
 	if kind == check.FirstSend {
 		t.noteStart(plain)
@@ -131,5 +134,7 @@ func (t *tap) noteStart(plain []byte) {
 	if i < 0 {
 		i, t.starts = len(t.starts), append(t.starts, streamStart{ssrc: h.SSRC})
 	}
-	t.starts[i].add(h.Seq, h.Payload(plain))
+	if l := t.person.lesson; t.starts[i].add(h.Seq, h.Payload(plain)) && l.worker.run.options.Attach.witnessed() {
+		t.starts[i].appeal = l.appeals.lodgeStart(check.Number{SSRC: h.SSRC, Seq: h.Seq})
+	}
 }

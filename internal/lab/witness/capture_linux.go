@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -132,15 +133,20 @@ func (l *Log) take(socket int, block []byte) bool {
 
 // addPacket takes an IPv4 packet with one UDP datagram, or with a run of them of a size.
 func (l *Log) addPacket(packet []byte, segment int, at time.Duration) {
-	const rtpHeader = 12
+	const ipHeader, addressAt, portAt, rtpHeader = 20, 16, 2, 12
 	l.through = max(l.through, at)
-	payload := packet[min(len(packet), 4*int(packet[0]&0x0f)+udpHeader):]
+	udp := max(ipHeader, 4*int(packet[0]&0x0f))
+	if len(packet) < udp+udpHeader {
+		return
+	}
+	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[addressAt:])), binary.BigEndian.Uint16(packet[udp+portAt:]))
+	payload := packet[udp+udpHeader:]
 	if segment == 0 {
 		segment = len(packet)
 	}
 	for datagram := range slices.Chunk(payload, segment) {
 		if len(datagram) >= rtpHeader && transport.Classify(datagram) == transport.RTP {
-			l.add(MarkOf(datagram), at)
+			l.add(datagram, to, at)
 		}
 	}
 }

@@ -2,7 +2,9 @@ package witness
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math"
 	"net/http/httptest"
 	"net/netip"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func listen(t *testing.T) *udp.Conn {
@@ -60,6 +63,32 @@ func TestEveryCopyOfEveryPacketOnTheWatchedPortIsTimed(t *testing.T) {
 	}
 	if repeated := seen[marks[1]]; repeated.Last-repeated.First < pause {
 		t.Errorf("the repeat was seen %v after the first copy", repeated.Last-repeated.First)
+	}
+}
+
+func TestAStreamsStartIsKeptForEachAddress(t *testing.T) {
+	log := &Log{through: math.MaxInt64}
+	var marks []Mark
+	pass := func(port, seq uint16, ssrc uint32) {
+		ip := make([]byte, 28)
+		ip[0] = 0x45
+		binary.BigEndian.PutUint16(ip[22:], port)
+		marks = append(marks, Mark(len(marks)))
+		datagram := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 96, Seq: seq, SSRC: ssrc})
+		log.addPacket(binary.BigEndian.AppendUint64(append(ip, datagram...), uint64(len(marks)-1)), 0, 0)
+	}
+	pass(1, 0, 7)
+	pass(1, 65535, 7)
+	pass(2, 3, 7)
+	pass(1, 9, 8)
+	for seq := range uint16(40_000) {
+		pass(1, 1+seq, 7)
+	}
+	testimony, err := log.testify(t.Context(), marks[:4])
+	for i, want := range []uint16{65535, 65535, 3, 9} {
+		if got := testimony.Seen[marks[i]].Lowest; err != nil || got != want {
+			t.Errorf("packet %d: its stream began at %d, want %d: %v", i, got, want, err)
+		}
 	}
 }
 

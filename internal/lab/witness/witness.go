@@ -1,6 +1,6 @@
 // Package witness notes when SRTP packets enter and leave a relay's machine, by
-// that machine's kernel. A load generator elsewhere can then tell a resend that
-// left too late from one that the network held up. It keeps no packet's contents.
+// that machine's kernel. A load generator elsewhere can then tell the relay's
+// faults from the network's loss and delay. It keeps no packet's contents.
 package witness
 
 import (
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -21,10 +22,13 @@ import (
 
 const (
 	path = "/v1/sightings"
-	// The log grows by a page of a megabyte, up to two gigabytes.
+	// The log grows by a page of 1.5 MB, up to 3 GB.
 	pageSize, mostPages = 1 << 16, 1 << 11
 	// maxQuestion is over half a million marks.
 	maxQuestion = 16 << 20
+	// StartPackets is how long a stream's start is watched. It is far above any
+	// reordering, and far below the wrap of a sequence number.
+	StartPackets = 1000
 )
 
 var errFull = errors.New("its log is full")
@@ -37,7 +41,29 @@ type Mark uint64
 func MarkOf(datagram []byte) Mark { return Mark(binary.BigEndian.Uint64(datagram[len(datagram)-8:])) }
 
 // Sighting is when the first and the last copy of a packet passed, on the witness's clock.
-type Sighting struct{ First, Last time.Duration }
+type Sighting struct {
+	First, Last time.Duration
+	// Lowest is the number at which the packet's SSRC began, on the way to the same address.
+	Lowest uint16
+}
+
+// Start finds the lowest number with which a stream begins.
+type Start struct {
+	Lowest  uint16
+	packets uint16
+}
+
+// Add reports whether a packet is the lowest so far.
+func (s *Start) Add(seq uint16) (lowest bool) {
+	if s.packets == StartPackets {
+		return false
+	}
+	if lowest = s.packets == 0 || int16(seq-s.Lowest) < 0; lowest {
+		s.Lowest = seq
+	}
+	s.packets++
+	return lowest
+}
 
 // Testimony is a witness's answer.
 type Testimony struct {
@@ -47,22 +73,31 @@ type Testimony struct {
 }
 
 type entry struct {
-	mark Mark
-	at   time.Duration
+	mark  Mark
+	at    time.Duration
+	start *Start
+}
+
+// stream is one SSRC on its way to one address.
+type stream struct {
+	to   netip.AddrPort
+	ssrc uint32
 }
 
 // Log is what a witness has seen. It serves Ask, and is safe for concurrent use.
 type Log struct {
-	mu    sync.Mutex
-	began time.Time
-	pages [][]entry
+	mu     sync.Mutex
+	began  time.Time
+	pages  [][]entry
+	starts map[stream]*Start
 	// through is the time of day, since 1970, up to which the log has every packet.
 	through time.Duration
 	// blind says why a packet may be missing or mistimed. Such a log proves nothing.
 	blind error
 }
 
-func (l *Log) add(mark Mark, at time.Duration) {
+// add takes an SRTP packet, whose header is in the clear.
+func (l *Log) add(datagram []byte, to netip.AddrPort, at time.Duration) {
 	if len(l.pages) == 0 || len(l.pages[len(l.pages)-1]) == pageSize {
 		if len(l.pages) == mostPages {
 			l.blind = errFull
@@ -70,8 +105,18 @@ func (l *Log) add(mark Mark, at time.Duration) {
 		}
 		l.pages = append(l.pages, make([]entry, 0, pageSize))
 	}
+	if l.starts == nil {
+		l.starts = map[stream]*Start{}
+	}
+	key := stream{to, binary.BigEndian.Uint32(datagram[8:])}
+	start := l.starts[key]
+	if start == nil {
+		start = &Start{}
+		l.starts[key] = start
+	}
+	start.Add(binary.BigEndian.Uint16(datagram[2:]))
 	page := &l.pages[len(l.pages)-1]
-	*page = append(*page, entry{mark, at})
+	*page = append(*page, entry{MarkOf(datagram), at, start})
 }
 
 func timeOfDay() time.Duration { return time.Duration(time.Now().UnixNano()) }
@@ -119,9 +164,11 @@ func (l *Log) testify(ctx context.Context, marks []Mark) (Testimony, error) {
 			}
 			s, again := testimony.Seen[e.mark]
 			if !again {
-				s = Sighting{e.at, e.at}
+				l.mu.Lock()
+				s = Sighting{e.at, e.at, e.start.Lowest}
+				l.mu.Unlock()
 			}
-			testimony.Seen[e.mark] = Sighting{min(s.First, e.at), max(s.Last, e.at)}
+			testimony.Seen[e.mark] = Sighting{min(s.First, e.at), max(s.Last, e.at), s.Lowest}
 		}
 	}
 	return testimony, nil
