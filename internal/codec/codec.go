@@ -5,6 +5,9 @@ package codec
 
 import "github.com/brightbay/brightrelay/internal/track"
 
+// startBitrate spares a publisher the slow climb from Chromium's 300 kbit/s, which it would repeat after each failover.
+const startBitrate = "x-google-start-bitrate=1500"
+
 // Codec is one payload format.
 type Codec struct {
 	Name        track.Codec
@@ -46,7 +49,7 @@ func WithPayloadType(payloadType uint8) *Codec {
 	return nil
 }
 
-// For returns the codec in which a source is published.
+// For returns the codec in which every client can publish and play a source.
 func For(source track.Source) *Codec {
 	if source.Video() {
 		return VP8

@@ -5,8 +5,7 @@ import "github.com/brightbay/brightrelay/internal/track"
 // VP8 is RFC 7741.
 var VP8 = register(Codec{
 	Name: track.VP8, Video: true, PayloadType: 96, RTXPayloadType: 97, ClockRate: 90_000, RTPMap: "VP8/90000",
-	// This spares a publisher the slow climb from Chromium's 300 kbit/s, which it would repeat after each failover.
-	Parameters:     "x-google-start-bitrate=1500",
+	Parameters:     startBitrate,
 	StartsKeyframe: startsVP8Keyframe,
 })
 

@@ -11,7 +11,7 @@ import (
 
 // watchPicture must follow whatever may leave a video stopped, and each upkeep.
 func (sub *subscription) watchPicture(now time.Duration) {
-	if !sub.stream.video || !sub.sought() || sub.flowing || sub.hasKeyframe(now) {
+	if !sub.stream.video || !sub.sought() || sub.flowing || sub.hasKeyframe(now) || !sub.decodes(sub.stream.packets.End()-1) {
 		return
 	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || now-sub.stoppedAt > maxWrapWait {

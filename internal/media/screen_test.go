@@ -1,9 +1,11 @@
 package media
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -134,5 +136,48 @@ func TestAStillScreenIsPacedForItsNextPage(t *testing.T) {
 	}
 	if sent := s.sentIn(func() { s.idle(100 * ms) }); sent < pagePackets*payloadSize/3 {
 		t.Errorf("%d bytes of it have left", sent)
+	}
+}
+
+// formats is an Output that keeps the payload type of each packet but padding.
+type formats struct {
+	recorder
+	types []uint8
+}
+
+func (f *formats) SendRTP(header, payload []byte, _ uint64, _ time.Duration) {
+	if len(payload) != maxPadding {
+		f.types = append(f.types, wire.PayloadType(header))
+	}
+}
+
+func TestAScreenInAV1IsRepairedAsSuchAndSentToNoViewerWhoLacksIt(t *testing.T) {
+	s := newShare(t)
+	s.viewer.Leave()
+	var with, without formats
+	s.viewer = s.room.Join(s.now, PeerConfig{Output: &with, PlaysAV1: true})
+	plain := s.room.Join(s.now, PeerConfig{Output: &without})
+	send := func(h wire.RTP, start ...byte) {
+		h.Marker = true
+		s.publisher.ReceiveRTP(s.now, append(wire.AppendRTPHeader(s.buffer, h), start...)[:payloadSize])
+	}
+	const keyframe, delta = 0x18, 0x10
+	av1, first := codec.AV1, s.seq
+	send(wire.RTP{PayloadType: av1.PayloadType, SSRC: videoSSRC, Seq: first}, keyframe)
+	send(wire.RTP{PayloadType: av1.PayloadType, SSRC: videoSSRC, Seq: first + 2}, delta)
+	send(wire.RTP{PayloadType: av1.RTXPayloadType, SSRC: videoSSRC + 1}, byte((first+1)>>8), byte(first+1), delta)
+	s.seq += 3
+	asked := s.core.Counters[counter.KeyframesRequested]
+	s.viewer.viewAll(s.now, s.publisher)
+	plain.viewAll(s.now, s.publisher)
+	s.idle(200 * ms)
+	s.nack(first)
+	if s.idle(100 * ms); s.core.Counters[counter.KeyframesRequested] != asked {
+		t.Error("a keyframe was asked for that its viewer could not decode")
+	}
+	s.publish(true)
+	s.idle(100 * ms)
+	if !slices.Equal(with.types, []uint8{98, 98, 98, 99, 96}) || !slices.Equal(without.types, []uint8{96}) {
+		t.Errorf("a viewer with AV1 got %v, and one without %v", with.types, without.types)
 	}
 }

@@ -110,7 +110,7 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		s.midFrame = !h.Marker
 	}
 	s.followFrame(now)
-	if s.video && seq > s.keyframes.Newest() && s.codec.StartsKeyframe(h.Payload(bytes)) {
+	if s.video && seq > s.keyframes.Newest() && s.codecOf(h.PayloadType).StartsKeyframe(h.Payload(bytes)) {
 		s.keyframes.Begin(now, seq, h.Timestamp)
 		s.requests.Arrived(now)
 	}

@@ -175,7 +175,7 @@ func (sub *subscription) beforeWrap(seq int64) bool {
 
 func (sub *subscription) hasKeyframe(now time.Duration) bool {
 	newest := sub.stream.keyframes.Newest()
-	return newest > max(sub.brokenAt, sub.stream.brokenAt) && newest >= sub.repair.Next() && sub.mayStartAt(now, newest)
+	return newest > max(sub.brokenAt, sub.stream.brokenAt) && newest >= sub.repair.Next() && sub.mayStartAt(now, newest) && sub.decodes(newest)
 }
 
 // mayStartAt rules out a packet from before the peer joined: the same person's

@@ -62,7 +62,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	}
 	if s.video {
 		sub.index.rtx++
-		wire.Readdress(header, s.codec.RTXPayloadType, uint16(index), s.offeredRTX)
+		wire.Readdress(header, s.codecOf(wire.PayloadType(header)).RTXPayloadType, uint16(index), s.offeredRTX)
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped

@@ -64,9 +64,9 @@ func (u *uplink) streamOf(ssrc uint32) *stream {
 func (u *uplink) streamFor(h wire.RTP) (_ *stream, wrapped bool) {
 	for _, s := range u.streams {
 		switch {
-		case h.SSRC == s.ssrc && s.codec.Carries(h.PayloadType):
+		case h.SSRC == s.ssrc && s.codecOf(h.PayloadType).Carries(h.PayloadType):
 			return s, false
-		case h.SSRC == s.rtx && h.PayloadType == s.codec.RTXPayloadType && s.rtx != 0:
+		case h.SSRC == s.rtx && h.PayloadType == s.codecOf(h.PayloadType).RTXPayloadType && s.rtx != 0:
 			return s, true
 		}
 	}
@@ -95,7 +95,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	s.usesRequestID = s.usesRequestID || extensions.HasRequest
 	switch {
 	case wrapped:
-		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codec.PayloadType, s.ssrc); ok {
+		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codecOf(h.PayloadType).PayloadType, s.ssrc); ok {
 			s.receive(now, original, h, keep, true)
 		}
 	default:

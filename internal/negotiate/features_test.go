@@ -32,7 +32,7 @@ func TestOnlyAClientThatAddsItsOwnCopiesIsAskedForRED(t *testing.T) {
 		{}:               "111, 111",
 	} {
 		r := &rig{T: t}
-		r.room.AllowRED(true)
+		r.room.Allow(Formats{RED: true})
 		c := r.enterWith("ann", features)
 		if got := c.audioFormats(); got != want || strings.Contains(c.message.SDP, "red/48000/2") != features.RED {
 			t.Errorf("%+v is offered %s", features, got)
@@ -42,9 +42,9 @@ func TestOnlyAClientThatAddsItsOwnCopiesIsAskedForRED(t *testing.T) {
 
 func TestAMemberWhoCannotPlayREDIsSentNone(t *testing.T) {
 	r := &rig{T: t}
-	r.room.AllowRED(true)
+	r.room.Allow(Formats{RED: true})
 	ann := r.enterWith("ann", chromium)
-	r.room.AllowRED(false)
+	r.room.Allow(Formats{})
 	bob, cat := r.enter("bob", track.Plain), r.enterWith("cat", chromium)
 	if !ann.OfferDue(nil) {
 		t.Fatal("ann is not told to stop")
@@ -53,6 +53,41 @@ func TestAMemberWhoCannotPlayREDIsSentNone(t *testing.T) {
 		t.Errorf("before ann's answer, bob gets %v and cat %v", bob.Views(nil), cat.Views(nil))
 	}
 	if err := ann.reply(); err != nil || ann.audioFormats() != "111 63, 111 63" || bob.gets(ann, microphone) != track.Large {
+		t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
+	}
+}
+
+// videoFormats returns the payload types of the client's own camera and screen, and of the first video that it is sent.
+func (c *client) videoFormats() string {
+	lines := regexp.MustCompile(`m=video 9 \S+ ([\d ]+)`).FindAllStringSubmatch(c.message.SDP, 4)
+	return lines[0][1] + ", " + lines[1][1] + ", " + lines[3][1]
+}
+
+func TestOnlyAScreenIsAskedForInAV1(t *testing.T) {
+	for features, want := range map[protocol.Features]string{
+		{AV1: true, AV1Screen: true}: "96 97, 98 99 96 97, 96 97 98 99",
+		{AV1: true}:                  "96 97, 96 97, 96 97 98 99",
+		{AV1Screen: true}:            "96 97, 96 97, 96 97",
+	} {
+		r := &rig{T: t}
+		r.room.Allow(Formats{AV1: true})
+		if got := r.enterWith("ann", features).videoFormats(); got != want {
+			t.Errorf("%+v is offered %s", features, got)
+		}
+	}
+}
+
+func TestAMemberWhoCannotPlayAV1IsSentNoScreenUntilItIsVP8(t *testing.T) {
+	r := &rig{T: t}
+	r.room.Allow(Formats{AV1: true})
+	ann := r.enterWith("ann", protocol.Features{AV1: true, AV1Screen: true})
+	ann.SetScreen(Sending)
+	r.room.Allow(Formats{})
+	bob, cat := r.enter("bob", track.Plain), r.enterWith("cat", protocol.Features{AV1: true})
+	if ann.take(class); bob.gets(ann, screen) != track.Off || bob.gets(ann, microphone) != track.Large || cat.gets(ann, screen) != track.Large {
+		t.Errorf("before ann's answer, bob gets %v and cat %v", bob.Views(nil), cat.Views(nil))
+	}
+	if err := ann.reply(); err != nil || ann.videoFormats() != "96 97, 96 97, 96 97 98 99" || bob.gets(ann, screen) != track.Large {
 		t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
 	}
 }

@@ -31,7 +31,7 @@ type Party struct {
 	published []track.Track
 	offered   []track.Track // as others' offers name them
 	screen    Screen
-	sendsRED  bool // or may, since an offer that asks for it is the last to be answered, or to be made
+	sends     Formats // or may, since an offer that asks for them is the last to be answered, or to be made
 
 	// As a viewer.
 	last     transport.Offer
@@ -44,7 +44,7 @@ type Party struct {
 // Join adds a connection. The member's old one must have left.
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
-	p.last.ReportRequests = config.Features.Reports
+	p.last.ReportRequests, p.last.ScreenMid = config.Features.Reports, slices.Index(config.Layout.Sources(), track.Screen)
 	for _, source := range config.Layout.Sources() {
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}
@@ -66,7 +66,7 @@ func (p *Party) Leave(carriedMedia bool) {
 
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (p *Party) OfferDue(members []string) bool {
-	return p.last.Version == 0 || p.waiting || p.last.RED != p.wantedRED() ||
+	return p.last.Version == 0 || p.waiting || p.last.Uses != p.wantedUses() ||
 		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
 }
 
@@ -75,8 +75,8 @@ func (p *Party) Offer(members []string) protocol.Message {
 	p.room.keepPresetsOf(members)
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
-	p.last.RED = p.wantedRED()
-	p.sendsRED = p.sendsRED || p.last.RED == transport.SendRED
+	p.last.Uses = p.wantedUses()
+	p.sends = Formats{RED: p.sends.RED || p.asked().RED, AV1: p.sends.AV1 || p.asked().AV1}
 	for _, s := range p.seats {
 		for _, l := range s.used() {
 			p.last.Slots = append(p.last.Slots, l.Slot)
@@ -116,7 +116,7 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	case !continues(p.first, answer):
 		return nil, ErrAnswerChanged
 	}
-	p.waiting, p.sendsRED = false, p.last.RED == transport.SendRED
+	p.waiting, p.sends = false, p.asked()
 	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
 	return first, nil
 }

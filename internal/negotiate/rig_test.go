@@ -68,6 +68,7 @@ func (c *client) take(members []string) {
 	if c.offer, err = transport.ParseOffer(c.message.SDP); err != nil {
 		c.t.Fatal(err)
 	}
+	c.offer.Publish = c.last.Publish // A browser's answer keeps these beside any that is listed first.
 }
 
 func (c *client) reply() error {

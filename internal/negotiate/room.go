@@ -27,9 +27,9 @@ var reservedSSRCs = []uint32{wire.RelaySSRC, 1, 0xfa17fa17}
 
 // Room is the connections of one lesson with one relay. The zero Room is empty.
 type Room struct {
-	parties   []*Party
-	presets   map[string]*preset // by member
-	allowsRED bool
+	parties []*Party
+	presets map[string]*preset // by member
+	allowed Formats
 }
 
 func (r *Room) partyOf(member string) *Party {

@@ -16,10 +16,15 @@ type Features struct {
 	Copies bool `json:"copies,omitempty"`
 	// Reports says that it sends a transport-wide report at once when a packet asks for one.
 	Reports bool `json:"reports,omitempty"`
+	// AV1 says that it plays that codec, and AV1Screen that it also sends its screen in it if asked.
+	AV1       bool `json:"av1,omitempty"`
+	AV1Screen bool `json:"av1_screen,omitempty"`
 }
 
 func (f *Features) byName() map[string]*bool {
-	return map[string]*bool{"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "reports": &f.Reports}
+	return map[string]*bool{
+		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen,
+	}
 }
 
 func (f Features) addTo(query url.Values) {

@@ -162,7 +162,7 @@ func (s *Session) join() {
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
-		ReportsOnRequest: s.answer.ReportsOnRequest,
+		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1,
 	})
 	s.peer, s.sender = peer, srtp.NewSender(s.keys.Send)
 	s.room.addPeers(1)

@@ -19,8 +19,9 @@ type Mirror struct {
 	Run    uint64  `json:"run"`
 	Serial uint64  `json:"serial"`
 	Guests []Guest `json:"guests,omitempty"`
-	// NoRED says that a member, who may be no guest, cannot play redundant audio.
+	// NoRED says that a member, who may be no guest, cannot play redundant audio. NoAV1 says the same of that codec.
 	NoRED bool `json:"no_red,omitempty"`
+	NoAV1 bool `json:"no_av1,omitempty"`
 }
 
 // Guest is one of those clients.
@@ -77,8 +78,8 @@ func (h *Hub) Host(m Mirror, apply func()) (Hosted, error) {
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
-	l.withoutRED.onOwner = m.NoRED
-	l.reviewRED()
+	l.withoutRED.onOwner, l.withoutAV1.onOwner = m.NoRED, m.NoAV1
+	l.reviewFormats()
 	for _, s := range slices.Clone(l.sessions) {
 		if s.mirrored && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)

@@ -124,7 +124,8 @@ func (l *lesson) mirrorRound() {
 }
 
 func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message) Mirror {
-	m := Mirror{Room: l.id, Epoch: l.record.Epoch, Run: l.hub.run, Serial: l.hub.mirrors.Add(1), NoRED: l.barsRED()}
+	allowed := l.allowedFormats()
+	m := Mirror{Room: l.id, Epoch: l.record.Epoch, Run: l.hub.run, Serial: l.hub.mirrors.Add(1), NoRED: !allowed.RED, NoAV1: !allowed.AV1}
 	for _, s := range l.sessions {
 		if s.mirrored {
 			m.Guests = append(m.Guests, Guest{

@@ -102,7 +102,7 @@ func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
 
 func (s *session) takeAnswer(sdp string) *protocol.Error {
 	_, expected := s.party.Describe(s.state)
-	sentRED := s.party.SendsRED()
+	sent := s.party.Sends()
 	first, err := s.party.Answer(sdp)
 	if first != nil {
 		published, offered := s.party.Tracks()
@@ -117,7 +117,7 @@ func (s *session) takeAnswer(sdp string) *protocol.Error {
 		return protocol.NewError(protocol.CodeBadMessage, "answer: "+err.Error())
 	}
 	for _, other := range s.lesson.sessions {
-		if other == s || sentRED != s.party.SendsRED() {
+		if other == s || sent != s.party.Sends() {
 			other.applyViews()
 		}
 	}

@@ -40,7 +40,7 @@ func (l *lesson) upkeep() {
 	for _, s := range l.sessions {
 		l.sendQuality(s)
 	}
-	l.reviewRED()
+	l.reviewFormats()
 	if time.Since(l.lastKeepalive) > keepaliveEvery {
 		l.lastKeepalive = time.Now()
 		l.broadcast(l.routeMessage())

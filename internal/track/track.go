@@ -26,6 +26,7 @@ type Codec string
 const (
 	Opus Codec = "opus"
 	VP8  Codec = "vp8"
+	AV1  Codec = "av1"
 )
 
 // Encoding is one RTP stream of a track. RTX is the SSRC of its retransmissions, or zero.

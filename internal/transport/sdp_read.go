@@ -110,6 +110,7 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	}
 	if video := slices.IndexFunc(offer.Slots, func(s Slot) bool { return codec.Named(s.Codec).Video }); video >= 0 {
 		answer.ReportsOnRequest = offer.ReportRequests && extends(sections[video], reportRequestURI)
+		answer.AV1 = offer.AV1 != Unused && lists(sections[video], codec.AV1)
 	}
 	return answer, nil
 }

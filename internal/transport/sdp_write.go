@@ -22,20 +22,27 @@ type Offer struct {
 	Candidates     []netip.AddrPort
 	Publish        []track.Codec // the first m-lines, on which the client sends
 	Slots          []Slot        // the others
-	RED            RED
-	ReportRequests bool // the slots' videos have the one that asks for a report
+	ReportRequests bool          // the slots' videos have the one that asks for a report
+	Uses
+	ScreenMid int // the m-line on which AV1 may be Sent
 }
 
-// RED is what an offer says of redundant audio (RFC 2198).
-type RED uint8
+// Uses is what an offer says of the formats that not every client has.
+type Uses struct {
+	RED Use // redundant audio (RFC 2198)
+	AV1 Use
+}
+
+// Use is what an offer says of one of them.
+type Use uint8
 
 const (
-	// NoRED leaves it out.
-	NoRED RED = iota
-	// PlayRED lists it last, so that the client plays it and sends none.
-	PlayRED
-	// SendRED lists it first where the client publishes. Nothing else makes Chromium send it.
-	SendRED
+	// Unused leaves it out.
+	Unused Use = iota
+	// Played lists it last, so that the client plays it and sends none.
+	Played
+	// Sent lists it first where the client publishes. Nothing else makes Chromium send RED.
+	Sent
 )
 
 // Slot is an m-line on which the relay sends. A free one has only a Codec.
@@ -57,6 +64,7 @@ type Answer struct {
 
 	// The rest is set by ParseAnswer, and says what else the client accepted or declined.
 	ReportsOnRequest bool // accepted
+	AV1              bool // accepted where the client receives
 	UnreportedAudio  bool // transport-wide numbers on audio
 	CompoundRTCP     bool // reduced-size RTCP
 }
@@ -74,7 +82,10 @@ const (
 
 // Marshal writes the offer as SDP.
 func (o *Offer) Marshal() string {
-	w := sdpWriter{ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates, red: o.RED, reportRequests: o.ReportRequests}
+	w := sdpWriter{
+		ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates,
+		Uses: o.Uses, screenMid: o.ScreenMid, reportRequests: o.ReportRequests,
+	}
 	w.session(o)
 	w.line("a=ice-lite")
 	for _, name := range o.Publish {
@@ -125,13 +136,13 @@ var (
 
 type sdpWriter struct {
 	strings.Builder
+	Uses
 	ice            Credentials
 	fingerprint    Fingerprint
 	setup          string
 	candidates     []netip.AddrPort
-	red            RED
 	reportRequests bool
-	mid            int
+	mid, screenMid int
 }
 
 func (w *sdpWriter) line(format string, args ...any) {
@@ -160,17 +171,25 @@ func kind(c *codec.Codec) string {
 // media writes an m-line. A payload type's parameters must be the same on all that are bundled.
 func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	c := codec.Named(slot.Codec)
-	formats := strconv.Itoa(int(c.PayloadType))
-	if c.RTXPayloadType != 0 {
-		formats += " " + strconv.Itoa(int(c.RTXPayloadType))
+	codecs := []*codec.Codec{c}
+	if c.Video && l == uplink && w.AV1 == Sent && w.mid == w.screenMid {
+		codecs = []*codec.Codec{codec.AV1, c}
+	} else if c.Video && l == downlink && w.AV1 != Unused {
+		codecs = append(codecs, codec.AV1)
 	}
-	red := c.REDPayloadType != 0 && w.red != NoRED
-	if red && w.red == SendRED && l == uplink {
-		formats = strconv.Itoa(int(c.REDPayloadType)) + " " + formats
+	var formats []uint8
+	for _, c := range codecs {
+		if formats = append(formats, c.PayloadType); c.RTXPayloadType != 0 {
+			formats = append(formats, c.RTXPayloadType)
+		}
+	}
+	red := c.REDPayloadType != 0 && w.RED != Unused
+	if red && w.RED == Sent && l == uplink {
+		formats = slices.Insert(formats, 0, c.REDPayloadType)
 	} else if red {
-		formats += " " + strconv.Itoa(int(c.REDPayloadType))
+		formats = append(formats, c.REDPayloadType)
 	}
-	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), formats)
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), strings.Trim(fmt.Sprint(formats), "[]"))
 	w.section(l, direction)
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
@@ -178,6 +197,16 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	if c.Video && l == downlink && w.reportRequests {
 		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)
 	}
+	for _, c := range codecs {
+		w.format(l, c)
+	}
+	if red {
+		w.line("a=rtpmap:%[1]d red/%[2]d/2\r\na=fmtp:%[1]d %[3]d/%[3]d", c.REDPayloadType, c.ClockRate, c.PayloadType)
+	}
+	w.sources(slot)
+}
+
+func (w *sdpWriter) format(l leg, c *codec.Codec) {
 	w.line("a=rtpmap:%[1]d %[2]s\r\na=fmtp:%[1]d %[3]s\r\na=rtcp-fb:%[1]d nack", c.PayloadType, c.RTPMap, c.Parameters)
 	if c.Video {
 		w.line("a=rtcp-fb:%d nack pli", c.PayloadType)
@@ -187,10 +216,6 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 		w.line("a=rtpmap:%d rtx/%d", c.RTXPayloadType, c.ClockRate)
 		w.line("a=fmtp:%d apt=%d;rtx-time=%d", c.RTXPayloadType, c.PayloadType, rtxTimeMs)
 	}
-	if red {
-		w.line("a=rtpmap:%[1]d red/%[2]d/2\r\na=fmtp:%[1]d %[3]d/%[3]d", c.REDPayloadType, c.ClockRate, c.PayloadType)
-	}
-	w.sources(slot)
 }
 
 func (w *sdpWriter) section(l leg, direction string) {

@@ -32,7 +32,7 @@ func ParseRTP(packet []byte) (RTP, bool) {
 	}
 	h := RTP{
 		Marker:      packet[1]&markerBit != 0,
-		PayloadType: packet[1] &^ markerBit,
+		PayloadType: PayloadType(packet),
 		Seq:         binary.BigEndian.Uint16(packet[2:]),
 		Timestamp:   binary.BigEndian.Uint32(packet[4:]),
 		SSRC:        binary.BigEndian.Uint32(packet[8:]),
@@ -100,6 +100,9 @@ func UnwrapRTX(packet []byte, h RTP, payloadType uint8, ssrc uint32) ([]byte, RT
 	Readdress(packet, h.PayloadType, h.Seq, h.SSRC)
 	return packet, h, true
 }
+
+// PayloadType returns that of a packet which has been parsed.
+func PayloadType(packet []byte) uint8 { return packet[1] &^ markerBit }
 
 // Extend returns the number nearest to reference whose low 16 bits are seq.
 func Extend(reference int64, seq uint16) int64 {

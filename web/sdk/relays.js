@@ -330,8 +330,11 @@ export class Relays {
 
 /** What this browser can do, as the relay names it. */
 function features() {
-  const playsRED = globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red");
-  return ["adaptive", playsRED && "red", playsRED && worker && "copies", IS_CHROMIUM && "reports"].filter(Boolean).join();
+  /** @type {(end: typeof RTCRtpReceiver | typeof RTCRtpSender | undefined, type: string) => unknown} */
+  const has = (end, type) => end?.getCapabilities(type.split("/")[0])?.codecs.some(({ mimeType }) => mimeType === type);
+  const [red, av1] = ["audio/red", "video/AV1"].map((type) => has(globalThis.RTCRtpReceiver, type));
+  const able = { adaptive: true, red, copies: red && worker, reports: IS_CHROMIUM, av1, av1_screen: IS_CHROMIUM && has(RTCRtpSender, "video/AV1") };
+  return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();
 }
 
 /**

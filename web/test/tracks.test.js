@@ -138,6 +138,22 @@ test("tracks", async (t) => {
     await closeWithoutErrors([plain, other]);
   });
 
+  await t.test("a screen is AV1 until someone joins who cannot play that, and then goes on as VP8", async () => {
+    const { members } = await cluster.room({}, {}, {});
+    const [tutor, student] = [await enter(chrome, members[0]), await enter(fox, members[1])];
+    await Promise.all([call(tutor, "camera", false), call(tutor, "share", true)]);
+    /** @param {string} type */
+    const screenIs = (type) => until(`a screen in ${type}`, async () => {
+      const [sent, codecs] = [await tutor.stats("outbound-rtp", "video"), await tutor.stats("codec")];
+      const screen = sent.find(({ mid, framesSent }) => mid === "2" && framesSent > 0);
+      return codecs.some(({ id, mimeType }) => id === screen?.codecId && mimeType === type);
+    }).then(() => sees(student, SCREEN));
+    await screenIs("video/AV1");
+    const plain = await enter(chrome, members[2], "");
+    await Promise.all([screenIs("video/VP8"), sees(plain, SCREEN)]);
+    await closeWithoutErrors([tutor, student, plain]);
+  });
+
   await t.test("a small view plays a camera's second encoding, and a picture stays until the next one comes", async () => {
     const { members } = await cluster.room({}, {});
     const [viewer, sender] = [await enter(chrome, members[0]), await enter(chrome, members[1], "microphone,camera,screen,camera")];
