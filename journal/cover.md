@@ -43,6 +43,25 @@ Simulcast by `rid` was passed over: one keyframe request makes a keyframe on eve
 - **It is made at once, and stays,** since each change of the element's track costs a gap. At first it waited for the offset, and so came 5 to 11 s after the loss began. Only the request for the small encoding ends with the loss.
 - **A stall of 170 ms** is the most that leaves no gap of 200 ms, which is what we count as a freeze.
 
+## Timestamps that disagree
+
+We took the sender reports for exact, but on one starved core the cover stepped back by 99 to 135 ms in 4 of 110 runs, and once on a busy machine of 32. The camera of that test draws the time,
+so we paired the frames of both encodings by what they show. The reports were right, and the frames' stamps were not: twins differed by up to 33 ms in ordinary runs. When one camera frame was held up for 250 ms,
+they differed by 124 to 155 ms for good, in two of eight connections. Chromium translates the camera's clock for each sender by itself, by a running mean that is clipped to the present. Our reading is that a late frame starts that mean afresh, and the clipping then stays.
+
+| Option | Verdict |
+| --- | --- |
+| One track for both senders, so that they share a translation | They would share a frame rate too, and a cover at 30 frames a second costs 0.2 to 0.7 dB. Not built. |
+| The sender pairs its frames in an encoded transform | Exact, but every video frame would pass through the worker, and it needs a new message. Not built. |
+| The viewer compares arrivals | A queue at the relay holds up large frames only, which looks the same. Not built. |
+| The relay compares arrivals, and ignores the reports | An encoder that is slow would look like an error of the same size. |
+| The relay corrects only a small encoding that seems late | Our first try. We expected the encoding that starts later to be the wrong one, but it was as often the large one, and the cover still stepped back on its way in. |
+| The viewer forgets the offset while the small encoding is off | The element fell back to the plain tracks, whose switch stepped back by 83 ms. |
+| **The relay believes the reports as far as the arrivals allow** | Chosen. It takes the lower quartile of 15 pairs, and allows a large frame 30 ms to encode. With the held-up frame, the offset settled within 25 ms in every connection. |
+
+What is left is the time until the next report. After a stall of the sender, we saw the error go from 388 to 18 ms within a second, while the viewer still had the old offset.
+The browser test measures the true error, waits until it is under a frame, and lets the picture step back only between encodings, and by no more than that error.
+
 ## Firefox
 
 Firefox cannot hand frames to a worker, but its frame callbacks give RTP timestamps. So the same rules choose among two unseen elements, and the page draws on a canvas.

@@ -106,6 +106,9 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	}
 	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)
 	if seq == s.packets.End()-1 {
+		if s.id == track.Camera && !s.midFrame {
+			s.up.clocks.onFrame(s, frameStart{now, h.Timestamp})
+		}
 		s.run.add(seq, len(bytes), h.Marker)
 		s.midFrame = !h.Marker
 	}

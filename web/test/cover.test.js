@@ -11,6 +11,7 @@ import { Tab } from "./lib/tab.js";
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
+/** @typedef {{captured: number, ms: number}} OffsetError */
 
 /**
  * Runs in a page, and joins. Its camera draws the time as 24 bars.
@@ -52,11 +53,15 @@ async function join({ urls, token, camera = false, policy }) {
   while (!policy && "MediaStreamTrackGenerator" in window && !helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
+  let offset = 0;
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...args) {
       super(...args);
-      this.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
+      this.addEventListener("message", ({ data }) => {
+        const told = JSON.parse(data).quality?.others?.m0?.small_offset;
+        if (told) [alignedBy, offset] = [lesson.relay, told];
+      });
     }
   };
   /** @type {Shown[]} */
@@ -76,7 +81,21 @@ async function join({ urls, token, camera = false, policy }) {
       frame.close();
     }
   }
-  const watched = new Set();
+  const [watched, compared] = [new Set(), new Set()];
+  /** How far out the relay's offset was, for each camera frame that came in both encodings. @type {OffsetError[]} */
+  const offsetErrors = [];
+  /** @type {Map<number, Record<string, number>>} RTP timestamps, by capture time and encoding */
+  const stamps = new Map();
+  /** @param {MediaStreamTrack} track */
+  async function compareStamps(track) {
+    for await (const frame of new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 }).readable) {
+      const captured = captureTime(frame);
+      const twins = { ...stamps.get(captured), [frame.visibleRect.height === HEIGHT ? "large" : "small"]: frame.metadata().rtpTimestamp };
+      stamps.set(captured, twins);
+      if (twins.large && twins.small && alignedBy === lesson.relay) offsetErrors.push({ captured, ms: Math.abs((twins.small - offset - twins.large) | 0) / 90 });
+      frame.close();
+    }
+  }
   lesson.on("track", ({ track }) => {
     if (track.kind === "video" && "MediaStreamTrackGenerator" in window && !watched.has(track)) watch(track);
     watched.add(track);
@@ -92,7 +111,18 @@ async function join({ urls, token, camera = false, policy }) {
     }, 50);
     // The SDK sends a generated track as it is, like a real camera's.
     const track = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
-    new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: pen.canvas.captureStream().getTracks()[0] }).readable.pipeTo(track.writable);
+    // A frame comes late as the small encoding starts, as on a busy machine. Chromium then stamps one encoding too early for good.
+    const FIRST_FRAME_LATE_MS = 250;
+    let cloned = false;
+    track.clone = () => ((cloned = true), MediaStreamTrack.prototype.clone.call(track));
+    const hiccup = new TransformStream({
+      async transform(frame, out) {
+        if (cloned) await new Promise((resolve) => setTimeout(resolve, FIRST_FRAME_LATE_MS));
+        cloned = false;
+        out.enqueue(frame);
+      },
+    });
+    new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: pen.canvas.captureStream().getTracks()[0] }).readable.pipeThrough(hiccup).pipeTo(track.writable);
     // With this hint, a busy machine drops frames and keeps the size, by which the test tells the encodings apart.
     await lesson.setCamera(Object.assign(track, { contentHint: "detail" }));
   }
@@ -104,13 +134,21 @@ async function join({ urls, token, camera = false, policy }) {
   await lesson.setMicrophone(microphone.stream.getTracks()[0]);
   await lesson.join({ url: urls, token });
 
-  const senders = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
-    .flatMap((connection) => (connection.connectionState === "connected" ? connection.getSenders() : []));
+  const connected = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ connectionState }) => connectionState === "connected");
+  const senders = () => connected().flatMap((connection) => connection.getSenders());
   Object.assign(window, {
     remote: {
       relay: () => lesson.relay,
       /** The frames since the last call. */
       shown: () => shown.splice(0),
+      offsetErrors() {
+        for (const { track } of connected().flatMap((connection) => connection.getReceivers())) {
+          if (track.kind !== "video" || track.muted || compared.has(track)) continue;
+          compared.add(track);
+          compareStamps(track);
+        }
+        return offsetErrors;
+      },
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
@@ -136,6 +174,8 @@ async function join({ urls, token, camera = false, policy }) {
 const [LARGE, SMALL] = [270, 180];
 /** Longer than any picture takes. */
 const STALL_MS = 1000;
+/** How often the camera draws, and the relay reports. */
+const [FRAME_MS, REPORT_MS] = [50, 2000];
 
 /** @type {(tab: Tab, name: string, ...args: unknown[]) => Promise<any>} */
 const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
@@ -205,6 +245,9 @@ test("loss and tiles", async (t) => {
       }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
     };
     async function isCovered() {
+      const compared = (await call(student, "offsetErrors")).length;
+      await until("an offset that is right to within a frame", async () => (await call(student, "offsetErrors")).slice(compared).slice(-10),
+        (/** @type {OffsetError[]} */ last) => last.length === 10 && last.every(({ ms }) => ms < FRAME_MS));
       shown.push(...(await call(student, "shown"))); // these may be from before the cover
       await shows(LARGE);
       await call(tutor, "fault", "stall");
@@ -228,7 +271,15 @@ test("loss and tiles", async (t) => {
     }
     await Promise.all([hears(student, tutor, true), becomes(student, "covered", true)]);
     await isCovered();
-    assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], "steps back in time");
+    // A machine that stalls makes Chromium stamp its frames afresh, and the relay's offset is then out until its next report.
+    /** @type {OffsetError[]} */
+    const errors = await call(student, "offsetErrors");
+    const wrongOffsetAt = (/** @type {number} */ time) => Math.max(0, ...errors.flatMap(({ captured, ms }) => (Math.abs(captured - time) < REPORT_MS ? ms : [])));
+    const stepsBack = shown.flatMap((frame, i) => {
+      const excused = frame.lines === shown[i - 1]?.lines ? 0 : wrongOffsetAt(frame.captured);
+      return frame.captured + excused < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : [];
+    });
+    assert.deepEqual(stepsBack, [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
   });
 
