@@ -11,23 +11,22 @@ const (
 	// Window is how often a shard is measured. A pause of a video also takes so long to act.
 	Window = 100 * time.Millisecond
 
-	// A shard that is never idle does more in each tick, and harms nobody until its
-	// ticks are too far apart for the pacers' bursts to make up for it.
+	// A shard that is never idle does more in each tick, and keeps up as long as its ticks stop growing.
+	// At longTicks they have outgrown the longest Cadence, and the socket's buffer is half full.
 	saturated = 0.9
-	longTicks = 15 * time.Millisecond
+	longTicks = 30 * time.Millisecond
 	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
-	shortFor, stillShortFor = 8, 5 // windows; one with veryLongTicks counts twice
-	// A cut is gentle, unless ticks are so long that the socket is about to overflow with audio in it.
-	gentleCut, deepCut = 0.15, 0.35
-	veryLongTicks      = 30 * time.Millisecond
+	shortFor, stillShortFor = 5, 3 // windows
+	// Ticks grow without bound at any shortage, so they do not tell its size. Each cut in a row takes twice the share of the last.
+	leastCut, mostCut = 0.05, 0.4
 
-	// Videos come back while a shard is less busy than calmBelow on average, and only up to saturated.
-	calmBelow = 0.8
+	// Videos come back while a shard is less busy than saturated on average, and only up to refillsTo.
+	refillsTo = 0.97
 	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
 	leastRefill = 0.05
 	// That average is taken over twice as long whenever a cut comes within onTrial of a refill.
-	onTrial             = 5 * time.Second
-	leastCalm, mostCalm = time.Second, 32 * time.Second
+	onTrial             = 2 * time.Second
+	leastCalm, mostCalm = 3 * Window, 32 * time.Second
 )
 
 // Measure is how a shard fared in one Window.
@@ -64,7 +63,8 @@ type Shedder struct {
 	limited   bool
 	allowance float64 // in Room.cost
 
-	short int // windows in a row
+	short int     // windows in a row
+	cut   float64 // the last share, in that run of windows
 	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
 	now, cutAt, trialEnds time.Duration
 	// A refill goes by Busy summed over so many windows, for at least calmFor.
@@ -92,17 +92,14 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 func (s *Shedder) cutIfShort(m Measure, carried float64) {
 	period := m.Elapsed / time.Duration(max(1, m.Ticks))
 	if m.Busy < saturated || period < longTicks {
-		s.short = 0
+		s.short, s.cut = 0, 0
 		return
 	}
-	cut := gentleCut
-	if s.short++; period >= veryLongTicks {
-		cut, s.short = deepCut, s.short+1
-	}
-	if s.short < shortFor {
+	if s.short++; s.short < shortFor {
 		return
 	}
-	s.limited, s.allowance, s.short = true, carried*(1-cut), shortFor-stillShortFor
+	s.cut = min(max(2*s.cut, leastCut), mostCut)
+	s.limited, s.allowance, s.short = true, carried*(1-s.cut), shortFor-stillShortFor
 	if s.now < s.trialEnds {
 		s.calmFor = min(2*s.calmFor, mostCalm)
 	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {
@@ -119,11 +116,11 @@ func (s *Shedder) refillIfCalm(m Measure, wanted float64) {
 		return
 	}
 	mean := s.busy / float64(s.windows)
-	if s.busy, s.windows = 0, 0; mean >= calmBelow {
+	if s.busy, s.windows = 0, 0; mean >= saturated {
 		return
 	}
 	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
-	grown := min(s.allowance*saturated/max(mean, leastRefill), wanted)
+	grown := min(s.allowance*refillsTo/max(mean, leastRefill), wanted)
 	s.allowance = max(grown, s.allowance+1+leastRefill*wanted)
 	s.limited, s.trialEnds = s.allowance < wanted, s.now+onTrial
 }

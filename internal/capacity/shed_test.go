@@ -8,15 +8,21 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 )
 
-// shard models one whose ticks stretch once its videos need more than all of its time.
+// shard models one that spends a third of its work on each tick as such, as measured, and the rest on what has arrived.
 type shard struct {
 	Shedder
+	Cadence
 	rooms []Room
-	// load is how busy all video would make it. From cliff on, it costs half as much again.
+	// load is how busy all video would make it at the usual tick. From cliff on, it costs half as much again.
 	load, cliff float64
-	busy        float64
-	changes     int
+	// In the last window:
+	busy    float64
+	period  time.Duration
+	changes int
 }
+
+// keepsUpTo is the load that fills the longest ticks at which nothing is shed.
+const keepsUpTo = 1.38
 
 // plainRoom has a tutor, and cameras with one encoding.
 func plainRoom(people float64) Room {
@@ -25,7 +31,7 @@ func plainRoom(people float64) Room {
 }
 
 func newShard(load float64) *shard {
-	s := &shard{load: load, cliff: 100}
+	s := &shard{load: load, cliff: 100, period: media.TickInterval}
 	for i := range 120 {
 		s.rooms = append(s.rooms, plainRoom([]float64{2, 2, 3, 2, 6, 2}[i%6]))
 	}
@@ -40,31 +46,64 @@ func (s *shard) carried() (share float64) {
 	return some / all
 }
 
+// need is the load that the limits leave. A paused video may still come in, so audio is not all that stays.
+func (s *shard) need() float64 {
+	const stays = 0.2
+	need := s.load * (stays + (1-stays)*s.carried())
+	if need > s.cliff {
+		return 1.5 * need
+	}
+	return need
+}
+
 func (s *shard) play(d time.Duration) {
-	const audio = 0.15
-	for range d / Window {
-		if s.busy = s.load * (audio + (1-audio)*s.carried()); s.busy > s.cliff {
-			s.busy *= 1.5
+	for d > 0 {
+		var m Measure
+		var worked time.Duration
+		for need := s.need(); m.Elapsed < Window; m.Ticks++ {
+			work := min(time.Duration(need*float64(media.TickInterval+2*s.period)/3), Window) // the socket holds no more
+			s.period = max(work, s.Interval(), media.TickInterval)
+			m.Elapsed, worked = m.Elapsed+s.period, worked+work
 		}
-		period := time.Duration(float64(media.TickInterval) * (1 + 20*max(0, s.busy-1)))
+		m.Busy = float64(worked) / float64(m.Elapsed)
+		s.busy, d = m.Busy, d-m.Elapsed
 		before := slices.Clone(s.rooms)
-		s.Plan(Measure{Elapsed: Window, Ticks: int(Window / period), Busy: min(1, s.busy)}, s.rooms)
-		if !slices.Equal(before, s.rooms) {
+		s.Follow(m.Busy)
+		if s.Plan(m, s.rooms); !slices.Equal(before, s.rooms) {
 			s.changes++
 		}
 	}
 }
 
-func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
-	for _, load := range []float64{1.2, 1.5, 2.5, 5} {
-		s := newShard(load)
-		if s.play(3 * time.Second); s.busy > 1.1 {
-			t.Errorf("at %v it is still %.2f busy", load, s.busy)
+func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testing.T) {
+	for _, c := range []struct {
+		load, mostBusy float64
+		longest        time.Duration
+	}{{0.74, 0.75, media.TickInterval}, {0.9, 0.8, 9 * ms}, {1.1, 0.87, 17 * ms}, {1.3, 0.99, longestCadence}} {
+		s := newShard(c.load)
+		s.play(2 * time.Second)
+		for range 50 {
+			if s.play(Window); s.busy > c.mostBusy || s.period > c.longest || s.changes > 0 {
+				t.Fatalf("at %v it is %.2f busy, with ticks of %v and %d changes", c.load, s.busy, s.period, s.changes)
+			}
 		}
-		s.play(5 * time.Second)
+		s.load = 0.6
+		if s.play(time.Second); s.period != media.TickInterval {
+			t.Errorf("a second after %v its ticks are %v apart", c.load, s.period)
+		}
+	}
+}
+
+func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
+	for _, load := range []float64{1.45, 1.6, 2, 3, 5} {
+		s := newShard(load)
+		if s.play(3 * time.Second); s.need() > keepsUpTo {
+			t.Errorf("at %v it still needs %.2f", load, s.need())
+		}
+		s.play(2 * time.Second)
 		s.changes = 0
-		if s.play(time.Minute); s.busy < 0.75 || s.busy > 1.1 || s.changes > 1 {
-			t.Errorf("at %v it settled at %.2f busy, with %d more changes", load, s.busy, s.changes)
+		if s.play(time.Minute); s.need() < 0.85*keepsUpTo || s.need() > keepsUpTo || s.changes > 1 {
+			t.Errorf("at %v it settled at %.2f, with %d more changes", load, s.need(), s.changes)
 		}
 		if !slices.IsSortedFunc(s.rooms, func(a, b Room) int { return int(a.Limit) - int(b.Limit) }) {
 			t.Errorf("at %v an older room has less video than a newer one", load)
@@ -73,19 +112,27 @@ func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
 			t.Errorf("at %v a student plays while a tutor is paused", load)
 		}
 		s.load = 0.7
-		if s.play(15 * time.Second); s.carried() < 1 {
+		if s.play(2 * time.Second); s.carried() < 1 {
 			t.Errorf("after %v only %.2f of the video came back", load, s.carried())
 		}
 	}
 }
 
+func TestASmallShortageTouchesOnlyTheNewestRooms(t *testing.T) {
+	s := newShard(1.03 * keepsUpTo)
+	for range 100 {
+		if s.play(Window); s.rooms[len(s.rooms)*3/4].Shed() > 0 {
+			t.Fatalf("only %.2f is carried", s.carried())
+		}
+	}
+}
+
 func TestNeitherAHiccupNorAFullShardNorStarvedSleepPausesAnything(t *testing.T) {
-	s := newShard(1.02)
+	s := newShard(1.3)
 	s.play(time.Minute)
+	s.load = 1
 	s.Plan(Measure{Elapsed: 2 * time.Second, Ticks: 1, Busy: 1}, s.rooms)
-	s.load = 1.5 // catching up
-	s.play(2 * Window)
-	s.load = 0.8
+	s.period = Window // catching up
 	s.play(time.Second)
 	for range 100 {
 		s.Plan(Measure{Elapsed: Window, Ticks: 2, Busy: 0.05}, s.rooms)
@@ -96,8 +143,8 @@ func TestNeitherAHiccupNorAFullShardNorStarvedSleepPausesAnything(t *testing.T) 
 }
 
 func TestVideoThatProvesTooMuchIsTriedEverMoreSeldom(t *testing.T) {
-	s := newShard(1.5)
-	s.cliff = 0.8
+	s := newShard(2)
+	s.cliff = 1
 	s.play(2 * time.Minute)
 	s.changes = 0
 	if s.play(2 * time.Minute); s.changes > 12 {
@@ -106,22 +153,22 @@ func TestVideoThatProvesTooMuchIsTriedEverMoreSeldom(t *testing.T) {
 }
 
 func TestPausedVideoTakesThePlaceOfRoomsThatLeave(t *testing.T) {
-	s := newShard(1.3)
+	s := newShard(1.8)
 	s.play(3 * time.Second)
-	s.rooms, s.load = s.rooms[60:], 0.65
+	s.rooms, s.load = s.rooms[60:], 0.9
 	if s.play(Window); s.carried() < 1 {
 		t.Errorf("%.2f carried", s.carried())
 	}
 }
 
 func TestEveryCameraIsMadeSmallBeforeAnyIsPaused(t *testing.T) {
-	for load, lowest := range map[float64]media.VideoLimit{1.2: media.SmallStudents, 3: media.SmallCameras, 6: media.TutorVideo} {
+	for load, lowest := range map[float64]media.VideoLimit{1.6: media.SmallStudents, 3.5: media.SmallCameras, 6: media.TutorVideo} {
 		s := newShard(load)
 		for i := range s.rooms { // pairs
 			s.rooms[i].Loads = media.Loads{{In: 2, Out: 2}, {In: 1.1, Out: 1.1}, {In: 0.1, Out: 0.1}, {In: 0.05, Out: 0.05}, {}}
 		}
 		s.play(20 * time.Second)
-		if first, last := s.rooms[0].Limit, s.rooms[len(s.rooms)-1].Limit; s.busy > 1.1 || last < lowest || last > first+1 || load < 6 && last != lowest {
+		if first, last := s.rooms[0].Limit, s.rooms[len(s.rooms)-1].Limit; s.need() > keepsUpTo || last < lowest || last > first+1 || load < 6 && last != lowest {
 			t.Errorf("at %v it is %.2f busy, with limits from %d to %d", load, s.busy, first, last)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -64,6 +65,7 @@ type Core struct {
 	random       *rand.Rand
 	pages        history.Pool
 	overflowedAt time.Duration
+	readUntil    time.Duration
 	dayLead      time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
@@ -79,18 +81,27 @@ type Core struct {
 func NewCore(seed uint64) *Core {
 	const scratchSize = 2 * wire.MaxPacket
 	return &Core{
-		random:  rand.New(rand.NewPCG(seed, 0)), //nolint:gosec // It spreads timers, and must follow the seed.
-		header:  make([]byte, 0, scratchSize),
-		payload: make([]byte, 0, scratchSize),
-		rtcp:    make([]byte, 0, scratchSize),
-		seqs:    make([]uint16, 0, repair.MaxNACKed),
-		repairs: make([]repair.Due, 0, maxReported),
+		readUntil: unit.Never,
+		random:    rand.New(rand.NewPCG(seed, 0)), //nolint:gosec // It spreads timers, and must follow the seed.
+		header:    make([]byte, 0, scratchSize),
+		payload:   make([]byte, 0, scratchSize),
+		rtcp:      make([]byte, 0, scratchSize),
+		seqs:      make([]uint16, 0, repair.MaxNACKed),
+		repairs:   make([]repair.Due, 0, maxReported),
 	}
 }
 
 // Overflowed says that packets which had reached the kernel by the given time
 // were dropped unseen. Their age has begun, though only a later packet shows them missing.
 func (c *Core) Overflowed(until time.Duration) { c.overflowedAt = max(c.overflowedAt, until) }
+
+// ReadUntil says that packets which reached the kernel after the given time may still wait there.
+// Without it, the rooms are taken to have been given everything before each tick.
+func (c *Core) ReadUntil(t time.Duration) { c.readUntil = t }
+
+// listenedUntil is the time up to which a silence is a peer's own. A busy relay that counted its own
+// delay would ask everyone for packets that wait in its socket, and drown in the copies.
+func (c *Core) listenedUntil(now time.Duration) time.Duration { return min(now, c.readUntil) }
 
 // SetTimeOfDay gives the time of day at now. Relays whose viewers share a link act
 // together by it, so it should be right to a tenth of a second. No promise depends on it.

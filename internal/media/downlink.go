@@ -87,7 +87,7 @@ func (d *downlink) watchRepairs() {
 // watchSilence stops video while the link is dark, and starts it again from keyframes.
 func (d *downlink) watchSilence(now time.Duration) {
 	wasDark := d.path.Dark()
-	if d.path.WatchSilence(now, !d.repair.Congested && d.backlog < TickInterval) {
+	if d.path.WatchSilence(d.core.listenedUntil(now), !d.repair.Congested && d.backlog < TickInterval) {
 		d.core.count(counter.Outages)
 	}
 	if d.path.Dark() == wasDark {

@@ -264,6 +264,27 @@ func TestStretchedTicksKeepUpButAPauseEndsInNoBurst(t *testing.T) {
 	}
 }
 
+func TestPacketsThatWaitInTheSocketAreNotAskedFor(t *testing.T) {
+	// askedIn is how many packets a lossy publisher is asked for in a tick that comes late, in mid-frame.
+	askedIn := func(unread time.Duration) uint64 {
+		p := newPair(t, DefaultBudget)
+		for range 40 {
+			p.play(45 * ms)
+			p.seq++
+		}
+		p.play(600 * ms) // those are given up
+		p.publisher.up.videos[0].midFrame = true
+		before := p.core.Counters[counter.UplinkNACKed]
+		p.now += 40 * ms
+		p.core.ReadUntil(p.now - unread)
+		p.room.Tick(p.now)
+		return p.core.Counters[counter.UplinkNACKed] - before
+	}
+	if silent, unread := askedIn(0), askedIn(30*ms); silent == 0 || unread > 0 {
+		t.Errorf("%d packets were asked of a silent publisher, and %d of one that was not listened to", silent, unread)
+	}
+}
+
 // A stopped stream is kept in step by its newest packet, unless that has been passed over.
 func TestStreamThatJumpsAndThenFallsSilentSendsNothingMore(t *testing.T) {
 	p := newPair(t, Budget{MaxAge: 2 * time.Second})

@@ -31,7 +31,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 	for _, s := range u.videos {
 		if repair.Bursty(u.link.Up.Expected()) && !u.estimator.Overflows() && !s.source.Withheld() {
-			packet = u.appendNACK(now, packet, s, s.tail(now))
+			packet = u.appendNACK(now, packet, s, s.tail(u.core.listenedUntil(now)))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}

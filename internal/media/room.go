@@ -54,13 +54,11 @@ func (r *Room) Tick(now time.Duration) {
 	r.history.ForgetBefore(now - keep)
 }
 
-// burstAfter is the burst of a tick that came so long after the last. A busy relay's
-// ticks stretch, and each packet then costs it less, so it keeps up if the bursts
-// stretch too. Past overloadedAfter it cannot: the smallest burst then sheds load,
-// before the socket overflows and the repairs of that add more.
+// burstAfter is the burst of a tick that came so long after the last. A busy relay's ticks stretch, and its
+// bursts must too, or the pacers would take its own delay for their links'. A pause ends in no burst.
 func burstAfter(gap time.Duration) time.Duration {
-	const longestBurst, overloadedAfter = 12 * ms, 25 * ms
-	if gap > overloadedAfter {
+	const longestBurst, pausedAfter = 25 * ms, 100 * ms
+	if gap > pausedAfter {
 		return TickInterval
 	}
 	return min(max(gap, TickInterval), longestBurst)

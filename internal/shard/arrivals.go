@@ -31,12 +31,16 @@ func (r *Room) deliver() {
 	r.arrivals = r.arrivals[:0]
 }
 
+func (s *shard) deliverAll() {
+	for _, room := range s.active {
+		room.deliver()
+	}
+}
+
 // freeInbox returns an inbox in which no media waits.
 func (s *shard) freeInbox() *udp.Inbox {
 	if s.inboxesUsed == maxInboxes {
-		for _, room := range s.active {
-			room.deliver()
-		}
+		s.deliverAll()
 		s.inboxesUsed = 0
 	}
 	if s.inboxesUsed == len(s.inboxes) {

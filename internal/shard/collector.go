@@ -15,8 +15,11 @@ const (
 	amplePercent = 100
 	// scanBudget, in bytes a second, is about a twentieth of a core.
 	scanBudget = 25 << 20
-	// leastHeadroom is for a small heap, which a rush of joins would have collected twenty times a second.
-	leastHeadroom = 16 << 20
+	// leastHeadroom holds what a small relay allocates as it takes a dead neighbour's lessons over. A collection takes a
+	// tenth of a second of its only core, and several in a row would come just when it has none to spare.
+	leastHeadroom = 64 << 20
+	// mostPercent bounds that for a nearly empty heap, which is also cheap to collect.
+	mostPercent = 300
 )
 
 // paceCollector gives the collector as little headroom as keeps it within scanBudget.
@@ -42,9 +45,10 @@ func (e *Engine) paceCollector() {
 // whose live bytes each collection scans some. Where much of it is history, more
 // headroom would take hundreds of megabytes to ease a rush of joins for some seconds.
 func gcPercent(perSecond, scanned, history, live uint64) int {
-	needed := float64(leastHeadroom)
+	percentFor := func(bytes float64, most int) int { return int(min(100*bytes/float64(max(live, 1)), float64(most))) }
+	percent := percentFor(leastHeadroom, mostPercent)
 	if history <= live/3 {
-		needed = max(needed, float64(perSecond)*float64(scanned)/scanBudget)
+		percent = max(percent, percentFor(float64(perSecond)*float64(scanned)/scanBudget, amplePercent))
 	}
-	return max(int(min(100*needed/float64(max(live, 1)), amplePercent))/leanPercent, 1) * leanPercent
+	return max(percent/leanPercent, 1) * leanPercent
 }

@@ -8,8 +8,9 @@ func TestOnlyAHeapThatIsSmallOrCostlyToCollectGetsMoreHeadroom(t *testing.T) {
 		perSecond, scanned, history, live uint64
 		want                              int
 	}{
-		"before the first collection": {0, 0, 0, 0, amplePercent},
-		"a small relay in a rush":     {100 * mb, 4 * mb, 8 * mb, 15 * mb, amplePercent},
+		"before the first collection": {0, 0, 0, 0, mostPercent},
+		"a small relay in a rush":     {100 * mb, 4 * mb, 8 * mb, 15 * mb, mostPercent},
+		"a small relay, at rest":      {mb, 12 * mb, 15 * mb, 32 * mb, 200},
 		"a full relay":                {10 * mb, 80 * mb, 240 * mb, 450 * mb, leanPercent},
 		"a relay in a rush of joins":  {150 * mb, 80 * mb, 160 * mb, 300 * mb, leanPercent},
 		"a large, quiet store":        {2 * mb, 600 * mb, 0, 900 * mb, leanPercent},

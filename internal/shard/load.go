@@ -62,6 +62,7 @@ type meter struct {
 	wokeAt   time.Duration
 	pressure capacity.Pressure
 	usage    capacity.Usage
+	cadence  capacity.Cadence
 	shedder  capacity.Shedder
 	rooms    []capacity.Room // in step with shard.active
 }
@@ -99,6 +100,7 @@ func (s *shard) endWindow(now time.Duration) {
 
 	ownCores := s.engine.cores / float64(len(s.engine.shards))
 	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
+	m.cadence.Follow(measured.CPU / ownCores)
 	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy}, m.rooms)
 	s.limitVideos(m.rooms)
 	m.from, m.used, m.slept, m.ticks = now, used, 0, 0

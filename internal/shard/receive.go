@@ -18,7 +18,10 @@ const (
 	maxWait = 300 * time.Millisecond
 	// maxReceive keeps a flood from stopping the rooms' sends, and is enough to
 	// empty a full socket buffer.
-	maxReceive = 3 * media.TickInterval
+	maxReceive = 5 * media.TickInterval
+	// maxUnread is how long a tick may leave the socket alone: under half of what its buffer holds.
+	// Sends can wait, but the repair of an overflow costs more than the packets would have.
+	maxUnread = 4 * media.TickInterval
 	// addrHold is how long a session keeps an address that it no longer uses.
 	// Until then no other session's check, which could be spoofed, can take it.
 	addrHold = time.Second
@@ -28,10 +31,15 @@ const (
 func (s *shard) receive() {
 	for start := udp.Now(); ; {
 		batch := s.conn.Receive(s.freeInbox())
+		if s.receivedAt = udp.Now(); udp.Drained(batch) {
+			s.core.ReadUntil(s.receivedAt)
+		} else {
+			s.core.ReadUntil(batch[len(batch)-1].Arrival)
+		}
 		if len(batch) == 0 {
 			return
 		}
-		drops, now := s.conn.KernelDrops(), udp.Now()
+		drops, now := s.conn.KernelDrops(), s.receivedAt
 		if drops != s.stats.Counters[KernelDrops] {
 			s.stats.Counters[KernelDrops] = drops
 			s.core.Overflowed(now)

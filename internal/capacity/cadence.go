@@ -1,0 +1,33 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+const (
+	// longestCadence saves a fifth of a shard's work, and longer batches save no more: journal/shedding-in-place.md.
+	longestCadence = 20 * time.Millisecond
+	// fullyStretched is the load at which ticks are that far apart. It still leaves signalling a tenth of the core.
+	fullyStretched = 0.9
+	// stretchesIn is long enough that the saving which follows a longer batch does not set the cadence swinging.
+	stretchesIn = 3 * Window
+)
+
+// Cadence spaces out the ticks of a shard that is past its limit. Larger batches take fewer messages and
+// visits to each room, and cost a few milliseconds of delay, which is the cheapest harm that there is.
+type Cadence struct{ busy float64 }
+
+// Follow takes the share of its core that the shard Worked in a window. Waits for a processor
+// do not count, or a crowd of joins would make lessons look cheaper just as they are admitted.
+func (c *Cadence) Follow(worked float64) { approach(&c.busy, worked, Window, stretchesIn) }
+
+// Interval is the least time from one tick's start to the next, or zero for a shard within its limit.
+func (c *Cadence) Interval() time.Duration {
+	if c.busy <= targetBusy {
+		return 0
+	}
+	stretch := min((c.busy-targetBusy)/(fullyStretched-targetBusy), 1)
+	return media.TickInterval + time.Duration(stretch*float64(longestCadence-media.TickInterval))
+}
