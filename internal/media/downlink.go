@@ -33,6 +33,7 @@ type downlink struct {
 	subscriptions []*subscription // those in the send loop
 
 	pacer     pacer.Pacer
+	gather    gathering
 	rush      bwe.Rush
 	bucket    budget.Bucket
 	repair    repair.Link
@@ -67,15 +68,31 @@ func (d *downlink) tick(now time.Duration) {
 	pace := d.pace(now)
 	d.pacer.Refill(now, pace, d.peer.room.burst)
 	d.rush.SetPace(now, pace)
+	d.beginGathering(now)
 
 	d.sendVideo(now)
 	d.sendProbe(now)
-	for _, sub := range d.subscriptions {
-		for !sub.stream.video && sub.next(now) != nil {
-			d.sendFirst(now, sub, sub.repair.Next())
-		}
-		sub.watchRepairs()
+	d.sendAudio(now)
+	d.watchRepairs()
+}
+
+func (d *downlink) sendAudio(now time.Duration) {
+	sub := d.nextAudio(now)
+	if sub != nil {
+		d.releaseRun(now)
 	}
+	for ; sub != nil; sub = d.nextAudio(now) {
+		d.sendFirst(now, sub, sub.repair.Next())
+	}
+}
+
+func (d *downlink) nextAudio(now time.Duration) *subscription {
+	for _, sub := range d.subscriptions {
+		if !sub.stream.video && sub.next(now) != nil {
+			return sub
+		}
+	}
+	return nil
 }
 
 func (d *downlink) watchRepairs() {
@@ -125,10 +142,12 @@ func (d *downlink) sendVideo(now time.Duration) {
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
 		repairs = d.sendRepairs(now, repairs, sub.turn(now, born))
 		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
-		if held || !d.pacer.Open() {
+		p := sub.stream.packets.At(sub.repair.Next())
+		if held || !d.mayLeave(p) {
 			d.dueAt = now
 			break
 		}
+		d.endRun(now, sub, p)
 		d.repair.Waited = now - born
 		d.sendFirst(now, sub, sub.repair.Next())
 	}

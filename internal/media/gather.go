@@ -6,11 +6,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/history"
 )
 
-// The kernel takes a run of equal packets for little more than the price of one, and
-// a frame is one or two such runs. No viewer can use it before its last packet. So
-// on a link that can take a whole run in one tick, the run's first packets wait for the rest.
+// The kernel takes a run of equal packets, and one shorter packet after them, for little more than the price of one.
+// A frame is one or two such runs, and no viewer can use it before its last packet. So on an untroubled link
+// a run's first packets wait for the rest, it leaves whole, and audio ends it: journal/gathering.md.
 const (
-	// maxGather covers a usual frame, which takes its publisher 13 ms to send.
+	// maxGather covers a usual frame, which takes its publisher 13 ms to send. A run may be as long at the link's pace.
 	maxGather = 15 * ms
 	// packetsPerTick is how many more of a frame's packets the next tick may bring.
 	packetsPerTick = 2
@@ -24,8 +24,9 @@ type openRun struct {
 	size  int
 }
 
-// add takes the stream's newest packet.
-func (r *openRun) add(seq int64, size int, endsFrame bool) {
+// add takes the stream's newest packet, and reports whether that only makes an open run longer.
+func (r *openRun) add(seq int64, size int, endsFrame bool) (grew bool) {
+	grew = !endsFrame && (seq == r.first || size == r.size)
 	switch {
 	case endsFrame:
 		r.first = seq + 1
@@ -33,22 +34,83 @@ func (r *openRun) add(seq int64, size int, endsFrame bool) {
 		r.first = seq
 	}
 	r.size = size
+	return grew
+}
+
+// gathering is a downlink's part in that.
+type gathering struct {
+	mostBytes int // of a run that may wait, as of the last tick; zero on a troubled link
+	leaving   int // the size of the run's packets that have just left, or zero if no packet can join them
+}
+
+// beginGathering starts a tick.
+func (d *downlink) beginGathering(now time.Duration) {
+	d.gather = gathering{}
+	if d.untroubled(now) {
+		d.gather.mostBytes = int(d.pacer.Rate().BytesIn(maxGather))
+	}
+}
+
+// untroubled reports a link that has had time to show loss or a limit, and has shown neither.
+func (d *downlink) untroubled(now time.Duration) bool {
+	return !d.peer.newcomer(now) && d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
+}
+
+// left takes the size of a packet's first copy.
+func (g *gathering) left(size int) {
+	if size < g.leaving {
+		size = 0
+	}
+	g.leaving = size
+}
+
+// mayGather reports whether the stream's packets from seq on may wait for more.
+func (sub *subscription) mayGather(seq int64) bool {
+	s := sub.stream
+	return seq >= s.run.first && int(s.packets.End()-seq+packetsPerTick)*s.run.size <= sub.down.gather.mostBytes
 }
 
 // nextGathered is next, but for a packet that waits for the rest of its run.
 func (sub *subscription) nextGathered(now time.Duration) *history.Packet {
-	s, d, p := sub.stream, sub.down, sub.next(now)
-	if p == nil || sub.repair.Next() < s.run.first || now >= p.Born()+maxGather {
-		return p
-	}
-	grown := int(s.packets.End()-sub.repair.Next()+packetsPerTick) * s.run.size
-	if float64(grown) > d.pacer.Rate().BytesIn(TickInterval) || !d.untroubled(now) {
+	d, p := sub.down, sub.next(now)
+	if p == nil || now >= p.Born()+maxGather || !sub.mayGather(sub.repair.Next()) {
 		return p
 	}
 	d.dueAt = min(d.dueAt, p.Born()+maxGather)
 	return nil
 }
 
-func (d *downlink) untroubled(now time.Duration) bool {
-	return d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
+// mayLeave asks the pacer for a new video packet. The rest of a run may overdraw it.
+func (d *downlink) mayLeave(p *history.Packet) bool {
+	joins := d.gather.mostBytes > 0 && p.Size() <= d.gather.leaving
+	return d.pacer.Open() || joins && d.pacer.OwesLessThan(maxGather-TickInterval)
+}
+
+// endRun sends one new audio packet, if the run that has just left has room for it and the next packet starts another.
+func (d *downlink) endRun(now time.Duration, next *subscription, p *history.Packet) {
+	alone := next.repair.Next()+1 == next.stream.packets.End()
+	if size := p.Size(); d.gather.leaving == 0 || size == d.gather.leaving || size < d.gather.leaving && alone {
+		return
+	}
+	if audio := d.nextAudio(now); audio != nil {
+		d.sendFirst(now, audio, audio.repair.Next())
+	}
+}
+
+// releaseRun sends a run that was waiting, ahead of audio that would otherwise be a message by itself.
+func (d *downlink) releaseRun(now time.Duration) {
+	if d.gather.mostBytes == 0 || d.gather.leaving != 0 {
+		return
+	}
+	for _, sub := range d.subscriptions {
+		if !sub.stream.video || !sub.flowing || !sub.mayGather(sub.repair.Next()) {
+			continue
+		}
+		for p := sub.next(now); p != nil && d.mayLeave(p); p = sub.next(now) {
+			d.sendFirst(now, sub, sub.repair.Next())
+		}
+		if d.gather.leaving != 0 {
+			return
+		}
+	}
 }

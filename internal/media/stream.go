@@ -105,11 +105,12 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		s.wake(now)
 	}
 	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)
+	grew := false
 	if seq == s.packets.End()-1 {
 		if s.id == track.Camera && !s.midFrame {
 			s.up.clocks.onFrame(s, frameStart{now, h.Timestamp})
 		}
-		s.run.add(seq, len(bytes), h.Marker)
+		grew = s.run.add(seq, len(bytes), h.Marker) && s.video
 		s.midFrame = !h.Marker
 	}
 	s.followFrame(now)
@@ -122,8 +123,12 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		return
 	}
 	for _, sub := range s.subscriptions {
-		if sub.role > idle || !s.small { // A small encoding is an idle rung of most viewers.
-			sub.down.dueAt = 0
+		switch d := sub.down; {
+		case sub.role <= idle && s.small: // A small encoding is an idle rung of most viewers.
+		case grew && sub.mayGather(sub.repair.Next()):
+			d.dueAt = min(d.dueAt, s.packets.At(seq).Born()+maxGather)
+		default:
+			d.dueAt = 0
 		}
 	}
 }

@@ -36,6 +36,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 		d.core.count(counter.DroppedQueued)
 		d.peer.Unsent(size)
 	}
+	d.gather.left(p.Size())
 	sub.repair.OnSentFirst(now, seq, transportSeq)
 }
 
@@ -74,6 +75,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
 	d.transmit(now, header, payload, index, d.peer.room.budget.Expiry(p.Born()))
+	d.gather.left(p.Size() + 2)
 	sub.repair.OnSent(now, seq)
 }
 

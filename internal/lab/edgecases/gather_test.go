@@ -1,6 +1,7 @@
 package edgecases
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -35,8 +36,12 @@ func newClass(t *testing.T, publishers, ticks int) *class {
 	return c
 }
 
-func (c *class) send(from *seat, endsFrame bool) {
-	packet := append(c.frame(c.seq, c.seq == 0, 0), make([]byte, 500)...)
+func (c *class) send(from *seat, endsFrame bool) { c.sendSized(from, 1002, endsFrame) }
+
+func (c *class) sendSized(from *seat, size int, endsFrame bool) {
+	packet := c.frame(c.seq, c.seq == 0, 0)
+	header, _ := wire.RTPHeaderSize(packet)
+	packet = append(packet, make([]byte, size)...)[:header+size]
 	wire.Readdress(packet, codec.VP8.PayloadType, c.seq, from.video.SSRC)
 	if !endsFrame {
 		packet[1] = codec.VP8.PayloadType
@@ -62,19 +67,76 @@ func (c *class) forwardedAfter(endsFrame ...bool) []time.Duration {
 	return waits
 }
 
-func TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt(t *testing.T) {
+func TestFrameLeavesTogetherOnAnUntroubledLink(t *testing.T) {
 	for name, test := range map[string]struct {
 		publishers, ticks int
 		endsFrame         []bool
 		waits             []time.Duration
 	}{
-		"in a class":              {7, 600, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
-		"in a pair":               {1, 600, []bool{false, false, true}, []time.Duration{0, 0, 0}},
-		"until its loss is known": {7, 20, []bool{false, false, true}, []time.Duration{0, 0, 0}},
-		"when its end is absent":  {7, 600, []bool{false}, []time.Duration{10 * ms}},
+		"in a class":             {7, 700, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
+		"in a pair":              {1, 700, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
+		"for a newcomer":         {7, 400, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"when its end is absent": {7, 700, []bool{false}, []time.Duration{10 * ms}},
 	} {
 		if waits := newClass(t, test.publishers, test.ticks).forwardedAfter(test.endsFrame...); !slices.Equal(waits, test.waits) {
 			t.Errorf("%s: waited %v, want %v", name, waits, test.waits)
 		}
+	}
+}
+
+// The payload sizes of a frame's earlier and later packets, and of audio.
+const short, long, sound = 700, 701, 80
+
+// forward publishes each tick's payloads, of which the last ends a frame, and lists what leaves in each tick.
+func (c *class) forward(ticks [][]int) (left [][]int) {
+	audio := wire.RTP{PayloadType: codec.Opus.PayloadType, SSRC: c.publisher.tracks[0].Encodings[0].SSRC, Seq: 100}
+	for tick, sizes := range ticks {
+		for i, size := range sizes {
+			if size == sound {
+				audio.Seq++
+				c.publisher.peer.ReceiveRTP(c.now, append(wire.AppendRTPHeader(nil, audio), make([]byte, size)...))
+				continue
+			}
+			c.sendSized(c.publisher, size, tick == len(ticks)-1 && i == len(sizes)-1)
+			c.seq++
+		}
+		c.viewer.sizes = []int{}
+		c.wait(media.TickInterval)
+		left = append(left, c.viewer.sizes)
+	}
+	return left
+}
+
+func TestRunsLeaveWholeAndAudioEndsThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		publishers int
+		in, out    [][]int
+	}{
+		"a run may overdraw the pacer": {
+			1, [][]int{{short, short}, {short, short}, {short}}, [][]int{{}, {}, {short, short, short, short, short}},
+		},
+		"a run ends where the size changes": {
+			1, [][]int{{short}, {short, long}, {long}}, [][]int{{}, {short, short}, {long, long}},
+		},
+		"audio takes a waiting run along": {
+			1, [][]int{{short}, {short, sound}, {short}}, [][]int{{}, {short, short, sound}, {short}},
+		},
+		"audio goes between two runs": {
+			7, [][]int{{sound, short, short, long, long}}, [][]int{{short, short, sound, long, long}},
+		},
+	} {
+		if left := newClass(t, test.publishers, 700).forward(test.in); !reflect.DeepEqual(left, test.out) {
+			t.Errorf("%s: sent %v, want %v", name, left, test.out)
+		}
+	}
+}
+
+func TestRunTooLongForTheLinkIsPaced(t *testing.T) {
+	c := newClass(t, 1, 700)
+	frame := slices.Repeat([]int{short}, 40)
+	left := c.forward([][]int{frame})[0]
+	const most = 12 // 15 ms at 2.5 times the media's 1.7 Mbit/s, and the one that overdraws
+	if len(left) < 4 || len(left) > most {
+		t.Errorf("%d packets left at once, want 4 to %d", len(left), most)
 	}
 }

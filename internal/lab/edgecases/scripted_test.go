@@ -37,6 +37,7 @@ type seat struct {
 	sealed map[[2]uint64][]byte // by SSRC and SRTP index
 	copies map[uint16][][]byte  // of each video number, as payloads
 	nacked []uint16
+	sizes  []int // of the payloads, in the order of sending
 }
 
 // clientOutput is the side of a seat that its endpoint sends to.
@@ -122,7 +123,7 @@ func (s *seat) SendRTP(header, payload []byte, index uint64, _ time.Duration) {
 	if earlier, used := s.sealed[nonce]; used && !bytes.Equal(earlier, packet) {
 		s.script.t.Errorf("SSRC and index %v sealed two plaintexts", nonce)
 	}
-	s.sealed[nonce] = packet
+	s.sealed[nonce], s.sizes = packet, append(s.sizes, len(payload))
 	if seq, payload, _, ok := video(packet); ok {
 		s.copies[seq] = append(s.copies[seq], payload)
 	}
