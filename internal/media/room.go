@@ -26,8 +26,8 @@ type Room struct {
 
 	videoLimit VideoLimit
 
-	tickedAt time.Duration
-	burst    time.Duration // how much of its pace a downlink may send in this tick
+	tickedAt, releaseAt time.Duration
+	burst               time.Duration // how much of its pace a downlink may send in this tick
 }
 
 // NewRoom returns an empty room.
@@ -52,6 +52,9 @@ func (r *Room) Tick(now time.Duration) {
 		keep = max(keep, p.down.backlog+unit.Upkeep)
 	}
 	r.history.ForgetBefore(now - keep)
+	if now >= r.releaseAt {
+		r.release(now)
+	}
 }
 
 // burstAfter is the burst of a tick that came so long after the last. A busy relay's ticks stretch, and its

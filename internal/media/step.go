@@ -27,7 +27,7 @@ func (sub *subscription) keepInStep(now time.Duration) {
 	if !sub.index.behind(newest) || newest < sub.repair.Next() || !packets.Has(newest) {
 		return
 	}
-	if packets.Bytes(packets.At(newest)) != nil && sub.index.reach(newest) {
+	if packets.Holds(packets.At(newest)) && sub.index.reach(newest) {
 		sub.skipTo(newest)
 		sub.down.sendFirst(now, sub, newest)
 		sub.repair.Spoil(newest, newest+1)

@@ -112,7 +112,7 @@ func (sub *subscription) next(now time.Duration) *history.Packet {
 		switch p := packets.At(seq); {
 		case p.State() != history.Held:
 			sub.repair.Await()
-		case now-p.Born() > maxQueued && now-p.Born() > sub.patience(now) || packets.Bytes(p) == nil:
+		case now-p.Born() > maxQueued && now-p.Born() > sub.patience(now) || !packets.Holds(p):
 			sub.down.core.count(counter.DroppedQueued)
 			sub.repair.SkipTo(seq + 1)
 			if sub.stream.video {

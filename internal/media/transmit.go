@@ -46,7 +46,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reserve int, why Counter) {
 	s := sub.stream
 	p := s.packets.At(seq)
-	if s.packets.Bytes(p) == nil { // The age limit has just been raised.
+	if !s.packets.Holds(p) { // The age limit has just been raised.
 		return
 	}
 	transportSeq, index := sub.repair.TransportSeq(seq), sub.index.of(seq)

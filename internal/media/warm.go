@@ -26,6 +26,7 @@ func (r *Room) ListState(l *warm.List) {
 
 // WarmRings prepares the cache for the newest records of packets. It reads only what ListState lists.
 func (r *Room) WarmRings() {
+	r.history.Warm()
 	for _, p := range r.peers {
 		p.down.path.Warm()
 		for _, s := range p.up.streams {

@@ -19,6 +19,7 @@ import (
 type script struct {
 	t    *testing.T
 	now  time.Duration
+	core *media.Core
 	room *media.Room
 
 	publisher, viewer *seat
@@ -44,7 +45,8 @@ type seat struct {
 type clientOutput struct{ *seat }
 
 func newScript(t *testing.T) *script {
-	s := &script{t: t, now: time.Second, room: media.NewCore(1).NewRoom(media.DefaultBudget)}
+	s := &script{t: t, now: time.Second, core: media.NewCore(1)}
+	s.room = s.core.NewRoom(media.DefaultBudget)
 	s.publisher, s.viewer = s.join(10), s.join(20)
 	s.viewer.receive(s.publisher)
 	s.viewer.watch(s.publisher)

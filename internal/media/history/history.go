@@ -15,11 +15,12 @@ const (
 	maxSparePages = 128
 )
 
-type page = [pageSize]byte
+// page is a slice, since Go checks a pointer to an array by reading its first byte, which is cold.
+type page = []byte
 
 // Pool is the memory that one thread's histories share. It hands out the page that was freed last.
 type Pool struct {
-	spare []*page
+	spare []page
 	inUse int
 }
 
@@ -29,17 +30,17 @@ func (p *Pool) BytesInUse() int { return p.inUse * pageSize }
 // NewHistory returns an empty history.
 func (p *Pool) NewHistory() History { return History{pool: p} }
 
-func (p *Pool) get() *page {
+func (p *Pool) get() page {
 	p.inUse++
 	if len(p.spare) == 0 {
-		return new(page)
+		return make(page, pageSize)
 	}
 	last := p.spare[len(p.spare)-1]
 	p.spare = p.spare[:len(p.spare)-1]
 	return last
 }
 
-func (p *Pool) put(freed *page) {
+func (p *Pool) put(freed page) {
 	p.inUse--
 	if len(p.spare) < maxSparePages {
 		p.spare = append(p.spare, freed)
@@ -52,15 +53,17 @@ type History struct {
 	pool  *Pool
 	pages window.Window[historyPage]
 	used  int // bytes of the last page
+	// keptUntil is no later than the oldest page's newest packet, and spares most ticks a look at that page.
+	keptUntil time.Duration
 }
 
 type historyPage struct {
-	bytes  *page
+	bytes  page
 	newest time.Duration
 }
 
 // position is a byte's place in a history.
-type position int64
+type position uint64
 
 func (h *History) add(now time.Duration, packet []byte) position {
 	if h.pages.Empty() || h.used+len(packet) > pageSize {
@@ -74,20 +77,24 @@ func (h *History) add(now time.Duration, packet []byte) position {
 	return at
 }
 
-// read returns nil once the packet has been forgotten.
+func (h *History) has(at position) bool { return int64(at/pageSize) >= h.pages.First() }
+
 func (h *History) read(at position, size int) []byte {
-	number := int64(at / pageSize)
-	if number < h.pages.First() {
-		return nil
-	}
-	return h.pages.At(number).bytes[at%pageSize:][:size]
+	return h.pages.At(int64(at / pageSize)).bytes[at%pageSize:][:size]
 }
+
+// Warm prepares the cache for the records of the newest pages.
+func (h *History) Warm() { h.pages.Warm(h.pages.End() - 2) }
 
 // ForgetBefore frees the pages whose packets all came earlier.
 func (h *History) ForgetBefore(t time.Duration) {
-	for ; !h.pages.Empty(); h.pages.Pop() {
+	if t <= h.keptUntil {
+		return
+	}
+	for h.keptUntil = 0; !h.pages.Empty(); h.pages.Pop() {
 		oldest := h.pages.At(h.pages.First())
 		if oldest.newest >= t {
+			h.keptUntil = oldest.newest
 			return
 		}
 		h.pool.put(oldest.bytes)

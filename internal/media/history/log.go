@@ -106,9 +106,12 @@ func (l *Log) Hold(now time.Duration, seq int64, packet []byte, headerSize int) 
 // Abandon takes a known number that is not Held.
 func (l *Log) Abandon(seq int64) { l.At(seq).state = Abandoned }
 
+// Holds reports whether a packet has come, and its bytes are still there.
+func (l *Log) Holds(p *Packet) bool { return p.state == Held && l.history.has(p.position) }
+
 // Bytes returns nil for a packet that is not held, or no longer.
 func (l *Log) Bytes(p *Packet) []byte {
-	if p.state != Held {
+	if !l.Holds(p) {
 		return nil
 	}
 	return l.history.read(p.position, int(p.size))

@@ -70,7 +70,7 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 	var why counter.Counter
 	switch {
 	case t.deliveries.At(seq).state == queued:
-		if t.stream.Packets.Bytes(p) != nil {
+		if t.stream.Packets.Holds(p) {
 			return false
 		}
 		why = counter.DroppedQueued

@@ -33,6 +33,7 @@ type Track struct {
 	// deliveries ends at the next packet to be forwarded.
 	deliveries window.Window[delivery]
 	settled    int64 // no delivery before this needs repair
+	done       int64 // nor can come to need it
 
 	link    *Link
 	stream  Stream
@@ -60,6 +61,17 @@ func (t *Track) Extend(seq uint16) int64 { return wire.Extend(t.Next()-1, seq) }
 
 // DueAt is when AppendDue may next find something. Any call that takes the time may bring it forward.
 func (t *Track) DueAt() time.Duration { return t.dueAt }
+
+// Owed is the first number that may yet be sent again, or else Next. A packet whose arrival
+// a report has confirmed is never resent, whatever the subscriber says afterwards.
+func (t *Track) Owed() int64 {
+	for t.done = max(t.done, t.deliveries.First()); t.done < t.Next(); t.done++ {
+		if state := t.deliveries.At(t.done).state; state != delivered && state != skipped {
+			break
+		}
+	}
+	return t.done
+}
 
 // Await passes over the next packet, which the uplink lacks.
 func (t *Track) Await() { t.deliveries.Push(delivery{state: awaited}) }

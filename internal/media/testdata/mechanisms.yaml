@@ -654,6 +654,30 @@
   with: ""
   package: internal/lab/edgecases
   test: TestRunsLeaveWholeAndAudioEndsThem
+- name: release
+  file: room.go
+  text: "r.release(now)"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestConfirmedPacketsAreFreedBeforeTheAgeLimit
+- name: release-owed
+  file: release.go
+  text: "min(needed, sub.owedFrom())"
+  with: "min(needed, max(now, sub.owedFrom()))"
+  package: internal/lab/edgecases
+  test: TestPacketIsKeptForTheOneViewerWhoHasNotConfirmedIt
+- name: release-keyframe
+  file: release.go
+  text: "{s.keyframes.Newest(), "
+  with: "{"
+  package: internal/lab/edgecases
+  test: TestNewViewStartsOnAFreshKeyframeThatOthersHaveConfirmed
+- name: release-gap
+  file: release.go
+  text: "s.gaps.Missing() > 0"
+  with: "false"
+  package: internal/lab/edgecases
+  test: TestKeyframeWhoseStartComesLateIsWholeForANewView
 - name: socket-stamps
   file: transmit.go
   text: "s.At, s.Size = now,"
