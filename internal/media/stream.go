@@ -158,7 +158,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		s.gaps.Add(s.packets.End(), seq)
 		s.up.dueAt = 0
 	}
-	if !s.up.estimator.Overflows() { // That loss is the publisher's own doing, and says nothing of its link.
+	if !s.up.estimator.WasFullSince(s.packets.AdvancedAt()) { // That loss is the publisher's own doing, and says nothing of its link.
 		s.up.link.Up.Add(skipped, 1)
 	}
 	s.reception.expected += uint32(skipped) + 1

@@ -142,3 +142,22 @@ budget: {ratio: 0}
 		return keyframes > spoiled
 	})
 }
+
+func TestAnOpeningThatOverflowsAThinUplinkIsNotTakenForItsLoss(t *testing.T) {
+	var worst float64
+	simulate(t, `
+duration: 4s
+warmup: 0s
+media: {client: sdk, adapts: true}
+links: {thin: {up: 700kbps, delay: 15ms, queue: 90ms}}
+rooms: [{name: pair, people: [{link: thin}, {link: clean}]}]
+`, sim.Options{Tap: func(p sim.Packet) bool {
+		if p.Person == tutor {
+			worst = max(worst, p.Peer.Stats().UplinkLoss)
+		}
+		return true
+	}})
+	if worst > 0.01 {
+		t.Errorf("the link was taken to lose %.2f", worst)
+	}
+}

@@ -46,6 +46,7 @@ type Uplink struct {
 	controller
 	standing minimum
 	lead     time.Duration // roughly, of the publisher's clock
+	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
 	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
 	received meter.Rate
@@ -77,7 +78,11 @@ func (u *Uplink) Link() unit.Rate { return cmp.Or(u.link, 10*MaxPublish) }
 // Queue is the wait at the link's bottleneck.
 func (u *Uplink) Queue() time.Duration { return u.delay.queue }
 
-// Overflows reports a queue so long that a packet which is missing now was probably lost to it.
+// WasFullSince reports whether a packet has waited so long that those sent behind it were probably lost to the queue.
+// One burst can do that, before any queue has lasted.
+func (u *Uplink) WasFullSince(at time.Duration) bool { return u.fullAt != 0 && u.fullAt >= at }
+
+// Overflows reports a lasting queue of that length.
 func (u *Uplink) Overflows() bool { return u.delay.queue > uplinkQueue }
 
 // ForVideo is the Estimate less the audio and the feedback, which a browser sends on top of its limit. It takes its
@@ -104,6 +109,9 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	u.delay.add(sent, now, size, true)
 	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
 	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
+	if u.delay.last > uplinkQueue {
+		u.fullAt = now
+	}
 	u.received.Add(size)
 	u.trains.add(sent, now, u.delay.last, size)
 }
@@ -119,7 +127,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
 		u.followQueue(now, rtt, min(delivered, u.estimate), 0, measured)
-	case u.delay.queue > provingQueue && u.estimate > u.Link():
+	case (u.delay.queue > provingQueue || u.WasFullSince(now-elapsed)) && u.estimate > u.Link():
 		u.limit(now, u.link)
 	case u.clear():
 		u.estimate = min(u.grown(now, elapsed), ample)
