@@ -37,6 +37,9 @@ func (d *downlink) afterNews(now time.Duration) {
 		d.allocator.OnCongestion(now)
 	}
 	d.repair.Congested = d.estimator.Congested()
+	if !d.peer.up.sendsVideo() { // A publisher's own resends make a queue all the time, and its uplink is measured and steered.
+		d.path.WatchCrowding(now, d.estimator.LastWait())
+	}
 	if d.estimator.ConcludeProbe(now, &d.path) {
 		d.raiseOrProbe(now, true)
 	}

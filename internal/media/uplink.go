@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
@@ -117,6 +118,10 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 func (u *uplink) hasRoomForReports() bool {
 	const leastLink = 1200 * unit.Kbps
 	return u.estimator.Link() >= leastLink && !u.estimator.Overflows()
+}
+
+func (u *uplink) sendsVideo() bool {
+	return slices.ContainsFunc(u.videos, func(s *stream) bool { return s.source.Sending() })
 }
 
 func (u *uplink) upkeep(now time.Duration) {

@@ -55,11 +55,11 @@ rooms: [{name: pair, people: [{link: clean}, {link: wifi8}]}]
 	}
 }
 
-// Each student has 35 kbit/s of the uplink, which the usual reports fit and those on request do not.
+// Each student has 21 kbit/s of the uplink, which the usual reports fit and those on request do not.
 func TestRequestsForReportsDoNotSwampASharedUplink(t *testing.T) {
 	const lessons = 10
 	play(t, fmt.Sprintf(`
-duration: 15s
+duration: 25s
 warmup: 10s
 media: {client: sdk, adapts: true}
 shared: {campus: {down: 2x, up: %dkbps, queue: 100ms}}
@@ -67,5 +67,24 @@ rooms: [{name: behind, count: %d, join_over: 3s, people: [{link: clean}, {count:
 expect:
   campus.up_queue_drops: {max: 0.005}
   behind.late_frames: {max: 0.005}
-`, 3*lessons*35, lessons), nil)
+`, 3*lessons*21, lessons), nil)
+}
+
+// Neither its distance, nor a queue on the way there, nor one of its own resends is a crowd's.
+func TestAFarViewersOwnDelaysDoNotPassForACrowdedUplink(t *testing.T) {
+	const viewers, seconds, leastPerSecond = 2, 30, 35
+	result := simulate(t, fmt.Sprintf(`
+duration: %ds
+warmup: 0s
+media: {client: sdk, adapts: true}
+links: {far: {loss: 0.13, burst: 45ms, delay: 90ms, jitter: 12ms}}
+rooms:
+  - {name: publishing, count: %d, people: [{link: clean}, {link: far}]}
+  - {name: muted, count: %[2]d, people: [{link: clean}, {link: far, camera: false, microphone: false}]}
+`, seconds, viewers), sim.Options{})
+	for name, counts := range result.Counters {
+		if asked := counts[counter.ReportsAsked] / viewers / seconds; asked < leastPerSecond {
+			t.Errorf("%s: %d requests a second", name, asked)
+		}
+	}
 }

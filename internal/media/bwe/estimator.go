@@ -55,6 +55,9 @@ func (e *Estimator) Estimate() unit.Rate { return e.estimate }
 // Queue is the wait at the link's bottleneck.
 func (e *Estimator) Queue() time.Duration { return e.delay.queue }
 
+// LastWait is how long the newest packet of the last report waited on its way, jitter included.
+func (e *Estimator) LastWait() time.Duration { return e.delay.last }
+
 // Congested reports whether the last Update found a queue.
 func (e *Estimator) Congested() bool { return e.congested }
 

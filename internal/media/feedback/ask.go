@@ -15,9 +15,9 @@ const (
 	askEvery = 12 * ms
 	// mostAsked keeps a report under 200 bytes.
 	mostAsked = 128
-	// crowdedAfter is the queue on the way back at which reports would be filling an uplink, perhaps one that many share.
+	// A crowdedQueue on the way back that lasts for crowdedAfter shows reports to be filling an uplink, perhaps one that many share.
+	crowdedQueue, crowdedAfter = 30 * ms, 100 * ms
 	// Requests then rest for shortestRest, which doubles up to longestRest each time that they soon bring it back.
-	crowdedAfter              = 30 * ms
 	shortestRest, longestRest = time.Second, time.Minute
 	soon                      = 5 * time.Second
 	// For forgetAfter they are then further apart, by the rest over restPerGap, since a crowd that all
@@ -33,21 +33,29 @@ const (
 // asking is the state of the requests to one subscriber.
 type asking struct {
 	nextAt            time.Duration
-	leastRTT          time.Duration
+	leastRTT, lastRTT time.Duration
+	queuedSince       time.Duration // or zero
 	rest, restedUntil time.Duration
 	trials            int
 	answered          bool
 }
 
-// Ask returns how many numbers the next send should ask to have reported, or zero. That is all that no report
-// has covered, so a lost report costs nothing. queue is the wait on the way there. The send must then have the flag Asks.
-func (p *Path) Ask(now, queue time.Duration) (count uint16) {
+// WatchCrowding follows a report with News from a subscriber whose uplink nothing else measures.
+// waited is how long its newest packet waited on the way there.
+func (p *Path) WatchCrowding(now, waited time.Duration) {
+	a := &p.asking
+	if !a.answered || a.lastRTT-waited <= a.leastRTT+crowdedQueue || now < a.restedUntil {
+		a.queuedSince = 0
+	} else if a.queuedSince = cmp.Or(a.queuedSince, now); now-a.queuedSince > crowdedAfter {
+		a.backOff(now)
+	}
+}
+
+// Ask returns how many numbers the next send should ask to have reported, or zero. That is all
+// that no report has covered, so a lost report costs nothing. The send must then have the flag Asks.
+func (p *Path) Ask(now time.Duration) (count uint16) {
 	a := &p.asking
 	if now < a.nextAt || p.Down.Share() < askAbove || p.recovering() || !a.answered && a.trials >= mostTrials {
-		return 0
-	}
-	if a.leastRTT != 0 && p.RTT()-queue > a.leastRTT+crowdedAfter {
-		a.backOff(now)
 		return 0
 	}
 	if a.nextAt = now + a.gap(now); !a.answered {
@@ -56,7 +64,10 @@ func (p *Path) Ask(now, queue time.Duration) (count uint16) {
 	return uint16(min(p.sends.End()+1-p.unreported, mostAsked))
 }
 
-func (a *asking) onRTT(rtt time.Duration) { a.leastRTT = min(rtt, cmp.Or(a.leastRTT, rtt)) }
+// onRTT takes a single sample. The path's mean starts from a guess, which on a far link is below any real round trip.
+func (a *asking) onRTT(rtt time.Duration) {
+	a.lastRTT, a.leastRTT = rtt, min(rtt, cmp.Or(a.leastRTT, rtt))
+}
 
 func (a *asking) gap(now time.Duration) time.Duration {
 	if now-a.restedUntil > forgetAfter {

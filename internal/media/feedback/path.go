@@ -156,7 +156,7 @@ func (p *Path) overdue(now time.Duration) time.Duration {
 // whole says that no report was lost before it.
 func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	p.AddRTT(max(now-sentAt, ms))
-	p.asking.onRTT(p.RTT())
+	p.asking.onRTT(now - sentAt)
 	if whole && p.reportedAt != 0 {
 		p.reportGap += (min(now-p.reportedAt, 2*p.reportGap+reportJitterSlack, MaxReportGap) - p.reportGap) / 8
 	}

@@ -1004,10 +1004,28 @@
   test: TestOnlyALossyViewerWithRoom
 - name: ask-crowded
   file: feedback/ask.go
-  text: "a.leastRTT != 0 &&"
-  with: "false &&"
+  text: "crowdedQueue, crowdedAfter = 30 * ms"
+  with: "crowdedQueue, crowdedAfter = 3000 * ms"
   package: internal/lab/edgecases
   test: TestRequestsForReportsDoNotSwamp
+- name: ask-publishers
+  file: feedback.go
+  text: "!d.peer.up.sendsVideo()"
+  with: "true"
+  package: internal/lab/edgecases
+  test: TestAFarViewersOwnDelaysDoNotPass
+- name: ask-way-back
+  file: feedback/ask.go
+  text: "a.lastRTT-waited"
+  with: "a.lastRTT"
+  package: internal/lab/edgecases
+  test: TestAFarViewersOwnDelaysDoNotPass
+- name: up-burst-not-loss
+  file: stream.go
+  text: "WasFullSince(s.packets.AdvancedAt())"
+  with: "Overflows()"
+  package: internal/lab/edgecases
+  test: TestAnOpeningThatOverflowsAThinUplink
 - name: ask-rest
   file: feedback/ask.go
   text: "a.backOff(now)"
