@@ -3,6 +3,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -99,7 +100,10 @@ func (n *node) start() (err error) {
 	if err != nil {
 		return err
 	}
-	if n.engine, err = shard.Start(shard.Config{Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, Logger: n.log}); err != nil {
+	n.engine, err = shard.Start(shard.Config{Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, FastPath: n.FastPath, Logger: n.log})
+	if errors.Is(err, shard.ErrFastPath) {
+		return fmt.Errorf("--fast-path: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("--media-listen and --media-port: %w", err)
 	}
 	n.atEnd(n.engine.Close)

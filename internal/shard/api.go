@@ -20,7 +20,9 @@ type Config struct {
 	// Advertise holds the addresses that clients are given, best first. A port is
 	// the first shard's, and zero means the bound one. The default is Listen.
 	Advertise []netip.AddrPort
-	Logger    *slog.Logger
+	// FastPath names the network devices on which media goes past the kernel's IP stack: see udp.FastPath.
+	FastPath []string
+	Logger   *slog.Logger
 }
 
 // RoomConfig describes a room on this relay.
@@ -75,6 +77,7 @@ var (
 	ErrClosed         = errors.New("the session, its room or the relay is closed")
 	ErrConnectTimeout = errors.New("ICE and DTLS did not complete in time")
 	ErrConsentExpired = errors.New("the client stopped answering on its media path")
+	ErrFastPath       = errors.New("the fast path cannot start")
 	ErrDesynced       = errors.New("only a new connection can make media flow again")
 )
 

@@ -11,12 +11,15 @@ import (
 // Conn is a UDP socket that Go's network poller does not know of: a thread that
 // waits in epoll triples what each packet costs its sender.
 type Conn struct {
+	Received ReceiveStats
+
 	fd      int
 	addr    netip.AddrPort
 	ipv6    bool
 	noGSO   bool
 	clamped []string
 	clock   arrivalClock
+	fast    *fastConn // nil without a FastPath
 }
 
 // Listen binds a socket with kernel buffers of the given size, or of the system's
@@ -50,6 +53,9 @@ func Listen(addr netip.AddrPort, bufferBytes int) (*Conn, error) {
 func (c *Conn) bind() error {
 	if err := unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
+	}
+	if tryNoID {
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	}
 	var local unix.Sockaddr
 	level, localAddrOption := unix.IPPROTO_IP, unix.IP_PKTINFO
@@ -101,13 +107,17 @@ func (c *Conn) KernelDrops() uint64 {
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	return uint64(info[unix.SK_MEMINFO_DROPS])
+	drops := uint64(info[unix.SK_MEMINFO_DROPS])
+	if c.fast != nil {
+		drops += c.fast.ring.Drops()
+	}
+	return drops
 }
 
 // Close releases the socket. Later sends fail, and nothing more is received.
 func (c *Conn) Close() error {
 	fd := c.fd
-	c.fd = -1
+	c.fd, c.fast = -1, nil
 	return unix.Close(fd)
 }
 
@@ -119,8 +129,8 @@ type message struct {
 
 // transfer makes a recvmmsg or sendmmsg call. Neither blocks, so Go's scheduler
 // need not be told.
-func (c *Conn) transfer(call uintptr, messages []message) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(c.fd),
+func transfer(fd int, call uintptr, messages []message) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd),
 		uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno

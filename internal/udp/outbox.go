@@ -22,6 +22,7 @@ const (
 type SendStats struct {
 	Packets, Bytes uint64 // handed to the kernel
 	Messages       uint64 // a run of packets sent with GSO is one message
+	Fast           uint64 // of Packets, those that took a FastPath
 	Failed         uint64 // refused by the kernel
 	Expired        uint64 // dropped before the system call
 	Stale          uint64 // dropped for the Deadline

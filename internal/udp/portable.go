@@ -5,6 +5,7 @@ package udp
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -24,6 +25,8 @@ func (in *Inbox) prepare() {}
 
 // Conn is a UDP socket with a goroutine that reads it.
 type Conn struct {
+	Received ReceiveStats
+
 	socket   *net.UDPConn
 	queue    chan Packet
 	readable chan struct{}
@@ -110,6 +113,17 @@ func (c *Conn) Send(o *Outbox) {
 	}
 	o.reset()
 }
+
+// FastPath does not exist on this system.
+type FastPath struct{}
+
+// OpenFastPath fails on this system.
+func OpenFastPath([]string, []*Conn, int, *slog.Logger) (*FastPath, error) {
+	return nil, errors.New("it needs Linux")
+}
+
+// Close does nothing on this system.
+func (*FastPath) Close() {}
 
 // SleepUntil sleeps until Now reaches t.
 func SleepUntil(t time.Duration) { time.Sleep(t - Now()) }

@@ -23,7 +23,7 @@ type receiveControl struct {
 
 func (in *Inbox) prepare() {
 	for i := range inboxSize {
-		in.system.messages[i].point(&in.system.vectors[i], in.buffers[i][:], &in.system.addrs[i])
+		in.system.messages[i].point(&in.system.vectors[i], in.buffers[i][:MaxDatagram+1], &in.system.addrs[i])
 		in.system.messages[i].Control = (*byte)(unsafe.Pointer(&in.system.controls[i]))
 		in.rearm(i)
 	}
@@ -38,10 +38,21 @@ func (in *Inbox) rearm(i int) {
 
 // Receive returns the next batch of waiting datagrams, which may be empty.
 func (c *Conn) Receive(in *Inbox) []Packet {
+	if c.fast != nil {
+		return c.receiveBoth(in)
+	}
+	return in.packets[:c.receiveSocket(in, 0)]
+}
+
+// receiveSocket adds to a batch that has some packets, and returns its new length.
+func (c *Conn) receiveSocket(in *Inbox, has int) int {
+	if has == inboxSize {
+		return has
+	}
 	before := Now()
-	n, _ := c.transfer(unix.SYS_RECVMMSG, in.system.messages[:]) // an error means nothing to read
-	clocks := readClocks()
-	for i := range n {
+	got, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.system.messages[has:]) // an error means nothing to read
+	n, clocks := has+got, readClocks()
+	for i := has; i < n; i++ {
 		in.packets[i] = Packet{
 			Data:    in.buffers[i][:in.system.messages[i].size],
 			From:    in.system.addrs[i].get(),
@@ -54,7 +65,7 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 		clocks.now = before // the thread may have been held up since the socket was empty
 		c.clock = newArrivalClock(clocks)
 	}
-	return in.packets[:n]
+	return n
 }
 
 // clocks is one reading of the monotonic clock, and the wall clock's lead on it.

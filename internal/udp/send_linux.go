@@ -21,6 +21,7 @@ type outboxSystem struct {
 	vectors  [outboxSize]unix.Iovec
 	addrs    [outboxSize]socketAddr
 	controls [outboxSize]sendControl
+	frames   [outboxSize]frameMessage
 	ends     [outboxSize]int // where each message's packets end
 }
 
@@ -41,32 +42,57 @@ func (c *Conn) Send(o *Outbox) {
 	}
 	start, gso := o.now(), !c.noGSO
 	giveUp := start + fullBufferWait
+	if c.fast != nil {
+		c.fast.hops.Update(start)
+	}
 	for waiting := o.packets; len(waiting) > 0; {
-		count, expires := o.buildMessages(nextCall(waiting, start), gso)
+		fd, count := c.buildCall(o, nextCall(waiting, start), gso)
+		ends, fast := o.system.ends[:count], fd != c.fd
+		expires := o.firstExpiry(waiting[:ends[count-1]])
 		// Nothing may come between this reading of the clock and the system call.
 		began := o.now()
 		if o.tooLate(expires, began) {
 			waiting = o.dropLate(waiting, began)
 			continue
 		}
-		sent, errno := c.transfer(unix.SYS_SENDMMSG, o.system.messages[:count])
-		now := o.now()
-		switch {
-		case errno == 0:
-			end := o.system.ends[sent-1]
-			o.countSent(waiting[:end], began, now)
+		sent, errno := transfer(fd, unix.SYS_SENDMMSG, o.system.messages[:count])
+		now, done := o.now(), 0
+		if sent > 0 {
+			done = ends[sent-1]
+			o.countSent(waiting[:done], began, now)
 			o.Stats.Messages += uint64(sent)
-			waiting = waiting[end:]
+		}
+		switch {
 		case errno == unix.EAGAIN && now < giveUp:
-			waitFor([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLOUT}}, giveUp-now)
-		case o.system.ends[0] > 1:
+			waitFor([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, giveUp-now)
+		case fast:
+			o.Stats.Fast += uint64(done)
+			// A packet socket also fails when the device has taken only part of a run, so nothing is tried again.
+			for ; sent < count && done < ends[sent]; done++ {
+				o.drop(waiting[done], &o.Stats.Failed)
+			}
+		case errno == 0:
+		case ends[0] > 1:
 			gso = false // some devices and routes refuse it
 		default:
 			o.drop(waiting[0], &o.Stats.Failed)
-			waiting = waiting[1:]
+			done = 1
 		}
+		waiting = waiting[done:]
 	}
 	o.reset()
+}
+
+// buildCall makes messages of some leading packets, and returns their socket and their number.
+func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int) {
+	if c.fast != nil && !trySocketSend {
+		if count = c.buildFrames(o, packets, gso); count > 0 {
+			return c.fast.sender, count
+		}
+		c.fast.hops.Missed(c.source(&packets[0]), packets[0].to)
+		packets = packets[:runLength(packets, gso)]
+	}
+	return c.fd, o.buildMessages(packets, gso)
 }
 
 // nextCall returns the leading packets that share a system call. Those near their
@@ -81,26 +107,33 @@ func nextCall(packets []outgoing, now time.Duration) []outgoing {
 	return packets[:n]
 }
 
-// buildMessages returns the number of messages and the first expiry among them.
-func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int, expires time.Duration) {
-	s, expires := &o.system, o.Deadline
+// buildMessages returns the number of messages.
+func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int) {
+	s := &o.system
 	for start := 0; start < len(packets); count++ {
-		end := start + 1
-		if gso {
-			end = start + runLength(packets[start:])
-		}
-		first, last := &packets[start], &packets[end-1]
+		first, end := &packets[start], start+runLength(packets[start:], gso)
 		s.addrs[count].set(first.to)
-		s.messages[count].point(&s.vectors[count], o.data[first.start:last.start+last.size], &s.addrs[count])
-		s.messages[count].attach(&s.controls[count], first, first != last)
+		s.messages[count].point(&s.vectors[count], o.bytesOf(packets[start:end]), &s.addrs[count])
+		s.messages[count].attach(&s.controls[count], first, end > start+1)
 		s.ends[count], start = end, end
 	}
+	return count
+}
+
+func (o *Outbox) bytesOf(run []outgoing) []byte {
+	last := &run[len(run)-1]
+	return o.data[run[0].start : last.start+last.size]
+}
+
+// firstExpiry returns the time by which some packets must have left, or zero.
+func (o *Outbox) firstExpiry(packets []outgoing) time.Duration {
+	expires := o.Deadline
 	for i := range packets {
 		if e := packets[i].expires; e != 0 && (expires == 0 || e < expires) {
 			expires = e
 		}
 	}
-	return count, expires
+	return expires
 }
 
 // attach names the source address, if there is one, and for a run has the kernel
@@ -120,10 +153,10 @@ func (m *message) attach(control *sendControl, first *outgoing, run bool) {
 	m.SetControllen(size)
 }
 
-// runLength counts the leading packets that fit one GSO message.
-func runLength(packets []outgoing) int {
+// runLength counts the leading packets that fit one message.
+func runLength(packets []outgoing, gso bool) int {
 	first, n := &packets[0], 1
-	for ; n < min(len(packets), maxSegments); n++ {
+	for ; gso && n < min(len(packets), maxSegments); n++ {
 		last, next := &packets[n-1], &packets[n]
 		adjoins := last.size == first.size && next.start == last.start+last.size
 		if !adjoins || next.size > first.size || next.to != first.to || next.local != first.local {

@@ -1,6 +1,7 @@
 // Package udp sends and receives datagrams in batches, without blocking or
 // allocating. On Linux it uses recvmmsg, sendmmsg, kernel timestamps and GSO;
-// elsewhere a plain socket stands in, which is enough for development.
+// elsewhere a plain socket stands in, which is enough for development. A FastPath takes most
+// datagrams past the IP stack, behind the same calls.
 //
 // A Conn, Inbox or Outbox belongs to one goroutine at a time. One Inbox and one
 // Outbox can serve all the Conns of a thread.
@@ -31,12 +32,21 @@ type Packet struct {
 	Arrival time.Duration // when it reached the kernel
 }
 
+// ReceiveStats counts what a Conn has read from a FastPath.
+type ReceiveStats struct {
+	Fast    uint64 // datagrams
+	Corrupt uint64 // dropped for a wrong checksum or length
+}
+
+// inboxBuffer is whole cache lines. It holds MaxDatagram and a byte, or a packet of the fast path with its headers.
+const inboxBuffer = 1536
+
 // inboxSize is the most datagrams that one Receive returns.
 const inboxSize = 64
 
 // Inbox is the memory for one batch of received datagrams.
 type Inbox struct {
-	buffers [inboxSize][MaxDatagram + 1]byte
+	buffers [inboxSize][inboxBuffer]byte
 	packets [inboxSize]Packet
 	system  inboxSystem
 }

@@ -44,9 +44,11 @@ func NewWaiter() (*Waiter, error) {
 // Wait sleeps until a time, a Wake, or a datagram on conn if that is not nil. It
 // may return early.
 func (w *Waiter) Wait(until time.Duration, conn *Conn) {
-	fds := [2]unix.PollFd{{Fd: int32(w.event), Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}}
+	fds := [3]unix.PollFd{{Fd: int32(w.event), Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}}
 	if conn != nil {
-		fds[1].Fd = int32(conn.fd)
+		if fds[1].Fd = int32(conn.fd); conn.fast != nil {
+			fds[2].Fd = int32(conn.fast.ring.FD())
+		}
 	}
 	if w.KeepP && conn == nil {
 		// The runtime's preemption signal ends this wait, so it cannot hold up a collection.
@@ -89,7 +91,7 @@ func NewPoller() (*Poller, error) {
 	return &Poller{fd: fd}, nil
 }
 
-// Add watches a Conn under a tag, which must fit 31 bits.
+// Add watches a Conn that is on no FastPath under a tag, which must fit 31 bits.
 func (p *Poller) Add(conn *Conn, tag int) error {
 	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, conn.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(tag)})
 }

@@ -1,0 +1,65 @@
+//go:build linux
+
+package divert
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A record is the kernel's header, the time of arrival, an IP packet, and some bytes that mean nothing.
+const (
+	stampSize = 8
+	// MaxPacket is the most that Read writes. Larger packets go to the socket.
+	// With the header and the stamp, it fills whole cache lines.
+	MaxPacket = 1536 - unix.BPF_RINGBUF_HDR_SZ - stampSize
+)
+
+// Ring holds the packets of one port, from all of a card's queues. One goroutine at a time may read it.
+// The library's reader takes a lock for each record, and makes a system call to learn that there is none.
+type Ring struct {
+	fd                 int
+	consumer, producer *atomic.Uint64 // positions that only grow
+	drops              *atomic.Uint64
+	// data goes on past the ring's end with its start again, so that no record wraps.
+	data []byte
+	mask uint64
+
+	read, written uint64
+}
+
+// FD is readable while the Ring has packets.
+func (r *Ring) FD() int { return r.fd }
+
+// Drops counts the packets that found the Ring full. Any goroutine may call it.
+func (r *Ring) Drops() uint64 { return r.drops.Load() }
+
+// Next returns the oldest packet, or nil, and its arrival by the kernel's monotonic clock.
+// Other bytes may follow the packet. They are all valid until Release.
+func (r *Ring) Next() (packet []byte, arrival time.Duration) {
+	for {
+		if r.read == r.written {
+			if r.written = r.producer.Load(); r.read == r.written {
+				return nil, 0
+			}
+		}
+		record := r.data[r.read&r.mask:]
+		header := (*atomic.Uint32)(unsafe.Pointer(&record[0])).Load()
+		if header&unix.BPF_RINGBUF_BUSY_BIT != 0 {
+			return nil, 0 // another core is still writing it
+		}
+		size := unix.BPF_RINGBUF_HDR_SZ + uint64(header&^unix.BPF_RINGBUF_DISCARD_BIT)
+		r.read += size
+		if header&unix.BPF_RINGBUF_DISCARD_BIT == 0 {
+			record = record[unix.BPF_RINGBUF_HDR_SZ:size]
+			return record[stampSize:], time.Duration(binary.NativeEndian.Uint64(record))
+		}
+	}
+}
+
+// Release gives the kernel back the space of the packets that Next has returned.
+func (r *Ring) Release() { r.consumer.Store(r.read) }
