@@ -54,9 +54,6 @@ func (c *Conn) bind() error {
 	if err := unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
 	}
-	if tryNoID {
-		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
-	}
 	var local unix.Sockaddr
 	level, localAddrOption := unix.IPPROTO_IP, unix.IP_PKTINFO
 	if c.ipv6 {

@@ -89,12 +89,6 @@ func (f *FastPath) openSender(bufferBytes int) error {
 		return err
 	}
 	f.senders = append(f.senders, fd)
-	if device, _ := net.InterfaceByName(f.devices[0]); tryBound {
-		_ = unix.Bind(fd, &unix.SockaddrLinklayer{Ifindex: device.Index})
-	}
-	if tryBypass {
-		_ = unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_QDISC_BYPASS, 1)
-	}
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes) // Conn.Clamped tells
 	return unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1)
 }
@@ -151,9 +145,9 @@ func checkHost(devices []string) error {
 }
 
 func checkKernel(release string, capabilities uint64) error {
-	var major, minor int
-	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err == nil && major*1000+minor < 6_006 {
-		return fmt.Errorf("it needs Linux 6.6 or later, and this is %s", release)
+	var major, minor int // 6.2 was the first whose packet sockets cut UDP
+	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err == nil && major*1000+minor < 6_002 {
+		return fmt.Errorf("it needs Linux 6.2 or later, and this is %s", release)
 	}
 	var lacking []string
 	for _, need := range []struct {
@@ -185,11 +179,11 @@ func kernelLead() (time.Duration, error) {
 		lead = min(lead, time.Duration(own.Nano())-now)
 	}
 	// In a time namespace, the process's clock is not the kernel's.
-	var seconds, nanoseconds time.Duration
+	var offset unix.Timespec
 	if offsets, err := os.ReadFile("/proc/self/timens_offsets"); err == nil {
-		if _, err := fmt.Fscanf(bytes.NewReader(offsets), "monotonic %d %d", &seconds, &nanoseconds); err != nil {
+		if _, err := fmt.Fscanf(bytes.NewReader(offsets), "monotonic %d %d", &offset.Sec, &offset.Nsec); err != nil {
 			return 0, fmt.Errorf("read /proc/self/timens_offsets: %w", err)
 		}
 	}
-	return lead - seconds*time.Second - nanoseconds, nil
+	return lead - time.Duration(offset.Nano()), nil
 }

@@ -31,20 +31,13 @@ func (c *Conn) receiveBoth(in *Inbox) []Packet {
 // receiveRing adds to a batch of n packets, and returns its new length.
 func (c *Conn) receiveRing(in *Inbox, n int) int {
 	ring, wildcard := c.fast.ring, c.addr.Addr().IsUnspecified()
-	dense := unsafe.Slice(&in.buffers[0][0], inboxSize*inboxBuffer)[n*inboxBuffer:]
 	for tries := 0; n < inboxSize && tries < maxRingReads; tries++ {
 		packet, stamp := ring.Next()
 		if packet == nil {
 			break
 		}
 		buffer := in.buffers[n][:]
-		if tryDense {
-			buffer, dense = dense, dense[(len(packet)+63)&^63:]
-		}
-		if !tryInPlace {
-			packet = buffer[:copy(buffer, packet)]
-		}
-		data, from, local, ok := frame.Read(packet)
+		data, from, local, ok := frame.Read(buffer[:copy(buffer, packet)])
 		if !ok {
 			c.Received.Corrupt++
 			continue
@@ -89,9 +82,6 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 		m.addr = unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Ifindex: int32(hop.Device)}
 		binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&m.addr.Protocol))[:], frame.Type(to.Addr()))
 		s.messages[count].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&m.addr)), Namelen: unix.SizeofSockaddrLinklayer, Iov: &m.vectors[0], Iovlen: 2}
-		if tryBound {
-			s.messages[count].Name, s.messages[count].Namelen = nil, 0
-		}
 		s.ends[count], start = end, end
 	}
 	return count

@@ -85,7 +85,7 @@ func (c *Conn) Send(o *Outbox) {
 
 // buildCall makes messages of some leading packets, and returns their socket and their number.
 func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int) {
-	if c.fast != nil && !trySocketSend {
+	if c.fast != nil {
 		if count = c.buildFrames(o, packets, gso); count > 0 {
 			return c.fast.sender, count
 		}

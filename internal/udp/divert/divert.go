@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package divert takes the datagrams for some UDP ports from a network device, before the kernel's IP stack
+// Package divert takes the datagrams for some UDP ports from a network device with XDP, before the kernel's IP stack
 // sees them, and leaves them in one ring for each port. All of it ends with the process, however that ends.
 package divert
 
@@ -10,8 +10,6 @@ import (
 	"io"
 	"net/netip"
 	"os"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -19,8 +17,6 @@ import (
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 )
-
-var tcx, noWake = strings.Contains(os.Getenv("TRY"), "tcx"), strings.Contains(os.Getenv("TRY"), "nowake")
 
 // maxAddresses is far more than a host has. The datagrams for any further ones go to the socket.
 const maxAddresses = 256
@@ -105,7 +101,9 @@ func (d *Diverter) load(ringBytes int) (err error) {
 	if _, err := d.maps.rings.BatchUpdate(numbers, rings, nil); err != nil {
 		return fmt.Errorf("list the BPF rings: %w", err)
 	}
-	if d.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "brightrelay", Type: hook.kind, Instructions: program(&d.maps)}); err != nil {
+	// Without that flag, drivers refuse a device with jumbo frames.
+	spec := ebpf.ProgramSpec{Name: "brightrelay", Type: ebpf.XDP, Flags: unix.BPF_F_XDP_HAS_FRAGS, Instructions: program(&d.maps)}
+	if d.program, err = ebpf.NewProgram(&spec); err != nil {
 		return fmt.Errorf("load the BPF program: %w", err)
 	}
 	d.closers = append(d.closers, d.program)
@@ -121,7 +119,7 @@ func (d *Diverter) Serve(local []netip.Addr) (err error) {
 	for i, bound := range d.bound {
 		for _, addr := range local {
 			ring := uint32(noRing)
-			if addr == bound.Addr() && !addr.IsLoopback() || bound.Addr().IsUnspecified() && (addr.Is4() || bound.Addr().Is6()) && addr.IsGlobalUnicast() {
+			if addr.IsGlobalUnicast() && (addr == bound.Addr() || bound.Addr().IsUnspecified() && (addr.Is4() || bound.Addr().Is6())) {
 				ring = uint32(i)
 			}
 			wanted[key{addr.As16(), uint32(bound.Port())}] = ring
@@ -146,30 +144,28 @@ func (d *Diverter) Serve(local []netip.Addr) (err error) {
 	return err
 }
 
-// Attach puts the program on the devices with the given indexes, and takes it off any others.
-func (d *Diverter) Attach(devices []int) (errs error) {
-	for device, attached := range d.attached {
-		if !slices.Contains(devices, device) {
+// Attach puts the program on some devices, given as their names by index, and takes it off any others.
+func (d *Diverter) Attach(devices map[int]string) (errs error) {
+	for index, attached := range d.attached {
+		if devices[index] == "" {
 			_ = attached.Close()
-			delete(d.attached, device)
+			delete(d.attached, index)
 		}
 	}
-	for _, device := range devices {
-		if d.attached[device] != nil {
+	for index, name := range devices {
+		if d.attached[index] != nil {
 			continue
 		}
-		var attached link.Link
-		var err error
-		if tcx {
-			attached, err = link.AttachTCX(link.TCXOptions{Program: d.program, Interface: device, Attach: ebpf.AttachTCXIngress})
-		} else {
-			attached, err = link.AttachXDP(link.XDPOptions{Program: d.program, Interface: device, Flags: link.XDPDriverMode})
+		// The kernel's stand-in for a driver without XDP would slow all the device's traffic.
+		attached, err := link.AttachXDP(link.XDPOptions{Program: d.program, Interface: index, Flags: link.XDPDriverMode})
+		switch {
+		case err == nil:
+			d.attached[index] = attached
+		case errors.Is(err, unix.EBUSY), errors.Is(err, unix.EEXIST):
+			errs = errors.Join(errs, fmt.Errorf("%s already has an XDP program, perhaps another relay's", name))
+		default:
+			errs = errors.Join(errs, fmt.Errorf("the driver of %s has no XDP, or none with its present MTU and queues: %w", name, err))
 		}
-		if err != nil {
-			errs = errors.Join(errs, fmt.Errorf("attach to device %d: %w", device, err))
-			continue
-		}
-		d.attached[device] = attached
 	}
 	return errs
 }

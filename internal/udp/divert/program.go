@@ -32,6 +32,8 @@ const (
 	sizeStep = 128
 	// fragmentBits of an IPv4 header are "more fragments" and the offset.
 	fragmentBits = 0x3fff
+
+	xdpDrop, xdpPass = 1, 2
 )
 
 // program copies each plain UDP datagram for one of the ports into that port's ring, and drops the frame.
@@ -55,35 +57,16 @@ func program(m *maps) asm.Instructions {
 			asm.JEq.Imm(asm.R0, 0, "drop"),
 			asm.Mov.Imm(asm.R1, 1),
 			asm.StoreXAdd(asm.R0, asm.R1, asm.DWord),
-			asm.Mov.Imm(asm.R0, hook.drop).WithSymbol("drop"), asm.Return(),
-			asm.Mov.Imm(asm.R0, hook.pass).WithSymbol("pass"), asm.Return(),
+			asm.Mov.Imm(asm.R0, xdpDrop).WithSymbol("drop"), asm.Return(),
+			asm.Mov.Imm(asm.R0, xdpPass).WithSymbol("pass"), asm.Return(),
 		},
 	)
 }
 
-type hookKind struct {
-	drop, pass int32
-	load       asm.BuiltinFunc
-	kind       ebpf.ProgramType
-}
-
-var hook = func() hookKind {
-	if tcx {
-		return hookKind{2, -1, asm.FnSkbLoadBytes, ebpf.SchedCLS}
-	}
-	return hookKind{1, 2, asm.FnXdpLoadBytes, ebpf.XDP}
-}()
-
 // readHeaders copies them to the stack. A frame too short for that holds no media.
 func readHeaders() asm.Instructions {
-	code := asm.Instructions{asm.Mov.Reg(context, asm.R1)}
-	if tcx {
-		for _, at := range []int16{4, 20, 176} {
-			code = append(code, asm.LoadMem(asm.R1, context, at, asm.Word), asm.JNE.Imm(asm.R1, 0, "pass"))
-		}
-	}
-	return slices.Concat(code,
-		asm.Instructions{asm.Mov.Imm(asm.R4, sourceAt-ethernetAt)},
+	return slices.Concat(
+		asm.Instructions{asm.Mov.Reg(context, asm.R1), asm.Mov.Imm(asm.R4, sourceAt-ethernetAt)},
 		copyFrame(0, asm.RFP, ethernetAt),
 		asm.Instructions{asm.JNE.Imm(asm.R0, 0, "pass")},
 		field(asm.R1, ethernetAt+12),
@@ -161,7 +144,7 @@ func fill() asm.Instructions {
 		copyFrame(frame.EthernetSize, record, stampSize),
 		asm.Instructions{
 			asm.Mov.Reg(asm.R1, record),
-			asm.Mov.Imm(asm.R2, map[bool]int32{true: 1}[noWake]),
+			asm.Mov.Imm(asm.R2, 0),
 			asm.JNE.Imm(asm.R0, 0, "cut short"),
 			asm.FnRingbufSubmit.Call(),
 			asm.Ja.Label("drop"),
@@ -178,7 +161,7 @@ func copyFrame(from int32, to asm.Register, offset int32) asm.Instructions {
 		asm.Mov.Imm(asm.R2, from),
 		asm.Mov.Reg(asm.R3, to),
 		asm.Add.Imm(asm.R3, offset),
-		hook.load.Call(),
+		asm.FnXdpLoadBytes.Call(),
 	}
 }
 

@@ -20,8 +20,9 @@ import (
 )
 
 type device struct {
-	mac frame.MAC
-	mtu int
+	name string
+	mac  frame.MAC
+	mtu  int
 }
 
 // onLink is an address on a device's link.
@@ -141,7 +142,7 @@ func (k *rtnl) host(names []string) (map[int]device, []netip.Addr, error) {
 	devices := map[int]device{}
 	for _, l := range links {
 		if a := l.Attributes; l.Type == unix.ARPHRD_ETHER && a != nil && slices.Contains(names, a.Name) && len(a.Address) == len(frame.MAC{}) {
-			devices[int(l.Index)] = device{frame.MAC(a.Address), int(a.MTU)}
+			devices[int(l.Index)] = device{a.Name, frame.MAC(a.Address), int(a.MTU)}
 		}
 	}
 	addresses, err := k.lists.Address.List()

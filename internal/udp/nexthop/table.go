@@ -6,7 +6,6 @@ package nexthop
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/mailbox"
@@ -32,7 +31,7 @@ type Hop struct {
 
 // Host is what the Table knows of the machine.
 type Host struct {
-	Devices   []int // the indexes of those named that exist
+	Devices   map[int]string // those of the named that exist, by index
 	Addresses []netip.Addr
 }
 
@@ -134,14 +133,13 @@ func (t *Table) refresh(c change) {
 
 func (t *Table) read() (err error) {
 	if t.pending&hostChanged != 0 {
-		var host Host
+		host := Host{Devices: map[int]string{}}
 		if t.devices, host.Addresses, err = t.kernel.host(t.names); err != nil {
 			return err
 		}
-		for index := range t.devices {
-			host.Devices = append(host.Devices, index)
+		for index, device := range t.devices {
+			host.Devices[index] = device.name
 		}
-		slices.Sort(host.Devices)
 		t.changed(host, nil)
 	}
 	if t.pending&neighboursChanged != 0 {
