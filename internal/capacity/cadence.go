@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	// longestCadence saves a fifth of a shard's work, and longer batches save no more: journal/shedding-in-place.md.
+	// tickShare of a shard's work is for each tick and message, whatever they hold: journal/short-of-cpu.md.
+	tickShare = 1.0 / 3
+	// longestCadence saves three quarters of that. Longer batches harm lossy links, and save next to nothing more.
 	longestCadence = 20 * time.Millisecond
 	// fullyStretched is the load at which ticks are that far apart. It still leaves signalling a tenth of the core.
 	fullyStretched = 0.9
@@ -30,4 +32,10 @@ func (c *Cadence) Interval() time.Duration {
 	}
 	stretch := min((c.busy-targetBusy)/(fullyStretched-targetBusy), 1)
 	return media.TickInterval + time.Duration(stretch*float64(longestCadence-media.TickInterval))
+}
+
+// Unbatched is how much more the shard's work would take at the usual tick. Lessons are priced
+// by that, so that what longer batches save stays in reserve.
+func (c *Cadence) Unbatched() float64 {
+	return 1 / (1 - tickShare + tickShare*float64(media.TickInterval)/float64(max(c.Interval(), media.TickInterval)))
 }

@@ -13,6 +13,9 @@ const (
 	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
 	// The rest is for heartbeats, signalling and handshakes.
 	targetBusy = 0.75
+	// takeoverBusy is the load that a dead neighbour's lessons may bring. The Cadence holds it to 78% of the cores, with ticks of 8 ms,
+	// and still keeps up if a core then slows down by half.
+	takeoverBusy = 0.875
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams
 	priorStreams = 260
@@ -25,13 +28,9 @@ const (
 	mostOverhead = 0.1
 	// learnsIn is how soon a price is believed.
 	learnsIn = 3 * time.Second
-	// A core takes up to this much longer while another tenant works on its other thread, and lessons let in at its
-	// best moments stay through its worst. So new lessons must also fit slowestBusy with one core slowed, as far as
-	// the worst price that has been seen. That starts as a slow core's, and fades in forgetsIn.
-	slowdown, slowestBusy = 0.75, 0.85
-	forgetsIn             = 10 * time.Minute
-	// From nearlyFull on, even a moment's price counts, or a full relay would let more in at each lull.
-	nearlyFull = 0.7
+	// A shared core's speed swings by half within seconds, and lessons let in at its best moments
+	// stay through its worst. So a lull counts only once it has lasted about this long.
+	lullLasts = 10 * time.Second
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
@@ -74,11 +73,13 @@ func Worked(window, awake, cpu, queued time.Duration) time.Duration {
 }
 
 // Follow moves a running mean toward what was measured over some time.
-func (u *Usage) Follow(measured Usage, over time.Duration) {
-	approach(&u.CPU, measured.CPU, over, smoothing)
-	approach(&u.Streams, measured.Streams, over, smoothing)
-	approach(&u.People, measured.People, over, smoothing)
-	approach(&u.Booked, measured.Booked, over, smoothing)
+func (u *Usage) Follow(measured Usage, over time.Duration) { u.follow(measured, over, smoothing) }
+
+func (u *Usage) follow(measured Usage, over, constant time.Duration) {
+	approach(&u.CPU, measured.CPU, over, constant)
+	approach(&u.Streams, measured.Streams, over, constant)
+	approach(&u.People, measured.People, over, constant)
+	approach(&u.Booked, measured.Booked, over, constant)
 }
 
 func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
@@ -88,37 +89,37 @@ func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
 // Estimator learns how many outgoing video streams a relay can carry.
 type Estimator struct {
 	cores, shards float64
-	usual, worst  float64 // prices, which outlast the lessons that taught them
+	usual         float64 // a price, which outlasts the lessons that taught it
+	lasting       Usage   // over lullLasts
 	at            time.Duration
 }
 
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
-	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice, worst: slowestBusy / priorStreams}
+	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice}
 }
 
 // Capacity takes the usage of all shards, and their lessons as they would be with every member present.
 // It returns those lessons' streams, plus as many more like them as the rest of the time would pay for.
 // An error in the price thus matters less and less as the relay fills.
 //
-// Safe is the same with time kept for a slow spell. That is no part of the capacity, since
-// the slack for a dead neighbour serves for it too, where there is enough.
-func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capacity, safe int) {
+// Capacity is what it can carry after a neighbour's death, and limit what new lessons may fill it to if no slack is kept for that.
+func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capacity, limit int) {
 	e.learn(min(now-e.at, smoothing), u)
 	e.at = now
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
-	atSlowest := func(cost, worst float64) float64 { return min(max(cost, worst), cost*(1+slowdown/max(1, e.cores))) }
+	least := e.bounded(0, e.lasting)
+	price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)
 	awaited := booked.asPairs() - u.Booked
 	// The slack is a share of this figure, and a dead neighbour's lessons are like these. A lone class proves no mix.
 	mix := (booked.Streams + weight/4) / (booked.asPairs() + weight/4)
-	streams := func(spare, price float64) int {
-		return max(0, int(math.Round(booked.Streams+mix*(spare/(price*forwarded)-awaited))))
+	streamsAt := func(busy float64) int {
+		return max(0, int(math.Round(booked.Streams+mix*((busy*e.cores-spent)/(price*forwarded)-awaited))))
 	}
-	capacity = streams(targetBusy*e.cores-u.CPU, price)
-	return capacity, min(capacity, streams(slowestBusy*e.cores-atSlowest(u.CPU, e.worst*u.asPairs()), atSlowest(price, e.worst)))
+	return streamsAt(takeoverBusy), streamsAt(targetBusy)
 }
 
 // bounded returns the price nearest to a guess that a measure allows. Streams cost at most all
@@ -132,12 +133,6 @@ func (e *Estimator) bounded(guess float64, u Usage) float64 {
 }
 
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
-	plausible := func(price float64) float64 { return min(max(price, leastPrice), mostPrice) }
-	approach(&e.usual, plausible(e.bounded(e.usual, u)), elapsed, learnsIn)
-	if u.asPairs() >= 1 { // an idle relay has seen nothing of its speed
-		approach(&e.worst, e.usual, elapsed, forgetsIn)
-	}
-	if e.worst = max(e.worst, e.usual); u.CPU >= nearlyFull*e.cores && u.asPairs() >= 1 {
-		e.worst = max(e.worst, min(u.CPU/u.asPairs(), mostPrice))
-	}
+	approach(&e.usual, min(max(e.bounded(e.usual, u), leastPrice), mostPrice), elapsed, learnsIn)
+	e.lasting.follow(u, elapsed, lullLasts)
 }

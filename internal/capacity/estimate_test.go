@@ -17,7 +17,7 @@ type relay struct {
 	booked, playing Lessons
 	joining         []Lessons // by window
 	usage           Usage
-	capacity, safe  int
+	capacity, limit int
 }
 
 func newRelay(cores int, price float64) *relay {
@@ -43,9 +43,9 @@ func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
 		r.usage.Follow(Usage{r.cpu(), r.playing.times(r.weight), r.playing.asPairs()}, Window)
 		var admitted Lessons
 		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
-			if r.capacity, r.safe = r.Capacity(r.now, r.usage, r.booked); n == 0 {
+			if r.capacity, r.limit = r.Capacity(r.now, r.usage, r.booked); n == 0 {
 				break
-			} else if r.booked.Streams+room.Streams > min(r.share*float64(r.capacity), float64(r.safe)) {
+			} else if r.booked.Streams+room.Streams > min(r.share*float64(r.capacity), float64(r.limit)) {
 				refused++
 			} else {
 				r.booked.add(room)
@@ -131,24 +131,28 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 			r.wait(time.Hour)
 			r.booked, r.playing = Lessons{}, Lessons{}
 			r.wait(time.Hour)
-			if share := float64(r.capacity) * want / (16 * targetBusy); share < 0.88 || share > 1.05 {
-				t.Errorf("an idle relay has the capacity %d", r.capacity)
+			if share := float64(r.limit) * want / (16 * targetBusy); share < 0.88 || share > 1.05 {
+				t.Errorf("an idle relay has the limit %d", r.limit)
 			}
 		})
 	}
 }
 
-func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
+func TestACoreThatChangesSpeedIsFilledByItsMeanAndCarriesItsWorst(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
 	r := newRelay(1, fast)
-	r.offer(3000, 2, 30*time.Second)
-	wary := r.booked.Streams
-	if r.price = slow; r.cpu() > 1 {
-		t.Errorf("%v streams need %.2f of a slow core", wary, r.cpu())
+	for range 50 {
+		for _, r.price = range []float64{fast, slow} {
+			r.offer(4, 2, 2*time.Second)
+		}
+	}
+	if r.price = (fast + slow) / 2; r.cpu() > targetBusy+0.04 || r.cpu() < targetBusy-0.04 {
+		t.Errorf("it is %.2f busy on average", r.cpu())
 	}
 	r.price = fast
-	if r.offer(3000, 2, time.Hour); r.cpu() < targetBusy-0.03 {
-		t.Errorf("a core that was fast for an hour is only %.2f busy", r.cpu())
+	r.offer(3000, 2, time.Minute)
+	if r.price = slow; r.cpu() > keepsUpTo || r.cpu() < 1 {
+		t.Errorf("after a fast minute, a slow spell needs %.2f", r.cpu())
 	}
 }
 
@@ -160,8 +164,8 @@ func TestNoLessonIsRefusedWhileTheRelayIsFarFromItsLimit(t *testing.T) {
 				r := newRelay(cores, price)
 				r.share = 2.0 / 3
 				r.offer(1200*cores/size/size, size, 30*time.Second)
-				if busy := r.cpu() / float64(cores); busy < 0.42 || busy > 0.56 {
-					t.Errorf("%d cores at %v, rooms of %d: %.2f busy, and the limit is 0.5", cores, price, size, busy)
+				if busy := r.cpu() / float64(cores); busy < 0.52 || busy > 0.62 {
+					t.Errorf("%d cores at %v, rooms of %d: %.2f busy, and the limit is 0.58", cores, price, size, busy)
 				}
 			}
 		}
@@ -176,8 +180,8 @@ func TestThePriceIsLearntAtAnyLoad(t *testing.T) {
 		r.wait(time.Minute)
 		r.booked, r.playing = Lessons{}, Lessons{}
 		r.wait(time.Minute)
-		if share := float64(r.capacity) * price / (8 * targetBusy); share < 0.8 || share > 1.2 {
-			t.Errorf("after a quarter of its time at %v, an idle relay has the capacity %d", price, r.capacity)
+		if share := float64(r.limit) * price / (8 * targetBusy); share < 0.8 || share > 1.2 {
+			t.Errorf("after a quarter of its time at %v, an idle relay has the limit %d", price, r.limit)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -86,6 +87,9 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 			if s.play(Window); s.busy > c.mostBusy || s.period > c.longest || s.changes > 0 {
 				t.Fatalf("at %v it is %.2f busy, with ticks of %v and %d changes", c.load, s.busy, s.period, s.changes)
 			}
+		}
+		if priced := s.busy * s.Unbatched(); math.Abs(priced-c.load) > 0.01 {
+			t.Errorf("a load of %v is priced as %.2f", c.load, priced)
 		}
 		s.load = 0.6
 		if s.play(time.Second); s.period != media.TickInterval {

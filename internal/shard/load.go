@@ -14,8 +14,8 @@ type Load struct {
 	// Capacity is the outgoing video streams that it can carry in all, with its
 	// running lessons unharmed. It follows the measured cost of those lessons.
 	Capacity int
-	// Safe is the part of that which it could also carry through a core's slow spell.
-	Safe int
+	// Limit is the part of that which needs no longer batches.
+	Limit int
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
 	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
@@ -30,9 +30,10 @@ type Load struct {
 func (e *Engine) Load() Load {
 	load := Load{Cores: e.cores}
 	var all capacity.Usage
-	var processCPU float64
+	var shardsCPU, processCPU float64
 	for _, s := range e.shards {
-		all.CPU += s.shared.cpu.Load()
+		shardsCPU += s.shared.cpu.Load()
+		all.CPU += s.shared.cpu.Load() * s.shared.unbatched.Load()
 		all.Streams += s.shared.carriedStreams.Load()
 		all.People += s.shared.carriedPeople.Load()
 		all.Booked += s.shared.carriedBooked.Load()
@@ -42,10 +43,10 @@ func (e *Engine) Load() Load {
 		processCPU = max(processCPU, s.shared.processCPU.Load())
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
-	load.Saturated = load.Saturated || capacity.Saturated(all.CPU, processCPU, cores)
+	load.Saturated = load.Saturated || capacity.Saturated(shardsCPU, processCPU, cores)
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
-	load.Capacity, load.Safe = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
+	load.Capacity, load.Limit = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
 	return load
 }
 
@@ -101,6 +102,7 @@ func (s *shard) endWindow(now time.Duration) {
 	ownCores := s.engine.cores / float64(len(s.engine.shards))
 	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
 	m.cadence.Follow(measured.CPU / ownCores)
+	s.shared.unbatched.Store(m.cadence.Unbatched())
 	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy}, m.rooms)
 	s.limitVideos(m.rooms)
 	m.from, m.used, m.slept, m.ticks = now, used, 0, 0

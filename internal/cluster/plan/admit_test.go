@@ -201,7 +201,7 @@ func TestNoSlackIsKeptForARelayThatIsDraining(t *testing.T) {
 	}
 }
 
-func TestTheSlackForADeathAlsoServesForASlowSpell(t *testing.T) {
+func TestTheSlackForADeathCountsTowardsTheReserve(t *testing.T) {
 	for relays, want := range map[int]int{1: 3500, 3: 3000} {
 		f := newFixture(relays)
 		f.health.Reserve = 1000
