@@ -12,13 +12,14 @@ const (
 	Window = 100 * time.Millisecond
 
 	// A shard that is never idle does more in each tick, and keeps up as long as its ticks stop growing.
-	// At longTicks they have outgrown the longest Cadence, and the socket's buffer is half full.
+	// At longTicks they have outgrown the longest Cadence, and soon the pacers' bursts.
 	saturated = 0.9
-	longTicks = 30 * time.Millisecond
+	longTicks = 40 * time.Millisecond
 	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
-	shortFor, stillShortFor = 5, 3 // windows
+	shortFor, stillShortFor = 5, 3 // windows; one in which the socket overflows counts twice
 	// Ticks grow without bound at any shortage, so they do not tell its size. Each cut in a row takes twice the share of the last.
-	leastCut, mostCut = 0.05, 0.4
+	// An overflow loses audio too, so it starts at overflowCut.
+	leastCut, overflowCut, mostCut = 0.05, 0.2, 0.4
 
 	// Videos come back while a shard is less busy than saturated on average, and only up to refillsTo.
 	refillsTo = 0.97
@@ -35,6 +36,8 @@ type Measure struct {
 	Ticks   int
 	// Busy is the share of the time that it was awake, or of its CPU quota that it used.
 	Busy float64
+	// Overflowed says that its socket's buffer did.
+	Overflowed bool
 }
 
 // Room is a lesson as a Shedder sees it.
@@ -95,10 +98,14 @@ func (s *Shedder) cutIfShort(m Measure, carried float64) {
 		s.short, s.cut = 0, 0
 		return
 	}
-	if s.short++; s.short < shortFor {
+	least := leastCut
+	if s.short++; m.Overflowed {
+		least, s.short = overflowCut, s.short+1
+	}
+	if s.short < shortFor {
 		return
 	}
-	s.cut = min(max(2*s.cut, leastCut), mostCut)
+	s.cut = min(max(2*s.cut, least), mostCut)
 	s.limited, s.allowance, s.short = true, carried*(1-s.cut), shortFor-stillShortFor
 	if s.now < s.trialEnds {
 		s.calmFor = min(2*s.calmFor, mostCalm)

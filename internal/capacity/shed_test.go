@@ -23,7 +23,7 @@ type shard struct {
 }
 
 // keepsUpTo is the load that fills the longest ticks at which nothing is shed.
-const keepsUpTo = 1.38
+const keepsUpTo = 1.41
 
 // plainRoom has a tutor, and cameras with one encoding.
 func plainRoom(people float64) Room {
@@ -64,7 +64,7 @@ func (s *shard) play(d time.Duration) {
 		for need := s.need(); m.Elapsed < Window; m.Ticks++ {
 			work := min(time.Duration(need*float64(media.TickInterval+2*s.period)/3), Window) // the socket holds no more
 			s.period = max(work, s.Interval(), media.TickInterval)
-			m.Elapsed, worked = m.Elapsed+s.period, worked+work
+			m.Elapsed, worked, m.Overflowed = m.Elapsed+s.period, worked+work, work == Window
 		}
 		m.Busy = float64(worked) / float64(m.Elapsed)
 		s.busy, d = m.Busy, d-m.Elapsed
@@ -101,10 +101,10 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
 	for _, load := range []float64{1.45, 1.6, 2, 3, 5} {
 		s := newShard(load)
-		if s.play(3 * time.Second); s.need() > keepsUpTo {
+		if s.play(2 * time.Second); s.need() > keepsUpTo {
 			t.Errorf("at %v it still needs %.2f", load, s.need())
 		}
-		s.play(2 * time.Second)
+		s.play(3 * time.Second)
 		s.changes = 0
 		if s.play(time.Minute); s.need() < 0.85*keepsUpTo || s.need() > keepsUpTo || s.changes > 1 {
 			t.Errorf("at %v it settled at %.2f, with %d more changes", load, s.need(), s.changes)

@@ -58,6 +58,7 @@ type meter struct {
 	from     time.Duration // when the window began
 	clocks   cpuClocks
 	used     cpuTimes // by then
+	drops    uint64   // of the socket, by then
 	slept    time.Duration
 	ticks    int
 	wokeAt   time.Duration
@@ -101,11 +102,12 @@ func (s *shard) endWindow(now time.Duration) {
 
 	ownCores := s.engine.cores / float64(len(s.engine.shards))
 	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
+	drops := s.stats.Counters[KernelDrops]
 	m.cadence.Follow(measured.CPU / ownCores)
 	s.shared.unbatched.Store(m.cadence.Unbatched())
-	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy}, m.rooms)
+	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy, Overflowed: drops != m.drops}, m.rooms)
 	s.limitVideos(m.rooms)
-	m.from, m.used, m.slept, m.ticks = now, used, 0, 0
+	m.from, m.used, m.drops, m.slept, m.ticks = now, used, drops, 0, 0
 }
 
 func (s *shard) limitVideos(plan []capacity.Room) {

@@ -28,7 +28,7 @@ const (
 	// usableShare of its cores is what a relay can spend before it is saturated.
 	usableShare = 0.85
 	// ampleSpare, in cores, pays for changes of standby at their full pace. Even a saturated relay keeps leastPace of that.
-	ampleSpare, leastPace = 0.7, 0.1
+	ampleSpare, leastPace = 0.7, 0.04
 )
 
 // shortage is what a relay has seen of its own lack of CPU.

@@ -108,7 +108,7 @@ func TestARelayThatWasJustStarvedRelievesOnlyOneThatHardlyRuns(t *testing.T) {
 }
 
 func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
-	for busy, want := range map[float64]int{0: 50, 0.5: 25, 1: 5} {
+	for busy, want := range map[float64]int{0: 50, 0.5: 25, 1: 2} {
 		f := newFixture(3)
 		f.health.Cores, f.health.Busy = 1, []float64{busy}
 		for i := range 100 {
