@@ -22,7 +22,7 @@ const (
 type Cadence struct{ busy float64 }
 
 // Follow takes the share of its core that the shard Worked in a window. Waits for a processor
-// do not count, or a crowd of joins would make lessons look cheaper just as they are admitted.
+// do not count: a crowd of joins is paced, and must not delay media.
 func (c *Cadence) Follow(worked float64) { approach(&c.busy, worked, Window, stretchesIn) }
 
 // Interval is the least time from one tick's start to the next, or zero for a shard within its limit.
@@ -34,8 +34,8 @@ func (c *Cadence) Interval() time.Duration {
 	return media.TickInterval + time.Duration(stretch*float64(longestCadence-media.TickInterval))
 }
 
-// Unbatched is how much more the shard's work would take at the usual tick. Lessons are priced
-// by that, so that what longer batches save stays in reserve.
-func (c *Cadence) Unbatched() float64 {
-	return 1 / (1 - tickShare + tickShare*float64(media.TickInterval)/float64(max(c.Interval(), media.TickInterval)))
+// Unbatched is how much more a shard's work would take at the usual tick than it does with ticks so far apart.
+// Lessons are priced by that, so that what longer batches save stays in reserve.
+func Unbatched(period time.Duration) float64 {
+	return 1 / (1 - tickShare + tickShare*float64(media.TickInterval)/float64(max(period, media.TickInterval)))
 }

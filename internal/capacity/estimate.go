@@ -13,9 +13,9 @@ const (
 	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
 	// The rest is for heartbeats, signalling and handshakes.
 	targetBusy = 0.75
-	// takeoverBusy is the load that a dead neighbour's lessons may bring. The Cadence holds it to 78% of the cores, with ticks of 8 ms,
+	// takeoverBusy is the load that a dead neighbour's lessons may bring. The Cadence holds it to 77% of the cores, with ticks of 6.5 ms,
 	// and still keeps up if a core then slows down by half.
-	takeoverBusy = 0.875
+	takeoverBusy = 0.825
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams
 	priorStreams = 260
@@ -44,7 +44,7 @@ func (l Lessons) asPairs() float64 { return (l.Streams + l.People) / 2 }
 
 // Usage is what some shards spend, and what they forward for it.
 type Usage struct {
-	// CPU is in cores, of time that they Worked.
+	// CPU is in cores, of time that they Worked, as it would be Unbatched.
 	CPU float64
 	Lessons
 	// Booked is what the same people were admitted as, in streams of pairs: everyone large for everyone.

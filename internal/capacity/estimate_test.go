@@ -164,8 +164,9 @@ func TestNoLessonIsRefusedWhileTheRelayIsFarFromItsLimit(t *testing.T) {
 				r := newRelay(cores, price)
 				r.share = 2.0 / 3
 				r.offer(1200*cores/size/size, size, 30*time.Second)
-				if busy := r.cpu() / float64(cores); busy < 0.52 || busy > 0.62 {
-					t.Errorf("%d cores at %v, rooms of %d: %.2f busy, and the limit is 0.58", cores, price, size, busy)
+				oneMore := price * float64(size*size) / 2
+				if busy := r.cpu() / float64(cores); busy+oneMore/float64(cores) < 0.51 || busy > 0.58 {
+					t.Errorf("%d cores at %v, rooms of %d: %.2f busy, and the limit is 0.55", cores, price, size, busy)
 				}
 			}
 		}

@@ -21,8 +21,8 @@ const (
 	// An overflow loses audio too, so it starts at overflowCut.
 	leastCut, overflowCut, mostCut = 0.05, 0.2, 0.4
 
-	// Videos come back while a shard is less busy than saturated on average, and only up to refillsTo.
-	refillsTo = 0.97
+	// Videos come back while a shard's mean fullness is under calmBelow.
+	calmBelow = 0.95
 	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
 	leastRefill = 0.05
 	// That average is taken over twice as long whenever a cut comes within onTrial of a refill.
@@ -38,6 +38,14 @@ type Measure struct {
 	Busy float64
 	// Overflowed says that its socket's buffer did.
 	Overflowed bool
+}
+
+// Period is the mean time from one tick to the next.
+func (m Measure) Period() time.Duration { return m.Elapsed / time.Duration(max(1, m.Ticks)) }
+
+// fullness is the share of its time that the shard's work would take at the longest Cadence.
+func (m Measure) fullness() float64 {
+	return m.Busy * Unbatched(m.Period()) / Unbatched(longestCadence)
 }
 
 // Room is a lesson as a Shedder sees it.
@@ -70,10 +78,10 @@ type Shedder struct {
 	cut   float64 // the last share, in that run of windows
 	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
 	now, cutAt, trialEnds time.Duration
-	// A refill goes by Busy summed over so many windows, for at least calmFor.
-	busy    float64
-	windows int
-	calmFor time.Duration
+	// A refill goes by fullness summed over so many windows, for at least calmFor.
+	fullness float64
+	windows  int
+	calmFor  time.Duration
 }
 
 // Plan takes a window's measure, and sets the Limit of each room, oldest first.
@@ -93,8 +101,7 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 }
 
 func (s *Shedder) cutIfShort(m Measure, carried float64) {
-	period := m.Elapsed / time.Duration(max(1, m.Ticks))
-	if m.Busy < saturated || period < longTicks {
+	if m.Busy < saturated || m.Period() < longTicks {
 		s.short, s.cut = 0, 0
 		return
 	}
@@ -112,22 +119,22 @@ func (s *Shedder) cutIfShort(m Measure, carried float64) {
 	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {
 		s.calmFor = leastCalm
 	}
-	s.cutAt, s.trialEnds, s.busy, s.windows = s.now, 0, 0, 0
+	s.cutAt, s.trialEnds, s.fullness, s.windows = s.now, 0, 0, 0
 }
 
 func (s *Shedder) refillIfCalm(m Measure, wanted float64) {
 	if !s.limited {
 		return
 	}
-	if s.busy, s.windows = s.busy+m.Busy, s.windows+1; time.Duration(s.windows)*Window < s.calmFor {
+	if s.fullness, s.windows = s.fullness+m.fullness(), s.windows+1; time.Duration(s.windows)*Window < s.calmFor {
 		return
 	}
-	mean := s.busy / float64(s.windows)
-	if s.busy, s.windows = 0, 0; mean >= saturated {
+	mean := s.fullness / float64(s.windows)
+	if s.fullness, s.windows = 0, 0; mean >= calmBelow {
 		return
 	}
-	// Audio costs the same either way, so scaling by the whole of Busy errs on the safe side.
-	grown := min(s.allowance*refillsTo/max(mean, leastRefill), wanted)
+	// Audio costs the same either way, so scaling by all of its time errs on the safe side.
+	grown := min(s.allowance/max(mean, leastRefill), wanted)
 	s.allowance = max(grown, s.allowance+1+leastRefill*wanted)
 	s.limited, s.trialEnds = s.allowance < wanted, s.now+onTrial
 }

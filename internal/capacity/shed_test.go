@@ -88,7 +88,7 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 				t.Fatalf("at %v it is %.2f busy, with ticks of %v and %d changes", c.load, s.busy, s.period, s.changes)
 			}
 		}
-		if priced := s.busy * s.Unbatched(); math.Abs(priced-c.load) > 0.01 {
+		if priced := s.busy * Unbatched(s.period); math.Abs(priced-c.load) > 0.01 {
 			t.Errorf("a load of %v is priced as %.2f", c.load, priced)
 		}
 		s.load = 0.6
@@ -119,6 +119,17 @@ func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
 		if s.play(2 * time.Second); s.carried() < 1 {
 			t.Errorf("after %v only %.2f of the video came back", load, s.carried())
 		}
+	}
+}
+
+func TestVideosComeBackOnAShardThatIsNeverIdleButHasShortTicks(t *testing.T) {
+	s := newShard(2)
+	s.play(3 * time.Second)
+	for range 10 {
+		s.Plan(Measure{Elapsed: Window, Ticks: 16, Busy: 1}, s.rooms)
+	}
+	if s.carried() < 0.9 {
+		t.Errorf("%.2f carried", s.carried())
 	}
 }
 

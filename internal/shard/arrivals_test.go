@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -63,6 +66,38 @@ func TestACheckDoesNotOvertakeMedia(t *testing.T) {
 		s.tick()
 		if heard := a.session.path.Heard(); heard < between {
 			t.Errorf("last heard %v before the check was sent", between-heard)
+		}
+	})
+}
+
+// stalling is a peer whose room's turn takes long.
+type stalling struct {
+	media.Output
+	meanwhile func()
+}
+
+func (stalling) NeedsChanged(track.Needs) {}
+
+func (s stalling) SendRTCP([]byte) {
+	s.meanwhile()
+	time.Sleep(maxUnread + time.Millisecond)
+}
+
+func TestALongTickReadsTheSocketAgainAndLeavesNothingInItsInboxes(t *testing.T) {
+	r := newRig(t, 1)
+	early := r.room(false)
+	a, b := r.pair(early)
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	s.call(func() {
+		slow, last := &Room{media: s.core.NewRoom(media.DefaultBudget)}, &Room{media: s.core.NewRoom(media.DefaultBudget)}
+		slow.media.Join(udp.Now(), media.PeerConfig{Output: stalling{meanwhile: a.speak}})
+		s.tick()
+		before := s.core.Counters[counter.PacketsReceived]
+		s.active = append(s.active, slow, last)
+		s.tick()
+		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || len(early.arrivals) > 0 {
+			t.Errorf("%d packets wait for the next tick, or all are unread", len(early.arrivals))
 		}
 	})
 }

@@ -30,10 +30,9 @@ type Load struct {
 func (e *Engine) Load() Load {
 	load := Load{Cores: e.cores}
 	var all capacity.Usage
-	var shardsCPU, processCPU float64
+	var processCPU float64
 	for _, s := range e.shards {
-		shardsCPU += s.shared.cpu.Load()
-		all.CPU += s.shared.cpu.Load() * s.shared.unbatched.Load()
+		all.CPU += s.shared.cpu.Load()
 		all.Streams += s.shared.carriedStreams.Load()
 		all.People += s.shared.carriedPeople.Load()
 		all.Booked += s.shared.carriedBooked.Load()
@@ -43,7 +42,7 @@ func (e *Engine) Load() Load {
 		processCPU = max(processCPU, s.shared.processCPU.Load())
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
-	load.Saturated = load.Saturated || capacity.Saturated(shardsCPU, processCPU, cores)
+	load.Saturated = load.Saturated || capacity.Saturated(all.CPU, processCPU, cores)
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
 	load.Capacity, load.Limit = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
@@ -86,7 +85,12 @@ func (s *shard) endWindow(now time.Duration) {
 	if !m.clocks.knowsQueueing() {
 		worked = used.thread - m.used.thread
 	}
-	measured := capacity.Usage{CPU: float64(worked) / float64(elapsed)}
+	ownCores, drops := s.engine.cores/float64(len(s.engine.shards)), s.stats.Counters[KernelDrops]
+	cpu := float64(worked) / float64(elapsed)
+	window := capacity.Measure{
+		Elapsed: elapsed, Ticks: m.ticks, Busy: max(1-float64(m.slept)/float64(elapsed), cpu/ownCores), Overflowed: drops != m.drops,
+	}
+	measured := capacity.Usage{CPU: cpu * capacity.Unbatched(window.Period())}
 	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
@@ -100,12 +104,8 @@ func (s *shard) endWindow(now time.Duration) {
 	s.shared.carriedPeople.Store(m.usage.People)
 	s.shared.carriedBooked.Store(m.usage.Booked)
 
-	ownCores := s.engine.cores / float64(len(s.engine.shards))
-	busy := max(1-float64(m.slept)/float64(elapsed), measured.CPU/ownCores)
-	drops := s.stats.Counters[KernelDrops]
-	m.cadence.Follow(measured.CPU / ownCores)
-	s.shared.unbatched.Store(m.cadence.Unbatched())
-	m.shedder.Plan(capacity.Measure{Elapsed: elapsed, Ticks: m.ticks, Busy: busy, Overflowed: drops != m.drops}, m.rooms)
+	m.cadence.Follow(cpu / ownCores)
+	m.shedder.Plan(window, m.rooms)
 	s.limitVideos(m.rooms)
 	m.from, m.used, m.drops, m.slept, m.ticks = now, used, drops, 0, 0
 }

@@ -35,6 +35,27 @@ func TestAShardWithoutTimePausesVideoKeepsAudioAndRecovers(t *testing.T) {
 	r.until("the overload to end", func() bool { return !r.engine.Load().Overloaded })
 }
 
+func TestAShardPastItsLimitRestsBetweenTicks(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	s.call(func() {
+		for range 100 {
+			s.meter.cadence.Follow(1)
+		}
+		interval, began := s.meter.cadence.Interval(), udp.Now()
+		s.meter.from, s.meter.ticks, s.restsUntil = began+time.Hour, 0, 0 // no window ends
+		for range 3 {
+			s.nextTick = udp.Now()
+			s.step()
+		}
+		if most := 1 + int((udp.Now()-began)/interval); s.meter.ticks < 1 || s.meter.ticks > most {
+			t.Errorf("%d ticks, where %d were due", s.meter.ticks, most)
+		}
+	})
+}
+
 func TestOnlyAShardThatIsBehindWithoutUsingItsCoreIsStarved(t *testing.T) {
 	r := newRig(t, 1)
 	s := r.engine.shards[0]
