@@ -134,5 +134,7 @@ func (e *Estimator) bounded(guess float64, u Usage) float64 {
 
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
 	approach(&e.usual, min(max(e.bounded(e.usual, u), leastPrice), mostPrice), elapsed, learnsIn)
-	e.lasting.follow(u, elapsed, lullLasts)
+	if e.lasting.follow(u, elapsed, lullLasts); u.CPU >= max(targetBusy*e.cores, e.lasting.CPU) {
+		e.lasting = u // or a relay that a crowd has just filled would let more in at each lull
+	}
 }

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 )
@@ -138,21 +139,30 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 	}
 }
 
-func TestACoreThatChangesSpeedIsFilledByItsMeanAndCarriesItsWorst(t *testing.T) {
+func TestACoreThatChangesSpeedIsNotFilledByItsBestMoments(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
-	r := newRelay(1, fast)
-	for range 50 {
-		for _, r.price = range []float64{fast, slow} {
-			r.offer(4, 2, 2*time.Second)
+	for share, want := range map[float64]float64{2.0 / 3: 2.0 / 3 * takeoverBusy, 1: 0.68} {
+		r := newRelay(1, fast)
+		r.share = share
+		for range 50 {
+			for _, r.price = range []float64{fast, slow} {
+				r.offer(4, 2, 2*time.Second)
+			}
+		}
+		if r.price = (fast + slow) / 2; math.Abs(r.cpu()-want) > 0.04 {
+			t.Errorf("with %.2f for new lessons, it is %.2f busy on average", share, r.cpu())
 		}
 	}
-	if r.price = (fast + slow) / 2; r.cpu() > targetBusy+0.04 || r.cpu() < targetBusy-0.04 {
-		t.Errorf("it is %.2f busy on average", r.cpu())
+}
+
+func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
+	const fast, slow = 0.0019, 0.003
+	r := newRelay(1, fast)
+	if r.offer(3000, 2, time.Minute); r.cpu() < targetBusy-0.03 {
+		t.Errorf("a fast core is only %.2f busy", r.cpu())
 	}
-	r.price = fast
-	r.offer(3000, 2, time.Minute)
-	if r.price = slow; r.cpu() > keepsUpTo || r.cpu() < 1 {
-		t.Errorf("after a fast minute, a slow spell needs %.2f", r.cpu())
+	if r.price = slow; r.cpu() > keepsUpTo {
+		t.Errorf("%v streams need %.2f of a slow core", r.booked.Streams, r.cpu())
 	}
 }
 

@@ -11,15 +11,22 @@ const (
 	// Window is how often a shard is measured. A pause of a video also takes so long to act.
 	Window = 100 * time.Millisecond
 
-	// A shard that is never idle does more in each tick, and keeps up as long as its ticks stop growing.
-	// At longTicks they have outgrown the longest Cadence, and soon the pacers' bursts.
+	// A shard that is never idle does more in each tick, and loses nothing until its socket overflows.
+	// At longTicks they have outgrown the longest Cadence, and lossy links lack the time for repair.
 	saturated = 0.9
-	longTicks = 40 * time.Millisecond
-	// shortFor outlasts a hiccup and the catching up after it. Later cuts only wait for the last to show.
-	shortFor, stillShortFor = 5, 3 // windows; one in which the socket overflows counts twice
+	longTicks = 30 * time.Millisecond
+	// From then on, and for thriftyFor longer, it sends no packet that is only a precaution.
+	thriftyFor = time.Second
+	// It is patient with that for as long as a takeover's signalling lasts, since a pause is the greater harm.
+	patience = 3 * time.Second
+	// Time counts so many times over once ticks are veryLongTicks, or the socket overflows. That still outlasts a hiccup.
+	urgency       = 8
+	veryLongTicks = 80 * time.Millisecond
+	// cutShowsIn is how long a cut takes to shorten the ticks.
+	cutShowsIn = 3 * Window
 	// Ticks grow without bound at any shortage, so they do not tell its size. Each cut in a row takes twice the share of the last.
-	// An overflow loses audio too, so it starts at overflowCut.
-	leastCut, overflowCut, mostCut = 0.05, 0.2, 0.4
+	// An urgent one starts at urgentCut.
+	leastCut, urgentCut, mostCut = 0.05, 0.2, 0.4
 
 	// Videos come back while a shard's mean fullness is under calmBelow.
 	calmBelow = 0.95
@@ -42,6 +49,9 @@ type Measure struct {
 
 // Period is the mean time from one tick to the next.
 func (m Measure) Period() time.Duration { return m.Elapsed / time.Duration(max(1, m.Ticks)) }
+
+// Short reports whether the shard has more work than its longest Cadence takes.
+func (m Measure) Short() bool { return m.Busy >= saturated && m.Period() >= longTicks }
 
 // fullness is the share of its time that the shard's work would take at the longest Cadence.
 func (m Measure) fullness() float64 {
@@ -74,8 +84,9 @@ type Shedder struct {
 	limited   bool
 	allowance float64 // in Room.cost
 
-	short int     // windows in a row
-	cut   float64 // the last share, in that run of windows
+	short        time.Duration // without a break, weighed by urgency
+	cut          float64       // the last share, in that time
+	thriftyUntil time.Duration
 	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
 	now, cutAt, trialEnds time.Duration
 	// A refill goes by fullness summed over so many windows, for at least calmFor.
@@ -91,7 +102,9 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 		r := &rooms[i]
 		carried, wanted = carried+r.cost(r.Limit), wanted+r.cost(media.AllVideo)
 	}
-	s.now += m.Elapsed
+	if s.now += m.Elapsed; m.Short() {
+		s.thriftyUntil = s.now + thriftyFor
+	}
 	s.cutIfShort(m, carried)
 	s.refillIfCalm(m, wanted)
 	if !s.limited {
@@ -100,20 +113,24 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 	share(s.allowance, rooms)
 }
 
+// Thrifty reports whether the shard must save what it can before it touches a video, or while it does.
+func (s *Shedder) Thrifty() bool { return s.limited || s.now < s.thriftyUntil }
+
 func (s *Shedder) cutIfShort(m Measure, carried float64) {
-	if m.Busy < saturated || m.Period() < longTicks {
+	if !m.Short() {
 		s.short, s.cut = 0, 0
 		return
 	}
-	least := leastCut
-	if s.short++; m.Overflowed {
-		least, s.short = overflowCut, s.short+1
+	least, weight := leastCut, time.Duration(1)
+	if m.Overflowed || m.Period() >= veryLongTicks {
+		least, weight = urgentCut, urgency
 	}
-	if s.short < shortFor {
+	s.short += weight * min(m.Elapsed, 3*Window/2) // a pause is one window, however long
+	if s.short < patience || s.now-s.cutAt < cutShowsIn {
 		return
 	}
 	s.cut = min(max(2*s.cut, least), mostCut)
-	s.limited, s.allowance, s.short = true, carried*(1-s.cut), shortFor-stillShortFor
+	s.limited, s.allowance = true, carried*(1-s.cut)
 	if s.now < s.trialEnds {
 		s.calmFor = min(2*s.calmFor, mostCalm)
 	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {

@@ -23,7 +23,7 @@ type shard struct {
 }
 
 // keepsUpTo is the load that fills the longest ticks at which nothing is shed.
-const keepsUpTo = 1.41
+const keepsUpTo = 1.38
 
 // plainRoom has a tutor, and cameras with one encoding.
 func plainRoom(people float64) Room {
@@ -99,12 +99,12 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 }
 
 func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
-	for _, load := range []float64{1.45, 1.6, 2, 3, 5} {
+	for load, within := range map[float64]time.Duration{1.45: 4 * time.Second, 1.6: time.Second, 2: 2 * time.Second, 3: 2 * time.Second, 5: 2 * time.Second} {
 		s := newShard(load)
-		if s.play(2 * time.Second); s.need() > keepsUpTo {
+		if s.play(within); s.need() > keepsUpTo {
 			t.Errorf("at %v it still needs %.2f", load, s.need())
 		}
-		s.play(3 * time.Second)
+		s.play(5 * time.Second)
 		s.changes = 0
 		if s.play(time.Minute); s.need() < 0.85*keepsUpTo || s.need() > keepsUpTo || s.changes > 1 {
 			t.Errorf("at %v it settled at %.2f, with %d more changes", load, s.need(), s.changes)
@@ -130,6 +130,21 @@ func TestVideosComeBackOnAShardThatIsNeverIdleButHasShortTicks(t *testing.T) {
 	}
 	if s.carried() < 0.9 {
 		t.Errorf("%.2f carried", s.carried())
+	}
+}
+
+func TestATakeoversSignallingCostsInsuranceAndNoVideo(t *testing.T) {
+	s := newShard(1.1)
+	if s.play(5 * time.Second); s.Thrifty() {
+		t.Error("it is thrifty before")
+	}
+	s.load = 1.45
+	if s.play(2500 * ms); !s.Thrifty() {
+		t.Errorf("it is not thrifty with ticks of %v", s.period)
+	}
+	s.load = 1.1
+	if s.play(2 * time.Second); s.Thrifty() || s.changes > 0 {
+		t.Errorf("after it, thrifty is %v, with %d changes", s.Thrifty(), s.changes)
 	}
 }
 

@@ -65,6 +65,7 @@ type Core struct {
 	random       *rand.Rand
 	pages        history.Pool
 	overflowedAt time.Duration
+	thrifty      bool
 	readUntil    time.Duration
 	dayLead      time.Duration // of the time of day over the core's clock
 
@@ -102,6 +103,9 @@ func (c *Core) ReadUntil(t time.Duration) { c.readUntil = t }
 // listenedUntil is the time up to which a silence is a peer's own. A busy relay that counted its own
 // delay would ask everyone for packets that wait in its socket, and drown in the copies.
 func (c *Core) listenedUntil(now time.Duration) time.Duration { return min(now, c.readUntil) }
+
+// SetThrifty stops insurance, for a relay that is short of CPU. Packets that are known to be lost are still resent.
+func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }
 
 // SetTimeOfDay gives the time of day at now. Relays whose viewers share a link act
 // together by it, so it should be right to a tenth of a second. No promise depends on it.

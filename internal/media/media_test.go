@@ -285,6 +285,16 @@ func TestPacketsThatWaitInTheSocketAreNotAskedFor(t *testing.T) {
 	}
 }
 
+func TestThriftReachesEachViewersRepair(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	for _, thrifty := range []bool{true, false} {
+		p.core.SetThrifty(thrifty)
+		if p.play(200 * ms); p.viewer.down.repair.Thrifty != thrifty {
+			t.Errorf("it is not %v", thrifty)
+		}
+	}
+}
+
 // A stopped stream is kept in step by its newest packet, unless that has been passed over.
 func TestStreamThatJumpsAndThenFallsSilentSendsNothingMore(t *testing.T) {
 	p := newPair(t, Budget{MaxAge: 2 * time.Second})

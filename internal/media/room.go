@@ -60,7 +60,7 @@ func (r *Room) Tick(now time.Duration) {
 // burstAfter is the burst of a tick that came so long after the last. A busy relay's ticks stretch, and its
 // bursts must too, or the pacers would take its own delay for their links'. A pause ends in no burst.
 func burstAfter(gap time.Duration) time.Duration {
-	const longestBurst, pausedAfter = 25 * ms, 100 * ms
+	const longestBurst, pausedAfter = 50 * ms, 100 * ms
 	if gap > pausedAfter {
 		return TickInterval
 	}

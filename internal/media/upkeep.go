@@ -81,7 +81,7 @@ func (d *downlink) allocate(now time.Duration) {
 	}
 	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable)
-	d.repair.Short = d.allocator.Short()
+	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty
 }
 
 // raiseOrProbe raises a video if there is room for it, and otherwise looks for some. proven says that a probe has just passed.

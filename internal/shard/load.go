@@ -106,6 +106,7 @@ func (s *shard) endWindow(now time.Duration) {
 
 	m.cadence.Follow(cpu / ownCores)
 	m.shedder.Plan(window, m.rooms)
+	s.core.SetThrifty(m.shedder.Thrifty())
 	s.limitVideos(m.rooms)
 	m.from, m.used, m.drops, m.slept, m.ticks = now, used, drops, 0, 0
 }

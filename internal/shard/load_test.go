@@ -16,7 +16,7 @@ func TestAShardWithoutTimePausesVideoKeepsAudioAndRecovers(t *testing.T) {
 	s, crowding := r.engine.shards[0], true
 	var crowd func()
 	crowd = func() {
-		if udp.SleepUntil(udp.Now() + capacity.Window/2); crowding {
+		if udp.SleepUntil(udp.Now() + capacity.Window); crowding {
 			s.commands.Post(crowd)
 		}
 	}

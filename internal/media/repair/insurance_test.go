@@ -127,3 +127,10 @@ func TestASmallEncodingIsInsuredSoonerThanALargeOne(t *testing.T) {
 		t.Errorf("its copy is due %v sooner", large-small)
 	}
 }
+
+func TestAThriftyRelayInsuresNothing(t *testing.T) {
+	r, deadline := newDoubtfulRig()
+	if r.link.Thrifty = true; r.rankAt(deadline-60*ms) != unit.Never {
+		t.Error("a copy is due")
+	}
+}

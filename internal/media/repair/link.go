@@ -24,6 +24,7 @@ type Conditions struct {
 	Congested    bool
 	CarriesSmall bool // a small encoding is being sent
 	Short        bool // the link is too small for its media
+	Thrifty      bool // the relay is short of CPU
 }
 
 // Link is what the tracks of one subscriber share. It only reads what it is given, but for
