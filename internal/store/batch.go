@@ -36,7 +36,7 @@ func (s *Store) UpsertMany(ctx context.Context, ids []string, change Change) []R
 	return s.changeAll(ctx, ids, edit{change: change, upsert: true})
 }
 
-// UpdateKnown is UpdateMany for a takeover. It saves a read by starting from records that the caller
+// UpdateKnown is UpdateMany for a relay's own rooms. It saves a read by starting from records that the caller
 // had from the store, which may be out of date; one without a Revision gives only its ID. It hands
 // over each result as soon as there is one, from any goroutine, so that no room waits for another.
 func (s *Store) UpdateKnown(ctx context.Context, known []room.Room, change Change, done func([]Result)) {
@@ -94,7 +94,7 @@ type batch struct {
 
 type batchRoom struct {
 	id      string
-	current *mvccpb.KeyValue
+	current storedRoom
 	read    bool // from the store during this call, and not the caller's guess
 }
 
@@ -107,7 +107,7 @@ func (s *Store) newBatch(known []room.Room) *batch {
 		guess := batchRoom{id: r.ID}
 		if value, err := r.MarshalJSON(); r.Revision != 0 && err == nil {
 			put := putOp(roomPrefix+r.ID, value).GetRequestPut()
-			guess.current = &mvccpb.KeyValue{Key: put.Key, Value: put.Value, ModRevision: r.Revision}
+			guess.current.record = &mvccpb.KeyValue{Key: put.Key, Value: put.Value, ModRevision: r.Revision}
 		} else {
 			b.readAt = 0
 		}
@@ -117,16 +117,31 @@ func (s *Store) newBatch(known []room.Room) *batch {
 }
 
 func (b *batch) read(ctx context.Context, s *Store) error {
-	keys := make([]string, len(b.rooms))
-	for i, r := range b.rooms {
-		keys[i] = roomPrefix + r.id
+	var keys []string
+	for _, r := range b.rooms {
+		keys = append(keys, roomKeys(r.id)...)
 	}
 	current, readAt, err := readKeys(ctx, keys, s.transact)
-	for i := range current {
-		b.rooms[i].current, b.rooms[i].read = current[i], true
+	if err != nil {
+		return err
+	}
+	for i := range b.rooms {
+		b.rooms[i].current, b.rooms[i].read = storedRoomOf(current[i*len(keys)/len(b.rooms):]), true
 	}
 	b.readAt = readAt
-	return err
+	return nil
+}
+
+// swap makes the writes if the room is as it was planned from, and otherwise reads it.
+func (r batchRoom) swap(readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
+	swap := &pb.TxnRequest{Compare: unchanged(roomPrefix+r.id, r.current.record, readAt), Success: writes}
+	if !r.read { // a guess may be the record without its handover
+		swap.Compare = append(swap.Compare, noHandover(r.id))
+	}
+	for _, key := range roomKeys(r.id) {
+		swap.Failure = append(swap.Failure, getOp(key))
+	}
+	return swap
 }
 
 // fail ends the batch.
@@ -150,12 +165,15 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 	var guessed []batchRoom
 	b.rooms = slices.DeleteFunc(b.rooms, func(r batchRoom) bool {
 		changed, writes, err := e.plan(r.id, r.current)
-		switch key := roomPrefix + r.id; {
+		switch {
 		case err == nil && len(writes) > maxOps-batchRooms:
 			results = append(results, Result{ID: r.id, Err: errTooManyWrites})
 		case err == nil && len(writes) > 0:
-			swaps = append(swaps, &pb.TxnRequest{Compare: unchanged(key, r.current, b.readAt), Success: writes, Failure: []*pb.RequestOp{getOp(key)}})
-			planned = append(planned, Result{ID: r.id, Room: changed})
+			swap := r.swap(b.readAt, writes)
+			if e.promotes && r.current.handover == nil {
+				swap.Failure = slices.Insert(swap.Failure, 0, handoverOp(r.id, r.current, changed))
+			}
+			swaps, planned = append(swaps, swap), append(planned, Result{ID: r.id, Room: changed})
 			return false
 		case r.read:
 			results = append(results, Result{r.id, changed, err})
@@ -175,7 +193,11 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 				results = append(results, planned[i])
 			} else {
 				s.counters.conflicts.Add(1)
-				b.rooms = append(b.rooms, batchRoom{planned[i].ID, outcome.current, true})
+				lost := batchRoom{planned[i].ID, storedRoomOf(outcome.current), true}
+				b.rooms = append(b.rooms, lost) // for a handover, so that the watches show it
+				if r, err := lost.current.room(); e.promotes && err == nil && lost.current.handover != nil {
+					results = append(results, Result{ID: r.ID, Room: r})
+				}
 			}
 		}
 	}

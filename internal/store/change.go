@@ -63,8 +63,8 @@ func (s *Store) changeOne(ctx context.Context, id string, e edit) (room.Room, er
 	}
 	var changed room.Room
 	var refusal error
-	revision, err := swap(ctx, []string{roomPrefix + id}, func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
-		if changed, writes, refusal = e.plan(id, current[0]); len(writes) > maxOps {
+	revision, err := swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
+		if changed, writes, refusal = e.plan(id, storedRoomOf(current)); len(writes) > maxOps {
 			return nil, errTooManyWrites
 		}
 		return writes, nil
@@ -88,7 +88,7 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 		if err != nil || !test(r) {
 			return nil, err
 		}
-		return append(unassign(r, nil), deleteOp(roomPrefix+id), fenceOp(roomPrefix+id)), nil
+		return append(unassign(id, r.Relays(), nil), deleteOp(roomPrefix+id), deleteOp(handoverPrefix+id), fenceOp(roomPrefix+id)), nil
 	})
 	return err
 }
@@ -97,10 +97,13 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 type edit struct {
 	change Change
 	upsert bool
+	// promotes says that the change is a room.Handover, which needs no compare-and-swap.
+	promotes bool
 }
 
 // plan returns the changed room and the writes that store it.
-func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.RequestOp, error) {
+func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, error) {
+	current := stored.record
 	if current == nil && !e.upsert {
 		return room.Room{}, nil, ErrNotFound
 	}
@@ -111,6 +114,8 @@ func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.Reques
 			return room.Room{}, nil, err
 		}
 	}
+	holders := before.Relays()
+	stored.handOver(&before)
 	after := before.Clone()
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
 		return room.Room{}, []*pb.RequestOp{fenceOp(roomPrefix + id)}, err
@@ -128,13 +133,16 @@ func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.Reques
 	if err != nil {
 		return before, nil, err
 	}
-	if !e.upsert { // not against the stored bytes, whose fields another program may order differently
+	if !e.upsert && stored.handover == nil { // not against the stored bytes, whose fields another program may order differently
 		if unchanged, err := json.Marshal(before); err != nil || bytes.Equal(value, unchanged) {
 			return before, nil, err
 		}
 	}
 	relays := after.Relays()
-	writes := append(unassign(before, relays), putOp(roomPrefix+id, value))
+	writes := append(unassign(id, holders, relays), putOp(roomPrefix+id, value))
+	if stored.handover != nil {
+		writes = append(writes, deleteOp(handoverPrefix+id))
+	}
 	for _, relay := range relays {
 		writes = append(writes, putOp(assignedTo(relay)+id, value))
 	}
@@ -142,11 +150,11 @@ func (e edit) plan(id string, current *mvccpb.KeyValue) (room.Room, []*pb.Reques
 }
 
 // unassign deletes the copies that a room's relays hold, except those to keep.
-func unassign(r room.Room, keep []string) []*pb.RequestOp {
+func unassign(id string, holders, keep []string) []*pb.RequestOp {
 	var writes []*pb.RequestOp
-	for _, relay := range r.Relays() {
+	for _, relay := range holders {
 		if !slices.Contains(keep, relay) {
-			writes = append(writes, deleteOp(assignedTo(relay)+r.ID))
+			writes = append(writes, deleteOp(assignedTo(relay)+id))
 		}
 	}
 	return writes

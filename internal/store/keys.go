@@ -15,11 +15,12 @@ import (
 // copies of its rooms, so its cost does not grow with the cluster.
 const (
 	keyPrefix      = "brightrelay/"
-	roomPrefix     = keyPrefix + "rooms/"    // + room
-	assignedPrefix = keyPrefix + "assigned/" // + relay + "/" + room
-	relayPrefix    = keyPrefix + "relays/"   // + relay
-	receiptPrefix  = keyPrefix + "receipts/" // + revision + "/" + random
-	fencePrefix    = keyPrefix + "fences/"   // + hash
+	roomPrefix     = keyPrefix + "rooms/"     // + room
+	handoverPrefix = keyPrefix + "handovers/" // + room
+	assignedPrefix = keyPrefix + "assigned/"  // + relay + "/" + room
+	relayPrefix    = keyPrefix + "relays/"    // + relay
+	receiptPrefix  = keyPrefix + "receipts/"  // + revision + "/" + random
+	fencePrefix    = keyPrefix + "fences/"    // + hash
 	sweepKey       = member.SweepKey
 	epochKey       = keyPrefix + "epoch"
 )
@@ -45,6 +46,10 @@ func putOp(key string, value []byte) *pb.RequestOp {
 		value = checksum.Add([]byte(key), value)
 	}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+func txnOp(nested *pb.TxnRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}
 }
 
 func deleteOp(key string) *pb.RequestOp { return deleteRangeOp(key, "") }

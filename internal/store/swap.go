@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,7 +21,7 @@ var errTooManyWrites = errors.New("store: too many writes for one transaction")
 // plan turns the present values of some keys (nil if missing) into the writes to make.
 type plan func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error)
 
-// swap reads the keys, and makes the planned writes if none of the keys has
+// swap reads the keys, and makes the planned writes if the first has not
 // changed meanwhile; otherwise it plans again. It returns the revision of the
 // write, or zero if the plan was to write nothing.
 func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, error) {
@@ -35,7 +36,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 		if err != nil || len(writes) == 0 {
 			return 0, err
 		}
-		revision, err := s.commit(ctx, keys, current, readAt, writes)
+		revision, err := s.commit(ctx, keys[0], current[0], readAt, writes)
 		if err != nil || revision != 0 {
 			return revision, err
 		}
@@ -50,7 +51,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 func (s *Store) swapHopefully(ctx context.Context, keys []string, plan plan) (int64, error) {
 	if current, readAt, err := readKeys(ctx, keys, s.readOneMember); err == nil {
 		if writes, err := plan(current); err == nil && len(writes) > 0 {
-			if revision, err := s.commit(ctx, keys, current, readAt, writes); err != nil || revision != 0 {
+			if revision, err := s.commit(ctx, keys[0], current[0], readAt, writes); err != nil || revision != 0 {
 				return revision, err
 			}
 		}
@@ -76,23 +77,21 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 	return current, response.Header.Revision, nil
 }
 
-// commit makes the writes if the keys are still as they were read, and returns
+// commit makes the writes if the key is still as it was read, and returns
 // their revision, or zero if not.
 //
 // The transaction may be sent several times, and the copy that is answered need not
 // be the first to arrive, nor the last. Once one copy has been tried, all others fail.
 // By the receipt they tell whether that one succeeded.
-func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
+func (s *Store) commit(ctx context.Context, key string, current *mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
 	if isOverdue(ctx) {
 		return 0, s.giveUp()
 	}
 	receipt := s.receipts.take(readAt)
 	request := &pb.TxnRequest{
+		Compare: unchanged(key, current, readAt),
 		Success: append(writes, putOp(receipt.key, nil)),
 		Failure: []*pb.RequestOp{getOp(receipt.key)},
-	}
-	for i, key := range keys {
-		request.Compare = append(request.Compare, unchanged(key, current[i], readAt)...)
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
@@ -111,13 +110,14 @@ func (s *Store) commit(ctx context.Context, keys []string, current []*mvccpb.Key
 	return 0, nil
 }
 
-// outcome is that of one compare-and-swap among several. A loser gets the key's present value.
+// outcome is that of one compare-and-swap among several. A loser gets the present values of the keys that it reads.
 type outcome struct {
 	won     bool
-	current *mvccpb.KeyValue
+	current []*mvccpb.KeyValue
 }
 
-// commitEach is commit for swaps that win or lose each by itself. Each must read its key if it fails.
+// commitEach is commit for swaps that win or lose each by itself. Each must read its key first if it fails,
+// and may write that key then only together with another that it reads.
 // Only the first copy of the transaction tries them, and that one writes the receipt whatever they do.
 func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt int64) (revision int64, _ []outcome, _ error) {
 	if isOverdue(ctx) {
@@ -130,7 +130,7 @@ func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt i
 		Failure: []*pb.RequestOp{getOp(receipt.key)},
 	}
 	for _, swap := range swaps {
-		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: swap}})
+		request.Success = append(request.Success, txnOp(swap))
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
@@ -145,9 +145,7 @@ func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt i
 	}
 	outcomes := make([]outcome, len(swaps))
 	for i, answer := range response.Responses[1:] {
-		if outcomes[i].won = answer.GetResponseTxn().Succeeded; !outcomes[i].won {
-			outcomes[i].current = firstIn(answer.GetResponseTxn().Responses[0])
-		}
+		outcomes[i] = outcome{answer.GetResponseTxn().Succeeded, foundIn(answer)}
 	}
 	return response.Header.Revision, outcomes, nil
 }
@@ -156,19 +154,36 @@ func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt i
 func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision int64) (int64, []outcome, error) {
 	request := &pb.TxnRequest{}
 	for _, swap := range swaps {
-		read := getOp(string(swap.Failure[0].GetRequestRange().Key))
-		read.GetRequestRange().Revision = revision
-		request.Success = append(request.Success, read)
+		reads := &pb.TxnRequest{}
+		for _, op := range swap.Failure {
+			if key := op.GetRequestRange().GetKey(); key != nil {
+				reads.Success = append(reads.Success, getOp(string(key)))
+				reads.Success[len(reads.Success)-1].GetRequestRange().Revision = revision
+			}
+		}
+		request.Success = append(request.Success, txnOp(reads))
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
 		return 0, nil, ErrUnavailable
 	}
 	outcomes := make([]outcome, len(swaps))
+	written := func(kv *mvccpb.KeyValue) bool { return kv.GetModRevision() == revision }
 	for i, answer := range response.Responses {
-		outcomes[i] = outcome{firstIn(answer).GetModRevision() == revision, firstIn(answer)}
+		found := foundIn(answer)
+		outcomes[i] = outcome{written(found[0]) && !slices.ContainsFunc(found[1:], written), found}
 	}
 	return revision, outcomes, nil
+}
+
+// foundIn returns the record or nil for each read of a nested transaction.
+func foundIn(answer *pb.ResponseOp) (found []*mvccpb.KeyValue) {
+	for _, r := range answer.GetResponseTxn().Responses {
+		if r.GetResponseRange() != nil {
+			found = append(found, firstIn(r))
+		}
+	}
+	return found
 }
 
 // firstIn returns the record that a read found, or nil.

@@ -28,8 +28,10 @@ type storeModel struct {
 	w        *world
 	rooms    map[string]room.Room
 	revision int64
-	registry []store.Relay
-	watchers map[*process]bool
+	// unwatched holds, for each room with a handover beside its record, the relays that the record names.
+	unwatched map[string][]string
+	registry  []store.Relay
+	watchers  map[*process]bool
 	// answered is when each process began its last request that a quorum answered.
 	answered map[*process]time.Duration
 
@@ -44,7 +46,7 @@ type storeModel struct {
 
 func newStore(w *world) *storeModel {
 	s := &storeModel{
-		w: w, rooms: map[string]room.Room{}, watchers: map[*process]bool{}, answered: map[*process]time.Duration{},
+		w: w, rooms: map[string]room.Room{}, unwatched: map[string][]string{}, watchers: map[*process]bool{}, answered: map[*process]time.Duration{},
 		members: w.nodes[:storeMembers], leader: pick(w, w.nodes[:storeMembers]), sync: 2 * ms,
 	}
 	for _, n := range w.nodes {
@@ -134,8 +136,15 @@ type result struct {
 	err  error
 }
 
+// edit is a change of rooms. One that promotes a standby lands even if it loses its swap.
+type edit struct {
+	change   func(*room.Room) error
+	promotes bool
+	some     func([]result) // takes each round's results, if it is not nil
+}
+
 // update reads rooms, and swaps them.
-func (s *storeModel) update(p *process, ids []string, within time.Duration, change func(*room.Room) error, done func([]result)) {
+func (s *storeModel) update(p *process, ids []string, within time.Duration, e edit, done func([]result)) {
 	if len(ids) == 0 {
 		done(nil)
 		return
@@ -144,7 +153,7 @@ func (s *storeModel) update(p *process, ids []string, within time.Duration, chan
 	deadline := s.w.now + within
 	s.read(p, within, func() { read = s.get(ids) }, func(ok bool) {
 		if ok {
-			s.swap(p, read, deadline, change, func([]result) {}, done)
+			s.swap(p, read, deadline, e, done)
 		} else {
 			done([]result{{err: errUnavailable}})
 		}
@@ -152,16 +161,17 @@ func (s *storeModel) update(p *process, ids []string, within time.Duration, chan
 }
 
 // swap changes rooms by compare-and-swap, each by itself. One that is left as it was is not written, and one that
-// has changed meanwhile comes back with the refusal. Each round's results go to some, and all of them to done.
-func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration, change func(*room.Room) error, some, done func([]result)) {
+// has changed meanwhile comes back with the refusal.
+func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration, e edit, done func([]result)) {
 	var results, landed []result
 	var edited, conflicts []room.Room
+	handovers := map[string]room.Handover{}
 	for _, before := range known {
 		r := before.Clone()
-		if err := change(&r); err != nil || reflect.DeepEqual(r, before) {
+		if err := e.change(&r); err != nil || reflect.DeepEqual(r, before) && s.unwatched[r.ID] == nil {
 			results = append(results, result{before, err})
 		} else {
-			edited = append(edited, r)
+			edited, handovers[r.ID] = append(edited, r), room.HandoverOf(before, r)
 		}
 	}
 	if len(edited) == 0 {
@@ -172,17 +182,24 @@ func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration,
 		for _, r := range edited {
 			if s.rooms[r.ID].Revision == r.Revision {
 				landed = append(landed, result{room: s.put(r, p.name)})
-			} else {
-				conflicts = append(conflicts, s.rooms[r.ID])
+				continue
 			}
+			if present := s.rooms[r.ID].Clone(); e.promotes && s.unwatched[r.ID] == nil {
+				s.unwatched[r.ID] = append([]string{}, present.Relays()...)
+				handovers[r.ID].Apply(&present)
+				landed = append(landed, result{room: s.keep(present, p.name)})
+			}
+			conflicts = append(conflicts, s.rooms[r.ID])
 		}
 	}, func(ok bool) {
 		if !ok {
 			done(append(results, result{err: errUnavailable}))
 			return
 		}
-		some(landed)
-		s.swap(p, conflicts, deadline, change, some, func(rest []result) { done(slices.Concat(results, landed, rest)) })
+		if e.some != nil {
+			e.some(landed)
+		}
+		s.swap(p, conflicts, deadline, e, func(rest []result) { done(slices.Concat(results, landed, rest)) })
 	})
 }
 
@@ -193,17 +210,27 @@ func (s *storeModel) get(ids []string) (rooms []room.Room) {
 	return rooms
 }
 
-func (s *storeModel) put(r room.Room, by string) room.Room {
+func (s *storeModel) keep(r room.Room, by string) room.Room {
 	s.revision++
 	before := s.rooms[r.ID]
 	r.Revision = s.revision
 	s.rooms[r.ID] = r
 	s.w.stored(before, r, by)
+	return r
+}
+
+// put keeps a room, and shows it on the watches.
+func (s *storeModel) put(r room.Room, by string) room.Room {
+	holders, handedOver := s.unwatched[r.ID]
+	if delete(s.unwatched, r.ID); !handedOver {
+		holders = s.rooms[r.ID].Relays()
+	}
+	r = s.keep(r, by)
 	named := r.Relays()
 	for _, name := range named {
 		s.notify(name, func(p *process) { p.applyStored(r) })
 	}
-	for _, name := range before.Relays() {
+	for _, name := range holders {
 		if !slices.Contains(named, name) {
 			s.notify(name, func(p *process) { p.drop(r.ID, r.Revision) })
 		}
