@@ -30,7 +30,7 @@ type stamp struct {
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
-	unheard := c.config.Hub.Unheard()
+	unheard := c.config.Hub.Unheard(c.keepsUp(c.name))
 	shares := ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string {
 		return p.Unheard(now, unheard)
 	})
@@ -74,5 +74,15 @@ func (c *Cluster) onUnheard(h heartbeat) {
 		c.count("heartbeats_stale", 1)
 		return
 	}
-	go c.config.Hub.TellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
+	go c.tellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
+}
+
+func (c *Cluster) tellUnheard(owner string, unheard map[string][]string) {
+	if len(unheard) > 0 {
+		c.config.Hub.TellUnheard(owner, unheard, c.keepsUp(owner))
+	}
+}
+
+func (c *Cluster) keepsUp(relay string) bool {
+	return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.KeepsUp(now, relay) })
 }

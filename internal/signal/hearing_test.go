@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
 )
 
@@ -48,7 +49,7 @@ func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T)
 	spell := func(reports int, repliesEach uint64) (proven bool) {
 		for range reports {
 			now, replies = now.Add(UnheardEvery), replies+repliesEach
-			proven = d.proves(now, replies) || proven
+			proven = d.proves(now, shard.Contact{Replies: replies, SinceAny: unheardAfter}) || proven
 		}
 		now = now.Add(unheardAfter) // the least for which an owner that hears the client says nothing
 		return proven
@@ -58,7 +59,7 @@ func TestOnlyRepliesWithinOneSpellOfTheOwnersSilenceMakeAComplaint(t *testing.T)
 	}
 	for range 10 {
 		if spell(5, 1) {
-			t.Fatal("short spells add up")
+			t.Fatal("short spells add up, though the standby missed the client too")
 		}
 	}
 	if !spell(10, 1) {
@@ -78,7 +79,7 @@ func TestTheOwnerGetsTimeToFollowAnAddressThatTheStandbyFollowedFirst(t *testing
 	} {
 		var d doubt
 		for now := began; now.Sub(began) < c.lasted; now = now.Add(UnheardEvery) {
-			d.proves(now, 0)
+			d.proves(now, shard.Contact{})
 		}
 		if d.awaitsOwner(began.Add(c.lasted), c.sinceMove) != c.awaits {
 			t.Errorf("%+v", c)
@@ -110,7 +111,7 @@ func TestOneMembersRepliesSpeakForAllOnlyIfTheOwnerHasHeardNobodyThroughout(t *t
 				unheard = c.then
 			}
 			l.unheardAt = l.unheardAt.Add(UnheardEvery)
-			l.weighReplies(s, replies, unheard)
+			l.weighReplies(s, shard.Contact{Replies: replies}, unheard)
 		}
 		if got := slices.Sorted(maps.Keys(l.complaints)); !slices.Equal(got, c.want) {
 			t.Errorf("%s: complaints of %v, want %v", name, got, c.want)
@@ -122,7 +123,7 @@ func TestOnlyThePresentOwnersWordOnItsClientsCounts(t *testing.T) {
 	l := &lesson{record: room.Room{Owner: "successor"}}
 	hub := &Hub{lessons: map[string]*lesson{"maths": l}}
 	for _, from := range []string{"former", "successor"} {
-		if hub.TellUnheard(from, map[string][]string{"maths": {"ann"}}); l.unheardAt.IsZero() != (from == "former") {
+		if hub.TellUnheard(from, map[string][]string{"maths": {"ann"}}, true); l.unheardAt.IsZero() != (from == "former") {
 			t.Errorf("the word of %s: noted at %v", from, l.unheardAt)
 		}
 	}
@@ -134,11 +135,11 @@ func TestRepliesThatProvedOneOwnerDeafSayNothingOfTheNext(t *testing.T) {
 		hub: &Hub{config: Config{Relay: "standby"}, Directory: heeded}, sessions: []*session{s}, complaints: map[string]complaint{},
 		record: room.Room{Owner: "first", Standby: "standby", Epoch: 1}, unheardAt: time.Now(),
 	}
-	l.weighReplies(s, 0, nil)
+	l.weighReplies(s, shard.Contact{}, nil)
 	old := l.record
 	l.record.Owner, l.record.Epoch = "next", 2
 	l.forgetSince(old)
-	if l.weighReplies(s, provingReplies, nil); heeded.count > 0 {
+	if l.weighReplies(s, shard.Contact{Replies: provingReplies}, nil); heeded.count > 0 {
 		t.Error("the next owner's first report of a gap blames it")
 	}
 }
@@ -152,7 +153,7 @@ func TestCopiesOfTheOwnersWordCountOnce(t *testing.T) {
 			counts bool
 		}{{0, true}, {time.Millisecond, false}, {UnheardEvery / 2, true}} {
 			time.Sleep(step.after)
-			if hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}); l.unheardAt.Equal(time.Now()) != step.counts {
+			if hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}, true); l.unheardAt.Equal(time.Now()) != step.counts {
 				t.Errorf("%+v", step)
 			}
 		}

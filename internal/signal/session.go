@@ -26,7 +26,7 @@ type session struct {
 	features protocol.Features
 	lesson   *lesson
 	endTurn  func()
-	probedAt time.Time // for Hub.Unheard alone
+	listener listener // for Hub.Unheard alone
 
 	// The lesson's lock guards the rest.
 	socket       *socket   // may be nil
@@ -46,6 +46,7 @@ type session struct {
 	ended        bool
 	switched     uint64
 	doubt        doubt
+	probing      bool  // between the spells of its doubt
 	doubtForAll  doubt // of a spell in which the owner hears nobody in the room
 
 	sampled   media.PeerStats
