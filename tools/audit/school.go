@@ -174,8 +174,9 @@ func (s *school) watchForCrowding() {
 }
 
 // unsettled lists those who are timed, and lack a connection with the owner or a standby, or someone's sound.
-// A direct client's offer may lie in TCP's back-off for any time, and it has no second socket to get it on.
+// A direct client is excused the last while its socket is in TCP's back-off, since it has no second one to get an offer on.
 func (s *school) unsettled() (people []string) {
+	const ownerSpeaksWithin = 3 * time.Second
 	for _, l := range s.lessons {
 		seats := l.present()
 		for _, taken := range seats {
@@ -184,7 +185,8 @@ func (s *school) unsettled() (people []string) {
 			case l.harsh:
 			case !now.Settled:
 				people = append(people, fmt.Sprintf("%v (lacks a connection; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
-			case !taken.Habits.Direct && taken.Voices() < len(speakers):
+			case taken.Habits.Direct && s.api.recorder.Now()-now.LastMessage > ownerSpeaksWithin:
+			case taken.Voices() < len(speakers):
 				people = append(people, fmt.Sprintf("%v (lacks a voice; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
 			}
 		}

@@ -156,6 +156,15 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Stays[0].Muted, r.Stays[1].Muted = []record.Kind{record.Audio}, []record.Kind{record.Audio}
 			silence(r.Sessions[bobNew], record.Video, 9000*ms, never)
 		}},
+		{"resume", "a picture that freezes on a sound relay, and is still frozen at the end", func(r *record.Record, _ *record.Session) {
+			silence(r.Sessions[bobNew], record.Video, 8500*ms, never)
+		}},
+		{"bystanders", "a move for a difference of load that has only just begun", func(r *record.Record, _ *record.Session) {
+			load(r, "new", 8)
+			r.Routes[len(r.Routes)-1].At = 8000 * ms
+			strike(r, 8000, 11000, "third")
+			moveTo(r, 9000, "old")
+		}},
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		}},

@@ -164,14 +164,16 @@ func (t *trial) silence(room string, span record.Span) (feed, gap, bool) {
 }
 
 // evensOut reports whether the relay that a room left had lately had a third more streams than the one that took it.
+// The docs ask for 5 s of that before the first move. The audit learns of moves a little late, and so allows a second less.
 func (t *trial) evensOut(m move) bool {
-	const lately, step = 5 * time.Second, 50 * time.Millisecond
-	for at := m.at - 1; at > m.at-lately; at -= step {
-		if 3*t.streamsOn(m.from, at) >= 4*t.streamsOn(m.to, at) {
-			return true
+	const lately, lasting, step = 5 * time.Second, 4 * time.Second, 50 * time.Millisecond
+	var uneven time.Duration
+	for at := m.at - 1; at > m.at-lately-lasting && (uneven > 0 || at > m.at-lately); at -= step {
+		if from := t.streamsOn(m.from, at); from > 0 && 3*from >= 4*t.streamsOn(m.to, at) {
+			uneven += step
 		}
 	}
-	return false
+	return uneven >= lasting
 }
 
 // streamsOn is a relay's load as docs/cluster.md counts it.

@@ -98,7 +98,7 @@ func (t *trial) resume(check string, direct bool) *Check {
 			}
 			switch {
 			case took <= ResumeLimit:
-			case picture && !g.moved() && !clock.hit && g.last.at >= resuming && took <= longestFreeze:
+			case picture && !g.moved() && !clock.hit && g.last.at >= resuming && took <= longestFreeze && g.next.relay != "":
 				freezes++
 			case clock.hurried && len(t.movesIn(room, record.Span{From: clock.from - inARow, To: clock.from})) >= 2:
 				third++

@@ -85,7 +85,7 @@ type Standing struct {
 	Owner, Standby string
 	Settled        bool        // It is connected to all.
 	Playing        bool        // Something from the owner has been played. Direct clients do not say.
-	LastMessage    record.Time // On the owner's socket. Direct clients do not say.
+	LastMessage    record.Time // On the owner's socket.
 }
 
 // Standing may be called while the client runs.

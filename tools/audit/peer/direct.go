@@ -123,7 +123,11 @@ func (c *direct) keepSessions() {
 
 	owner, standby := c.welcomedBy(c.route.Owner), c.welcomedBy(c.route.Standby)
 	settled := owner != nil && standby != nil && owner.connected() && standby.connected()
-	c.standing.Store(&Standing{Owner: c.route.Owner.ID, Standby: c.route.Standby.ID, Settled: settled})
+	standing := Standing{Owner: c.route.Owner.ID, Standby: c.route.Standby.ID, Settled: settled}
+	if owner != nil {
+		standing.LastMessage = owner.lastMessage
+	}
+	c.standing.Store(&standing)
 	if standby != nil && standby.media.Load().tap.gotMedia.Load() {
 		c.adopt(route{Epoch: c.route.Epoch + 1, Owner: c.route.Standby})
 		c.guessed, owner = true, standby
