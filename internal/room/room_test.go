@@ -146,3 +146,11 @@ func TestRemovalsTakeLittleRoomAndNoneIsForgottenEarly(t *testing.T) {
 		t.Errorf("an hour later it holds %v", r.Removed)
 	}
 }
+
+func TestAHandoverPassesOverNoStandbyThatHasMovedUpMeanwhile(t *testing.T) {
+	r := Room{Epoch: 1, Owner: "owner", Standby: "second", SecondStandby: "first", Clients: []string{"ann"}}
+	Handover{From: r.Tenure(), To: "first", Place: 0}.Apply(&r)
+	if r.Owner != "first" || r.Epoch != 2 || r.Standby != "second" || len(r.Former) != 1 {
+		t.Errorf("%+v", r)
+	}
+}

@@ -249,6 +249,7 @@ func (c *client) dial(relay string) {
 			}
 			if admitted && c.reaches(p) && c.route.Owner == relay {
 				c.connect(p.host(r.ID).open(c))
+				p.after((c.sessionWith(relay).upAt-w.now)/2, func() { p.host(r.ID).answered(c) })
 			}
 		})
 	})

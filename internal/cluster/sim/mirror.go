@@ -31,6 +31,13 @@ func (h *hosted) mirrorAll() {
 	}
 }
 
+// answered starts another round if the first has left a client without a standby's offer.
+func (h *hosted) answered(c *client) {
+	if len(c.sessions) <= len(h.record.Standbys()) {
+		h.mirrorAll()
+	}
+}
+
 func (h *hosted) callStandby(m *mirror) {
 	p, name := h.p, m.standby
 	if !m.stale || m.calling || !h.owned() || !slices.Contains(h.mirrors, m) {
