@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -61,6 +63,23 @@ type guest struct {
 	frames   int // that equal keyframe, through the present relay
 	audio    int
 	statuses []client.Status
+	// cutFromOwner silences each path on which it has published by then.
+	cutFromOwner atomic.Bool
+}
+
+type cuttable struct {
+	client.Path
+	cut       *atomic.Bool
+	published bool
+}
+
+func (p *cuttable) Send(datagram []byte) {
+	if !p.cut.Load() {
+		p.published = p.published || transport.Classify(datagram) == transport.RTP
+	} else if p.published {
+		return
+	}
+	p.Path.Send(datagram)
 }
 
 func join(t *testing.T, cluster *harness.Cluster, member string, publishes bool) *guest {
@@ -88,7 +107,7 @@ func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes boo
 			OnStatus: func(status client.Status) { locked(func() { g.statuses = append(g.statuses, status) }) },
 			OnRelay:  func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
 			OnPacket: func(p *client.Packet) { locked(func() { g.take(p) }) },
-		}, conduct)
+		}, conduct, func(path client.Path) client.Path { return &cuttable{Path: path, cut: &g.cutFromOwner} })
 		return err
 	})
 	t.Cleanup(g.Close)
@@ -205,6 +224,38 @@ func TestAStandbyHeedsAConnectedClientThatCannotReachTheOwner(t *testing.T) {
 	a.await(t, "a relay", func() bool { first = a.relay; return true })
 	b := joinAs(t, cluster, "b", false, clienthooks.Conduct{Lies: true})
 	b.await(t, "video from another relay", func() bool { return b.relay != first && b.frames > 0 })
+}
+
+// The owner answers heartbeats, reaches the store and keeps its sockets. Only its own word can move the room.
+func TestAnOwnersWordOnUnheardClientsNeedsNoTCP(t *testing.T) {
+	cluster := startLesson(t, 3)
+	a, b := join(t, cluster, "a", true), join(t, cluster, "b", true)
+	var owner string
+	b.await(t, "video", func() bool { owner = b.relay; return b.frames > 0 })
+	in, out := cluster.Named(owner).Routes(cluster.Named(owner).Peers()...)
+	moves := func() bool {
+		defer cluster.CutCalls(slices.Concat(in, out)...)()
+		for _, g := range []*guest{a, b} {
+			g.cutFromOwner.Store(true)
+			defer g.cutFromOwner.Store(false)
+		}
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+			b.mu.Lock()
+			relay := b.relay
+			b.mu.Unlock()
+			if relay != owner {
+				return true
+			}
+		}
+		return false
+	}
+	// The standby's connections may not be up at the first try.
+	for began := time.Now(); time.Since(began) < patience; {
+		if time.Sleep(time.Second); moves() {
+			return
+		}
+	}
+	t.Error("the room stays with a relay that hears nobody")
 }
 
 func TestALessonGoesOnWhenItsOnlyRelayRestarts(t *testing.T) {

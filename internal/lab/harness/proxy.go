@@ -14,9 +14,9 @@ const proxyBuffer = 64 << 10
 // A proxy stands at one of a node's advertised addresses, for TCP and UDP alike,
 // and carries only what the cuts allow.
 type proxy struct {
-	node    int
-	backend netip.AddrPort
-	cuts    *cuts
+	node             int
+	backend          netip.AddrPort
+	cuts, streamCuts *cuts // for UDP, and for TCP
 	// owner names the node whose socket has this port, or else Clients.
 	owner func(network string, port uint16) int
 
@@ -67,10 +67,10 @@ func (p *proxy) forwardStream(ctx context.Context, front *net.TCPConn) {
 
 	source := p.findOwner("tcp", front.RemoteAddr().(*net.TCPAddr).AddrPort())
 	await := func() error {
-		if !p.cuts.any() {
+		if !p.streamCuts.any() {
 			return nil
 		}
-		return p.cuts.awaitStream(ctx, Route{source(), p.node})
+		return p.streamCuts.awaitStream(ctx, Route{source(), p.node})
 	}
 	if await() != nil {
 		return

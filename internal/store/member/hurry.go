@@ -61,8 +61,7 @@ func (m *server) heedSuspicions(ctx context.Context, suspects <-chan string) {
 			continue
 		}
 		if leader := etcd.Cluster().Member(etcd.Leader()); leader != nil && leader.Name == suspect {
-			others := slices.DeleteFunc(slices.Sorted(maps.Keys(m.config.Members)), func(name string) bool { return name == suspect })
-			etcd.replaceLeader(ctx, time.Duration(slices.Index(others, m.config.Name))*campaignTurn)
+			replaceLeader(ctx, etcd, m.config.turnAfter(suspect))
 			wait.Sleep(ctx, suspectAgainAfter)
 			for len(suspects) > 0 { // they are out of date
 				<-suspects
@@ -71,15 +70,27 @@ func (m *server) heedSuspicions(ctx context.Context, suspects <-chan string) {
 	}
 }
 
+// turnAfter is how long this member leaves to the others when a leader is lost.
+func (c Config) turnAfter(leader string) time.Duration {
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Members)), func(name string) bool { return name == leader })
+	return time.Duration(slices.Index(others, c.Name)) * campaignTurn
+}
+
+// voter is a member's Raft.
+type voter interface {
+	step(ctx context.Context, kind raftpb.MessageType)
+	raftStatus() raft.Status
+}
+
 // replaceLeader forgets the leader, and campaigns from this member's turn on. It leaves
 // the rest to Raft once a term has begun, since a new campaign would void its votes.
-func (r *running) replaceLeader(ctx context.Context, turn time.Duration) {
+func replaceLeader(ctx context.Context, r voter, turn time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	term := raftStatus().GetTerm()
+	term := r.raftStatus().GetTerm()
 	r.step(ctx, raftpb.MsgForgetLeader)
 	for pause := turn; wait.Sleep(ctx, pause); pause = campaignEvery {
-		if now := raftStatus(); now.Lead != raft.None || now.GetTerm() != term {
+		if now := r.raftStatus(); now.Lead != raft.None || now.GetTerm() != term {
 			return
 		}
 		r.step(ctx, raftpb.MsgHup)
@@ -93,4 +104,6 @@ func (r *running) step(ctx context.Context, kind raftpb.MessageType) {
 }
 
 // raftStatus is that of the one etcd in this process. Its own Term and Lead wait for the disk.
-func raftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
+func (*running) raftStatus() raft.Status {
+	return expvar.Get("raft.status").(expvar.Func)().(raft.Status)
+}
