@@ -72,27 +72,12 @@ func (d *downlink) tick(now time.Duration) {
 
 	d.sendVideo(now)
 	d.sendProbe(now)
-	d.sendAudio(now)
-	d.watchRepairs()
-}
-
-func (d *downlink) sendAudio(now time.Duration) {
-	sub := d.nextAudio(now)
-	if sub != nil {
-		d.releaseRun(now)
-	}
-	for ; sub != nil; sub = d.nextAudio(now) {
-		d.sendFirst(now, sub, sub.repair.Next())
-	}
-}
-
-func (d *downlink) nextAudio(now time.Duration) *subscription {
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video && sub.next(now) != nil {
-			return sub
+		for !sub.stream.video && sub.next(now) != nil {
+			d.sendFirst(now, sub, sub.repair.Next())
 		}
+		sub.watchRepairs()
 	}
-	return nil
 }
 
 func (d *downlink) watchRepairs() {
@@ -142,12 +127,11 @@ func (d *downlink) sendVideo(now time.Duration) {
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
 		repairs = d.sendRepairs(now, repairs, sub.turn(now, born))
 		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
-		p := sub.stream.packets.At(sub.repair.Next())
-		if held || !d.mayLeave(p) {
+		if held || !d.pacer.Open() {
 			d.dueAt = now
 			break
 		}
-		d.endRun(now, sub, p)
+		d.endRun(now, sub)
 		d.repair.Waited = now - born
 		d.sendFirst(now, sub, sub.repair.Next())
 	}

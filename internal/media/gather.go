@@ -7,10 +7,10 @@ import (
 )
 
 // The kernel takes a run of equal packets, and one shorter packet after them, for little more than the price of one.
-// A frame is one or two such runs, and no viewer can use it before its last packet. So on an untroubled link
-// a run's first packets wait for the rest, it leaves whole, and audio ends it: journal/gathering.md.
+// A frame is one or two such runs, and no viewer can use it before its last packet. So on a link that can take a
+// whole run in one tick, its first packets wait for the rest. On a slower one, that would delay the frame: journal/gathering.md.
 const (
-	// maxGather covers a usual frame, which takes its publisher 13 ms to send. A run may be as long at the link's pace.
+	// maxGather covers a usual frame, which takes its publisher 13 ms to send.
 	maxGather = 15 * ms
 	// packetsPerTick is how many more of a frame's packets the next tick may bring.
 	packetsPerTick = 2
@@ -47,13 +47,12 @@ type gathering struct {
 func (d *downlink) beginGathering(now time.Duration) {
 	d.gather = gathering{}
 	if d.untroubled(now) {
-		d.gather.mostBytes = int(d.pacer.Rate().BytesIn(maxGather))
+		d.gather.mostBytes = int(d.pacer.Rate().BytesIn(TickInterval))
 	}
 }
 
-// untroubled reports a link that has had time to show loss or a limit, and has shown neither.
 func (d *downlink) untroubled(now time.Duration) bool {
-	return !d.peer.newcomer(now) && d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
+	return d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
 }
 
 // left takes the size of a packet's first copy.
@@ -80,36 +79,15 @@ func (sub *subscription) nextGathered(now time.Duration) *history.Packet {
 	return nil
 }
 
-// mayLeave asks the pacer for a new video packet. The rest of a run may overdraw it.
-func (d *downlink) mayLeave(p *history.Packet) bool {
-	joins := d.gather.mostBytes > 0 && p.Size() <= d.gather.leaving
-	return d.pacer.Open() || joins && d.pacer.OwesLessThan(maxGather-TickInterval)
-}
-
 // endRun sends one new audio packet, if the run that has just left has room for it and the next packet starts another.
-func (d *downlink) endRun(now time.Duration, next *subscription, p *history.Packet) {
-	alone := next.repair.Next()+1 == next.stream.packets.End()
-	if size := p.Size(); d.gather.leaving == 0 || size == d.gather.leaving || size < d.gather.leaving && alone {
-		return
-	}
-	if audio := d.nextAudio(now); audio != nil {
-		d.sendFirst(now, audio, audio.repair.Next())
-	}
-}
-
-// releaseRun sends a run that was waiting, ahead of audio that would otherwise be a message by itself.
-func (d *downlink) releaseRun(now time.Duration) {
-	if d.gather.mostBytes == 0 || d.gather.leaving != 0 {
+func (d *downlink) endRun(now time.Duration, next *subscription) {
+	packets, seq, leaving := &next.stream.packets, next.repair.Next(), d.gather.leaving
+	if size := packets.At(seq).Size(); leaving == 0 || size == leaving || size < leaving && seq+1 == packets.End() {
 		return
 	}
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video || !sub.flowing || !sub.mayGather(sub.repair.Next()) {
-			continue
-		}
-		for p := sub.next(now); p != nil && d.mayLeave(p); p = sub.next(now) {
+		if !sub.stream.video && sub.next(now) != nil {
 			d.sendFirst(now, sub, sub.repair.Next())
-		}
-		if d.gather.leaving != 0 {
 			return
 		}
 	}

@@ -67,16 +67,16 @@ func (c *class) forwardedAfter(endsFrame ...bool) []time.Duration {
 	return waits
 }
 
-func TestFrameLeavesTogetherOnAnUntroubledLink(t *testing.T) {
+func TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		publishers, ticks int
 		endsFrame         []bool
 		waits             []time.Duration
 	}{
-		"in a class":             {7, 700, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
-		"in a pair":              {1, 700, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
-		"for a newcomer":         {7, 400, []bool{false, false, true}, []time.Duration{0, 0, 0}},
-		"when its end is absent": {7, 700, []bool{false}, []time.Duration{10 * ms}},
+		"in a class":              {7, 600, []bool{false, false, true}, []time.Duration{10 * ms, 5 * ms, 0}},
+		"in a pair":               {1, 600, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"until its loss is known": {7, 20, []bool{false, false, true}, []time.Duration{0, 0, 0}},
+		"when its end is absent":  {7, 600, []bool{false}, []time.Duration{10 * ms}},
 	} {
 		if waits := newClass(t, test.publishers, test.ticks).forwardedAfter(test.endsFrame...); !slices.Equal(waits, test.waits) {
 			t.Errorf("%s: waited %v, want %v", name, waits, test.waits)
@@ -108,35 +108,13 @@ func (c *class) forward(ticks [][]int) (left [][]int) {
 }
 
 func TestRunsLeaveWholeAndAudioEndsThem(t *testing.T) {
-	for name, test := range map[string]struct {
-		publishers int
-		in, out    [][]int
-	}{
-		"a run may overdraw the pacer": {
-			1, [][]int{{short, short}, {short, short}, {short}}, [][]int{{}, {}, {short, short, short, short, short}},
-		},
-		"a run ends where the size changes": {
-			1, [][]int{{short}, {short, long}, {long}}, [][]int{{}, {short, short}, {long, long}},
-		},
-		"audio takes a waiting run along": {
-			1, [][]int{{short}, {short, sound}, {short}}, [][]int{{}, {short, short, sound}, {short}},
-		},
-		"audio goes between two runs": {
-			7, [][]int{{sound, short, short, long, long}}, [][]int{{short, short, sound, long, long}},
-		},
+	for name, test := range map[string]struct{ in, out [][]int }{
+		"a run ends where the size changes": {[][]int{{short}, {short, long}, {long}}, [][]int{{}, {short, short}, {long, long}}},
+		"audio goes between two runs":       {[][]int{{sound, short, short, long, long}}, [][]int{{short, short, sound, long, long}}},
+		"audio does not wait for a run":     {[][]int{{short, sound}, {short}}, [][]int{{sound}, {short, short}}},
 	} {
-		if left := newClass(t, test.publishers, 700).forward(test.in); !reflect.DeepEqual(left, test.out) {
+		if left := newClass(t, 7, 600).forward(test.in); !reflect.DeepEqual(left, test.out) {
 			t.Errorf("%s: sent %v, want %v", name, left, test.out)
 		}
-	}
-}
-
-func TestRunTooLongForTheLinkIsPaced(t *testing.T) {
-	c := newClass(t, 1, 700)
-	frame := slices.Repeat([]int{short}, 40)
-	left := c.forward([][]int{frame})[0]
-	const most = 12 // 15 ms at 2.5 times the media's 1.7 Mbit/s, and the one that overdraws
-	if len(left) < 4 || len(left) > most {
-		t.Errorf("%d packets left at once, want 4 to %d", len(left), most)
 	}
 }

@@ -44,9 +44,6 @@ func (p *Pacer) Open() bool {
 // HasSpare is Open for padding, which nothing is waiting for.
 func (p *Pacer) HasSpare() bool { return p.credit.Open() }
 
-// OwesLessThan reports whether the debt will be paid within this time.
-func (p *Pacer) OwesLessThan(d time.Duration) bool { return -p.credit.Left() < p.rate.BytesIn(d) }
-
 // Charge takes a packet that left, whether or not it waited.
 func (p *Pacer) Charge(linkBytes int) { p.credit.Charge(float64(linkBytes)) }
 

@@ -623,34 +623,16 @@
   text: "maxGather = 15"
   with: "maxGather = 0"
   package: internal/lab/edgecases
-  test: TestFrameLeavesTogetherOnAnUntroubledLink
+  test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt
 - name: gather-untroubled
   file: gather.go
   text: "if d.untroubled(now) {"
   with: "if true {"
   package: internal/lab/edgecases
-  test: TestFrameLeavesTogetherOnAnUntroubledLink
-- name: gather-overdraft
-  file: gather.go
-  text: "|| joins &&"
-  with: "|| false && joins &&"
-  package: internal/lab/edgecases
-  test: TestRunsLeaveWholeAndAudioEndsThem
-- name: gather-overdraft-limit
-  file: gather.go
-  text: " && d.pacer.OwesLessThan(maxGather-TickInterval)"
-  with: ""
-  package: internal/lab/edgecases
-  test: TestRunTooLongForTheLinkIsPaced
+  test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt
 - name: gather-audio-between
   file: downlink.go
-  text: "d.endRun(now, sub, p)"
-  with: ""
-  package: internal/lab/edgecases
-  test: TestRunsLeaveWholeAndAudioEndsThem
-- name: gather-audio-releases
-  file: downlink.go
-  text: "d.releaseRun(now)"
+  text: "d.endRun(now, sub)"
   with: ""
   package: internal/lab/edgecases
   test: TestRunsLeaveWholeAndAudioEndsThem
