@@ -1,6 +1,10 @@
 package media
 
-import "github.com/brightbay/brightrelay/internal/warm"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/warm"
+)
 
 func (p *Peer) listState(l *warm.List) {
 	warm.Add(l, p)
@@ -24,16 +28,40 @@ func (r *Room) ListState(l *warm.List) {
 	}
 }
 
-// WarmRings prepares the cache for the newest records of packets. It reads only what ListState lists.
-func (r *Room) WarmRings() {
+// WarmRings prepares the cache for the records of packets that a tick at about that time will read. It reads
+// only what ListState lists.
+func (r *Room) WarmRings(now time.Duration) {
 	r.history.Warm()
 	for _, p := range r.peers {
 		p.down.path.Warm()
-		for _, s := range p.up.streams {
-			s.packets.Warm()
+		if now >= p.upkeepAt {
+			p.warmUpkeep()
+		}
+		if now < p.down.dueAt {
+			continue
 		}
 		for _, sub := range p.down.subscriptions {
-			sub.repair.Warm()
+			if now >= sub.repair.DueAt() {
+				sub.repair.Warm()
+			}
 		}
+	}
+}
+
+func (p *Peer) warmUpkeep() {
+	p.down.path.WarmOldest()
+	for _, s := range p.up.streams {
+		s.packets.WarmOldest()
+	}
+	for _, c := range p.down.claims {
+		warm.Value(c)
+	}
+}
+
+// WarmFeedback prepares the cache for ReceiveRTCP. It reads only what ListState lists.
+func (p *Peer) WarmFeedback() {
+	p.down.path.WarmUnreported()
+	for _, sub := range p.down.subscriptions {
+		sub.repair.Warm()
 	}
 }

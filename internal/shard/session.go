@@ -24,6 +24,7 @@ const (
 type Session struct {
 	// These belong to the shard's thread. They come first, as every packet needs them.
 	shard    *shard
+	room     *Room       // any goroutine may read it
 	peer     *media.Peer // nil until connected in an active room
 	sender   *srtp.Sender
 	receiver *srtp.Receiver
@@ -50,7 +51,6 @@ type Session struct {
 	replies                        atomic.Uint64 // to probes
 	ended                          atomic.Bool
 
-	room     *Room
 	config   SessionConfig
 	ice      transport.Credentials
 	probeKey probeKey

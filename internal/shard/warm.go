@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/brightbay/brightrelay/internal/warm"
+import (
+	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/warm"
+)
 
 // warmSteps are taken for a room during the turns of those before it. Each reads only what the one before asked for.
 var warmSteps = [...]func(*Room){
@@ -21,9 +24,23 @@ var warmSteps = [...]func(*Room){
 	},
 	func(r *Room) {
 		if r.busy() {
-			r.media.WarmRings()
+			r.media.WarmRings(r.shard.receivedAt)
+			for _, a := range r.arrivals {
+				if a.kind == transport.RTCP {
+					a.session.warmRTCP()
+				}
+			}
 		}
 	},
+}
+
+// warmRTCP asks for the state that only RTCP reads.
+func (s *Session) warmRTCP() {
+	if s.peer != nil {
+		warm.Slice(s.ssrcs)
+		s.receiver.WarmRTCP()
+		s.peer.WarmFeedback()
+	}
 }
 
 // busy guesses whether the room's turn will read enough of its state to repay warming it.

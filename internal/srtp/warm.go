@@ -28,3 +28,10 @@ func (r *Receiver) ListState(l *warm.List) {
 	warm.AddSlice(l, r.rtp.memory)
 	warm.AddSlice(l, r.streams)
 }
+
+// WarmRTCP prepares the cache for OpenRTCP. It reads only what ListState lists.
+func (r *Receiver) WarmRTCP() {
+	const usualSources = 4 // a plain client's
+	warm.Slice(r.rtcp.memory)
+	warm.Slice(r.rtcpSources[:min(len(r.rtcpSources), usualSources)])
+}

@@ -165,3 +165,12 @@ func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 
 // Warm prepares the cache for the newest send and the next.
 func (p *Path) Warm() { p.sends.Warm(p.sends.End() - 1) }
+
+// WarmUnreported prepares it for Read.
+func (p *Path) WarmUnreported() {
+	const mostWarmed = 128 // a report of a full class
+	p.sends.Warm(max(p.unreported, p.sends.End()-mostWarmed))
+}
+
+// WarmOldest prepares it for Upkeep.
+func (p *Path) WarmOldest() { p.sends.WarmOldest() }

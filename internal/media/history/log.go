@@ -126,8 +126,8 @@ func (l *Log) ForgetBefore(t time.Duration) {
 	}
 }
 
-// Warm prepares the cache for the newest numbers.
-func (l *Log) Warm() {
-	const usualRun = 4 // of a frame's packets that wait to be sent together
-	l.packets.Warm(l.End() - usualRun)
-}
+// Warm prepares the cache for the numbers from one on.
+func (l *Log) Warm(from int64) { l.packets.Warm(from) }
+
+// WarmOldest prepares it for ForgetBefore.
+func (l *Log) WarmOldest() { l.packets.WarmOldest() }

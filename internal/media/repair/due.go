@@ -82,12 +82,12 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 	t.settled, t.dueAt = t.Next(), unit.Never
 	var owed debt
 	for seq := from; seq < t.Next(); seq++ {
-		due, rank := now, t.born(seq)
+		due, rank := now, time.Duration(0)
 		switch record := t.deliveries.At(seq); record.state {
 		case delivered, skipped, awaited:
 			continue
 		case queued, lost:
-			if t.giveUpIfHopeless(now, seq, &owed) {
+			if rank = t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
 				continue
 			}
 		case sent:

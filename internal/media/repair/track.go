@@ -189,6 +189,7 @@ func (t *Track) lookAgain(at time.Duration, seq int64) {
 
 // Warm prepares the cache for the packets that may need repair.
 func (t *Track) Warm() {
-	const usualUnreported = 16 // a report interval and a round trip of video
-	t.deliveries.Warm(max(t.settled, t.deliveries.End()-usualUnreported))
+	const usualUnreported = 32 // a report interval and a round trip of video, and as much again under repair
+	t.deliveries.Warm(max(t.done, t.Next()-usualUnreported))
+	t.stream.Packets.Warm(max(t.settled, t.Next()-usualUnreported))
 }

@@ -63,12 +63,20 @@ func (w *Window[T]) ForgetBefore(n int64) { w.first = min(max(w.first, n), w.end
 func (w *Window[T]) Restart(n int64) { w.first, w.end = n, n }
 
 // Warm prepares the cache for the items from a number on, and for the next Push.
-func (w *Window[T]) Warm(from int64) {
+func (w *Window[T]) Warm(from int64) { w.warm(min(max(from, w.first), w.end), w.end) }
+
+// WarmOldest prepares it for the items that one upkeep usually forgets.
+func (w *Window[T]) WarmOldest() {
+	const upkeepsHeld = 5 // at least
+	w.warm(w.first, w.first+(w.end-w.first)/upkeepsHeld)
+}
+
+func (w *Window[T]) warm(first, last int64) {
 	if len(w.items) == 0 {
 		return
 	}
 	mask := int64(len(w.items) - 1)
-	start, end := min(max(from, w.first), w.end)&mask, w.end&mask+1
+	start, end := first&mask, last&mask+1
 	if start >= end {
 		warm.Slice(w.items[start:])
 		start = 0
