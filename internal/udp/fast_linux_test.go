@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -365,6 +366,10 @@ func TestDeviceThatIsMadeAnewIsTakenUpAgain(t *testing.T) {
 func TestKilledRelayLeavesNothingBehind(t *testing.T) {
 	quiet := slog.New(slog.DiscardHandler)
 	if os.Getenv(insideVariable) == "victim" {
+		// It has just the documented capabilities, with which the verifier is stricter than with root's.
+		runtime.LockOSThread()
+		const low, high = 1<<unix.CAP_NET_ADMIN | 1<<unix.CAP_NET_RAW, 1 << (unix.CAP_BPF - 32)
+		_ = unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &[]unix.CapUserData{{Effective: low, Permitted: low}, {Effective: high, Permitted: high}}[0])
 		fast, err := OpenFastPath([]string{"near"}, []*Conn{listen(t, "::")}, testRing, quiet)
 		fmt.Println("opened:", err)
 		_, _ = os.Stdin.Read(make([]byte, 1))
@@ -376,14 +381,18 @@ func TestKilledRelayLeavesNothingBehind(t *testing.T) {
 		_, _ = victim.StdinPipe()
 		output, _ := victim.StdoutPipe()
 		n.must(victim.Start())
-		for lines := bufio.NewScanner(output); lines.Scan() && !strings.HasPrefix(lines.Text(), "opened:"); {
+		lines := bufio.NewScanner(output)
+		for lines.Scan() && !strings.HasPrefix(lines.Text(), "opened:") {
 		}
 		_, second := OpenFastPath([]string{"near"}, []*Conn{listen(t, "::")}, testRing, quiet)
 		n.must(victim.Process.Kill())
 		_ = victim.Wait()
+		if second == nil {
+			t.Fatal("two relays share a device, or the first was not", lines.Text())
+		}
 		n.call(families[0], "::")
-		if second == nil || !strings.Contains(second.Error(), "near already has an XDP program") {
-			t.Errorf("a second relay on the device got: %v", second)
+		if !strings.Contains(second.Error(), "near already has an XDP program") {
+			t.Error("the second relay got:", second)
 		}
 	})
 }

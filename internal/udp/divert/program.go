@@ -65,8 +65,13 @@ func program(m *maps) asm.Instructions {
 
 // readHeaders copies them to the stack. A frame too short for that holds no media.
 func readHeaders() asm.Instructions {
-	return slices.Concat(
-		asm.Instructions{asm.Mov.Reg(context, asm.R1), asm.Mov.Imm(asm.R4, sourceAt-ethernetAt)},
+	// Without CAP_PERFMON, the verifier lends a helper only stack that has been written.
+	code := asm.Instructions{asm.Mov.Reg(context, asm.R1), asm.Mov.Imm(asm.R1, 0)}
+	for at := int16(ethernetAt &^ 7); at < 0; at += 8 {
+		code = append(code, asm.StoreMem(asm.RFP, at, asm.R1, asm.DWord))
+	}
+	return slices.Concat(code,
+		asm.Instructions{asm.Mov.Imm(asm.R4, sourceAt-ethernetAt)},
 		copyFrame(0, asm.RFP, ethernetAt),
 		asm.Instructions{asm.JNE.Imm(asm.R0, 0, "pass")},
 		field(asm.R1, ethernetAt+12),
@@ -87,7 +92,7 @@ func readIPv4() asm.Instructions {
 	)
 	mapped := int64(int32(binary.NativeEndian.Uint32([]byte{0, 0, 0xff, 0xff})))
 	for i, key := range []int16{sourceAt, destinationAt} {
-		code = append(code, asm.StoreImm(asm.RFP, key, 0, asm.Word), asm.StoreImm(asm.RFP, key+4, 0, asm.Word), asm.StoreImm(asm.RFP, key+8, mapped, asm.Word))
+		code = append(code, asm.StoreImm(asm.RFP, key+8, mapped, asm.Word))
 		code = append(code, move(key+12, addressesAt+int16(4*i), asm.Word)...)
 	}
 	return slices.Concat(code, keyPorts(ipAt+frame.IPv4Size), asm.Instructions{asm.Ja.Label("known")})

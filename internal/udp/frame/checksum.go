@@ -15,18 +15,18 @@ func pseudoSum(addresses []byte, udpSize int) uint16 {
 // sum adds data's 16-bit words to start, in ones' complement (RFC 1071).
 // Byte order commutes with that sum, so it takes eight bytes at a time and swaps only the result.
 func sum(data []byte, start uint16) uint16 {
-	le, total, carry := binary.LittleEndian, uint64(bits.ReverseBytes16(start)), uint64(0)
+	le, total := binary.LittleEndian, uint64(bits.ReverseBytes16(start))
 	for ; len(data) >= 64; data = data[64:] {
-		total, carry = bits.Add64(total, le.Uint64(data), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[8:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[16:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[24:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[32:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[40:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[48:]), carry)
-		total, carry = bits.Add64(total, le.Uint64(data[56:]), carry)
+		// Each block starts afresh, so that the processor can work on several.
+		block, carry := bits.Add64(le.Uint64(data), le.Uint64(data[8:]), 0)
+		block, carry = bits.Add64(block, le.Uint64(data[16:]), carry)
+		block, carry = bits.Add64(block, le.Uint64(data[24:]), carry)
+		block, carry = bits.Add64(block, le.Uint64(data[32:]), carry)
+		block, carry = bits.Add64(block, le.Uint64(data[40:]), carry)
+		block, carry = bits.Add64(block, le.Uint64(data[48:]), carry)
+		block, carry = bits.Add64(block, le.Uint64(data[56:]), carry)
+		total += block>>32 + block&0xffffffff + carry
 	}
-	total = total>>32 + total&0xffffffff + carry
 	for ; len(data) >= 4; data = data[4:] {
 		total += uint64(le.Uint32(data))
 	}

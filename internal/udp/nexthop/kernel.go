@@ -184,14 +184,16 @@ func (k *rtnl) neighbours() (map[onLink]neighbour, error) {
 }
 
 func (k *rtnl) exceptions() (map[netip.Addr]route, error) {
-	messages, err := k.askRoutes(rtnetlink.RouteMessage{Flags: unix.RTM_F_CLONED}, netlink.Dump, nil)
-	if err != nil {
-		return nil, fmt.Errorf("list the routes' exceptions: %w", err)
-	}
 	exceptions := map[netip.Addr]route{}
-	for _, m := range messages {
-		to, r := readRoute(m.Data)
-		exceptions[to] = r
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		messages, err := k.askRoutes(rtnetlink.RouteMessage{Family: family, Flags: unix.RTM_F_CLONED}, netlink.Dump, nil)
+		if err != nil {
+			return nil, fmt.Errorf("list the routes' exceptions: %w", err)
+		}
+		for _, m := range messages {
+			to, r := readRoute(m.Data)
+			exceptions[to] = r
+		}
 	}
 	return exceptions, nil
 }

@@ -170,3 +170,15 @@ func TestOnlyAPlainRouteIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkLookUp(b *testing.B) {
+	k, err := dialKernel()
+	if err != nil {
+		b.Skip(err)
+	}
+	defer k.close()
+	loopback := netip.MustParseAddrPort("127.0.0.1:7450")
+	for b.Loop() {
+		k.route(loopback, loopback)
+	}
+}
