@@ -125,12 +125,15 @@ func New(config Config, network Network) (*Client, error) {
 	if director, ok := network.(clienthooks.Director); ok {
 		conduct = director.Conduct()
 	}
-	work := make(chan struct{}, 1)
+	work, wake := make(chan struct{}, 1), conduct.Wake
+	if wake == nil {
+		wake = mailbox.Ring(work)
+	}
 	return &Client{
 		config: config, network: network, conduct: conduct, published: published,
 		id: rand.Text(), began: Now(), token: config.Token,
 		machine: failover.New(Now(), urls, mathrand.Float64), sockets: map[string]*socket{},
-		mail: mailbox.Mailbox{Wake: mailbox.Ring(work)}, work: work,
+		mail: mailbox.Mailbox{Wake: wake}, work: work,
 		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/failover"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -143,8 +142,8 @@ func (c *connection) secure(keys transport.Keys, err error) {
 	}
 	c.sender, c.receiver = srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
 	for _, flow := range c.flows {
-		if inspector, ok := flow.path.(clienthooks.Inspector); ok {
-			inspector.Secured(keys)
+		if flow.inspector != nil {
+			flow.inspector.Secured(keys, flow.receiveOpened)
 		}
 	}
 	c.lastHeard = c.client.now
@@ -198,13 +197,18 @@ func (c *connection) receive(arrival time.Duration, datagram []byte) {
 		return
 	}
 	c.startMedia()
-	open, take := c.receiver.OpenRTP, c.endpoint.ReceiveRTP
+	open := c.receiver.OpenRTP
 	if srtp.IsRTCP(datagram) {
-		open, take = c.receiver.OpenRTCP, c.endpoint.ReceiveRTCP
+		open = c.receiver.OpenRTCP
 	}
 	buffer := scratch.Get().(*datagramBuffer)
 	defer scratch.Put(buffer)
 	plain, err := open(buffer[:], datagram)
+	c.take(arrival, plain, err)
+}
+
+// take acts on what SRTP made of a packet.
+func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 	if err != nil && !errors.Is(err, srtp.ErrReplayed) {
 		return
 	}
@@ -220,8 +224,12 @@ func (c *connection) receive(arrival time.Duration, datagram []byte) {
 		c.client.now = max(c.client.now, arrival)
 		c.report(failover.Media)
 	}
-	if c == c.client.live {
-		take(arrival, plain)
+	switch {
+	case c != c.client.live:
+	case srtp.IsRTCP(plain):
+		c.endpoint.ReceiveRTCP(arrival, plain)
+	default:
+		c.endpoint.ReceiveRTP(arrival, plain)
 	}
 }
 
@@ -255,7 +263,14 @@ func (c *connection) SendRTP(packet []byte, index uint64) {
 	header, _ := wire.ParseRTP(packet) // the endpoint made it
 	buffer := scratch.Get().(*datagramBuffer)
 	defer scratch.Put(buffer)
-	c.send(c.sender.SealRTP(buffer[:0], packet[:header.HeaderSize], packet[header.HeaderSize:], index))
+	datagram := c.sender.SealRTP(buffer[:0], packet[:header.HeaderSize], packet[header.HeaderSize:], index)
+	for _, f := range c.flows {
+		if f.inspector != nil {
+			f.inspector.SendRTP(datagram, packet)
+		} else {
+			f.path.Send(datagram)
+		}
+	}
 }
 
 // SendRTCP is the endpoint's way out.

@@ -27,6 +27,7 @@ var errSilent = errors.New("no UDP packet came from the relay for " + deadAfter.
 type Flow struct {
 	connection *connection
 	path       Path
+	inspector  clienthooks.Inspector // the same, if it is one
 }
 
 // Receive takes a datagram from the relay, and when it arrived. It may overwrite it.
@@ -56,6 +57,13 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 	}
 }
 
+func (f *Flow) receiveOpened(arrival time.Duration, plain []byte, index uint64) {
+	if c := f.connection; f.path != nil && !c.closed {
+		c.startMedia()
+		c.take(arrival, plain, c.receiver.AcceptRTP(plain, index))
+	}
+}
+
 // Relay is the name of the node at the other end.
 func (f *Flow) Relay() string { return f.connection.relay }
 
@@ -74,8 +82,8 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 			failures = fmt.Errorf("%w; %w", failures, err)
 			continue
 		}
-		if inspector, ok := path.(clienthooks.Inspector); ok {
-			inspector.Publishes(c.tracks)
+		if flow.inspector, _ = path.(clienthooks.Inspector); flow.inspector != nil {
+			flow.inspector.Publishes(c.tracks)
 		}
 		flow.path = path
 		c.flows = append(c.flows, flow)

@@ -1,4 +1,4 @@
-# Rooms of two to eight in equal numbers: 4,536 streams. Four times the counts is a relay's share of 30,000 such calls.
+# Rooms of two to eight in equal numbers: 4,536 streams. It is a quarter of `share-of-peak`, with plain clients.
 name: capacity-classes
 seed: 3
 duration: 15s

@@ -3,6 +3,8 @@
 package clienthooks
 
 import (
+	"time"
+
 	"github.com/brightbay/brightrelay/internal/endpoint"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -24,6 +26,8 @@ type Conduct struct {
 	NoStandby bool
 	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.
 	Lies bool
+	// Wake, if set, is called from any goroutine when work becomes Pending. It must not block.
+	Wake func()
 }
 
 // Director is a Network that sets its client's Conduct.
@@ -34,5 +38,11 @@ type Inspector interface {
 	// Publishes is called before any packet is sent.
 	Publishes(tracks []track.Track)
 	// Secured is called once the handshake has ended.
-	Secured(keys transport.Keys)
+	Secured(keys transport.Keys, receive ReceiveOpened)
+	// SendRTP takes the place of Send for RTP, and shows what the datagram holds.
+	SendRTP(datagram, plain []byte)
 }
+
+// ReceiveOpened takes the place of Flow.Receive for an RTP packet that the Inspector has
+// decrypted, under the given SRTP index. It may overwrite the packet.
+type ReceiveOpened func(arrival time.Duration, plain []byte, index uint64)

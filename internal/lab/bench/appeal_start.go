@@ -41,15 +41,15 @@ func (a *startAppeal) hear(seen map[witness.Mark]witness.Sighting) {
 
 func (a *startAppeal) upheld() bool { return a != nil && a.cleared }
 
-// startsKeyframe takes a published packet, or its RTX, with the number that the checker found for it.
-func startsKeyframe(plain []byte, number check.Number) bool {
-	const originalSeq = 2
+// startsKeyframe takes a published packet, or its RTX.
+func startsKeyframe(plain []byte) bool {
 	h, ok := wire.ParseRTP(plain)
-	switch {
-	case !ok:
+	if !ok {
 		return false
-	case h.SSRC != number.SSRC:
-		return codec.VP8.StartsKeyframe(h.Payload(plain)[originalSeq:])
 	}
-	return h.PayloadType == codec.VP8.PayloadType && codec.VP8.StartsKeyframe(h.Payload(plain))
+	payload := h.Payload(plain)
+	if h.PayloadType == codec.VP8.RTXPayloadType {
+		return codec.VP8.StartsKeyframe(payload[min(rtxWrapper, len(payload)):])
+	}
+	return h.PayloadType == codec.VP8.PayloadType && codec.VP8.StartsKeyframe(payload)
 }

@@ -2,7 +2,7 @@
 // and judges it from the clients' side.
 //
 // Each person is a client.Client behind an emulated link. A room and its people
-// belong to one worker, a thread that polls on a timer, so nothing on the packet
+// belong to one worker, whose thread polls on a timer, so nothing on the packet
 // path is locked but a shared link. Every packet passes a tap at the relay's end
 // of the link, which decrypts it for the promise checker.
 package bench

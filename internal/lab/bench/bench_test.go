@@ -162,6 +162,21 @@ events:
 	}
 }
 
+func TestSeveralThreadsPlayEveryLessonInTurns(t *testing.T) {
+	t.Parallel()
+	result := play(t, parse(t, thinMedia+`
+name: turns
+warmup: 1s
+duration: 3s
+rooms: [{name: pairs, count: 12, people: [{count: 2, link: clean}]}]
+`), Options{Threads: 2})
+	wantRightAnswers(t, result)
+	const twoCleanLinksMS = 20
+	if r := result.Report; r.Relay.VideoStreams == 0 || r.Total.FrameDelayP50MS < twoCleanLinksMS {
+		t.Errorf("%d streams, delayed by %v ms", r.Relay.VideoStreams, r.Total.FrameDelayP50MS)
+	}
+}
+
 func TestLessonsPastTheCapacityAreRefusedWholeAndCountInNothingElse(t *testing.T) {
 	t.Parallel()
 	result := play(t, parse(t, thinMedia+`

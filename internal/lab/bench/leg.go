@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/lab/cast"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // leg is one media connection of a person: from their client, over their link,
@@ -27,6 +29,8 @@ type leg struct {
 	tap    tap
 	tracks []track.Track // that the person publishes on it
 	closed bool
+	// receiveOpened is nil until the client has its keys.
+	receiveOpened clienthooks.ReceiveOpened
 }
 
 // DialContext makes the person a client.Network whose signalling crosses their link.
@@ -53,17 +57,26 @@ func (p *person) Open(relay netip.AddrPort, flow *client.Flow) (client.Path, err
 	return l, nil
 }
 
-// Publishes and Secured make the leg a clienthooks.Inspector.
+// Publishes, Secured and SendRTP make the leg a clienthooks.Inspector.
 func (l *leg) Publishes(tracks []track.Track) {
 	l.tracks = tracks
 	cast.Announce(l.person.checked, tracks)
 }
 
-func (l *leg) Secured(keys transport.Keys) { l.tap.keys = &keys }
+func (l *leg) Secured(keys transport.Keys, receive clienthooks.ReceiveOpened) {
+	l.tap.keys, l.receiveOpened = &keys, receive
+}
+
+func (l *leg) SendRTP(datagram, plain []byte) {
+	p := l.person
+	w := p.lesson.worker
+	parcel := packUp(w.thread.parcel[:0], datagram, published{p.checked.Digest(plain), startsKeyframe(plain)})
+	p.up.Send(w.now, link.Packet{Data: parcel, Size: len(datagram), Tag: l.tag | isParcel, Published: true})
+}
 
 func (l *leg) Send(datagram []byte) {
 	p := l.person
-	p.up.Send(p.lesson.worker.now, link.Packet{Data: datagram, Tag: l.tag, Published: transport.Classify(datagram) == transport.RTP})
+	p.up.Send(p.lesson.worker.now, link.Packet{Data: datagram, Tag: l.tag})
 }
 
 func (l *leg) Close() {
@@ -85,16 +98,37 @@ func (l *leg) rebind() error {
 // fromRelay takes a datagram as it leaves the relay. The tap sees even those that go no further.
 func (l *leg) fromRelay(at time.Duration, datagram []byte, to *socket) {
 	p := l.person
-	l.tap.fromRelay(at, datagram)
-	if l.closed || to != l.socket || p.lesson.worker.run.relays.mute(l.node) {
+	w := p.lesson.worker
+	plain := l.tap.fromRelay(at, datagram)
+	if l.closed || to != l.socket || w.run.relays.mute(l.node) {
 		return
 	}
-	p.down.Send(at, link.Packet{Data: datagram, Tag: l.tag})
-	p.due = min(p.due, p.down.Next())
+	packet := link.Packet{Data: datagram, Size: len(datagram), Tag: l.tag}
+	if plain != nil {
+		index, _ := l.tap.down.Index(plain) // it was opened
+		packet.Data, packet.Tag = packDown(w.thread.parcel[:0], plain, index), l.tag|isParcel
+	}
+	p.down.Send(at, packet)
+	p.clientsDue = min(p.clientsDue, p.down.Next())
 }
 
-func (l *leg) toRelay(datagram []byte) {
+// toClient takes a packet that has come down the link.
+func (l *leg) toClient(packet link.Packet) {
+	if packet.Tag&isParcel == 0 {
+		l.flow.Receive(packet.Due, packet.Data)
+		return
+	}
+	plain := l.person.lesson.worker.thread.rebuilt[:packet.Size-wire.TagSize]
+	l.receiveOpened(packet.Due, plain, unpackDown(plain, packet.Data))
+}
+
+// toRelay takes a packet that has come up the link.
+func (l *leg) toRelay(packet link.Packet) {
+	d := departure{leg: l, datagram: packet.Data}
+	if packet.Tag&isParcel != 0 {
+		d.datagram, d.holds = unpackUp(packet.Data)
+	}
 	if w := l.person.lesson.worker; !w.run.relays.deaf(l.node) {
-		w.sockets.send(l, datagram)
+		w.sockets.send(d)
 	}
 }

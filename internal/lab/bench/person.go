@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
@@ -26,7 +27,10 @@ type person struct {
 	standin *standin.Person
 	checked *check.Member
 
-	due      time.Duration
+	// Every tick reads these, so they lie together.
+	clientsDue, departureDue time.Duration
+	woken                    atomic.Bool // a client has work
+
 	clients  []*client.Client // two only while a second connection replaces the first
 	speaker  *client.Client   // the one that has the stand-in
 	access   *link.Access
@@ -51,7 +55,7 @@ func (p *person) join(now time.Duration) {
 		return
 	}
 	l := p.lesson
-	p.down, p.up = p.access.NewPipesWith(&l.worker.buffers)
+	p.down, p.up = p.access.NewPipesWith(&l.worker.thread.buffers)
 	p.joinedAt, p.leaveAt = now, standin.Never
 	if l.Rooms.Stay > 0 {
 		p.leaveAt = now + l.Rooms.Stay
@@ -99,6 +103,7 @@ func (p *person) connect() {
 	conduct := clienthooks.Conduct{
 		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser,
 		NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
+		Wake: func() { p.woken.Store(true) },
 	}
 	if like.Browser {
 		conduct.OnNeeds, config.OnQuality = p.standin.SetNeeds, func(q client.Quality) { p.takeReport(c, q) }
@@ -109,7 +114,7 @@ func (p *person) connect() {
 		return
 	}
 	p.arrange(c)
-	p.clients, p.due = append(p.clients, c), 0
+	p.clients, p.clientsDue = append(p.clients, c), p.lesson.worker.now
 }
 
 // directed is the person as the network of one client.
@@ -183,7 +188,7 @@ func (p *person) changed(c *client.Client, status client.Status) {
 	if refused && p.turnedAway() {
 		p.lesson.worker.run.joined.Add(1)
 		now := p.lesson.worker.now
-		p.refusedAfter, p.leaveAt, p.due = now-p.joinedAt, now, 0
+		p.refusedAfter, p.leaveAt, p.clientsDue = now-p.joinedAt, now, 0
 	}
 }
 
@@ -214,32 +219,50 @@ func (s sink) WriteAudio(_ time.Duration, timestamp uint32, level uint8, payload
 	_ = s.client.WriteAudio(timestamp, level, payload)
 }
 
-// step moves whatever is due, and reports whether the person still needs steps.
-func (p *person) step(now time.Duration) bool {
-	if now < p.due && !slices.ContainsFunc(p.clients, (*client.Client).Pending) {
-		return true
+// catchUp plays what was due in a stretch of time, tick by tick.
+func (p *person) catchUp(from, to time.Duration) {
+	for at := from; at <= to; at += tick {
+		if at >= p.clientsDue || at == to && p.woken.Load() {
+			p.lesson.worker.now = at
+			p.step(at)
+		}
 	}
+}
+
+func (p *person) depart(now time.Duration) {
+	if now < p.departureDue {
+		return
+	}
+	for packet, ok := p.up.Receive(now); ok; packet, ok = p.up.Receive(now) {
+		p.legs[packet.Tag&^isParcel].toRelay(packet)
+	}
+	p.lesson.worker.sockets.flush()
+	p.departureDue = p.up.Next()
+}
+
+// gone frees the pipes of someone who needs no more steps, and reports that.
+func (p *person) gone() bool {
+	if !p.left || len(p.clients) > 0 || p.departureDue != link.Never {
+		return false
+	}
+	p.down, p.up = nil, nil
+	return true
+}
+
+func (p *person) step(now time.Duration) {
 	if now >= p.leaveAt {
 		p.leave()
 	}
 	for packet, ok := p.down.Receive(now); ok; packet, ok = p.down.Receive(now) {
-		p.legs[packet.Tag].flow.Receive(packet.Due, packet.Data)
+		p.legs[packet.Tag&^isParcel].toClient(packet)
 	}
-	p.due = min(p.leaveAt, p.standin.Tick(now))
+	p.clientsDue = min(p.leaveAt, p.down.Next(), p.standin.Tick(now))
+	p.woken.Store(false)
 	for _, c := range p.clients {
-		p.due = min(p.due, c.Poll(now))
+		p.clientsDue = min(p.clientsDue, c.Poll(now))
 	}
 	p.clients = slices.DeleteFunc(p.clients, func(c *client.Client) bool { return c.Status() == client.Closed })
-	for packet, ok := p.up.Receive(now); ok; packet, ok = p.up.Receive(now) {
-		p.legs[packet.Tag].toRelay(packet.Data)
-	}
-	p.lesson.worker.sockets.flush()
-	p.due = min(p.due, p.up.Next(), p.down.Next())
-	if !p.left || len(p.clients) > 0 || p.up.Next() != link.Never {
-		return true
-	}
-	p.down, p.up = nil, nil
-	return false
+	p.departureDue = p.up.Next()
 }
 
 // fallSilent ends the person's part in the score, and leaves their client connected.

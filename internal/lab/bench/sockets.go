@@ -22,7 +22,7 @@ const (
 type sockets struct {
 	all    []*socket
 	poller *udp.Poller
-	inbox  *udp.Inbox
+	inbox  *udp.RunInbox
 	outbox *udp.Outbox
 	opened []byte // for decrypting at the tap
 
@@ -52,12 +52,13 @@ type binding struct {
 type departure struct {
 	leg      *leg
 	datagram []byte
+	holds    published // if it is RTP
 }
 
-func newSockets() (*sockets, error) {
+func newSockets(inbox *udp.RunInbox) (*sockets, error) {
 	poller, err := udp.NewPoller()
 	return &sockets{
-		poller: poller, inbox: udp.NewInbox(), outbox: udp.NewOutbox(),
+		poller: poller, inbox: inbox, outbox: udp.NewOutbox(),
 		opened: make([]byte, udp.MaxDatagram+1), remotes: map[netip.AddrPort]*remote{},
 	}, err
 }
@@ -104,6 +105,7 @@ func (s *sockets) open(relay netip.Addr) error {
 	if err != nil {
 		return err
 	}
+	conn.TakeRuns()
 	s.all = append(s.all, &socket{conn: conn, legs: map[netip.AddrPort]*leg{}})
 	return s.poller.Add(conn, len(s.all)-1)
 }
@@ -120,27 +122,29 @@ func (s *sockets) receive(now time.Duration) (count int) {
 	for _, index := range s.poller.Ready() {
 		socket := s.all[index]
 		for drained := false; !drained; {
-			batch := socket.conn.Receive(s.inbox)
+			var batch []udp.Packet
+			batch, drained = socket.conn.ReceiveRuns(s.inbox)
 			for i := range batch {
 				if l := socket.legs[batch[i].From]; l != nil {
 					l.fromRelay(batch[i].Arrival, batch[i].Data, socket)
 				}
 			}
-			count, drained = count+len(batch), udp.Drained(batch)
+			count += len(batch)
 		}
 	}
 	return count
 }
 
 // send queues a datagram until the next flush.
-func (s *sockets) send(l *leg, datagram []byte) {
+func (s *sockets) send(d departure) {
+	l := d.leg
 	if s.filling != l.socket || s.outbox.Full() {
 		s.flush()
 	}
 	s.filling = l.socket
-	held := append(s.outbox.Buffer(), datagram...)
-	s.outbox.Add(held, l.relay, 0)
-	s.leaving = append(s.leaving, departure{l, held})
+	d.datagram = append(s.outbox.Buffer(), d.datagram...)
+	s.outbox.Add(d.datagram, l.relay, 0)
+	s.leaving = append(s.leaving, d)
 }
 
 // flush sends what is queued. The tap takes the end of the system call as the
@@ -153,7 +157,7 @@ func (s *sockets) flush() {
 	s.filling.conn.Send(s.outbox)
 	arrival := udp.Now()
 	for _, d := range s.leaving {
-		d.leg.tap.toRelay(arrival, d.datagram)
+		d.leg.tap.toRelay(arrival, d.datagram, d.holds)
 	}
 	s.leaving = slices.Delete(s.leaving, 0, len(s.leaving))
 }

@@ -21,11 +21,11 @@ const maxEarly = 1 << 14
 
 // tap sits at the relay's end of a leg, and shows the checker each RTP packet.
 type tap struct {
-	person   *person
-	relay    netip.Addr
-	keys     *transport.Keys // once the client has them
-	opened   []byte
-	down, up *srtp.Receiver
+	person *person
+	relay  netip.Addr
+	keys   *transport.Keys // once the client has them
+	opened []byte
+	down   *srtp.Receiver
 	// The relay has its keys first. What it sends meanwhile still earns, so it waits here.
 	early []udp.Packet
 
@@ -42,8 +42,8 @@ func (t *tap) secured() bool {
 	if t.keys == nil {
 		return false
 	}
-	t.down, t.up = srtp.NewReceiver(t.keys.Receive), srtp.NewReceiver(t.keys.Send)
-	t.down.TryNextRollover, t.up.TryNextRollover = true, true
+	t.down = srtp.NewReceiver(t.keys.Receive)
+	t.down.TryNextRollover = true
 	for _, packet := range t.early {
 		t.inspect(packet.Arrival, packet.Data)
 	}
@@ -52,11 +52,11 @@ func (t *tap) secured() bool {
 }
 
 // open decrypts any SSRC, and a repeated packet too.
-func (t *tap) open(receiver *srtp.Receiver, datagram []byte) ([]byte, bool) {
-	plain, err := receiver.OpenRTP(t.opened, datagram)
+func (t *tap) open(datagram []byte) ([]byte, bool) {
+	plain, err := t.down.OpenRTP(t.opened, datagram)
 	if errors.Is(err, srtp.ErrUnknownSSRC) {
-		receiver.Expect(binary.BigEndian.Uint32(datagram[8:]))
-		plain, err = receiver.OpenRTP(t.opened, datagram)
+		t.down.Expect(binary.BigEndian.Uint32(datagram[8:]))
+		plain, err = t.down.OpenRTP(t.opened, datagram)
 	}
 	return plain, err == nil || errors.Is(err, srtp.ErrReplayed)
 }
@@ -67,27 +67,24 @@ func checkID(datagram []byte) (id transport.CheckID) {
 	return id
 }
 
-func (t *tap) toRelay(at time.Duration, datagram []byte) {
+func (t *tap) toRelay(at time.Duration, datagram []byte, holds published) {
 	kind := transport.Classify(datagram)
 	if kind == transport.STUN {
 		t.check, t.checkSent = checkID(datagram), at
 	}
-	if kind != transport.RTP || !t.secured() {
-		return
-	}
-	plain, ok := t.open(t.up, datagram)
-	if !ok {
+	if kind != transport.RTP {
 		return
 	}
 	l := t.person.lesson
 	if attach := l.worker.run.options.Attach; !attach.witnessed() {
-		t.person.checked.Arrived(at+attach.transit(), plain)
-	} else if number, ok := t.person.checked.Arrived(at, plain); ok {
-		l.appeals.arrived(at, number, datagram, startsKeyframe(plain, number))
+		t.person.checked.DigestArrived(at+attach.transit(), holds.Digest)
+	} else if number, ok := t.person.checked.DigestArrived(at, holds.Digest); ok {
+		l.appeals.arrived(at, number, datagram, holds.startsKeyframe)
 	}
 }
 
-func (t *tap) fromRelay(at time.Duration, datagram []byte) {
+// fromRelay returns what the datagram holds, if that is RTP which the tap can read. It is valid until the next call on any tap.
+func (t *tap) fromRelay(at time.Duration, datagram []byte) (plain []byte) {
 	kind := transport.Classify(datagram)
 	if kind == transport.RTP || kind == transport.RTCP {
 		t.lastHeard = at
@@ -97,19 +94,20 @@ func (t *tap) fromRelay(at time.Duration, datagram []byte) {
 		t.person.lesson.worker.roundTrips.add(max(0, at-t.checkSent))
 	case kind != transport.RTP:
 	case t.secured():
-		t.inspect(at, datagram)
+		return t.inspect(at, datagram)
 	case len(t.early) < maxEarly:
 		t.early = append(t.early, udp.Packet{Data: bytes.Clone(datagram), Arrival: at})
 	}
+	return nil
 }
 
-func (t *tap) inspect(at time.Duration, datagram []byte) {
+func (t *tap) inspect(at time.Duration, datagram []byte) []byte {
 	p := t.person
-	plain, ok := t.open(t.down, datagram)
+	plain, ok := t.open(datagram)
 	if !ok {
 		p.lesson.promises.Identical.Checked++
 		p.lesson.promises.Identical.Violate("%s, at %v: a packet does not decrypt", p, at)
-		return
+		return nil
 	}
 	p.lesson.appeals.inspecting = inspected{t.relay, datagram}
 	kind := p.checked.Sent(at, plain, len(datagram))
@@ -122,6 +120,7 @@ func (t *tap) inspect(at time.Duration, datagram []byte) {
 	if kind == check.FirstSend {
 		t.noteStart(plain)
 	}
+	return plain
 }
 
 // noteStart follows where each video stream begins on this leg.

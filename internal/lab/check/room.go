@@ -137,21 +137,39 @@ func (r *Room) source(ssrc uint32) *source {
 // Call it before Sent sees the relay's copy; the order of calls is otherwise free.
 // It reports which packet this is, if any.
 func (m *Member) Arrived(at time.Duration, plain []byte) (Number, bool) {
+	return m.DigestArrived(at, m.Digest(plain))
+}
+
+// Digest is all that the checker needs of a published packet. The zero Digest is of one that is none of the member's.
+type Digest struct {
+	SSRC        uint32 // on the wire
+	Seq, Size   uint16 // of the original
+	Fingerprint uint64
+}
+
+// Digest reads a packet as it is sent, so that it need not be decrypted when it arrives.
+func (m *Member) Digest(plain []byte) Digest {
 	p, ok := parse(plain)
-	if !ok {
-		return Number{}, false
-	}
 	from := m.room.source(p.ssrc)
-	if from == nil || from.stream.publisher != m || from.rtx && !p.unwrapRTX(from.stream.ssrc) {
+	if !ok || from == nil || from.stream.publisher != m || from.rtx && !p.unwrapRTX(from.stream.ssrc) {
+		return Digest{}
+	}
+	return Digest{from.ssrc, p.seq, uint16(len(p.body)), p.fingerprint()}
+}
+
+// DigestArrived is Arrived for a packet that Digest has read.
+func (m *Member) DigestArrived(at time.Duration, d Digest) (Number, bool) {
+	from := m.room.source(d.SSRC)
+	if from == nil {
 		return Number{}, false
 	}
 	if from.rtx {
-		m.bytes.ResentUp += uint64(len(p.body))
+		m.bytes.ResentUp += uint64(d.Size)
 	} else if from.stream.video {
-		m.bytes.VideoUp += uint64(len(p.body))
+		m.bytes.VideoUp += uint64(d.Size)
 	}
-	from.stream.arrived(at, p.seq, p.fingerprint())
-	return Number{p.ssrc, p.seq}, true
+	from.stream.arrived(at, d.Seq, d.Fingerprint)
+	return Number{from.stream.ssrc, d.Seq}, true
 }
 
 // Kind is what a packet from the relay turned out to be.

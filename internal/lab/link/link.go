@@ -64,19 +64,21 @@ type Link struct {
 	config     Config
 	queue      queue
 	loss       lossProcess
-	random     *rand.Rand
+	random     rand.Rand
+	source     rand.PCG // of random; inside the Link, which spares a cache miss
 	lastDue    time.Duration
 	stallPhase float64 // as a share of the time between stalls
 	stats      Stats
-	plan       *plan // nil outside a Network
+	plan       *plan // nil if no event concerns it
 }
 
 // New returns a link. Links with the same seed and different ids are independent.
 func New(config Config, seed, id uint64) *Link {
 	// Bursts have a source of their own, so that they do not move with the traffic.
 	seeds := rand.New(rand.NewPCG(seed, id))
-	source := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
-	return &Link{config: config, random: source(), loss: lossProcess{random: source()}}
+	l := &Link{config: config, source: *rand.NewPCG(seeds.Uint64(), seeds.Uint64())}
+	l.random, l.loss.random = *rand.New(&l.source), rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))
+	return l
 }
 
 // Set changes the link from the next packet on.

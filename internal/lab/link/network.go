@@ -15,15 +15,16 @@ const sharedIDs = 1 << 40
 // Network is every link of a scenario. Once Begin has been called, it plays the
 // scenario's events on links by itself. It is safe for concurrent use.
 type Network struct {
-	scenario *scenario.Scenario
-	origin   atomic.Int64
-	people   []*Access
-	shared   map[string]*Access
+	scenario  *scenario.Scenario
+	origin    atomic.Int64
+	people    []*Access
+	shared    map[string]*Access
+	lookahead time.Duration
 }
 
 // NewNetwork builds the links of a scenario, from its seed.
 func NewNetwork(s *scenario.Scenario) *Network {
-	n := &Network{scenario: s, shared: map[string]*Access{}}
+	n := &Network{scenario: s, shared: map[string]*Access{}, lookahead: Never}
 	n.origin.Store(int64(forever))
 	var people []scenario.Person
 	for _, lesson := range s.Lessons() {
@@ -39,13 +40,15 @@ func NewNetwork(s *scenario.Scenario) *Network {
 		shared := n.build(name, s.Shared[name], nominal, sharedIDs+uint64(i))
 		shared.Down.plan.load = &loadMeter{duration: s.Duration}
 		shared.Up.plan.load = &loadMeter{duration: s.Duration}
-		n.shared[name] = shared
+		n.shared[name], n.lookahead = shared, 0 // it must see everyone's packets in order of time
 	}
 	for _, p := range people {
 		access := n.build(p.Link, s.Links[p.Link], p.Nominal, uint64(p.Index))
 		if shared := n.shared[p.Via]; shared != nil {
 			access.SharedDown, access.SharedUp = shared.Down, shared.Up
 		}
+		access.Down.dropIdlePlan()
+		access.Up.dropIdlePlan()
 		n.people = append(n.people, access)
 	}
 	return n
@@ -54,6 +57,9 @@ func NewNetwork(s *scenario.Scenario) *Network {
 // Access returns a person's links.
 func (n *Network) Access(p scenario.Person) *Access { return n.people[p.Index] }
 
+// Lookahead is how long after its time a packet may be put in any pipe, and still come out on time.
+func (n *Network) Lookahead() time.Duration { return n.lookahead }
+
 // Begin says when the measured time starts, on the clock that packets are sent
 // by. Call it once, at or before that time.
 func (n *Network) Begin(at time.Duration) { n.origin.Store(int64(at)) }
@@ -61,6 +67,7 @@ func (n *Network) Begin(at time.Duration) { n.origin.Store(int64(at)) }
 func (n *Network) build(name string, base scenario.Link, nominal scenario.Nominal, id uint64) *Access {
 	subscribed, published := nominal.Down(), nominal.Up()
 	downConfig, upConfig := Resolve(base, subscribed, published)
+	n.lookahead = min(n.lookahead, base.Delay)
 	access := NewAccess(downConfig, upConfig, n.scenario.Seed, id)
 	down, up := &plan{origin: &n.origin}, &plan{origin: &n.origin}
 	access.Down.plan, access.Up.plan = down, up
@@ -88,6 +95,7 @@ func (n *Network) build(name string, base scenario.Link, nominal scenario.Nomina
 	slices.Sort(moments)
 	for _, at := range moments {
 		downConfig, upConfig := Resolve(n.linkAt(name, base, at), subscribed, published)
+		n.lookahead = min(n.lookahead, upConfig.Delay)
 		down.changes = append(down.changes, change{at, downConfig})
 		up.changes = append(up.changes, change{at, upConfig})
 	}

@@ -44,7 +44,17 @@ func (a *Access) NewPipes() (down, up *Pipe) {
 
 // Buffers holds the spare memory of one goroutine's pipes. When many share it, a
 // packet is copied to memory that is still in the processor's cache.
-type Buffers struct{ spare [][]byte }
+type Buffers struct{ small, large [][]byte }
+
+// smallBuffer is a cache line.
+const smallBuffer = 64
+
+func (b *Buffers) holding(size int) (spare *[][]byte, capacity int) {
+	if size <= smallBuffer {
+		return &b.small, smallBuffer
+	}
+	return &b.large, mtu
+}
 
 // NewPipesWith is NewPipes on shared Buffers.
 func (a *Access) NewPipesWith(buffers *Buffers) (down, up *Pipe) {
@@ -129,18 +139,20 @@ func (p *Pipe) copyOf(data []byte) []byte {
 	if len(data) == 0 {
 		return nil
 	}
-	last := len(p.buffers.spare) - 1
+	spare, capacity := p.buffers.holding(len(data))
+	last := len(*spare) - 1
 	if last < 0 {
-		return append(make([]byte, 0, mtu), data...)
+		return append(make([]byte, 0, capacity), data...)
 	}
-	buffer := p.buffers.spare[last]
-	p.buffers.spare = p.buffers.spare[:last]
+	buffer := (*spare)[last]
+	*spare = (*spare)[:last]
 	return append(buffer[:0], data...)
 }
 
 func (p *Pipe) recycle(buffer []byte) {
 	if buffer != nil {
-		p.buffers.spare = append(p.buffers.spare, buffer)
+		spare, _ := p.buffers.holding(cap(buffer))
+		*spare = append(*spare, buffer)
 	}
 }
 

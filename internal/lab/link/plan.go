@@ -26,6 +26,13 @@ type plan struct {
 	load    *loadMeter // on shared links only
 }
 
+// dropIdlePlan spares most links a look at it for each packet.
+func (l *Link) dropIdlePlan() {
+	if p := l.plan; len(p.changes)+len(p.outages)+len(p.rivals) == 0 {
+		l.plan = nil
+	}
+}
+
 func (p *plan) measured(now time.Duration) time.Duration {
 	return now - time.Duration(p.origin.Load())
 }

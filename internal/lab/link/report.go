@@ -80,5 +80,7 @@ func (n *Network) Competition() (all Competition) {
 func (l *Link) withPlan(read func(*plan)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	read(l.plan)
+	if l.plan != nil {
+		read(l.plan)
+	}
 }

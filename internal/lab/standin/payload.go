@@ -20,6 +20,9 @@ const (
 	noiseOffsets     = 4096
 )
 
+// A viewer reads only so many bytes at each end of a payload.
+const ReadAtStart, ReadAtEnd = vp8HeaderSize, stampSize
+
 // noise stands in for picture and sound. Payloads take different stretches of
 // it, so that bytes of one packet cannot pass for another's.
 var noise = func() (b [noiseOffsets + maxPayload]byte) {
