@@ -46,6 +46,7 @@ func (n *node) listenAll() (s *sockets, err error) {
 		}
 		n.atEnd(func() { _ = (*want.listener).Close() })
 	}
+	s.http = thinListener{s.http}
 	peer := s.calls.Addr().(*net.TCPAddr)
 	if s.heartbeats, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(peer.AddrPort())); err != nil {
 		return nil, wrong("peer-listen", "%w", err)
@@ -66,4 +67,15 @@ func (n *node) advertised(given string, listener net.Listener) string {
 		return cmp.Or(given, bound.String())
 	}
 	return n.public(given, listener)
+}
+
+// thinListener is for connections that carry little, over links that may lose much.
+type thinListener struct{ net.Listener }
+
+func (l thinListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		retryEvenly(tcp)
+	}
+	return conn, err
 }

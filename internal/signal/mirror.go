@@ -128,14 +128,18 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 	m := Mirror{Room: l.id, Epoch: l.record.Epoch, Run: l.hub.run, Serial: l.hub.mirrors.Add(1), NoRED: !allowed.RED, NoAV1: !allowed.AV1}
 	for _, s := range l.sessions {
 		if s.mirrored {
+			// The offer that the client has yet to answer may bring the very connection that it misses.
+			reopen := s.negotiation.reopens[standby] && offers[s] != nil
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
 				Tracks: s.layout, Features: s.features, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps,
-				Answer: s.negotiation.answers[standby], Reopen: s.negotiation.reopens[standby], WantsOffer: offers[s] != nil,
+				Answer: s.negotiation.answers[standby], Reopen: reopen, WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.
 			delete(s.negotiation.answers, standby)
-			delete(s.negotiation.reopens, standby)
+			if reopen {
+				delete(s.negotiation.reopens, standby)
+			}
 		}
 	}
 	return m

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 func TestStandbysLearnOfAThinUplinkButNotOfItsSmallChanges(t *testing.T) {
@@ -16,5 +18,29 @@ func TestStandbysLearnOfAThinUplinkButNotOfItsSmallChanges(t *testing.T) {
 		if told := l.mirrorFor("standby", nil).Guests[0].UplinkBps; told != step.told {
 			t.Errorf("at an estimate of %d, the standby is told %d", step.estimate, told)
 		}
+	}
+}
+
+// A client whose offer has stalled in TCP asks for the connection that this very offer brings.
+func TestAReopenThatCrossesAnOfferEndsOnlyAConnectionThatTheAnswerLeavesOut(t *testing.T) {
+	for _, entries := range [][]protocol.StandbySDP{nil, {{Relay: "standby", SDP: "v=0"}}} {
+		hub := &Hub{config: Config{Relay: "owner"}}
+		hub.closed.Store(true) // so no round runs by itself
+		l := newLesson(hub, "maths")
+		s := &session{lesson: l, mirrored: true, party: &negotiate.Party{}}
+		s.negotiation = negotiation{id: 1, waiting: true, answers: map[string]string{}, reopens: map[string]bool{}}
+		l.mu.Lock()
+		l.record, l.sessions = room.Room{Owner: "owner", Standby: "standby"}, []*session{s}
+
+		if l.reopen(s, "standby"); l.mirrorFor("standby", nil).Guests[0].Reopen {
+			t.Error("the connection is ended while its offer is on the way")
+		}
+		if refusal := l.answer(s, protocol.Message{ID: 1, Standbys: entries}); refusal != nil {
+			t.Fatal(refusal)
+		}
+		if reopened := l.mirrorFor("standby", map[*session]*protocol.Message{s: {}}).Guests[0].Reopen; reopened != (entries == nil) {
+			t.Errorf("after an answer with %d entries, reopened = %v", len(entries), reopened)
+		}
+		l.mu.Unlock()
 	}
 }

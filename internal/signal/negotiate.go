@@ -94,6 +94,7 @@ func (l *lesson) answer(s *session, m protocol.Message) *protocol.Error {
 	for _, part := range m.Standbys {
 		if slices.Contains(l.record.Standbys(), part.Relay) {
 			n.answers[part.Relay] = part.SDP
+			delete(n.reopens, part.Relay) // it has had the connection since it asked for one
 		}
 	}
 	l.sendOffers()
