@@ -14,6 +14,8 @@
  * RESTORE_AT_ONCE  A restore is acknowledged as soon as it is stored.
  * STALE_CHORES     A relay gives up epochs by number, whichever record it had them from.
  * STALE_WORDS      A relay keeps what clients said about an earlier record's epochs.
+ * LEAVE_FOR_ALL    One refused client's `leave` takes a former owner off the list.
+ * FORGETS_A_RUNNER The operator forgets a relay whose process still runs.
  *
  * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
 
@@ -42,6 +44,12 @@
 #endif
 #ifndef REMAKES
 #define REMAKES 1  /* times that the room is deleted, and made again or restored */
+#endif
+#ifndef LEAVES
+#define LEAVES 0   /* clients who are refused for good, and say `leave` to any node */
+#endif
+#ifndef FORGETS
+#define FORGETS 0  /* times that the operator forgets a relay */
 #endif
 /* With EARLIER, the search starts just after an earlier room was deleted, and before any relay knows that.
  * Relay 1 had taken that room over at its last epoch, and the clients had said so. It saves five writes. */
@@ -82,7 +90,8 @@ byte uses[CLIENTS];
 byte changedAt;            /* the revision of the change that is watched, or zero */
 byte closedAt;             /* the revision of a closing whose record is still there, or zero */
 bit acked;
-byte restarts, lineups, unlists, remakes;
+byte restarts, lineups, unlists, remakes, leaves, forgets;
+byte gone;                 /* the clients that have said `leave` */
 
 /* Scratch, which is zero between steps. */
 Record w, blank;
@@ -260,6 +269,26 @@ inline tend() {
   if :: ok -> printf("relay %d takes former owners off, on its own or the clients' word\n", r); write() :: else fi
 }
 
+/* `relays forget`. The process has ended, so it is as if restarted: a new one under its name reads the store first. */
+inline forget() {
+  printf("relay %d is forgotten\n", r); forgets++;
+#ifndef FORGETS_A_RUNNER
+  link[r] = 0; packets = packets & ~BIT(r); forgetWords(r);
+#endif
+  copy(w, stored[top]);
+  if
+  :: w.owner == r && w.standbys ->
+     retire(); for (i : 0 .. RELAYS - 1) { if :: w.standbys & BIT(i) -> w.owner = i :: else fi }; w.standbys = w.standbys & ~BIT(w.owner)
+  :: w.owner == r && !w.standbys -> release()
+  :: else -> w.standbys = w.standbys & ~BIT(r)
+  fi;
+  for (i : 1 .. EPOCHS - 1) { if :: FORMER_RELAY(w.former[i]) == r -> w.former[i] = 0 :: else fi }
+  write();
+#ifndef FORGETS_A_RUNNER
+  held[r] = top
+#endif
+}
+
 proctype relay(byte r) {
 end:
   do :: atomic { if
@@ -279,6 +308,8 @@ end:
   :: d_step { MAY_WRITE && SAME_RECORD -> tend() }
   :: LINEUP(0) :: LINEUP(1) :: LINEUP(2)
   :: UNLIST(0) :: UNLIST(1)
+
+  :: d_step { MAY_WRITE && forgets < FORGETS && stored[top].identity && stored[top].epoch < EPOCHS -> forget() }
 
   /* A restart loses the connections, and reads the store. */
   :: d_step { restarts < RESTARTS ->
@@ -314,16 +345,35 @@ inline follow(route) {
 
 /* The owner stores the client before it lets it in. A room without an owner is placed at its first join. */
 #define JOIN(r) \
-  d_step { MAY_WRITE && stored[top].life && (stored[top].owner == r || stored[top].owner == NONE) && (stay[c] != stored[top].life || !(link[r] & BIT(c))) -> \
+  d_step { MAY_WRITE && !(HONEST(c) && (gone & BIT(c))) && stored[top].life && (stored[top].owner == r || stored[top].owner == NONE) && (stay[c] != stored[top].life || !(link[r] & BIT(c))) -> \
     printf("client %d joins relay %d\n", c, r); copy(w, stored[top]); \
     if :: w.owner == NONE -> w.owner = r; for (i : 0 .. RELAYS - 1) { isFormer(i); w.standbys = w.standbys | (i != r && FIT_TO_STAND_BY -> BIT(i) : 0) } :: else fi; \
     w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c) } \
   :: d_step { ADMITS_UNLISTED(r) && !(link[r] & BIT(c)) -> \
     printf("client %d joins relay %d on its token alone\n", c, r); follow(VIEW(r)); link[r] = link[r] | BIT(c) }
 
+/* Any node takes the `leave` of a client that it has refused, and writes it to the store at any time after that. */
+inline recordLeave() {
+  copy(w, stored[top]);
+  for (i : 1 .. EPOCHS - 1) {
+#ifdef LEAVE_FOR_ALL
+    w.former[i] = 0;
+#endif
+    w.former[i] = w.former[i] & ~BIT(c);
+    if :: !FORMER_CLIENTS(w.former[i]) -> w.former[i] = 0 :: else fi;
+    ok = ok || w.former[i] != stored[top].former[i]
+  }
+  if :: ok -> printf("a node stores that client %d has left\n", c); write() :: else fi
+}
+
 proctype client(byte c) {
 end:
   do :: atomic { if
+  /* Its stay is over, and no later one has its id. A liar keeps its connections, and goes on under that id. */
+  :: d_step { leaves < LEAVES && !(gone & BIT(c)) ->
+       printf("client %d is refused, and says leave\n", c); leaves++; gone = gone | BIT(c);
+       if :: HONEST(c) -> stay[c] = 0; for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~BIT(c) } :: else fi }
+  :: d_step { MAY_WRITE && (gone & BIT(c)) -> recordLeave() }
   :: ROUTE(0) :: ROUTE(1) :: ROUTE(2)
   :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
   :: JOIN(0) :: JOIN(1) :: JOIN(2)
