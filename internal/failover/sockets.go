@@ -99,13 +99,13 @@ func (m *Machine) welcomed(s *socket, relay, id string) {
 }
 
 func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
-	// Another node may not know a new signing key yet, which must not end a lesson.
+	// Another node may not know a new signing key yet, or may have read the room before it was placed. Neither must end a lesson.
 	relay := s.relay
 	if relay == "" {
 		relay = m.relayAt(s.url)
 	}
 	served := m.socketWith(m.route.Owner.ID) != nil || m.ownerWorks()
-	if final && (code != protocol.CodeBadToken || !served || relay == m.route.Owner.ID) {
+	if final && (code != protocol.CodeBadToken && code != protocol.CodeFull || !served || relay == m.route.Owner.ID) {
 		m.ended = true
 		m.do(Action{Kind: End})
 		return

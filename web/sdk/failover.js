@@ -495,10 +495,10 @@ export class Failover {
    * @param {boolean} final
    */
   #refused(socket, code, final) {
-    // Another node may not know a new signing key yet, which must not end a lesson.
+    // Another node may not know a new signing key yet, or may have read the room before it was placed. Neither must end a lesson.
     const relay = socket.relay || this.#relayAt(socket.url);
     const served = this.#socketWith(this.#owner.id) || this.#ownerWorks();
-    if (final && (code !== "bad_token" || !served || relay === this.#owner.id)) {
+    if (final && (!["bad_token", "full"].includes(code) || !served || relay === this.#owner.id)) {
       this.#ended = true;
       return this.#do({ kind: "end" });
     }

@@ -240,7 +240,7 @@ func (c *client) dial(relay string) {
 			if relay == c.route.Owner {
 				c.ownerDialAt = w.now + dialEvery/2
 			}
-			if errors.Is(err, plan.ErrFull) {
+			if errors.Is(err, plan.ErrFull) && (relay == c.route.Owner || c.sessionWith(c.route.Owner) == nil) {
 				w.refused(c)
 				c.refused = true
 				c.leave()
