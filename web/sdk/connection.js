@@ -1,3 +1,4 @@
+import { PageTimes } from "./buffer.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
@@ -21,6 +22,7 @@ export class Connection {
   paused = new Map();
   /** @type {Map<string, number | undefined>} by member, what ties together the clocks of their camera's encodings */
   smallOffsets = new Map();
+  pageTimes = new PageTimes();
   /** A packet has come since the connection was put to use. */
   beating = false;
 
@@ -102,7 +104,9 @@ export class Connection {
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
       return;
     }
-    this.#publisher.observe(stats.filter((one) => one.type === "outbound-rtp" && one.kind === "video"));
+    const videos = (/** @type {string} */ type) => stats.filter((one) => one.type === type && one.kind === "video");
+    this.pageTimes.observe(videos("inbound-rtp"));
+    this.#publisher.observe(videos("outbound-rtp"));
     this.publish(this.#output);
     // These count RTCP too, but not ICE checks.
     const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);

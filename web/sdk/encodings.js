@@ -5,7 +5,7 @@ import { holdsWithdrawn, withdraw } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
 /** @import { Size, TrackSource } from "./protocol.js" */
-/** @typedef {{loss: number, smallOffset?: number}} Link what the relay has measured of the way from a member */
+/** @typedef {{loss: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 
 /**
  * An encoding is left once the other has a frame that is `behindMs` newer, and the one that was asked for
@@ -46,7 +46,7 @@ export class Encodings {
    * @param {Size} size
    * @param {Link} link
    */
-  update(receivers, size, { loss, smallOffset }) {
+  update(receivers, size, { loss, smallOffset, pageMs }) {
     if (receivers.length !== this.#frames.length || receivers.some((receiver, i) => receiver !== this.#frames[i].receiver)) {
       this.close();
       this.#frames = receivers.map((receiver) => ({ receiver, at: -Infinity, since: -Infinity }));
@@ -68,7 +68,7 @@ export class Encodings {
     const aligned = this.#cover?.offset !== undefined;
     this.covered = this.#cover?.showing && (this.receiver === large.receiver || (aligned && this.covered)) ? this.#cover.track : undefined;
     // A cover holds the small frames itself, and can still use one that comes late.
-    receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && aligned && this.covered ? null : bufferFor(this.#source, loss)));
+    receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && aligned && this.covered ? null : bufferFor(this.#source, loss, pageMs)));
   }
 
   close() {

@@ -62,7 +62,9 @@ export class People {
    */
   update(owner, myID, paths) {
     const now = performance.now();
-    const link = (/** @type {string} */ id) => ({ loss: paths.lossFrom(id), smallOffset: owner.smallOffsets.get(id) });
+    const link = (/** @type {string} */ id) => ({
+      loss: paths.lossFrom(id), smallOffset: owner.smallOffsets.get(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
+    });
     if (owner !== this.#owner) {
       this.#owner = owner;
       this.#awaited = new Set(this.#others.keys());

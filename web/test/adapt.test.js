@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { buffer, bufferFor } from "../sdk/buffer.js";
+import { buffer, bufferFor, PageTimes } from "../sdk/buffer.js";
 import { copier, SOUNDS } from "../sdk/copies.js";
 import { Demand } from "../sdk/demand.js";
 import { Encodings } from "../sdk/encodings.js";
@@ -11,6 +11,12 @@ import { merger } from "../sdk/merge.js";
 import { Paths } from "../sdk/paths.js";
 
 /** @import { TestContext } from "node:test" */
+
+/**
+ * Steps that are also played to the SDK's stand-in.
+ * @param {string} name
+ */
+const stepsOf = (name) => JSON.parse(readFileSync(new URL(`../../internal/lab/standin/testdata/${name}.json`, import.meta.url), "utf8"));
 
 /** @param {TestContext} t */
 function virtualClock(t) {
@@ -52,8 +58,7 @@ test("a path is lossy after two bad reports and for longer the longer it lasts, 
 
 test("the SDK answers reports of loss as its stand-in does", () => {
   const paths = new Paths();
-  const steps = JSON.parse(readFileSync(new URL("../../internal/lab/standin/testdata/reports.json", import.meta.url), "utf8"));
-  for (const { why, times = 1, own = {}, theirs = {}, opus_bps, copies_ms, buffer_ms = null } of steps) {
+  for (const { why, times = 1, own = {}, theirs = {}, opus_bps, copies_ms, buffer_ms = null } of stepsOf("reports")) {
     const others = { ann: { recent: theirs, limit_bps: theirs.limit, rtt_ms: theirs.rtt } };
     for (let i = 0; i < times; i++) paths.update({ level: "good", recent: own, uplink_estimate_bps: own.limit, rtt_ms: own.rtt, others });
     assert.deepEqual([paths.sound, bufferFor("camera", paths.lossFrom("ann"))], [{ opusBps: opus_bps, distancesMs: copies_ms }, buffer_ms], why);
@@ -77,23 +82,34 @@ test("a picture's buffer grows by less than a frame at a time, and not before it
   assert.deepEqual([0, 0.05, 0.15, 0.5].map((loss) => bufferFor("camera", loss)), [null, 190, 210, 270]);
 });
 
-test("an encoding is sent from a request for its keyframe, and through a failover", (t) => {
+test("a screen's buffer follows its slowest recent page, but no keyframe and no run of small frames", (t) => {
+  const [clock, pages, receiver] = [virtualClock(t), new PageTimes(), /** @type {any} */ ({ track: { id: "a" } })];
+  const stats = { trackIdentifier: "a", totalAssemblyTime: 0, framesAssembledFromMultiplePackets: 0, keyFramesDecoded: 0 };
+  const after = (ms = 0, frames = 1, keyframes = 0) => {
+    stats.totalAssemblyTime += ms / 1000;
+    stats.framesAssembledFromMultiplePackets += frames;
+    stats.keyFramesDecoded += keyframes;
+    pages.observe([{ ...stats }, { trackIdentifier: "a browser that counts none of this" }]);
+    return bufferFor("screen", 0, pages.of(receiver));
+  };
+  assert.deepEqual([after(), after(600, 1, 1), after(750, 30), after(100), after(250), after(20), after(900)], [180, 180, 180, 180, 320, 320, 400]);
+  clock.now += 121_000;
+  assert.equal(after(20), 180);
+});
+
+test("an encoding is sent from a request for its keyframe, and through a failover, as its stand-in's is", (t) => {
   const [clock, demand] = [virtualClock(t), new Demand()];
-  const sent = () => [0, 1].filter((rank) => demand.has("camera", rank)).join();
-  demand.moved();
-  demand.tell([]);
-  assert.equal(sent(), "0");
-  clock.now += 5000;
-  assert.equal(sent(), "");
-  demand.requested("camera", 1);
-  clock.now += 60_000;
-  assert.equal(sent(), "1", "the socket is stalled");
-  demand.settle();
-  assert.equal(sent(), "");
-  demand.tell([{ source: "camera", encoding: 1 }]);
-  demand.moved();
-  demand.tell([]);
-  assert.equal(sent(), "0,1");
+  /** @type {[string, import("../sdk/protocol.js").TrackSource, number][]} */
+  const encodings = [["large", "camera", 0], ["small", "camera", 1], ["screen", "screen", 0]];
+  const among = (/** @type {string[]} */ names) => encodings.filter(([name]) => names.includes(name));
+  for (const { why, after_ms = 0, moved, needs, requested = [], report, sends } of stepsOf("demand")) {
+    clock.now += after_ms;
+    if (moved) demand.moved();
+    if (needs) demand.tell(among(needs).map(([, source, encoding]) => ({ source, encoding })));
+    for (const [, source, rank] of among(requested)) demand.requested(source, rank);
+    if (report) demand.settle();
+    assert.deepEqual(encodings.filter(([, source, rank]) => demand.has(source, rank)).map(([name]) => name), sends, why);
+  }
 });
 
 test("the encoding that the relay sends is played, whichever was asked for", () => {

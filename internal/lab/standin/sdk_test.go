@@ -13,7 +13,49 @@ import (
 
 var browser = Media{VideoBps: 1_500_000, SmallBps: 100_000, AudioBps: 64_000, FPS: 30, AudioPackets: 50, KeyframeFactor: 9, Browser: true}
 
-// web/test/adapt.test.js plays the same reports to the SDK.
+// readSteps reads steps that web/test/adapt.test.js also plays to the SDK.
+func readSteps(t *testing.T, name string, steps any) {
+	t.Helper()
+	if text, err := os.ReadFile("testdata/" + name + ".json"); err != nil || json.Unmarshal(text, steps) != nil {
+		t.Fatal("cannot read the steps of", name, err)
+	}
+}
+
+func TestABrowserSendsTheEncodingsThatTheSDKDoes(t *testing.T) {
+	var steps []struct {
+		Why                     string
+		AfterMS                 int `json:"after_ms"`
+		Moved, Report           bool
+		Needs, Requested, Sends []string
+	}
+	readSteps(t, "demand", &steps)
+	streams := map[string]endpoint.Stream{"large": {Track: track.Camera}, "small": {Track: track.Camera, Encoding: 1}, "screen": {Track: track.Screen}}
+	p, now := new(Room).Add(Config{Media: browser, Screen: true}), time.Second
+	for _, step := range steps {
+		if now += time.Duration(step.AfterMS) * time.Millisecond; step.Moved {
+			p.Connect(nil)
+		}
+		var needs track.Needs
+		for _, name := range step.Needs {
+			needs = needs.With(streams[name].Track, streams[name].Encoding)
+		}
+		if step.Needs != nil {
+			p.SetNeeds(needs)
+		}
+		for _, name := range step.Requested {
+			p.RequestKeyframe(now, streams[name])
+		}
+		if step.Report {
+			p.Report([]*Link{{}})
+		}
+		for name, stream := range streams {
+			if sends := p.sends(now, stream); sends != slices.Contains(step.Sends, name) {
+				t.Errorf("%s: it sends %s: %v", step.Why, name, sends)
+			}
+		}
+	}
+}
+
 func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 	type link struct {
 		Down, Up float64
@@ -28,9 +70,7 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 		CopiesMS    []int64 `json:"copies_ms"`
 		BufferMS    int64   `json:"buffer_ms"`
 	}
-	if text, err := os.ReadFile("testdata/reports.json"); err != nil || json.Unmarshal(text, &steps) != nil {
-		t.Fatal("cannot read the reports", err)
-	}
+	readSteps(t, "reports", &steps)
 	var room Room
 	p, other := room.Add(Config{Media: browser}), room.Add(Config{Media: browser})
 	for _, step := range steps {
