@@ -57,6 +57,27 @@ func TestAMemberWhoCannotPlayREDIsSentNone(t *testing.T) {
 	}
 }
 
+func TestAClientThatStripsREDIsOfferedItAsOpusWhileItsPublisherIsAskedForIt(t *testing.T) {
+	r := &rig{T: t}
+	r.room.Allow(Formats{RED: true})
+	ann := r.enterWith("ann", chromium)
+	fox := r.join(Config{Member: "bob", Layout: everything, Features: protocol.Features{StripsRED: true}})
+	fox.message = fox.Offer(class)
+	sdp := fox.message.SDP
+	if _, err := fox.Answer(fox.answer.Marshal(&fox.last)); err != nil || fox.audioFormats() != "111, 63" || fox.gets(ann, microphone) != track.Large {
+		t.Errorf("it is offered %s, and gets %v: %v", fox.audioFormats(), fox.Views(nil), err)
+	}
+	if !strings.Contains(sdp, "a=rtpmap:63 opus/") || strings.Contains(sdp, "red/") {
+		t.Error(sdp)
+	}
+	if r.room.Allow(Formats{}); !fox.OfferDue(class) {
+		t.Fatal("it is not told of plain Opus")
+	}
+	if fox.agree(class); fox.audioFormats() != "111, 111" {
+		t.Errorf("it is then offered %s", fox.audioFormats())
+	}
+}
+
 // videoFormats returns the payload types of the client's own camera and screen, and of the first video that it is sent.
 func (c *client) videoFormats() string {
 	lines := regexp.MustCompile(`m=video 9 \S+ ([\d ]+)`).FindAllStringSubmatch(c.message.SDP, 4)

@@ -46,10 +46,16 @@ func (p *Party) asked() Formats {
 // Sends returns the formats that the party's media may have. The others' Views depend on it.
 func (p *Party) Sends() Formats { return p.sends }
 
+// takesAsOpus reports whether the party is offered a publisher's RED as Opus. Firefox takes only one
+// payload type of Opus on an m-line, so its offer changes together with the publisher's.
+func (p *Party) takesAsOpus(from *Party) bool {
+	return p.config.Features.StripsRED && !p.config.Features.RED && from.wantedUses().RED == transport.Sent
+}
+
 // cannotPlay holds a track back until its publisher has agreed to stop sending such a format:
 // pion gives up for good on a stream whose first packet has an unknown payload type.
 func (p *Party) cannotPlay(offered protocol.Track) bool {
 	from, features := p.room.partyOf(offered.Member), p.config.Features
-	return from != nil && (offered.ID == track.Microphone && from.sends.RED && !features.RED ||
+	return from != nil && (offered.ID == track.Microphone && from.sends.RED && !features.TakesRED() ||
 		offered.ID == track.Screen && from.sends.AV1 && !features.AV1)
 }

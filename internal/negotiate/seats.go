@@ -92,7 +92,7 @@ func (p *Party) wantedSeats(members []string) (seats []seat) {
 		case member == p.config.Member:
 			continue
 		case other != nil && len(other.offered) > 0:
-			from.tracks, from.screen = other.offered, other.screen
+			from.tracks, from.screen, from.redAsOpus = other.offered, other.screen, p.takesAsOpus(other)
 		case p.config.Presets:
 			from.tracks = p.room.presetOf(member).tracks
 		}
@@ -107,9 +107,10 @@ func (p *Party) wantedSeats(members []string) (seats []seat) {
 
 // publisher is a member as others' offers see them.
 type publisher struct {
-	member string
-	tracks []track.Track
-	screen Screen
+	member    string
+	tracks    []track.Track
+	screen    Screen
+	redAsOpus bool
 }
 
 // encodings gives a seat to each one.
@@ -152,6 +153,7 @@ func (p publisher) pair() []seat {
 func (p publisher) line(t track.Track, rank int) line {
 	return line{id: t.Source, rank: rank, Slot: transport.Slot{
 		Codec: t.Codec, StreamID: streamID(p.member), CNAME: wire.NameOf(p.tracks).String(), Encoding: t.Encodings[rank],
+		REDAsOpus: p.redAsOpus && !t.Source.Video(),
 	}}
 }
 

@@ -14,6 +14,8 @@ type Features struct {
 	RED bool `json:"red,omitempty"`
 	// Copies says that it sends RED, with no redundancy until a path loses packets.
 	Copies bool `json:"copies,omitempty"`
+	// StripsRED says that it cannot play RED, but takes the newest frame out of any that is offered to it as Opus.
+	StripsRED bool `json:"strips_red,omitempty"`
 	// Reports says that it sends a transport-wide report at once when a packet asks for one.
 	Reports bool `json:"reports,omitempty"`
 	// AV1 says that it plays that codec, and AV1Screen that it also sends its screen in it if asked.
@@ -21,9 +23,13 @@ type Features struct {
 	AV1Screen bool `json:"av1_screen,omitempty"`
 }
 
+// TakesRED reports whether the client can hear a publisher who sends it.
+func (f Features) TakesRED() bool { return f.RED || f.StripsRED }
+
 func (f *Features) byName() map[string]*bool {
 	return map[string]*bool{
-		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen,
+		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
+		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen,
 	}
 }
 

@@ -182,6 +182,8 @@ type OtherLink struct {
 	RTTMillis int64      `json:"rtt_ms,omitempty"`
 	// LimitBps is what their link carries to them, while that is too little for what they view.
 	LimitBps int `json:"limit_bps,omitempty"`
+	// NoCopies says that they gain nothing from redundant audio.
+	NoCopies bool `json:"no_copies,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
 }

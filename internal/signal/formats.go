@@ -29,7 +29,7 @@ func (b *formatBar) holds(l *lesson, cannotPlay func(*session) bool) bool {
 // allowedFormats are those that every member plays.
 func (l *lesson) allowedFormats() negotiate.Formats {
 	return negotiate.Formats{
-		RED: !l.withoutRED.holds(l, func(s *session) bool { return !s.features.RED }),
+		RED: !l.withoutRED.holds(l, func(s *session) bool { return !s.features.TakesRED() }),
 		AV1: !l.withoutAV1.holds(l, func(s *session) bool { return !s.features.AV1 }),
 	}
 }

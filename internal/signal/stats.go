@@ -85,7 +85,7 @@ func (l *lesson) sendQuality(s *session) {
 func (l *lesson) otherLinks(s *session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
-		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds()}
+		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds(), NoCopies: !other.features.RED}
 		if other.sampled.Short {
 			link.LimitBps = other.sampled.EstimateBps
 		}

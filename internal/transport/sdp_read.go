@@ -101,7 +101,7 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	}
 	sections := d.MediaDescriptions[len(offer.Publish):]
 	for i, slot := range offer.Slots {
-		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], codec.Named(slot.Codec))) {
+		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], slot.format())) {
 			answer.Declined = append(answer.Declined, slot.SSRC)
 		}
 	}

@@ -50,7 +50,19 @@ type Slot struct {
 	Codec    track.Codec
 	StreamID string // must be an SDP token
 	CNAME    string
+	// REDAsOpus lists Opus under RED's payload type, for a client that strips the copies itself.
+	REDAsOpus bool
 	track.Encoding
+}
+
+// format is the slot's codec as its m-line names it.
+func (s Slot) format() *codec.Codec {
+	if !s.REDAsOpus {
+		return codec.Named(s.Codec)
+	}
+	opus := *codec.Opus
+	opus.PayloadType, opus.REDPayloadType = opus.REDPayloadType, 0
+	return &opus
 }
 
 // Answer is the client's session description.
@@ -109,7 +121,7 @@ func (a *Answer) Marshal(offer *Offer) string {
 		w.media(uplink, direction("sendonly", own.SSRC != 0), own)
 	}
 	for _, slot := range offer.Slots {
-		w.media(downlink, direction("recvonly", slot.SSRC != 0 && !slices.Contains(a.Declined, slot.SSRC)), Slot{Codec: slot.Codec})
+		w.media(downlink, direction("recvonly", slot.SSRC != 0 && !slices.Contains(a.Declined, slot.SSRC)), Slot{Codec: slot.Codec, REDAsOpus: slot.REDAsOpus})
 	}
 	return w.String()
 }
@@ -170,7 +182,7 @@ func kind(c *codec.Codec) string {
 
 // media writes an m-line. A payload type's parameters must be the same on all that are bundled.
 func (w *sdpWriter) media(l leg, direction string, slot Slot) {
-	c := codec.Named(slot.Codec)
+	c := slot.format()
 	codecs := []*codec.Codec{c}
 	if c.Video && l == uplink && w.AV1 == Sent && w.mid == w.screenMid {
 		codecs = []*codec.Codec{codec.AV1, c}

@@ -3,6 +3,7 @@ import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
 import { withdraw } from "./withdrawn.js";
+import { redStripper } from "./worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
@@ -59,6 +60,9 @@ export class Connection {
     });
     // No hidden tab holds this event back. Some browsers fire it with no packet, so it only prompts a reading.
     this.#peer.addEventListener("track", ({ track }) => (track.onunmute = () => this.read()));
+    this.#peer.addEventListener("track", ({ receiver }) => {
+      if (redStripper && receiver.track.kind === "audio") receiver.transform ??= new RTCRtpScriptTransform(redStripper, "strip");
+    });
   }
 
   /** Whether ICE is under way and has had no answer. */

@@ -18,8 +18,11 @@ export const SOUNDS = {
   dense: { opusBps: 16_000, distancesMs: [20, 40, 80, 120, 140] },
 };
 
-/** Returns a function that swaps the redundant blocks in a stream's RED payloads for older frames. It runs in the worker. */
-export function copier() {
+/**
+ * Returns a function that swaps the redundant blocks in a stream's RED payloads for older frames. It runs in the worker.
+ * @param {typeof newestFrame} newest
+ */
+export function copier(newest) {
   const [TICKS_PER_MS, HEADER_BYTES, MORE, LONGEST_BLOCK] = [48, 4, 0x80, 1023];
   /** @type {{timestamp: number, block: Uint8Array}[]} */
   let recent = [];
@@ -30,10 +33,8 @@ export function copier() {
    * @param {number[]} distancesMs
    */
   return (payload, timestamp, distancesMs) => {
-    let [at, redundant] = [0, 0];
-    for (; payload[at] & MORE; at += HEADER_BYTES) redundant += ((payload[at + 2] & 3) << 8) | payload[at + 3];
-    if (at >= payload.length) return payload;
-    const [payloadType, primary] = [payload[at], payload.slice(at + 1 + redundant)];
+    const { payloadType, frame: primary } = newest(payload);
+    if (payloadType === undefined) return payload;
 
     const age = (/** @type {{timestamp: number}} */ earlier) => (timestamp - earlier.timestamp) >>> 0;
     recent = recent.filter((earlier) => distancesMs.some((ms) => age(earlier) <= ms * TICKS_PER_MS));
@@ -53,4 +54,15 @@ export function copier() {
     }
     return packet;
   };
+}
+
+/**
+ * The newest frame of a RED payload. It runs in the worker.
+ * @param {Uint8Array<ArrayBuffer>} payload
+ */
+export function newestFrame(payload) {
+  const [HEADER_BYTES, MORE] = [4, 0x80];
+  let [at, redundant] = [0, 0];
+  for (; payload[at] & MORE; at += HEADER_BYTES) redundant += ((payload[at + 2] & 3) << 8) | payload[at + 3];
+  return { payloadType: payload[at], frame: payload.slice(at + 1 + redundant) };
 }

@@ -56,8 +56,9 @@ export class Paths {
     }
     for (const [member, { to, worseLink, from }] of this.#members) {
       const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
-      worseLink.update(theirs && Math.max(recent.up ?? 0, theirs.recent?.down ?? 0));
-      to.update(theirs && lossToSound(recent.up, rtt_ms), lossToSound(theirs?.recent?.down, theirs?.rtt_ms));
+      const listener = theirs?.no_copies ? undefined : theirs; // One who cannot use copies would get only the lower rate.
+      worseLink.update(listener && Math.max(recent.up ?? 0, listener.recent?.down ?? 0));
+      to.update(listener && lossToSound(recent.up, rtt_ms), lossToSound(listener?.recent?.down, listener?.rtt_ms));
       from.update(theirs?.recent?.up, theirs && recent.down);
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
     }

@@ -20,7 +20,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
-/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, small_offset?: number}} OtherLink */
+/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean, small_offset?: number}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, narrow_path?: boolean,

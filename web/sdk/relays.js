@@ -6,7 +6,7 @@ import { baseURL } from "./protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
-import { IS_CHROMIUM, worker } from "./worker.js";
+import { IS_CHROMIUM, PLAYS_RED, redStripper, worker } from "./worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
@@ -330,10 +330,12 @@ export class Relays {
 
 /** What this browser can do, as the relay names it. */
 function features() {
-  /** @type {(end: typeof RTCRtpReceiver | typeof RTCRtpSender | undefined, type: string) => unknown} */
-  const has = (end, type) => end?.getCapabilities(type.split("/")[0])?.codecs.some(({ mimeType }) => mimeType === type);
-  const [red, av1] = ["audio/red", "video/AV1"].map((type) => has(globalThis.RTCRtpReceiver, type));
-  const able = { adaptive: true, red, copies: red && worker, reports: IS_CHROMIUM, av1, av1_screen: IS_CHROMIUM && has(RTCRtpSender, "video/AV1") };
+  const hasAV1 = (/** @type {typeof RTCRtpReceiver | typeof RTCRtpSender | undefined} */ end) =>
+    end?.getCapabilities("video")?.codecs.some(({ mimeType }) => mimeType === "video/AV1");
+  const able = {
+    adaptive: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
+    av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: IS_CHROMIUM && hasAV1(RTCRtpSender),
+  };
   return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();
 }
 

@@ -1,27 +1,31 @@
-import { copier } from "./copies.js";
+import { copier, newestFrame } from "./copies.js";
 import { merger } from "./merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
 export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
+/** Firefox does not. */
+export const PLAYS_RED = Boolean(globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red"));
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
 const START_WITHIN_MS = 3000;
 
 /** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
 export let worker;
+/** The same in a browser that cannot play RED, where it only strips the copies from the sound. @type {Worker | undefined} */
+export let redStripper;
 /** @type {Promise<void> | undefined} */
 let starting;
 
 /** Resolves once `worker` runs, or cannot, as when the page's policy forbids it. */
 export function startWorker() {
   return (starting ??= new Promise((resolve) => {
-    if (!IS_CHROMIUM || !globalThis.RTCRtpScriptTransform) return resolve();
+    if ((!IS_CHROMIUM && PLAYS_RED) || !globalThis.RTCRtpScriptTransform) return resolve();
     // A worker's script must have the page's origin, and the SDK's may be a relay's.
-    const url = URL.createObjectURL(new Blob([`(${serve})(${copier}, ${merger})`], { type: "text/javascript" }));
+    const url = URL.createObjectURL(new Blob([`(${serve})(${copier}, ${newestFrame}, ${merger})`], { type: "text/javascript" }));
     setTimeout(resolve, START_WITHIN_MS);
     try {
       const started = new Worker(url);
       started.onerror = () => resolve();
-      started.onmessage = () => resolve(void (worker = started));
+      started.onmessage = () => resolve(void (IS_CHROMIUM ? (worker = started) : (redStripper = started)));
     } catch {
       resolve();
     }
@@ -29,24 +33,36 @@ export function startWorker() {
 }
 
 /**
- * Runs in the worker, as do the two functions that it is given. None of them may use anything outside itself.
+ * Runs in the worker, as do the functions that it is given. None of them may use anything outside itself.
  * @param {typeof copier} makeCopier
+ * @param {typeof newestFrame} newest
  * @param {typeof merger} makeMerger
  */
-function serve(makeCopier, makeMerger) {
-  /** @param {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort}}} event */
-  function addCopies({ transformer: { readable, writable, options: port } }) {
-    const withCopies = makeCopier();
+function serve(makeCopier, newest, makeMerger) {
+  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip"}}} Transform */
+
+  /** @param {Transform} event */
+  function transformSound({ transformer: { readable, writable, options } }) {
+    const change = options === "strip" ? stripCopies : copyAdder(options);
+    readable.pipeThrough(new TransformStream({ transform: (frame, out) => (change(frame), out.enqueue(frame)) })).pipeTo(writable).catch(() => {});
+  }
+
+  /** @param {MessagePort} port tells the distances */
+  function copyAdder(port) {
+    const withCopies = makeCopier(newest);
     /** @type {number[]} */
     let distances = [];
     port.onmessage = ({ data }) => (distances = data);
-    readable.pipeThrough(new TransformStream({
-      transform(frame, out) {
-        const { mimeType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
-        if (mimeType === "audio/red") frame.data = withCopies(new Uint8Array(frame.data), rtpTimestamp, distances).buffer;
-        out.enqueue(frame);
-      },
-    })).pipeTo(writable).catch(() => {});
+    return (/** @type {RTCEncodedAudioFrame} */ frame) => {
+      const { mimeType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+      if (mimeType === "audio/red") frame.data = withCopies(new Uint8Array(frame.data), rtpTimestamp, distances).buffer;
+    };
+  }
+
+  /** @param {RTCEncodedAudioFrame} frame which the browser takes for Opus, whatever its payload type */
+  function stripCopies(frame) {
+    const RED_PAYLOAD_TYPE = 63;
+    if (frame.getMetadata().payloadType === RED_PAYLOAD_TYPE) frame.data = newest(new Uint8Array(frame.data)).frame.buffer;
   }
 
   /** @param {MessageEvent<import("./cover.js").CoverJob>} event */
@@ -100,7 +116,7 @@ function serve(makeCopier, makeMerger) {
   }
 
   // If a bundler has made these lean on helpers of its own, they fail here, and not in the middle of the sound.
-  makeCopier()(Uint8Array.of(0, 0), 0, [0]);
-  Object.assign(globalThis, { onrtctransform: addCopies, onmessage: cover });
+  makeCopier(newest)(Uint8Array.of(0, 0), 0, [0]);
+  Object.assign(globalThis, { onrtctransform: transformSound, onmessage: cover });
   postMessage("running");
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { buffer, bufferFor, PageTimes } from "../sdk/buffer.js";
-import { copier, SOUNDS } from "../sdk/copies.js";
+import { copier, newestFrame, SOUNDS } from "../sdk/copies.js";
 import { Demand } from "../sdk/demand.js";
 import { Encodings } from "../sdk/encodings.js";
 import { merger } from "../sdk/merge.js";
@@ -26,7 +26,7 @@ function virtualClock(t) {
 }
 
 test("a packet of sound has the frames from the chosen distances, in place of the browser's own copy", () => {
-  const withCopies = copier();
+  const withCopies = copier(newestFrame);
   /** Frame n is n % 3 + 1 bytes of n. The timestamps wrap at frame 5. @type {(n: number, distances: number[]) => number[]} */
   const send = (n, distances) => [...withCopies(Uint8Array.of(0x80 | 111, 15, 0, 2, 111, 99, 99, ...Array((n % 3) + 1).fill(n)), ((n - 5) * 960) >>> 0, distances)];
   assert.deepEqual(send(0, []), [111, 0]);
@@ -54,6 +54,12 @@ test("a path is lossy after two bad reports and for longer the longer it lasts, 
     return Array.from({ length: 20 }, () => report(0)).indexOf(SOUNDS.plain) + 1;
   };
   assert.deepEqual([reportsToClean(100), reportsToClean(2)], [10, 4]);
+});
+
+test("the sound keeps its full rate for a lossy listener who cannot use copies", () => {
+  const paths = new Paths();
+  for (let i = 0; i < 3; i++) paths.update({ level: "good", others: { ann: { recent: { down: 0.2, up: 0.2 }, no_copies: true }, bob: {} } });
+  assert.deepEqual([paths.sound, paths.lossFrom("ann") > 0], [SOUNDS.plain, true]);
 });
 
 test("the SDK answers reports of loss as its stand-in does", () => {

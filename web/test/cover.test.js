@@ -50,7 +50,7 @@ async function join({ urls, token, camera = false, policy }) {
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
   // A join waits only so long for the SDK's worker, and a swamped machine may take longer.
   const helper = await import(`${location.origin}/sdk/worker.js`);
-  while (!policy && "MediaStreamTrackGenerator" in window && !helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
+  while (!policy && !helper.worker && !helper.redStripper) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
   let offset = 0;
@@ -283,7 +283,7 @@ test("loss and tiles", async (t) => {
     await closeWithoutErrors([tutor, student]);
   });
 
-  await t.test("a page with no worker plays on uncovered, and Firefox hears everyone and is covered", async (t) => {
+  await t.test("a page with no worker plays on uncovered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {
     const { members } = await cluster.room({}, { link: lossy }, { link: lossy });
     const fox = browserFor(t, firefox());
     const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
@@ -291,7 +291,12 @@ test("loss and tiles", async (t) => {
     await Promise.all([hears(tutor, strict, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1500")]);
 
     const other = await enter(await fox, members[2]);
-    await Promise.all([hears(strict, tutor, false), until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2)]);
+    await until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2);
+    await hears(strict, tutor, true);
+    await until("sound that Firefox can decode", async () => {
+      const grew = await growth(other, "inbound-rtp", "audio");
+      return grew("concealedSamples") / grew("totalSamplesReceived");
+    }, (concealed) => concealed < 0.2);
     await Promise.all([becomes(other, "covered", true), becomes(other, "moving", LARGE)]);
     await call(tutor, "fault", "stall");
     await sleep(STALL_MS);
