@@ -15,6 +15,7 @@ const backloggedAfter = 100 * ms
 
 // onFeedback takes a transport-wide report.
 func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
+	d.path.Overflows = d.pageOverflows()
 	switch d.path.Read(now, report, d.core.arrivals[:], &d.estimator) {
 	case feedback.Invalid:
 		d.core.count(counter.DroppedFeedback)

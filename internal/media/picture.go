@@ -14,6 +14,9 @@ func (sub *subscription) watchPicture(now time.Duration) {
 	if !sub.stream.video || !sub.sought() || sub.flowing || sub.hasKeyframe(now) || !sub.decodes(sub.stream.packets.End()-1) {
 		return
 	}
+	if sub.awaitsClearWay(now) {
+		return
+	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || now-sub.stoppedAt > maxWrapWait {
 		sub.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
-	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -24,21 +23,6 @@ const (
 	// its headers. A browser sends a page at 2.5 times its limit, and what comes faster than a link can
 	// take it overflows the uplink, or spends its time for repair in the relay's queue.
 	screenLimit = 1650 * unit.Kbps
-)
-
-// For a viewer whose link is both thin and lossy: see pageLimit.
-const (
-	// usualPage is the bytes of a page of text at 1080p, and pageLoss the loss that hits one such page in five.
-	usualPage, pageLoss = 150_000, 0.002
-	// A link is thin if such a page takes thinPage. On a wider one, a lower limit costs 0.4 dB and saves few keyframes.
-	thinPage = 600 * ms
-	// A low limit blurs the screen for everyone. So it holds only for a keyframe that follows one which
-	// failed, unless the screen's own pages take hopelessPage, and would nearly always break.
-	hopelessPage = time.Second
-	// repairSlack is the time that a repair needs beyond word of the loss, for a burst of it and a second try.
-	repairSlack = 100 * ms
-	// leastScreenLimit is as far as one viewer may lower the limit. A page then takes 1.6 s.
-	leastScreenLimit = 300 * unit.Kbps
 )
 
 func (s *stream) isScreen() bool { return s.id == track.Screen }
@@ -98,40 +82,12 @@ func (u *uplink) screenCap(now time.Duration) unit.Rate {
 		if !s.showsScreen() {
 			continue
 		}
-		limit = min(limit, screenLimit)
+		limit = min(limit, screenLimit, s.uplinkPageLimit())
 		for _, sub := range s.subscriptions {
-			if sub.sought() {
+			if sub.sought() && !sub.missesPage(now) {
 				limit = min(limit, sub.pageLimit(now))
 			}
 		}
 	}
 	return limit
-}
-
-// pageLimit is the limit under which a page reaches the relay so slowly that this link can repair all of it.
-// A packet's age runs while it waits here, and past the age limit one loss breaks the picture. It does not
-// run at the publisher. So on a link that is both thin and lossy, the page must do its waiting there.
-func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
-	d := sub.down
-	link := d.estimator.Proven(now)
-	if d.path.Down.Share() < pageLoss || link == 0 {
-		return allocate.Unlimited
-	}
-	room := max(link*bwe.FillShare-max(0, d.repair.Demand-sub.stream.source.Demand()), bwe.MinPublish)
-	onLink := func(bytes int) time.Duration {
-		return time.Duration(float64(bytes) / room.BytesIn(time.Second) * float64(time.Second))
-	}
-	mayWait := max(0, d.peer.room.budget.MaxAge-d.path.Patience()-repairSlack)
-	keyframes := &sub.stream.keyframes
-	retrying := keyframes.Has(sub.brokenAt) && (!sub.flowing || sub.repair.Next() <= keyframes.Spans()[0].End)
-	if onLink(usualPage) <= max(mayWait, thinPage) || !retrying && onLink(keyframes.Bytes()) <= hopelessPage {
-		return allocate.Unlimited
-	}
-	pace := unit.RateOf(usualPage, onLink(usualPage)-mayWait)
-	for _, other := range sub.stream.up.videos { // They share the publisher's pace.
-		if other != sub.stream {
-			pace += other.source.Demand()
-		}
-	}
-	return max(pace/bwe.PublisherPace, leastScreenLimit)
 }

@@ -60,6 +60,7 @@ type stream struct {
 	gaps      repair.Gaps
 	reception reception
 	requests  keyframe.Policy
+	pages     pages
 }
 
 // receive keeps the first copy of each number. A packet that is not to be kept
@@ -112,6 +113,9 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		}
 		grew = s.run.add(seq, len(bytes), h.Marker) && s.video
 		s.midFrame = !h.Marker
+	}
+	if s.isScreen() {
+		s.followPages(now, h, len(bytes), seq == s.packets.End()-1)
 	}
 	s.followFrame(now)
 	if s.video && seq > s.keyframes.Newest() && s.codecOf(h.PayloadType).StartsKeyframe(h.Payload(bytes)) {

@@ -21,7 +21,10 @@ const grownAt = new WeakMap();
  * @param {number} [pageMs] as `PageTimes` gives it
  */
 export function bufferFor(source, loss, pageMs = 0) {
-  if (source === "screen") return loss ? SCREEN_MS.most : Math.min(SCREEN_MS.most, Math.max(SCREEN_MS.least, pageMs + SCREEN_MS.encoding));
+  if (source === "screen") {
+    const { least, encoding, most } = SCREEN_MS;
+    return loss ? most : pageMs > least ? Math.min(most, pageMs + encoding) : least;
+  }
   if (!loss) return null;
   const { base, perLoss, least, most, step } = VOICE_MS;
   return step * Math.round(Math.min(most, Math.max(least, base + perLoss * loss)) / step);

@@ -98,7 +98,7 @@ test("a screen's buffer follows its slowest recent page, but no keyframe and no 
     pages.observe([{ ...stats }, { trackIdentifier: "a browser that counts none of this" }]);
     return bufferFor("screen", 0, pages.of(receiver));
   };
-  assert.deepEqual([after(), after(600, 1, 1), after(750, 30), after(100), after(250), after(20), after(900)], [180, 180, 180, 180, 320, 320, 400]);
+  assert.deepEqual([after(), after(600, 1, 1), after(750, 30), after(170), after(250), after(20), after(900)], [180, 180, 180, 180, 320, 320, 400]);
   clock.now += 121_000;
   assert.equal(after(20), 180);
 });

@@ -125,6 +125,9 @@ func (p *Person) Tick(now time.Duration) time.Duration {
 		for s.due <= now {
 			p.sendScreen(now)
 		}
+		if p.camera.media.Browser {
+			p.repeatScreen(now)
+		}
 		due = min(due, s.due)
 	}
 	return due

@@ -17,6 +17,9 @@ const (
 	pageBytes      = 150_000 // a page turn, or a keyframe
 	screenMeanBps  = 8 * (pageBytes + (framesPerPage-1)*stillBytes) / framesPerPage
 
+	// screenRepeat is how soon a Browser repeats a still picture, so that it can answer a request for a keyframe.
+	screenRepeat = 250 * time.Millisecond
+
 	// screenHorizon outlasts a page's time on the thinnest link that could show it.
 	screenHorizon = 30 * time.Second
 )
@@ -24,16 +27,16 @@ const (
 // screen is a person's second video.
 type screen struct {
 	encoding
-	canvas   bool
-	due      time.Duration
-	fresh    bool            // a new connection takes a frame of slides at once
-	nextTurn int             // in so many frames
-	turns    []time.Duration // the one at index i ends page i
+	canvas      bool
+	due, sentAt time.Duration
+	fresh       bool            // a new connection takes a frame of slides at once
+	nextTurn    int             // in so many frames
+	turns       []time.Duration // the one at index i ends page i
 }
 
 func newScreen(canvas bool) *screen {
 	return &screen{
-		encoding: encoding{stream: endpoint.Stream{Track: track.Screen}, log: newFrameLog(screenHorizon, screenInterval)},
+		encoding: encoding{stream: endpoint.Stream{Track: track.Screen}, log: newFrameLog(screenHorizon, screenRepeat)},
 		canvas:   canvas,
 	}
 }
@@ -42,7 +45,7 @@ func (p *Person) sendScreen(now time.Duration) {
 	p.settle(now)
 	s := p.screen
 	timestamp := wire.Ticks(s.due, codec.VP8.ClockRate)
-	s.due += screenInterval
+	s.due, s.sentAt = s.due+screenInterval, now
 	size := stillBytes
 	if s.nextTurn--; s.nextTurn < 0 && !s.canvas {
 		s.turns, s.nextTurn, size = append(s.turns, now), framesPerPage-1, pageBytes
@@ -56,6 +59,17 @@ func (p *Person) sendScreen(now time.Duration) {
 	const drawnFor = 3 * time.Second
 	if s.canvas && !p.camera.media.Browser && s.due > p.present.From+drawnFor {
 		s.due = Never
+	}
+}
+
+// repeatScreen sends a keyframe that is wanted at the SDK's next repeat of the picture. The other repeats are next to nothing, and are left out.
+func (p *Person) repeatScreen(now time.Duration) {
+	s := p.screen
+	for ; s.sentAt != 0 && now-s.sentAt >= screenRepeat; s.sentAt += screenRepeat {
+		if s.keyframeWanted && p.sends(now, s.stream) {
+			p.settle(now)
+			p.sendEncoded(now, &s.encoding, wire.Ticks(now, codec.VP8.ClockRate), pageBytes, len(s.turns))
+		}
 	}
 }
 

@@ -78,6 +78,8 @@ type Stream interface {
 // Path is what is known of the way to one subscriber and back.
 type Path struct {
 	meter.Link
+	// Overflows says that what is lost now is the sender's own doing, and so no part of the link's loss.
+	Overflows bool
 	sends window.Window[Send] // by transport-wide number
 	// unreported is the first number after all that reports have covered.
 	unreported int64

@@ -76,7 +76,7 @@ func (p *Path) onNews(now time.Duration, s *Send, received bool) {
 		p.Down.Add(0, 1)
 		return
 	}
-	if !p.silence.outage || p.silence.brief() { // A long outage says nothing of the link that comes back.
+	if (!p.silence.outage || p.silence.brief()) && !p.Overflows { // A long outage says nothing of the link that comes back.
 		p.Down.Add(1, 0)
 		p.noteMissed(s)
 	}

@@ -398,8 +398,8 @@
   test: TestInsuranceRanksLowerWhileNewVideoWaits
 - name: outage-not-loss
   file: feedback/report.go
-  text: "if !p.silence.outage || p.silence.brief() {"
-  with: "if true {"
+  text: "(!p.silence.outage || p.silence.brief())"
+  with: "true"
   package: scenarios
   test: TestUntunedLinks/^storm-far$
 - name: held-until
@@ -913,7 +913,7 @@
   package: internal/media/bwe
   test: TestOnlyALimitThatWasMetIsProven
 - name: screen-page-limit
-  file: screen.go
+  file: pages.go
   text: "150_000, 0.002"
   with: "150_000, 2"
   package: scenarios
