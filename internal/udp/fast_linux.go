@@ -34,7 +34,8 @@ type FastPath struct {
 type fastConn struct {
 	ring       *divert.Ring
 	kernelLead time.Duration // of the ring's clock on Now
-	ringFirst  bool
+	inbox      *Inbox        // for the socket
+	held       []Packet      // from the socket, and later than the ring's oldest
 
 	sender int // a packet socket
 	hops   *nexthop.Cache
@@ -78,7 +79,7 @@ func (f *FastPath) open(conns []*Conn, bufferBytes int) error {
 		return err
 	}
 	for i, c := range conns {
-		c.fast = &fastConn{ring: f.diverter.Rings[i], kernelLead: lead, sender: f.senders[i], hops: f.table.NewCache(c.addr.Port())}
+		c.fast = &fastConn{ring: f.diverter.Rings[i], kernelLead: lead, inbox: NewInbox(), sender: f.senders[i], hops: f.table.NewCache(c.addr.Port())}
 	}
 	return nil
 }

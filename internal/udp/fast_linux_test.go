@@ -211,7 +211,7 @@ func TestOnlySoundDatagramsFromElsewhereToThisHostAreTaken(t *testing.T) {
 	eachFamily(t, func(c *call) {
 		client, at := c.clientConn.Addr(), func(ip string) netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr(ip), c.relayAddr.Port()) }
 		left := [][]byte{packet(client, at(c.gateway), 100), packet(client, c.relayAddr, 100)[:90]}
-		for _, forged := range map[string][]string{"IPv4": {c.relay, "127.0.0.9", "0.0.0.0", "224.0.0.1"}, "IPv6": {c.relay, "::1", "::ffff:127.0.0.1", "fe80::2"}}[c.name] {
+		for _, forged := range map[string][]string{"IPv4": {c.relay, "127.0.0.9", "0.0.0.0", "224.0.0.1"}, "IPv6": {c.relay, "::1", "::ffff:127.0.0.9", "fe80::2"}}[c.name] {
 			left = append(left, packet(at(forged), c.relayAddr, 100))
 		}
 		for _, p := range left {
@@ -261,25 +261,24 @@ func TestFullRingCountsItsDrops(t *testing.T) {
 	})
 }
 
-func TestFloodOnEitherPathDoesNotStarveTheOther(t *testing.T) {
+func TestRingAndSocketAreReadInTheOrderOfArrival(t *testing.T) {
 	isolated(t, func(n *network) {
 		c, turn, out := n.call(families[0], "::"), listen(t, "127.0.0.1"), NewOutbox()
-		for _, sender := range []*Conn{c.clientConn, turn, c.clientConn, turn} {
-			for !out.Full() {
-				out.Add(make([]byte, 30), c.relayAddr, 0)
+		const each = inboxSize + 10
+		for _, sender := range []*Conn{c.clientConn, turn, c.clientConn} {
+			for i := range each {
+				out.Add(bytes.Repeat([]byte{byte(i)}, 30), c.relayAddr, 0)
+				sender.Send(out)
 			}
-			sender.Send(out)
 		}
-		n.eventually("both have packets", func() bool {
-			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.relayConn.fd), Events: unix.POLLIN}, {Fd: int32(c.relayConn.fast.ring.FD()), Events: unix.POLLIN}}, 0)
-			return ready == 2
-		})
-		senders := map[netip.AddrPort]bool{}
-		for _, p := range receive(t, c.relayConn, 2*inboxSize) {
-			senders[p.From] = true
-		}
-		if len(senders) != 2 {
-			t.Errorf("two batches came from %v", senders)
+		// A packet that the kernel had yet to deliver is rightly later, and one read of two clocks is inexact.
+		senders, latest := map[netip.AddrPort]int{}, time.Duration(0)
+		for i, p := range receive(t, c.relayConn, 3*each) {
+			if int(p.Data[0]) != senders[p.From]%each || p.From != turn.Addr() && p.Arrival < latest {
+				t.Fatalf("packet %d is number %d from %v, and came %v before another", i, p.Data[0], p.From, latest-p.Arrival)
+			}
+			senders[p.From]++
+			latest = max(latest, p.Arrival)
 		}
 	})
 }

@@ -1,10 +1,8 @@
 package udp
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net/netip"
-	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,49 +10,43 @@ import (
 	"github.com/brightbay/brightrelay/internal/udp/frame"
 )
 
-// receiveBoth fills a batch from the ring and the socket. They take turns to go first, so that a flood on one cannot starve the other.
+// maxCorrupt keeps a flood of corrupt packets from holding Receive for more than about a millisecond.
+const maxCorrupt = 4096
+
+// receiveBoth merges the ring's packets and the socket's by their arrival. So a sender's
+// fragmented packets keep their place among its others, and a flood on one path cannot starve the other.
 func (c *Conn) receiveBoth(in *Inbox) []Packet {
-	var first, n int
-	if c.fast.ringFirst = !c.fast.ringFirst; c.fast.ringFirst {
-		first = c.receiveRing(in, 0)
-		n = c.receiveSocket(in, first)
-	} else {
-		first = c.receiveSocket(in, 0)
-		n = c.receiveRing(in, first)
+	f, batch, socketEmpty := c.fast, in.packets[:0], false
+	defer f.ring.Release()
+	for giveUp := c.Received.Corrupt + maxCorrupt; len(batch) < inboxSize && c.Received.Corrupt < giveUp; {
+		if len(f.held) == 0 && !socketEmpty {
+			f.held = c.receiveSocket(f.inbox)
+			socketEmpty = Drained(f.held)
+		}
+		buffer := in.buffers[len(batch)][:]
+		packet, stamp := f.ring.Peek()
+		switch arrival := stamp - f.kernelLead; {
+		case len(f.held) > 0 && (packet == nil || f.held[0].Arrival < arrival):
+			f.held[0].Data = buffer[:copy(buffer, f.held[0].Data)]
+			batch, f.held = append(batch, f.held[0]), f.held[1:]
+		case packet != nil:
+			f.ring.Skip()
+			data, from, local, ok := frame.Read(buffer[:copy(buffer, packet)])
+			if !ok {
+				c.Received.Corrupt++
+				continue
+			}
+			if !c.addr.Addr().IsUnspecified() {
+				local = netip.Addr{}
+			}
+			batch = append(batch, Packet{Data: data, From: from, Local: local, Arrival: arrival})
+			c.Received.Fast++
+		default:
+			return batch
+		}
 	}
-	if 0 < first && first < n { // a sender's fragmented packets must not pass its others
-		slices.SortStableFunc(in.packets[:n], func(a, b Packet) int { return cmp.Compare(a.Arrival, b.Arrival) })
-	}
-	return in.packets[:n]
+	return batch
 }
-
-// receiveRing adds to a batch of n packets, and returns its new length.
-func (c *Conn) receiveRing(in *Inbox, n int) int {
-	ring, wildcard := c.fast.ring, c.addr.Addr().IsUnspecified()
-	for tries := 0; n < inboxSize && tries < maxRingReads; tries++ {
-		packet, stamp := ring.Next()
-		if packet == nil {
-			break
-		}
-		buffer := in.buffers[n][:]
-		data, from, local, ok := frame.Read(buffer[:copy(buffer, packet)])
-		if !ok {
-			c.Received.Corrupt++
-			continue
-		}
-		if !wildcard {
-			local = netip.Addr{}
-		}
-		in.packets[n] = Packet{Data: data, From: from, Local: local, Arrival: stamp - c.fast.kernelLead}
-		c.Received.Fast++
-		n++
-	}
-	ring.Release()
-	return n
-}
-
-// maxRingReads keeps a flood of corrupt packets from holding Receive for more than about a millisecond.
-const maxRingReads = 64 * inboxSize
 
 // frameMessage is the part of a message that only whole frames need.
 type frameMessage struct {

@@ -41,18 +41,14 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 	if c.fast != nil {
 		return c.receiveBoth(in)
 	}
-	return in.packets[:c.receiveSocket(in, 0)]
+	return c.receiveSocket(in)
 }
 
-// receiveSocket adds to a batch that has some packets, and returns its new length.
-func (c *Conn) receiveSocket(in *Inbox, has int) int {
-	if has == inboxSize {
-		return has
-	}
+func (c *Conn) receiveSocket(in *Inbox) []Packet {
 	before := Now()
-	got, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.system.messages[has:]) // an error means nothing to read
-	n, clocks := has+got, readClocks()
-	for i := has; i < n; i++ {
+	n, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.system.messages[:]) // an error means nothing to read
+	clocks := readClocks()
+	for i := range n {
 		in.packets[i] = Packet{
 			Data:    in.buffers[i][:in.system.messages[i].size],
 			From:    in.system.addrs[i].get(),
@@ -65,7 +61,7 @@ func (c *Conn) receiveSocket(in *Inbox, has int) int {
 		clocks.now = before // the thread may have been held up since the socket was empty
 		c.clock = newArrivalClock(clocks)
 	}
-	return n
+	return in.packets[:n]
 }
 
 // clocks is one reading of the monotonic clock, and the wall clock's lead on it.

@@ -48,6 +48,9 @@ func (w *Waiter) Wait(until time.Duration, conn *Conn) {
 	if conn != nil {
 		if fds[1].Fd = int32(conn.fd); conn.fast != nil {
 			fds[2].Fd = int32(conn.fast.ring.FD())
+			if len(conn.fast.held) > 0 {
+				return
+			}
 		}
 	}
 	if w.KeepP && conn == nil {

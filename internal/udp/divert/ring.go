@@ -29,7 +29,7 @@ type Ring struct {
 	data []byte
 	mask uint64
 
-	read, written uint64
+	read, next, written uint64 // next follows the packet that Peek returned
 }
 
 // FD is readable while the Ring has packets.
@@ -38,9 +38,9 @@ func (r *Ring) FD() int { return r.fd }
 // Drops counts the packets that found the Ring full. Any goroutine may call it.
 func (r *Ring) Drops() uint64 { return r.drops.Load() }
 
-// Next returns the oldest packet, or nil, and its arrival by the kernel's monotonic clock.
+// Peek returns the oldest packet, or nil, and its arrival by the kernel's monotonic clock.
 // Other bytes may follow the packet. They are all valid until Release.
-func (r *Ring) Next() (packet []byte, arrival time.Duration) {
+func (r *Ring) Peek() (packet []byte, arrival time.Duration) {
 	for {
 		if r.read == r.written {
 			if r.written = r.producer.Load(); r.read == r.written {
@@ -53,13 +53,17 @@ func (r *Ring) Next() (packet []byte, arrival time.Duration) {
 			return nil, 0 // another core is still writing it
 		}
 		size := unix.BPF_RINGBUF_HDR_SZ + uint64(header&^unix.BPF_RINGBUF_DISCARD_BIT)
-		r.read += size
+		r.next = r.read + size
 		if header&unix.BPF_RINGBUF_DISCARD_BIT == 0 {
 			record = record[unix.BPF_RINGBUF_HDR_SZ:size]
 			return record[stampSize:], time.Duration(binary.NativeEndian.Uint64(record))
 		}
+		r.Skip()
 	}
 }
 
-// Release gives the kernel back the space of the packets that Next has returned.
+// Skip moves past the packet that Peek returned.
+func (r *Ring) Skip() { r.read = r.next }
+
+// Release gives the kernel back the space of the packets that were skipped.
 func (r *Ring) Release() { r.consumer.Store(r.read) }

@@ -28,15 +28,16 @@ func TestRingIsReadAsTheKernelWritesIt(t *testing.T) {
 	for n := byte(1); n < 50; n++ {
 		write(0, unix.BPF_RINGBUF_DISCARD_BIT)
 		finish := write(n, unix.BPF_RINGBUF_BUSY_BIT)
-		if packet, _ := r.Next(); packet != nil {
+		if packet, _ := r.Peek(); packet != nil {
 			t.Fatal("read a record that was discarded or unfinished")
 		}
 		finish()
 		released := r.consumer.Load()
-		if packet, arrival := r.Next(); !bytes.Equal(packet, bytes.Repeat([]byte{n}, room)) || arrival != time.Duration(n) {
+		if packet, arrival := r.Peek(); !bytes.Equal(packet, bytes.Repeat([]byte{n}, room)) || arrival != time.Duration(n) {
 			t.Fatalf("record %d has %v at %v", n, packet, arrival)
 		}
-		if packet, _ := r.Next(); packet != nil || r.consumer.Load() != released {
+		r.Skip()
+		if packet, _ := r.Peek(); packet != nil || r.consumer.Load() != released {
 			t.Fatal("read past the end, or gave space back early")
 		}
 		if r.Release(); r.consumer.Load() != r.producer.Load() {
