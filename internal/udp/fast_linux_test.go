@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -292,12 +293,14 @@ func TestFastPathKeepsTheAgeLimit(t *testing.T) {
 
 		before := Now()
 		out.Add(make([]byte, 100), c.relayAddr, 0)
-		c.clientConn.Send(out)
+		var sending sync.WaitGroup
+		sending.Go(func() { time.Sleep(20 * time.Millisecond); c.clientConn.Send(out) })
 		if waiter.Wait(before+patience, c.relayConn); Now() >= before+patience {
-			t.Fatal("a packet in the ring did not end the wait")
+			t.Error("a packet in the ring did not end the wait")
 		}
+		sending.Wait()
 		SleepUntil(Now() + 20*time.Millisecond)
-		if read, at := Now(), receive(t, c.relayConn, 1)[0].Arrival; at < before-time.Millisecond || at > read-10*time.Millisecond {
+		if read, at := Now(), receive(t, c.relayConn, 1)[0].Arrival; at < before+19*time.Millisecond || at > read-10*time.Millisecond {
 			t.Errorf("sent at %v, stamped %v, read at %v", before, at, read)
 		}
 

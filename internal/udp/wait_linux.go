@@ -46,12 +46,15 @@ func NewWaiter() (*Waiter, error) {
 func (w *Waiter) Wait(until time.Duration, conn *Conn) {
 	fds := [3]unix.PollFd{{Fd: int32(w.event), Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}}
 	if conn != nil {
-		if fds[1].Fd = int32(conn.fd); conn.fast != nil {
-			fds[2].Fd = int32(conn.fast.ring.FD())
-			if len(conn.fast.held) > 0 {
-				return
-			}
+		fds[1].Fd = int32(conn.fd)
+	}
+	if conn != nil && conn.fast != nil {
+		if len(conn.fast.held) > 0 {
+			return
 		}
+		conn.fast.ring.Awaited(true)
+		defer conn.fast.ring.Awaited(false)
+		fds[2].Fd = int32(conn.fast.ring.FD())
 	}
 	if w.KeepP && conn == nil {
 		// The runtime's preemption signal ends this wait, so it cannot hold up a collection.

@@ -27,12 +27,12 @@ type key struct {
 	Port uint32
 }
 
-const keySize = 20
+const keySize, stateSize = 20, int(unsafe.Sizeof(state{}))
 
 type maps struct {
-	ports *ebpf.Map // a key's ring
-	rings *ebpf.Map
-	drops *ebpf.Map // for each ring
+	ports  *ebpf.Map // a key's ring
+	rings  *ebpf.Map
+	states *ebpf.Map // for each ring
 }
 
 // Diverter is a loaded program with its rings.
@@ -78,11 +78,11 @@ func (d *Diverter) load(ringBytes int) (err error) {
 	count, page := uint32(len(d.bound)), os.Getpagesize()
 	ringSpec := ebpf.MapSpec{Name: "relay_ring", Type: ebpf.RingBuf, MaxEntries: uint32(ringBytes)}
 	d.maps = maps{
-		ports: newMap(ebpf.MapSpec{Name: "relay_ports", Type: ebpf.Hash, KeySize: keySize, ValueSize: 4, MaxEntries: count * maxAddresses}),
-		rings: newMap(ebpf.MapSpec{Name: "relay_rings", Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: count, InnerMap: &ringSpec}),
-		drops: newMap(ebpf.MapSpec{Name: "relay_drops", Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: count, Flags: unix.BPF_F_MMAPABLE}),
+		ports:  newMap(ebpf.MapSpec{Name: "relay_ports", Type: ebpf.Hash, KeySize: keySize, ValueSize: 4, MaxEntries: count * maxAddresses}),
+		rings:  newMap(ebpf.MapSpec{Name: "relay_rings", Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: count, InnerMap: &ringSpec}),
+		states: newMap(ebpf.MapSpec{Name: "relay_states", Type: ebpf.Array, KeySize: 4, ValueSize: uint32(stateSize), MaxEntries: count, Flags: unix.BPF_F_MMAPABLE}),
 	}
-	drops := mapMemory(d.maps.drops, 0, 8*len(d.bound), unix.PROT_READ)
+	states := mapMemory(d.maps.states, 0, stateSize*len(d.bound), unix.PROT_READ|unix.PROT_WRITE)
 	var numbers, rings []uint32
 	for i := range count {
 		ring := newMap(ringSpec)
@@ -93,9 +93,10 @@ func (d *Diverter) load(ringBytes int) (err error) {
 		}
 		numbers, rings = append(numbers, i), append(rings, uint32(ring.FD()))
 		d.Rings = append(d.Rings, &Ring{
-			fd: ring.FD(), consumer: counterAt(consumer), producer: counterAt(producer), drops: counterAt(drops[8*i:]),
+			fd: ring.FD(), consumer: counterAt(consumer), producer: counterAt(producer), state: (*state)(unsafe.Pointer(&states[stateSize*int(i)])),
 			data: producer[page:], mask: uint64(ringBytes - 1),
 		})
+		d.Rings[i].Awaited(false)
 	}
 	// Each update of a map of maps waits for all cores, so they go in one call.
 	if _, err := d.maps.rings.BatchUpdate(numbers, rings, nil); err != nil {

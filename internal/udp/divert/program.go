@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -51,12 +52,12 @@ func program(m *maps) asm.Instructions {
 		asm.Instructions{asm.JNE.Imm(asm.R0, 0, "pass")},
 		lookUp(m.rings, ringAt),
 		asm.Instructions{asm.JEq.Imm(asm.R0, 0, "pass"), asm.Mov.Reg(ring, asm.R0)},
-		reserve(), fill(),
-		label("full", lookUp(m.drops, ringAt)),
+		reserve(), fill(m),
+		label("full", lookUp(m.states, ringAt)),
 		asm.Instructions{
 			asm.JEq.Imm(asm.R0, 0, "drop"),
 			asm.Mov.Imm(asm.R1, 1),
-			asm.StoreXAdd(asm.R0, asm.R1, asm.DWord),
+			asm.StoreXAdd(asm.R0, asm.R1, asm.DWord), // the first field
 			asm.Mov.Imm(asm.R0, xdpDrop).WithSymbol("drop"), asm.Return(),
 			asm.Mov.Imm(asm.R0, xdpPass).WithSymbol("pass"), asm.Return(),
 		},
@@ -139,7 +140,7 @@ func reserve() asm.Instructions {
 }
 
 // fill writes the time and the IP packet to the record.
-func fill() asm.Instructions {
+func fill(m *maps) asm.Instructions {
 	return slices.Concat(
 		asm.Instructions{
 			asm.FnKtimeGetNs.Call(),
@@ -147,13 +148,18 @@ func fill() asm.Instructions {
 			asm.Mov.Reg(asm.R4, size),
 		},
 		copyFrame(frame.EthernetSize, record, stampSize),
+		asm.Instructions{asm.JNE.Imm(asm.R0, 0, "discard")},
+		lookUp(m.states, ringAt),
 		asm.Instructions{
+			asm.JEq.Imm(asm.R0, 0, "discard"),
 			asm.Mov.Reg(asm.R1, record),
-			asm.Mov.Imm(asm.R2, 0),
-			asm.JNE.Imm(asm.R0, 0, "cut short"),
+			asm.LoadMem(asm.R2, asm.R0, int16(unsafe.Offsetof(state{}.submitFlags)), asm.DWord),
 			asm.FnRingbufSubmit.Call(),
 			asm.Ja.Label("drop"),
-			asm.FnRingbufDiscard.Call().WithSymbol("cut short"),
+
+			asm.Mov.Reg(asm.R1, record).WithSymbol("discard"), // the frame is shorter than its header says
+			asm.Mov.Imm(asm.R2, 0),
+			asm.FnRingbufDiscard.Call(),
 			asm.Ja.Label("pass"),
 		},
 	)

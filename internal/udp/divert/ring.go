@@ -19,12 +19,19 @@ const (
 	MaxPacket = 1536 - unix.BPF_RINGBUF_HDR_SZ - stampSize
 )
 
+// state is what the program and the reader share beside the ring.
+type state struct {
+	drops       atomic.Uint64
+	submitFlags atomic.Uint64
+	_           [48]byte // a cache line of its own
+}
+
 // Ring holds the packets of one port, from all of a card's queues. One goroutine at a time may read it.
 // The library's reader takes a lock for each record, and makes a system call to learn that there is none.
 type Ring struct {
 	fd                 int
 	consumer, producer *atomic.Uint64 // positions that only grow
-	drops              *atomic.Uint64
+	state              *state
 	// data goes on past the ring's end with its start again, so that no record wraps.
 	data []byte
 	mask uint64
@@ -32,11 +39,20 @@ type Ring struct {
 	read, next, written uint64 // next follows the packet that Peek returned
 }
 
-// FD is readable while the Ring has packets.
+// FD is readable while the Ring has packets. A wait for that must be announced with Awaited.
 func (r *Ring) FD() int { return r.fd }
 
+// Awaited says whether a new packet must wake the reader. That costs an interrupt, and a busy reader comes by itself.
+func (r *Ring) Awaited(awaited bool) {
+	flags := uint64(unix.BPF_RB_NO_WAKEUP)
+	if awaited {
+		flags = 0
+	}
+	r.state.submitFlags.Store(flags)
+}
+
 // Drops counts the packets that found the Ring full. Any goroutine may call it.
-func (r *Ring) Drops() uint64 { return r.drops.Load() }
+func (r *Ring) Drops() uint64 { return r.state.drops.Load() }
 
 // Peek returns the oldest packet, or nil, and its arrival by the kernel's monotonic clock.
 // Other bytes may follow the packet. They are all valid until Release.
