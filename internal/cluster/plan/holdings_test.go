@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/room"
@@ -29,5 +31,21 @@ func TestAnOwnerHandsALessonsRecordToItsSuccessor(t *testing.T) {
 	moves := f.Successor(r)
 	if f.write(r); stays != "" || moves != "n1" || f.Successor(r) != "" {
 		t.Errorf("successors: %q, then %q, and then %q", stays, moves, f.Successor(r))
+	}
+}
+
+func TestRoomsWithLikeIDsAreNotListedTogether(t *testing.T) {
+	f := newFixture(3)
+	for i := range 100 {
+		f.write(running(fmt.Sprint([]string{"mobile", "wired"}[i%2], i), 2, "n0", "n1"))
+	}
+	mobile := 0
+	for _, h := range f.rooms.where(func(*held) bool { return true })[:50] {
+		if strings.HasPrefix(h.ID, "mobile") {
+			mobile++
+		}
+	}
+	if mobile < 15 || mobile > 35 {
+		t.Errorf("%d of the first 50 rooms are of one kind", mobile)
 	}
 }
