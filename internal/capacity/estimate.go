@@ -16,6 +16,8 @@ const (
 	// takeoverBusy is the load that a dead neighbour's lessons may bring. The Cadence holds it to 77% of the cores, with ticks of 6.5 ms,
 	// and still keeps up if a core then slows down by half.
 	takeoverBusy = 0.825
+	// leastLeft, in cores, is what the store's member, heartbeats and a crowd's refusals take, however small the relay is.
+	leastLeft = 1.0 / 3
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams
 	priorStreams = 260
@@ -89,6 +91,7 @@ func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
 // Estimator learns how many outgoing video streams a relay can carry.
 type Estimator struct {
 	cores, shards float64
+	full          float64 // the share of the cores that new lessons may fill
 	usual         float64 // a price, which outlasts the lessons that taught it
 	lasting       Usage   // over lullLasts
 	at            time.Duration
@@ -96,7 +99,8 @@ type Estimator struct {
 
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
-	return &Estimator{cores: cores, shards: float64(shards), usual: priorPrice}
+	full := min(targetBusy, 1-leastLeft/max(1, cores))
+	return &Estimator{cores: cores, shards: float64(shards), full: full, usual: full / priorStreams}
 }
 
 // Capacity takes the usage of all shards, and their lessons as they would be with every member present.
@@ -119,7 +123,7 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capaci
 	streamsAt := func(busy float64) int {
 		return max(0, int(math.Round(booked.Streams+mix*((busy*e.cores-spent)/(price*forwarded)-awaited))))
 	}
-	return streamsAt(takeoverBusy), streamsAt(targetBusy)
+	return streamsAt(takeoverBusy), streamsAt(e.full)
 }
 
 // bounded returns the price nearest to a guess that a measure allows. Streams cost at most all
@@ -134,7 +138,7 @@ func (e *Estimator) bounded(guess float64, u Usage) float64 {
 
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
 	approach(&e.usual, min(max(e.bounded(e.usual, u), leastPrice), mostPrice), elapsed, learnsIn)
-	if e.lasting.follow(u, elapsed, lullLasts); u.CPU >= max(targetBusy*e.cores, e.lasting.CPU) {
+	if e.lasting.follow(u, elapsed, lullLasts); u.CPU >= max(e.full*e.cores, e.lasting.CPU) {
 		e.lasting = u // or a relay that a crowd has just filled would let more in at each lull
 	}
 }

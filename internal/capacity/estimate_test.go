@@ -141,7 +141,7 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 
 func TestACoreThatChangesSpeedIsNotFilledByItsBestMoments(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
-	for share, want := range map[float64]float64{2.0 / 3: 2.0 / 3 * takeoverBusy, 1: 0.68} {
+	for share, want := range map[float64]float64{2.0 / 3: 2.0 / 3 * takeoverBusy, 1: 0.61} {
 		r := newRelay(1, fast)
 		r.share = share
 		for range 50 {
@@ -158,8 +158,8 @@ func TestACoreThatChangesSpeedIsNotFilledByItsBestMoments(t *testing.T) {
 func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
 	r := newRelay(1, fast)
-	if r.offer(3000, 2, time.Minute); r.cpu() < targetBusy-0.03 {
-		t.Errorf("a fast core is only %.2f busy", r.cpu())
+	if r.offer(3000, 2, time.Minute); math.Abs(r.cpu()-(1-leastLeft)) > 0.03 {
+		t.Errorf("a fast core is %.2f busy", r.cpu())
 	}
 	if r.price = slow; r.cpu() > keepsUpTo {
 		t.Errorf("%v streams need %.2f of a slow core", r.booked.Streams, r.cpu())
