@@ -175,3 +175,20 @@ func TestTheLastRelayNeedsMostRoomsAsItsWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayPastItsLimitTakesNoRoomsFromOneThatIsDeafWithOverload(t *testing.T) {
+	for _, c := range []struct {
+		saturated         bool
+		ownersLimit, want int
+	}{{true, 0, 0}, {true, 100, 5}, {false, 0, 5}} {
+		f := newFixture(3)
+		f.standBy(5)
+		f.health.Saturated = c.saturated
+		f.report("n1", func(r *detect.Report) { r.Deaf, r.People, r.Saturated, r.Limit = true, 10, true, c.ownersLimit })
+		f.run(time.Second)
+		f.Complained(f.now, "0")
+		if got := f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}})); got != c.want {
+			t.Errorf("%+v: %d rooms were taken", c, got)
+		}
+	}
+}
