@@ -17,7 +17,7 @@ const (
 	// and still keeps up if a core then slows down by half.
 	takeoverBusy = 0.825
 	// leastLeft, in cores, is what the store's member, heartbeats and a crowd's refusals take, however small the relay is.
-	leastLeft = 1.0 / 3
+	leastLeft = 0.28
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams
 	priorStreams = 260

@@ -141,7 +141,7 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 
 func TestACoreThatChangesSpeedIsNotFilledByItsBestMoments(t *testing.T) {
 	const fast, slow = 0.0019, 0.003
-	for share, want := range map[float64]float64{2.0 / 3: 2.0 / 3 * takeoverBusy, 1: 0.61} {
+	for share, want := range map[float64]float64{2.0 / 3: 2.0 / 3 * takeoverBusy, 1: 0.65} {
 		r := newRelay(1, fast)
 		r.share = share
 		for range 50 {
