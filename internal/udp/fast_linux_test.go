@@ -86,7 +86,6 @@ func TestSocketKeepsFragmentsAndLoopback(t *testing.T) {
 		c.await("a full frame is sent", fits, true)
 		c.await("a larger packet is sent in fragments", fits+1, false)
 		c.awaitUp(fits, true)
-		c.awaitUp(fits+1, false)
 
 		turn, before := listen(c.T, c.relay), c.out.Stats.Fast
 		for range 3 * outboxSize { // far more than make a flow busy
@@ -98,6 +97,9 @@ func TestSocketKeepsFragmentsAndLoopback(t *testing.T) {
 		if fast := c.out.Stats.Fast - before; fast > 3*outboxSize || fast == 0 {
 			c.Errorf("%d took the fast path, beside %d on loopback", fast, 3*outboxSize)
 		}
+
+		c.awaitUp(fits+1, false)
+		c.await("the replies to what the socket received take the socket", 100, false)
 	})
 }
 

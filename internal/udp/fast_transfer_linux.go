@@ -27,6 +27,7 @@ func (c *Conn) receiveBoth(in *Inbox) []Packet {
 		packet, stamp := f.ring.Peek()
 		switch arrival := stamp - f.kernelLead; {
 		case len(f.held) > 0 && (packet == nil || f.held[0].Arrival < arrival):
+			f.hops.Heard(c.source(f.held[0].Local), f.held[0].From)
 			f.held[0].Data = buffer[:copy(buffer, f.held[0].Data)]
 			batch, f.held = append(batch, f.held[0]), f.held[1:]
 		case packet != nil:
@@ -60,7 +61,7 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 	s := &o.system
 	for start := 0; start < len(packets); count++ {
 		first := &packets[start]
-		hop, ok := c.fast.hops.Hop(c.source(first), first.to)
+		hop, ok := c.fast.hops.Hop(c.source(first.local), first.to)
 		to := unmap(first.to)
 		if !ok || frame.Overhead(to.Addr())+first.size > hop.MTU {
 			break
@@ -80,9 +81,9 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 }
 
 // source is the address that a packet must come from, or none if the kernel chooses.
-func (c *Conn) source(p *outgoing) netip.Addr {
-	if p.local.IsValid() || c.addr.Addr().IsUnspecified() {
-		return p.local
+func (c *Conn) source(local netip.Addr) netip.Addr {
+	if local.IsValid() || c.addr.Addr().IsUnspecified() {
+		return local
 	}
 	return c.addr.Addr()
 }

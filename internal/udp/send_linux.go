@@ -89,7 +89,7 @@ func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int
 		if count = c.buildFrames(o, packets, gso); count > 0 {
 			return c.fast.sender, count
 		}
-		c.fast.hops.Missed(c.source(&packets[0]), packets[0].to)
+		c.fast.hops.Missed(c.source(packets[0].local), packets[0].to)
 		packets = packets[:runLength(packets, gso)]
 	}
 	return c.fd, o.buildMessages(packets, gso)

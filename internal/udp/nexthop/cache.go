@@ -15,6 +15,8 @@ const (
 	sweepInterval = 5 * time.Second
 	// busyFlow messages between two sweeps earn a flow a look-up. A standby's checks are fewer.
 	busyFlow = 16
+	// barredSweeps outlast the pause between two checks of a client that sends nothing else.
+	barredSweeps = 3
 )
 
 // flow is as much of a datagram as a route can depend on, within one socket. It is plain bytes, which hash fastest.
@@ -32,6 +34,7 @@ type entry struct {
 	misses uint8              // since the last sweep; busyFlow for good once the Table has the flow
 	used   bool               // since the last sweep
 	detour bool               // the next message takes the socket
+	barred uint8              // sweeps for which all do
 }
 
 // Cache holds the hops of one socket's busy flows. It belongs to the socket's thread, which never waits for the Table.
@@ -52,7 +55,7 @@ func (t *Table) NewCache(port uint16) *Cache {
 func (c *Cache) Hop(from netip.Addr, to netip.AddrPort) (Hop, bool) {
 	f := newFlow(from, to)
 	e := c.flows[f]
-	if e.hop == (unique.Handle[Hop]{}) || e.detour {
+	if e.hop == (unique.Handle[Hop]{}) || e.detour || e.barred > 0 {
 		return Hop{}, false
 	}
 	if !e.used {
@@ -74,6 +77,16 @@ func (c *Cache) Missed(from netip.Addr, to netip.AddrPort) {
 	c.flows[f] = e
 }
 
+// Heard records that the socket received a datagram of a flow, which then stays with the socket while that goes on.
+// The kernel may have translated its address or decrypted it, and only the kernel can do the reverse for the replies.
+func (c *Cache) Heard(local netip.Addr, from netip.AddrPort) {
+	f := newFlow(local, from)
+	if e, sentTo := c.flows[f]; sentTo && e.barred < barredSweeps {
+		e.barred = barredSweeps
+		c.flows[f] = e
+	}
+}
+
 // Update takes the Table's news, and forgets idle flows.
 func (c *Cache) Update(now time.Duration) {
 	c.answers.Run()
@@ -83,7 +96,7 @@ func (c *Cache) Update(now time.Duration) {
 	c.swept = now
 	for f, e := range c.flows {
 		if e.used && e.misses == busyFlow {
-			e.used = false
+			e.used, e.barred = false, max(e.barred, 1)-1
 			c.flows[f] = e
 			continue
 		}

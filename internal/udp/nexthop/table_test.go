@@ -146,6 +146,28 @@ func TestIdleFlowIsForgottenAndASparseOneNeverLookedUp(t *testing.T) {
 	w.expect("and is busy again", other, usual)
 }
 
+func TestFlowStaysWithTheSocketWhileThatHearsIt(t *testing.T) {
+	w := newWorld(t)
+	for second := range 60 {
+		if second%5 == 0 {
+			w.cache.Heard(relay, client)
+		}
+		w.now += time.Second
+		w.expect("a flow that comes by the socket", client, Hop{})
+		w.expect("another", other, usual)
+	}
+	for range barredSweeps {
+		w.cache.Missed(relay, client)
+		w.now += sweepInterval
+		w.cache.Update(w.now)
+	}
+	w.expect("one that no longer does", client, usual)
+
+	if w.cache.Heard(relay, netip.MustParseAddrPort("203.0.113.1:1")); len(w.cache.flows) != 1 {
+		t.Errorf("a stranger's packet left %d flows", len(w.cache.flows))
+	}
+}
+
 func TestOnlyAPlainRouteIsUsed(t *testing.T) {
 	ip := func(a netip.Addr) net.IP { return a.AsSlice() }
 	via := netip.MustParseAddr("fe80::2")
