@@ -128,7 +128,5 @@ func (l *leg) toRelay(packet link.Packet) {
 	if packet.Tag&isParcel != 0 {
 		d.datagram, d.holds = unpackUp(packet.Data)
 	}
-	if w := l.person.lesson.worker; !w.run.relays.deaf(l.node) {
-		w.sockets.send(d)
-	}
+	l.person.lesson.worker.timetable.add(packet.Due, d)
 }

@@ -229,14 +229,18 @@ func (p *person) catchUp(from, to time.Duration) {
 	}
 }
 
-func (p *person) depart(now time.Duration) {
-	if now < p.departureDue {
+// book moves packets from the uplink to the timetable.
+func (p *person) book(now time.Duration) {
+	until := p.lesson.worker.timetable.horizon()
+	if p.access.SharedUp != nil {
+		until = now // its queue must get everyone's packets in order of time
+	}
+	if until < p.departureDue {
 		return
 	}
-	for packet, ok := p.up.Receive(now); ok; packet, ok = p.up.Receive(now) {
+	for packet, ok := p.up.Receive(until); ok; packet, ok = p.up.Receive(until) {
 		p.legs[packet.Tag&^isParcel].toRelay(packet)
 	}
-	p.lesson.worker.sockets.flush()
 	p.departureDue = p.up.Next()
 }
 

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/link"
@@ -28,8 +27,8 @@ type sockets struct {
 
 	remotes map[netip.AddrPort]*remote
 	retired link.DelayLine[binding]
-	filling *socket // whose packets are in the outbox
-	leaving []departure
+	filling *udp.Conn   // whose packets are in the outbox
+	sent    []departure // that the taps have yet to see
 }
 
 type socket struct {
@@ -46,13 +45,6 @@ type remote struct {
 type binding struct {
 	socket *socket
 	relay  netip.AddrPort
-}
-
-// departure is a packet in the outbox, which the tap sees once it has left.
-type departure struct {
-	leg      *leg
-	datagram []byte
-	holds    published // if it is RTP
 }
 
 func newSockets(inbox *udp.RunInbox) (*sockets, error) {
@@ -115,6 +107,7 @@ func (s *sockets) retire(now time.Duration, b binding) { s.retired.Push(now+quar
 
 // receive passes every waiting datagram to its leg, and counts them.
 func (s *sockets) receive(now time.Duration) (count int) {
+	s.tapSent()
 	for b, _, ok := s.retired.Pop(now); ok; b, _, ok = s.retired.Pop(now) {
 		delete(b.socket.legs, b.relay)
 		s.remotes[b.relay].freed = append(s.remotes[b.relay].freed, b.socket)
@@ -138,28 +131,35 @@ func (s *sockets) receive(now time.Duration) (count int) {
 // send queues a datagram until the next flush.
 func (s *sockets) send(d departure) {
 	l := d.leg
-	if s.filling != l.socket || s.outbox.Full() {
+	if s.filling != l.socket.conn || s.outbox.Full() {
 		s.flush()
 	}
-	s.filling = l.socket
-	d.datagram = append(s.outbox.Buffer(), d.datagram...)
+	s.filling = l.socket.conn
 	s.outbox.Add(d.datagram, l.relay, 0)
-	s.leaving = append(s.leaving, d)
+	s.sent = append(s.sent, d)
 }
 
 // flush sends what is queued. The tap takes the end of the system call as the
 // time of arrival: on loopback no packet reaches the relay later than that, so a
 // stall of this thread can make a resend look younger, but never older.
 func (s *sockets) flush() {
-	if len(s.leaving) == 0 {
+	if s.filling == nil {
 		return
 	}
-	s.filling.conn.Send(s.outbox)
-	arrival := udp.Now()
-	for _, d := range s.leaving {
-		d.leg.tap.toRelay(arrival, d.datagram, d.holds)
+	s.filling.Send(s.outbox)
+	s.filling = nil
+	left := udp.Now()
+	for i := len(s.sent) - 1; i >= 0 && s.sent[i].left == 0; i-- {
+		s.sent[i].left = left
 	}
-	s.leaving = slices.Delete(s.leaving, 0, len(s.leaving))
+}
+
+// tapSent shows the taps what has left. It must come before they see the relays' copies.
+func (s *sockets) tapSent() {
+	for _, d := range s.sent {
+		d.leg.tap.toRelay(d.left, d.datagram, d.holds)
+	}
+	s.sent = s.sent[:0]
 }
 
 // drops counts the packets that the kernel lost on the harness's side.

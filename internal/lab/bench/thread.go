@@ -132,8 +132,9 @@ func (r *run) stopWorkers() {
 
 func (t *thread) loop() {
 	defer t.close()
+	start := client.Now()
 	for i, w := range t.workers {
-		w.due = client.Now() + time.Duration(i)*tick
+		w.due, w.timetable.at = start+time.Duration(i)*tick, start
 	}
 	for slices.ContainsFunc(t.workers, func(w *worker) bool { return !w.stopped }) {
 		next := slices.MinFunc(t.workers, func(a, b *worker) int { return cmp.Compare(a.due, b.due) })
@@ -142,11 +143,9 @@ func (t *thread) loop() {
 		}
 		now := client.Now()
 		for _, w := range t.workers {
-			if w != next {
-				w.depart(now)
-			}
+			w.depart(now)
 		}
-		next.turn(client.Now())
+		next.turn(now)
 		next.noteLag(client.Now())
 	}
 }

@@ -14,11 +14,12 @@ type worker struct {
 	thread      *thread
 	period, due time.Duration
 	// now is the time of its turn or, while a person catches up, the time that they have reached.
-	now     time.Duration
-	lessons []*lesson
-	present []*person // those who have joined, until nothing of theirs is left
-	sockets *sockets
-	load    float64
+	now       time.Duration
+	lessons   []*lesson
+	present   []*person // those who have joined, until nothing of theirs is left
+	sockets   *sockets
+	timetable timetable
+	load      float64
 
 	measured        standin.Span
 	counted         int           // of the measured time's ends that have passed
@@ -46,17 +47,21 @@ func (w *worker) turn(now time.Duration) {
 	}
 	w.present = slices.DeleteFunc(w.present, func(p *person) bool {
 		p.catchUp(now-w.period+tick, now)
-		p.depart(now)
+		p.book(now)
 		return p.gone()
 	})
 	w.now = now
+	w.depart(now)
 }
 
 // depart sends what has reached the end of an uplink.
 func (w *worker) depart(now time.Duration) {
-	for _, p := range w.present {
-		p.depart(now)
-	}
+	w.timetable.take(now, func(d departure) {
+		if !w.run.relays.deaf(d.leg.node) {
+			w.sockets.send(d)
+		}
+	})
+	w.sockets.flush()
 }
 
 // noteLag counts a stall once for each turn that it swallowed.
