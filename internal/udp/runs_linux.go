@@ -22,13 +22,12 @@ type RunInbox struct {
 	packets  []Packet
 }
 
-// runControl holds a message's control messages, in the kernel's order. Only a run has the second.
+// runControl holds a message's control messages, in the kernel's order. Any later one is cut off.
 type runControl struct {
 	_       unix.Cmsghdr
 	time    unix.Timespec
 	segment unix.Cmsghdr
 	size    int32
-	local   localControl
 }
 
 // NewRunInbox returns an empty RunInbox.
@@ -45,7 +44,7 @@ func NewRunInbox() *RunInbox {
 func (in *RunInbox) rearm(i int) {
 	in.messages[i].Namelen = unix.SizeofSockaddrInet6
 	in.messages[i].SetControllen(int(unsafe.Sizeof(runControl{})))
-	in.controls[i].segment.Type, in.controls[i].local.Type = 0, 0
+	in.controls[i].segment.Type = 0
 }
 
 // TakeRuns asks the kernel to hand over a sender's run of packets uncut (GRO). The Conn must then be read
@@ -54,10 +53,7 @@ func (c *Conn) TakeRuns() {
 	_ = unix.SetsockoptInt(c.fd, unix.SOL_UDP, unix.UDP_GRO, 1) // an old kernel goes on cutting them
 }
 
-// KeepToLoopback confines a Conn that is bound to all addresses. It then serves each one of 127.0.0.0/8.
-func (c *Conn) KeepToLoopback() error { return unix.BindToDevice(c.fd, "lo") }
-
-// ReceiveRuns is Receive for a Conn that takes runs, and reports whether it left the socket empty.
+// ReceiveRuns is Receive for a Conn that takes runs, and reports whether it left the socket empty. It gives no Local.
 func (c *Conn) ReceiveRuns(in *RunInbox) (batch []Packet, drained bool) {
 	before := Now()
 	n, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.messages[:]) // an error means nothing to read
@@ -65,11 +61,11 @@ func (c *Conn) ReceiveRuns(in *RunInbox) (batch []Packet, drained bool) {
 	in.packets = in.packets[:0]
 	for i := range n {
 		run, control := in.buffers[i][:in.messages[i].size], &in.controls[i]
-		size, local := len(run), (*localControl)(unsafe.Pointer(&control.segment))
+		size := len(run)
 		if control.segment.Type == unix.UDP_GRO {
-			size, local = int(control.size), &control.local
+			size = int(control.size)
 		}
-		packet := Packet{From: in.addrs[i].get(), Local: local.get(), Arrival: c.clock.arrival(time.Duration(control.time.Nano()), clocks)}
+		packet := Packet{From: in.addrs[i].get(), Arrival: c.clock.arrival(time.Duration(control.time.Nano()), clocks)}
 		for ; len(run) > 0; run = run[min(size, len(run)):] {
 			packet.Data = run[:min(size, len(run), MaxDatagram+1)]
 			in.packets = append(in.packets, packet)

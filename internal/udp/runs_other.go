@@ -2,8 +2,6 @@
 
 package udp
 
-import "errors"
-
 // RunInbox is an Inbox for a Conn that takes runs.
 type RunInbox struct{ Inbox }
 
@@ -12,9 +10,6 @@ func NewRunInbox() *RunInbox { return new(RunInbox) }
 
 // TakeRuns does nothing on this system.
 func (c *Conn) TakeRuns() {}
-
-// KeepToLoopback fails on this system.
-func (c *Conn) KeepToLoopback() error { return errors.ErrUnsupported }
 
 // ReceiveRuns is Receive, and reports whether it left the socket empty.
 func (c *Conn) ReceiveRuns(in *RunInbox) (batch []Packet, drained bool) {

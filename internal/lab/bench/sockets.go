@@ -20,7 +20,6 @@ const (
 // source address, so a socket carries one leg for each media address of the cluster.
 type sockets struct {
 	all    []*socket
-	one    *udp.Conn
 	poller *udp.Poller
 	inbox  *udp.RunInbox
 	outbox *udp.Outbox
@@ -33,9 +32,8 @@ type sockets struct {
 }
 
 type socket struct {
-	conn  *udp.Conn
-	local netip.Addr
-	legs  map[netip.AddrPort]*leg
+	conn *udp.Conn
+	legs map[netip.AddrPort]*leg
 }
 
 // remote knows which sockets have no leg to one media address.
@@ -70,7 +68,7 @@ func (s *sockets) bind(l *leg) error {
 				return err
 			}
 		}
-		if socket := s.all[r.next]; socket.local.IsValid() || socket.conn.Addr().Addr() == localFor(l.relay.Addr()) {
+		if socket := s.all[r.next]; socket.conn.Addr().Addr() == localFor(l.relay.Addr()) {
 			r.freed = append(r.freed, socket)
 		}
 		r.next++
@@ -95,18 +93,6 @@ func localFor(relay netip.Addr) netip.Addr {
 }
 
 func (s *sockets) open(relay netip.Addr) error {
-	if relay.IsLoopback() {
-		if s.one == nil {
-			s.one, _ = udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), socketBuffer)
-			if err := s.one.KeepToLoopback(); err != nil {
-				return err
-			}
-			s.one.TakeRuns()
-		}
-		n := len(s.all)
-		s.all = append(s.all, &socket{conn: s.one, local: netip.AddrFrom4([4]byte{127, 1, byte(n >> 8), byte(n)}), legs: map[netip.AddrPort]*leg{}})
-		return nil
-	}
 	conn, err := udp.Listen(netip.AddrPortFrom(localFor(relay), 0), socketBuffer)
 	if err != nil {
 		return err
@@ -125,21 +111,6 @@ func (s *sockets) receive(now time.Duration) (count int) {
 	for b, _, ok := s.retired.Pop(now); ok; b, _, ok = s.retired.Pop(now) {
 		delete(b.socket.legs, b.relay)
 		s.remotes[b.relay].freed = append(s.remotes[b.relay].freed, b.socket)
-	}
-	for drained := s.one == nil; !drained; {
-		var batch []udp.Packet
-		batch, drained = s.one.ReceiveRuns(s.inbox)
-		for i := range batch {
-			a := batch[i].Local.As4()
-			socket := s.all[int(a[2])<<8|int(a[3])]
-			if l := socket.legs[batch[i].From]; l != nil {
-				l.fromRelay(batch[i].Arrival, batch[i].Data, socket)
-			}
-		}
-		count += len(batch)
-	}
-	if s.one != nil {
-		return count
 	}
 	for _, index := range s.poller.Ready() {
 		socket := s.all[index]
@@ -164,7 +135,7 @@ func (s *sockets) send(d departure) {
 		s.flush()
 	}
 	s.filling = l.socket.conn
-	s.outbox.AddFrom(d.datagram, l.socket.local, l.relay, 0)
+	s.outbox.Add(d.datagram, l.relay, 0)
 	s.sent = append(s.sent, d)
 }
 
