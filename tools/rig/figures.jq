@@ -25,6 +25,7 @@ $report[0] as $r
     mbit_out: (rate("brightrelay_socket_bytes_out_total") * 8 / 1e6 | round),
     mbit_in: (rate("brightrelay_socket_bytes_in_total") * 8 / 1e6 | round),
     packets_a_message: (rise("brightrelay_socket_packets_out_total") / ([1, rise("brightrelay_socket_messages_out_total")] | max) | places(2)),
+    fast_share: (rise("brightrelay_socket_fast_packets_out_total") / ([1, rise("brightrelay_socket_packets_out_total")] | max) | places(2)),
     veth_drops: rise("drops"),
     generator_cores: (rate("generator") | places(2)),
     lag_ms: $r.harness.lag_p99_ms,

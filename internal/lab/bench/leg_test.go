@@ -2,6 +2,8 @@ package bench
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -190,6 +192,34 @@ func TestPlayingInTurnsMovesNoDeparture(t *testing.T) {
 	}
 	if each, inTurns := departures(false), departures(true); len(each) < 100 || !slices.Equal(each, inTurns) {
 		t.Errorf("%d packets left when played each tick, and %d in turns, or at other times", len(each), len(inTurns))
+	}
+}
+
+func TestEachPacketLeavesOnceInTheFirstTickAfterItsTime(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table, waiting := timetable{at: time.Second}, map[string]time.Duration{}
+	for now := table.at; now < 10*time.Second; now += tick {
+		if random.IntN(100) == 0 {
+			now += 2 * timetableSlots * tick // a stall
+		}
+		send := func(d departure) {
+			if due, ok := waiting[string(d.datagram)]; !ok || due > now {
+				t.Fatalf("%q left at %v", d.datagram, now)
+			}
+			delete(waiting, string(d.datagram))
+		}
+		table.take(now, send)
+		for i := range random.IntN(20) {
+			due, name := table.horizon()-time.Duration(random.Int64N(int64((timetableSlots+2)*tick))), fmt.Sprint(now, i)
+			table.add(due, departure{datagram: []byte(name)})
+			waiting[name] = due
+		}
+		table.take(now, send)
+		for name, due := range waiting {
+			if due <= now {
+				t.Fatalf("%q was due at %v, and still waits at %v", name, due, now)
+			}
+		}
 	}
 }
 

@@ -49,6 +49,15 @@ func packetRate(plan scenario.Lesson) float64 {
 	return people * (idlePackets + people*stream)
 }
 
+// heapBytes estimates the memory that some lessons take. Most of it is their publishers' histories.
+func heapBytes(plans []scenario.Lesson) (bytes int) {
+	const perPerson, historySeconds = 512 << 10, 8 // with the room that it leaves unused
+	for _, plan := range plans {
+		bytes += len(plan.People) * (perPerson + historySeconds*int(plan.Rooms.Media.VideoBps)/8)
+	}
+	return bytes
+}
+
 // countThreads leaves one processor for signalling and handshakes.
 func (r *run) countThreads(plans []scenario.Lesson) int {
 	var total float64
@@ -71,6 +80,7 @@ func (r *run) cast() error {
 	if heavy {
 		period = r.period()
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threads+max(2, threads/2))) // the threads keep theirs
+		preferHugePages(heapBytes(plans))
 	}
 	for range threads {
 		if err := r.addThread(period, heavy); err != nil {
