@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// leanPercent is the collector's headroom on a plain relay. Most of its heap is packet
+	// leanPercent is the collector's headroom on a plain relay. Much of its heap is packet
 	// history, which costs nothing to scan, and the packet path makes no garbage.
 	leanPercent = 25
 	// amplePercent is Go's default. A relay that is busy with joins and API calls needs it: that
@@ -47,7 +47,7 @@ func (e *Engine) paceCollector() {
 func gcPercent(perSecond, scanned, history, live uint64) int {
 	percentFor := func(bytes float64, most int) int { return int(min(100*bytes/float64(max(live, 1)), float64(most))) }
 	percent := percentFor(leastHeadroom, mostPercent)
-	if history <= live/3 {
+	if history <= live/6 {
 		percent = max(percent, percentFor(float64(perSecond)*float64(scanned)/scanBudget, amplePercent))
 	}
 	return max(percent/leanPercent, 1) * leanPercent
