@@ -3,7 +3,7 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/media/history"
 )
 
 // Packets are most of a relay's memory. The age limit bounds how long one is kept, but nearly all are
@@ -12,41 +12,40 @@ import (
 // releaseEvery is about the time between two reports, and what a pair takes to fill a page of history.
 const releaseEvery = 50 * ms
 
-// release frees the packets that are older than any that may still be sent.
+// release frees the packets that nobody can be sent any more.
 func (r *Room) release(now time.Duration) {
 	r.releaseAt = now + releaseEvery
-	needed := now
+	needed := history.NeededFrom(now)
 	for _, p := range r.peers {
 		for _, s := range p.up.streams {
-			needed = min(needed, s.startsFrom(now))
+			s.addStarts(now, &needed)
 		}
 		for _, sub := range p.down.subscriptions {
-			needed = min(needed, sub.owedFrom())
+			sub.addOwed(&needed)
 		}
 	}
-	r.history.ForgetBefore(needed)
+	r.history.KeepOnly(needed)
 }
 
-// startsFrom is the birth of the oldest packet at which a subscription could start, now or later.
-func (s *stream) startsFrom(now time.Duration) time.Duration {
+// addStarts adds the packets from any at which a subscription could start, now or later.
+func (s *stream) addStarts(now time.Duration, needed *history.Needed) {
 	fresh := now - freshKeyframe
-	if s.video && s.gaps.Missing() > 0 { // One of them may turn out to begin a keyframe.
-		return fresh
-	}
 	for _, seq := range [...]int64{s.keyframes.Newest(), s.packets.End() - 1} {
 		if s.packets.Has(seq) && s.packets.At(seq).Born() >= fresh {
-			return s.packets.At(seq).Born()
+			needed.AddFrom(s.packets.At(seq).Born())
 		}
 	}
-	return unit.Never
+	if s.video && s.gaps.Missing() > 0 { // One of them may turn out to begin a keyframe.
+		oldest := max(s.gaps.Oldest(), s.packets.First())
+		needed.AddFrom(max(s.packets.At(oldest).Born(), fresh))
+	}
 }
 
-// owedFrom is the birth of the oldest packet that the subscriber may still be sent, for the first time or again.
-func (sub *subscription) owedFrom() time.Duration {
+// addOwed adds the packets that the subscriber may still be sent, for the first time or again.
+func (sub *subscription) addOwed(needed *history.Needed) {
+	sub.repair.AddOwed(needed)
 	packets := &sub.stream.packets
-	seq := max(sub.repair.Owed(), packets.First())
-	if !packets.Has(seq) || seq >= sub.repair.Next() && !sub.flowing {
-		return unit.Never
+	if next := max(sub.repair.Next(), packets.First()); sub.flowing && packets.Has(next) {
+		needed.AddFrom(packets.At(next).Born())
 	}
-	return packets.At(seq).Born()
 }

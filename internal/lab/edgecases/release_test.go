@@ -52,6 +52,23 @@ func TestPacketIsKeptForTheOneViewerWhoHasNotConfirmedIt(t *testing.T) {
 	}
 }
 
+func TestPacketWhoseReportWasLostIsKeptAndHoldsNoOthers(t *testing.T) {
+	s := newScript(t)
+	asked := s.stream(0, 4*time.Second, true)
+	s.viewer.unheard = true
+	seq := s.stream(asked, 110*ms, false)
+	s.viewer.unheard = false
+	s.stream(seq, 270*ms, false)
+	if held, sent := s.core.HistoryBytes(), 500*380; held > sent {
+		t.Errorf("%d bytes held, where %d have come since the lost reports", held, sent)
+	}
+	s.viewer.peer.ReceiveRTCP(s.now, wire.AppendNACK(nil, 1, s.publisher.video.SSRC, []uint16{asked}))
+	s.wait(10 * ms)
+	if copies := s.viewer.copies[asked]; len(copies) < 2 || !bytes.Equal(copies[0], copies[len(copies)-1]) {
+		t.Errorf("%d copies, or two versions", len(copies))
+	}
+}
+
 func TestNewViewStartsOnAFreshKeyframeThatOthersHaveConfirmed(t *testing.T) {
 	s := newScript(t)
 	late := s.join(30)

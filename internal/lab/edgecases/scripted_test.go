@@ -34,11 +34,12 @@ type seat struct {
 	peer     *media.Peer
 	endpoint *endpoint.Endpoint
 
-	inbox  []func()
-	sealed map[[2]uint64][]byte // by SSRC and SRTP index
-	copies map[uint16][][]byte  // of each video number, as payloads
-	nacked []uint16
-	sizes  []int // of the payloads, in the order of sending
+	inbox   []func()
+	sealed  map[[2]uint64][]byte // by SSRC and SRTP index
+	copies  map[uint16][][]byte  // of each video number, as payloads
+	nacked  []uint16
+	unheard bool  // its RTCP is lost
+	sizes   []int // of the payloads, in the order of sending
 }
 
 // clientOutput is the side of a seat that its endpoint sends to.
@@ -147,7 +148,11 @@ func (s *seat) Desynced() {}
 
 func (c clientOutput) SendRTP([]byte, uint64) {}
 
-func (c clientOutput) SendRTCP(packet []byte) { c.peer.ReceiveRTCP(c.script.now, packet) }
+func (c clientOutput) SendRTCP(packet []byte) {
+	if !c.unheard {
+		c.peer.ReceiveRTCP(c.script.now, packet)
+	}
+}
 
 func TestPacketThatTheRelayAwaitsIsForwardedOnceAndSpendsNothing(t *testing.T) {
 	s := newScript(t)

@@ -80,7 +80,7 @@ type Path struct {
 	meter.Link
 	// Overflows says that what is lost now is the sender's own doing, and so no part of the link's loss.
 	Overflows bool
-	sends window.Window[Send] // by transport-wide number
+	sends     window.Window[Send] // by transport-wide number
 	// unreported is the first number after all that reports have covered.
 	unreported int64
 	probeEnd   int64         // the first number after the last probe

@@ -77,7 +77,10 @@ func (h *History) add(now time.Duration, packet []byte) position {
 	return at
 }
 
-func (h *History) has(at position) bool { return int64(at/pageSize) >= h.pages.First() }
+func (h *History) has(at position) bool {
+	number := int64(at / pageSize)
+	return number >= h.pages.First() && h.pages.At(number).bytes != nil
+}
 
 func (h *History) read(at position, size int) []byte {
 	return h.pages.At(int64(at / pageSize)).bytes[at%pageSize:][:size]
@@ -97,7 +100,40 @@ func (h *History) ForgetBefore(t time.Duration) {
 			h.keptUntil = oldest.newest
 			return
 		}
-		h.pool.put(oldest.bytes)
-		oldest.bytes = nil
+		h.free(oldest)
+	}
+}
+
+func (h *History) free(p *historyPage) {
+	if p.bytes != nil {
+		h.pool.put(p.bytes)
+		p.bytes = nil
+	}
+}
+
+// Needed is the packets that must be kept: all that were born from some time on, and single older ones.
+type Needed struct {
+	from  time.Duration
+	pages uint64 // a bit for each; those that lie 64 apart share one
+}
+
+// NeededFrom returns those that were born from a time on.
+func NeededFrom(born time.Duration) Needed { return Needed{from: born} }
+
+// AddFrom adds those that were born from a time on.
+func (n *Needed) AddFrom(born time.Duration) { n.from = min(n.from, born) }
+
+// Add adds one that is Held.
+func (n *Needed) Add(p *Packet) { n.pages |= 1 << (p.position / pageSize % 64) }
+
+// KeepOnly frees the pages that hold no needed packet, but for the last, which is being filled.
+func (h *History) KeepOnly(n Needed) {
+	for number := h.pages.First(); number < h.pages.End()-1 && h.pages.At(number).newest < n.from; number++ {
+		if n.pages&(1<<(number%64)) == 0 {
+			h.free(h.pages.At(number))
+		}
+	}
+	for !h.pages.Empty() && h.pages.At(h.pages.First()).bytes == nil {
+		h.pages.Pop()
 	}
 }

@@ -97,6 +97,9 @@ func (g *Gaps) Add(first, end int64) {
 // Missing is how many packets are being asked for.
 func (g *Gaps) Missing() int { return g.missing }
 
+// Oldest is a number no later than any that is being asked for. Some must be Missing.
+func (g *Gaps) Oldest() int64 { return g.gaps[0].seq }
+
 // Fill takes the arrival of a packet that was Missing.
 func (g *Gaps) Fill() { g.missing-- }
 

@@ -62,15 +62,26 @@ func (t *Track) Extend(seq uint16) int64 { return wire.Extend(t.Next()-1, seq) }
 // DueAt is when AppendDue may next find something. Any call that takes the time may bring it forward.
 func (t *Track) DueAt() time.Duration { return t.dueAt }
 
-// Owed is the first number that may yet be sent again, or else Next. A packet whose arrival
+// AddOwed adds the packets before Next that may yet be sent. One whose arrival
 // a report has confirmed is never resent, whatever the subscriber says afterwards.
-func (t *Track) Owed() int64 {
-	for t.done = max(t.done, t.deliveries.First()); t.done < t.Next(); t.done++ {
-		if state := t.deliveries.At(t.done).state; state != delivered && state != skipped {
-			break
+func (t *Track) AddOwed(needed *history.Needed) {
+	packets := t.stream.Packets
+	from := max(t.done, t.deliveries.First(), packets.First())
+	t.done = t.Next()
+	for seq := from; seq < t.Next(); seq++ {
+		record := t.deliveries.At(seq)
+		if record.state == delivered || record.state == skipped {
+			continue
+		}
+		t.done = min(t.done, seq)
+		if record.flying&FirstCopy != 0 && !record.overtaken { // No report has come this far.
+			needed.AddFrom(t.born(seq))
+			return
+		}
+		if record.state != awaited {
+			needed.Add(packets.At(seq))
 		}
 	}
-	return t.done
 }
 
 // Await passes over the next packet, which the uplink lacks.

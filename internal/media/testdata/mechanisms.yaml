@@ -644,10 +644,16 @@
   test: TestConfirmedPacketsAreFreedBeforeTheAgeLimit
 - name: release-owed
   file: release.go
-  text: "min(needed, sub.owedFrom())"
-  with: "min(needed, max(now, sub.owedFrom()))"
+  text: "sub.repair.AddOwed(needed)"
+  with: ""
   package: internal/lab/edgecases
   test: TestPacketIsKeptForTheOneViewerWhoHasNotConfirmedIt
+- name: release-single
+  file: repair/track.go
+  text: "needed.Add(packets.At(seq))"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestPacketWhoseReportWasLostIsKeptAndHoldsNoOthers
 - name: release-keyframe
   file: release.go
   text: "{s.keyframes.Newest(), "
