@@ -6,16 +6,20 @@ import (
 	"sync/atomic"
 )
 
-// Mailbox is a queue of work. Posting never waits for the goroutine that runs
-// it, and an empty Mailbox costs that goroutine one atomic read.
+// Mailbox is a queue of work. Posting never waits for the goroutine that runs it, and that goroutine never waits for
+// a poster: one that wakes a shard loses its processor to it there and then. An empty Mailbox costs one atomic read.
 type Mailbox struct {
 	// Wake, if set, is called when there is work again. It must not block or post.
-	Wake    func()
-	pending atomic.Bool
+	Wake   func()
+	newest atomic.Pointer[letter]
 
-	mu     sync.Mutex
-	work   []func()
+	mu     sync.Mutex // keeps posts, and so wakes, from following Close
 	closed bool
+}
+
+type letter struct {
+	work func()
+	next *letter // the one before while it waits, and the one after once it is taken
 }
 
 // Ring returns a Wake that leaves one signal in a channel with room for it.
@@ -35,8 +39,12 @@ func (m *Mailbox) Post(work func()) bool {
 	if m.closed {
 		return false
 	}
-	m.work = append(m.work, work)
-	if !m.pending.Swap(true) && m.Wake != nil {
+	before, posted := m.newest.Load(), &letter{work: work}
+	if posted.next = before; !m.newest.CompareAndSwap(before, posted) { // Only Run can have come between, and it took them all.
+		before, posted.next = nil, nil
+		m.newest.Store(posted)
+	}
+	if before == nil && m.Wake != nil {
 		m.Wake()
 	}
 	return true
@@ -51,20 +59,21 @@ func (m *Mailbox) Call(work func()) {
 }
 
 // Pending reports whether Run has anything to do.
-func (m *Mailbox) Pending() bool { return m.pending.Load() }
+func (m *Mailbox) Pending() bool { return m.newest.Load() != nil }
 
 // Run does what has been posted, in order.
 func (m *Mailbox) Run() {
-	if !m.pending.Load() {
+	if !m.Pending() {
 		return
 	}
-	m.mu.Lock()
-	queued := m.work
-	m.work = nil
-	m.pending.Store(false)
-	m.mu.Unlock()
-	for _, work := range queued {
-		work()
+	var oldest *letter
+	for l := m.newest.Swap(nil); l != nil; {
+		before := l.next
+		l.next, oldest = oldest, l
+		l = before
+	}
+	for l := oldest; l != nil; l = l.next {
+		l.work()
 	}
 }
 

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -27,4 +28,37 @@ func TestAClosedMailboxRunsOnlyWhatItAccepted(t *testing.T) {
 	if m.Run(); ran != 1 {
 		t.Errorf("ran %d pieces of work, want 1", ran)
 	}
+}
+
+func TestWorkRunsWhileItsPosterIsStillInWake(t *testing.T) {
+	var m Mailbox
+	ran := false
+	m.Wake = m.Run // as if the poster had lost its processor to the one that it woke
+	if m.Post(func() { ran = true }); !ran {
+		t.Error("it did not run")
+	}
+}
+
+func TestNoWorkOrWakeIsLostAmongManyPosters(t *testing.T) {
+	const posters, each = 4, 2000
+	bell := make(chan struct{}, 1)
+	m := Mailbox{Wake: Ring(bell)}
+	var next [posters]int
+	var posting sync.WaitGroup
+	for poster := range posters {
+		posting.Go(func() {
+			for i := range each {
+				m.Post(func() {
+					if next[poster]++; next[poster] != i+1 {
+						t.Errorf("poster %d's work %d ran as number %d", poster, i, next[poster]-1)
+					}
+				})
+			}
+		})
+	}
+	for slices.Min(next[:]) < each {
+		<-bell
+		m.Run()
+	}
+	posting.Wait()
 }

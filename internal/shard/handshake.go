@@ -18,7 +18,8 @@ func (s *Session) connect() {
 			s.awaitHandshake()
 		} else {
 			s.inLine = true
-			s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.leaveLine) }})
+			// The line has a lock, for which a shard must not wait.
+			go s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.leaveLine) }})
 		}
 	}
 }
