@@ -99,7 +99,7 @@ func (c *claim) end() {
 	c.down.allocator.Remove(&c.Claim)
 	for _, sub := range c.subscriptions {
 		sub.unlist()
-		sub.repair.Close()
+		c.down.path.RemoveStream(sub.onPath)
 	}
 }
 

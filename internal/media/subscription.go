@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/repair"
@@ -26,6 +27,7 @@ type subscription struct {
 	flowing bool
 	role    role
 	listed  bool // in the send loop
+	onPath  feedback.StreamID
 	repair  repair.Track
 	down    *downlink
 	index   indexes
@@ -48,6 +50,7 @@ func (c *claim) newSubscription(s *stream) *subscription {
 	sub.repair = d.repair.NewTrack(repair.Stream{
 		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Numbered: d.numbers(sub),
 	}, sub)
+	sub.onPath = d.path.AddStream(sub)
 	return sub
 }
 

@@ -28,7 +28,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	sub.sentPackets++
 	sub.sentOctets += uint32(len(payload))
 	if d.numbers(sub) {
-		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy), Flags: flags}, size)
+		d.enter(now, feedback.Send{Stream: sub.onPath, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy), Flags: flags}, size)
 	}
 	if now-d.peer.sendingSince <= LongestHold && !sub.stale(now, p) {
 		d.transmit(now, header, payload, sub.index.of(seq), 0)
@@ -67,7 +67,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		wrapped := binary.BigEndian.AppendUint16(d.core.payload, uint16(seq))
 		wrapped = append(wrapped, payload...)
 		payload = wrapped
-		d.enter(now, feedback.Send{Stream: sub, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq)), Flags: flags}, size)
+		d.enter(now, feedback.Send{Stream: sub.onPath, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq)), Flags: flags}, size)
 	} else if d.numbers(sub) {
 		d.path.Repeat(transportSeq)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/window"
+	"github.com/brightbay/brightrelay/internal/warm"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -50,12 +51,12 @@ const (
 	missed // and counted as lost
 )
 
-// Send is one packet under a transport-wide number.
+// Send is one packet under a transport-wide number. A full relay holds a million, so it is small and has no pointer.
 type Send struct {
 	At     time.Duration
-	Stream Stream // nil for padding
-	Seq    uint16 // the stream's own
-	Size   uint16 // on the link
+	Seq    uint16   // the stream's own
+	Size   uint16   // on the link
+	Stream StreamID // zero for padding
 	Kind   Kind
 	Copy   uint8 // which of the packet's, as the Stream counts them
 	Flags  Flags
@@ -64,23 +65,13 @@ type Send struct {
 // Is reports whether the send has a flag.
 func (s *Send) Is(flag Flags) bool { return s.Flags&flag != 0 }
 
-// Stream hears what became of its sends.
-type Stream interface {
-	// OnArrived comes once, and may follow any of the others.
-	OnArrived(s *Send)
-	OnLost(now time.Duration, s *Send)
-	// OnReportLost says that no word of the send will come.
-	OnReportLost(now time.Duration, s *Send)
-	// OnSuspected says that the send was probably lost, and reports whether that is news.
-	OnSuspected(now time.Duration, s *Send) bool
-}
-
 // Path is what is known of the way to one subscriber and back.
 type Path struct {
 	meter.Link
 	// Overflows says that what is lost now is the sender's own doing, and so no part of the link's loss.
 	Overflows bool
 	sends     window.Window[Send] // by transport-wide number
+	streams   []Stream            // by StreamID
 	// unreported is the first number after all that reports have covered.
 	unreported int64
 	probeEnd   int64         // the first number after the last probe
@@ -98,7 +89,9 @@ type Path struct {
 }
 
 // NewPath returns the path of a subscriber who has been sent nothing.
-func NewPath() Path { return Path{Link: meter.NewLink(), reportGap: usualReportGap} }
+func NewPath() Path {
+	return Path{Link: meter.NewLink(), streams: []Stream{noStream{}}, reportGap: usualReportGap}
+}
 
 // NextNumber is the transport-wide number that the next Enter takes.
 func (p *Path) NextNumber() uint16 { return uint16(p.sends.End()) }
@@ -139,7 +132,6 @@ func (p *Path) Upkeep(now time.Duration) {
 		if age := now - oldest.At; age < reportedSpan || age < LongestWait && p.sends.First() >= p.unreported {
 			return
 		}
-		oldest.Stream = nil
 	}
 }
 
@@ -171,6 +163,7 @@ func (p *Path) Warm() { p.sends.Warm(p.sends.End() - 1) }
 // WarmUnreported prepares it for Read.
 func (p *Path) WarmUnreported() {
 	const mostWarmed = 128 // a report of a full class
+	warm.Slice(p.streams)
 	p.sends.Warm(max(p.unreported, p.sends.End()-mostWarmed))
 }
 

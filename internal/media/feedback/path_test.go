@@ -50,9 +50,9 @@ func (s *suspect) OnSuspected(time.Duration, *Send) bool {
 func TestAReportCastsSuspicionOnWhatItShouldHaveCovered(t *testing.T) {
 	p, now := reportedPath(0)
 	var old, queued, young suspect
-	p.Enter(Send{At: now - 100*ms, Stream: &old})
-	p.Enter(Send{At: now - 75*ms, Stream: &queued})
-	p.Enter(Send{At: now - 30*ms, Stream: &young})
+	p.Enter(Send{At: now - 100*ms, Stream: p.AddStream(&old)})
+	p.Enter(Send{At: now - 75*ms, Stream: p.AddStream(&queued)})
+	p.Enter(Send{At: now - 30*ms, Stream: p.AddStream(&young)})
 	if p.SuspectTail(now, 20*ms); !old.suspected || queued.suspected || young.suspected {
 		t.Errorf("suspected: %v, %v and %v", old.suspected, queued.suspected, young.suspected)
 	}
@@ -82,5 +82,20 @@ func TestThePaceIsGentleForLessTimeAfterABriefOutage(t *testing.T) {
 		if p.WatchSilence(time.Minute+600*ms, true); p.Gentle() != wantGentle {
 			t.Errorf("0.6 s after feedback was %v overdue, gentle is %v", overdue, p.Gentle())
 		}
+	}
+}
+
+func TestAStreamThatTakesAFreedIDHearsNothingOfEarlierSends(t *testing.T) {
+	p, now := reportedPath(0)
+	var gone, stays, next suspect
+	id := p.AddStream(&gone)
+	p.Enter(Send{At: now - 100*ms, Stream: id})
+	p.Enter(Send{At: now - 100*ms, Stream: p.AddStream(&stays)})
+	p.RemoveStream(id)
+	if reused := p.AddStream(&next); reused != id {
+		t.Errorf("it has ID %d, though %d is free", reused, id)
+	}
+	if p.SuspectTail(now, 0); gone.suspected || next.suspected || !stays.suspected {
+		t.Errorf("suspected: %v, %v and %v", gone.suspected, next.suspected, stays.suspected)
 	}
 }

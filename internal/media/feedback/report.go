@@ -36,9 +36,8 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	whole := first <= p.unreported
 	for n := max(p.unreported, p.sends.First()); n < first; n++ {
 		p.Feedback.Add(1, 0)
-		if s := p.sends.At(n); s.Stream != nil {
-			s.Stream.OnReportLost(now, s)
-		}
+		s := p.sends.At(n)
+		p.streams[s.Stream].OnReportLost(now, s)
 	}
 	newest, follows := time.Duration(0), first == p.unreported && p.lastArrived
 	for n := max(first, p.sends.First()); n < end; n++ {
@@ -80,9 +79,7 @@ func (p *Path) onNews(now time.Duration, s *Send, received bool) {
 		p.Down.Add(1, 0)
 		p.noteMissed(s)
 	}
-	if s.Stream != nil {
-		s.Stream.OnLost(now, s)
-	}
+	p.streams[s.Stream].OnLost(now, s)
 }
 
 func (p *Path) confirm(now time.Duration, s *Send) {
@@ -90,8 +87,8 @@ func (p *Path) confirm(now time.Duration, s *Send) {
 		p.noteOvertaken(s)
 	}
 	p.asking.answered = p.asking.answered || s.Is(Asks)
-	if s.Stream != nil && !s.Is(arrived) {
+	if !s.Is(arrived) {
 		s.Flags |= arrived
-		s.Stream.OnArrived(s)
+		p.streams[s.Stream].OnArrived(s)
 	}
 }

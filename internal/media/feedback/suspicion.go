@@ -25,7 +25,7 @@ func (p *Path) Trust() float64 {
 func (p *Path) SuspectTail(now, queue time.Duration) {
 	covered := now - p.RTT() + tailLead - queue
 	for n := p.unreported; p.sends.Has(n) && p.sends.At(n).At < covered; n++ {
-		p.sends.At(n).suspect(now)
+		p.suspect(now, p.sends.At(n))
 	}
 }
 
@@ -39,14 +39,14 @@ func (p *Path) SuspectNeighbours(now time.Duration, number uint16) {
 	for _, step := range [...]int64{-1, 1} {
 		for n := nacked + step; n >= p.unreported && p.sends.Has(n) && (p.sends.At(n).At-at).Abs() <= neighbourSpan; n += step {
 			if s := p.sends.At(n); s.Kind == Resend {
-				s.suspect(now)
+				p.suspect(now, s)
 			}
 		}
 	}
 }
 
-func (s *Send) suspect(now time.Duration) {
-	if s.Stream != nil && !s.Is(suspected) && s.Stream.OnSuspected(now, s) {
+func (p *Path) suspect(now time.Duration, s *Send) {
+	if !s.Is(suspected) && p.streams[s.Stream].OnSuspected(now, s) {
 		s.Flags |= suspected
 	}
 }

@@ -97,8 +97,8 @@ func TestANACKCastsSuspicionOnTheResendsThatLeftWithItsPacket(t *testing.T) {
 	path := r.link.path
 	r.delivery(r.next).transportSeq = path.NextNumber()
 	path.Enter(feedback.Send{At: r.now})
-	path.Enter(feedback.Send{At: r.now + 5*ms, Kind: feedback.Resend, Stream: &beside})
-	path.Enter(feedback.Send{At: r.now + 40*ms, Kind: feedback.Resend, Stream: &later})
+	path.Enter(feedback.Send{At: r.now + 5*ms, Kind: feedback.Resend, Stream: path.AddStream(&beside)})
+	path.Enter(feedback.Send{At: r.now + 40*ms, Kind: feedback.Resend, Stream: path.AddStream(&later)})
 	if r.OnNACK(r.now+70*ms, r.next); beside.times != 1 || later.times != 0 {
 		t.Errorf("they were suspected %d and %d times", beside.times, later.times)
 	}

@@ -47,9 +47,6 @@ func (l *Link) NewTrack(stream Stream, flow Flow) Track {
 	return Track{link: l, stream: stream, flow: flow, dueAt: unit.Never, opening: stream.Video}
 }
 
-// Close forgets every packet, so that feedback still to come finds nothing.
-func (t *Track) Close() { t.deliveries = window.Window[delivery]{} }
-
 // Upkeep forgets what the stream has.
 func (t *Track) Upkeep() { t.deliveries.ForgetBefore(t.stream.Packets.First()) }
 
