@@ -14,8 +14,8 @@ import (
 // comes after the age limit is forwarded once, and never resent.
 const coveredAskFor = 700 * ms
 
-// patient reports whether the subscriber would rather wait for a repair than have a keyframe on a guess.
-func (sub *subscription) patient() bool {
+// Patient reports whether the subscriber would rather wait for a repair than have a keyframe on a guess.
+func (sub *subscription) Patient() bool {
 	c := sub.claim
 	return sub.stream.costly() || c.view.Covered && c.Rung() == allocate.Top && !sub.stream.small && c.view.Low.Sending()
 }
@@ -23,7 +23,7 @@ func (sub *subscription) patient() bool {
 // patient reports whether every viewer is.
 func (s *stream) patient() bool {
 	for _, sub := range s.subscriptions {
-		if sub.sought() && !sub.patient() {
+		if sub.sought() && !sub.Patient() {
 			return false
 		}
 	}

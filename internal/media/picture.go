@@ -50,7 +50,7 @@ func (sub *subscription) onKeyframeRequest(now time.Duration) {
 
 // Doubt takes the chance that the subscriber will never have a packet since the newest keyframe.
 func (sub *subscription) Doubt(now time.Duration, risk float64) {
-	if !sub.patient() {
+	if !sub.Patient() {
 		sub.need(now, keyframe.Need{Risk: risk})
 	}
 }

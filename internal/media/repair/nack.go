@@ -46,6 +46,10 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 			reason = counter.RefusedDistrusted
 			break
 		}
+		// It is too late to resend, so believing a NACK that crossed the packet could only break a sound chain.
+		if late && record.flying != 0 && t.reported() && t.flow.Patient() {
+			break
+		}
 		if t.believeNACK(now, seq, record) {
 			return counter.RefusedLate, late
 		}

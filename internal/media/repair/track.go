@@ -16,6 +16,8 @@ type Flow interface {
 	Break(now time.Duration, seq int64)
 	// Doubt gives the chance that it will come to that, for a packet since the newest keyframe.
 	Doubt(now time.Duration, risk float64)
+	// Patient says that it would rather wait for proof of that than act on a guess.
+	Patient() bool
 }
 
 // Stream is what a Track reads of the stream that it forwards.

@@ -19,9 +19,11 @@ type rig struct {
 	now            time.Duration
 	keyframe, next int64
 	doubt          float64 // the last
+	patient        bool
 }
 
 func (*rig) Break(time.Duration, int64)                    {}
+func (r *rig) Patient() bool                               { return r.patient }
 func (r *rig) Doubt(_ time.Duration, risk float64)         { r.doubt = risk }
 func (*rig) OnReported(*feedback.Send, wire.Arrival, bool) {}
 
@@ -97,5 +99,20 @@ func TestTokensAreNotScarceInABucketThatIsAsFullAsItMayBe(t *testing.T) {
 	}
 	if whole, part := accepted(budget.Default.BurstBytes), accepted(budget.Default.BurstBytes/8); part != whole {
 		t.Errorf("it accepts a risk of %v, and %v with the whole burst", part, whole)
+	}
+}
+
+func TestAPatientViewersLateNACKBreaksNoChainWhileAReportMayStillConfirmThePacket(t *testing.T) {
+	for _, patient := range []bool{false, true} {
+		r := newRig()
+		r.patient = patient
+		late := r.now + budget.Default.MaxAge + 20*ms
+		if reason, _ := r.OnNACK(late, r.next); reason != counter.RefusedLate || (r.delivery(r.next).state == sent) != patient {
+			t.Errorf("patient %v: refused as %v, and in state %v", patient, reason, r.delivery(r.next).state)
+		}
+		r.OnReportLost(late, r.next, FirstCopy)
+		if r.OnNACK(late, r.next); r.delivery(r.next).state != skipped {
+			t.Errorf("patient %v: it was not believed once no report could come", patient)
+		}
 	}
 }

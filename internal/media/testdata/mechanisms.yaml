@@ -686,10 +686,16 @@
   test: TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut
 - name: cover-no-hedge
   file: picture.go
-  text: "if !sub.patient() {"
+  text: "if !sub.Patient() {"
   with: "if true {"
   package: internal/lab/edgecases
   test: TestACoverSavesFreezesAndKeyframes
+- name: cover-late-nack
+  file: repair/nack.go
+  text: " && t.flow.Patient()"
+  with: " && false"
+  package: internal/media/repair
+  test: TestAPatientViewersLateNACK
 - name: cover-no-doubt
   file: picture.go
   text: " && !s.patient()"
