@@ -14,8 +14,8 @@ export const SOUNDS = {
   lean: { opusBps: 20_000, distancesMs: [60, 140] },
   /** A later copy would seldom come in time. */
   full: { opusBps: 24_000, distancesMs: [40, 100, 140] },
-  /** The same bytes in more copies, for heavy loss. More bytes would cost the picture. */
-  dense: { opusBps: 16_000, distancesMs: [20, 40, 80, 120, 140] },
+  /** Nearly the same bytes in more copies, for heavy loss, under which a listener waits 190 ms or more. More bytes would cost the picture. */
+  dense: { opusBps: 16_000, distancesMs: [20, 40, 80, 120, 140, 180] },
 };
 
 /**

@@ -42,7 +42,7 @@ var sounds = [...]sound{
 	plainSound: {1, nil},
 	leanSound:  {20.0 / 64, []time.Duration{60 * ms, 140 * ms}},
 	fullSound:  {24.0 / 64, []time.Duration{40 * ms, 100 * ms, 140 * ms}},
-	denseSound: {16.0 / 64, []time.Duration{20 * ms, 40 * ms, 80 * ms, 120 * ms, 140 * ms}},
+	denseSound: {16.0 / 64, []time.Duration{20 * ms, 40 * ms, 80 * ms, 120 * ms, 140 * ms, 180 * ms}},
 }
 
 // Link is what a relay has measured of one person's link since its last report.
