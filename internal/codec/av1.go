@@ -3,7 +3,8 @@ package codec
 import "github.com/brightbay/brightrelay/internal/track"
 
 // AV1 is the Alliance for Open Media's RTP payload format, without its dependency descriptor. Its tools for text
-// make slides sharper than VP8's in a third of the bytes: see journal/av1-screens.md.
+// make slides sharper than VP8's in a third of the bytes: see journal/av1-screens.md. A camera
+// gains 2 dB at the same rate: see journal/av1-cameras.md.
 var AV1 = register(Codec{
 	Name: track.AV1, Video: true, PayloadType: 98, RTXPayloadType: 99, ClockRate: 90_000, RTPMap: "AV1/90000",
 	// A new page leaves at the coarsest quantizer, and turns sharp over the next frames. At Chromium's

@@ -55,7 +55,7 @@ type PeerConfig struct {
 	UnreportedAudio bool
 	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
 	ReportsOnRequest bool
-	// PlaysAV1 is set if it accepted that codec, which a screen may have in place of its track's own.
+	// PlaysAV1 is set if it accepted that codec, which a video may have in place of its track's own.
 	PlaysAV1 bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
 	CompoundRTCP bool

@@ -3,11 +3,9 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // A screen is pages on a low mean, and a page may take seconds on a link that is large enough for that mean.
@@ -28,26 +26,6 @@ const (
 func (s *stream) isScreen() bool { return s.id == track.Screen }
 
 func (s *stream) showsScreen() bool { return s.isScreen() && s.source.Sending() }
-
-// codecOf returns the codec of a payload type, if the stream has it. A screen's publisher changes between
-// its track's own and AV1 as members come and go, under the same SSRC and numbers.
-func (s *stream) codecOf(payloadType uint8) *codec.Codec {
-	if (payloadType == codec.AV1.PayloadType || payloadType == codec.AV1.RTXPayloadType) && s.isScreen() {
-		return codec.AV1
-	}
-	return s.codec
-}
-
-// decodes is false for a packet whose codec the subscriber lacks. The publisher's answer
-// that ends such packets may overtake the last of them.
-func (sub *subscription) decodes(seq int64) bool {
-	s := sub.stream
-	if sub.down.peer.config.PlaysAV1 || !s.packets.Has(seq) {
-		return true
-	}
-	bytes := s.packets.Bytes(s.packets.At(seq))
-	return bytes == nil || s.codecOf(wire.PayloadType(bytes)) == s.codec
-}
 
 // pageRate is what a screen may need from one moment to the next, however little it has lately sent.
 func (s *stream) pageRate() unit.Rate {

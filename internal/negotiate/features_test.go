@@ -84,9 +84,10 @@ func (c *client) videoFormats() string {
 	return lines[0][1] + ", " + lines[1][1] + ", " + lines[3][1]
 }
 
-func TestOnlyAScreenIsAskedForInAV1(t *testing.T) {
+func TestOnlyTheSourcesThatAClientNamesAreAskedForInAV1(t *testing.T) {
 	for features, want := range map[protocol.Features]string{
 		{AV1: true, AV1Screen: true}: "96 97, 98 99 96 97, 96 97 98 99",
+		{AV1: true, AV1Camera: true}: "98 99 96 97, 96 97, 96 97 98 99",
 		{AV1: true}:                  "96 97, 96 97, 96 97 98 99",
 		{AV1Screen: true}:            "96 97, 96 97, 96 97",
 	} {
@@ -110,6 +111,22 @@ func TestAMemberWhoCannotPlayAV1IsSentNoScreenUntilItIsVP8(t *testing.T) {
 	}
 	if err := ann.reply(); err != nil || ann.videoFormats() != "96 97, 96 97, 96 97 98 99" || bob.gets(ann, screen) != track.Large {
 		t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
+	}
+}
+
+func TestAMemberWhoCannotPlayAV1WaitsOnlyForACameraThatMayBeInIt(t *testing.T) {
+	for _, av1 := range []bool{false, true} {
+		r := &rig{T: t}
+		r.room.Allow(Formats{AV1: true})
+		ann := r.enterWith("ann", protocol.Features{AV1: true, AV1Screen: true, AV1Camera: av1})
+		r.room.Allow(Formats{})
+		bob := r.enter("bob", track.Plain)
+		if ann.take(class); (bob.gets(ann, largeCamera) == track.Off) != av1 {
+			t.Errorf("before the answer of a camera that has AV1 (%v), bob gets %v", av1, bob.Views(nil))
+		}
+		if err := ann.reply(); err != nil || bob.gets(ann, largeCamera) != track.Large {
+			t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
+		}
 	}
 }
 

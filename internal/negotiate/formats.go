@@ -10,7 +10,7 @@ import (
 // so publishers send one only while every member can play it.
 type Formats struct {
 	RED bool // redundant audio
-	AV1 bool // for screens
+	AV1 bool
 }
 
 // Allow says which they can, and reports whether that is a change.
@@ -24,7 +24,7 @@ func (p *Party) wantedUses() transport.Uses {
 	features, allowed := p.config.Features, p.room.allowed
 	return transport.Uses{
 		RED: use(features.RED, features.Copies && allowed.RED),
-		AV1: use(features.AV1, features.AV1Screen && allowed.AV1),
+		AV1: use(features.AV1, len(p.last.AV1Mids) > 0 && allowed.AV1),
 	}
 }
 
@@ -57,5 +57,5 @@ func (p *Party) takesAsOpus(from *Party) bool {
 func (p *Party) cannotPlay(offered protocol.Track) bool {
 	from, features := p.room.partyOf(offered.Member), p.config.Features
 	return from != nil && (offered.ID == track.Microphone && from.sends.RED && !features.TakesRED() ||
-		offered.ID == track.Screen && from.sends.AV1 && !features.AV1)
+		from.config.Features.SendsAV1(offered.ID) && from.sends.AV1 && !features.AV1)
 }

@@ -44,8 +44,11 @@ type Party struct {
 // Join adds a connection. The member's old one must have left.
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
-	p.last.ReportRequests, p.last.ScreenMid = config.Features.Reports, slices.Index(config.Layout.Sources(), track.Screen)
-	for _, source := range config.Layout.Sources() {
+	p.last.ReportRequests = config.Features.Reports
+	for mid, source := range config.Layout.Sources() {
+		if config.Features.SendsAV1(source) {
+			p.last.AV1Mids = append(p.last.AV1Mids, mid)
+		}
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}
 	r.parties = append(r.parties, p)

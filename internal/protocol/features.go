@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Features are what a client with tracks can do beyond the least.
@@ -18,9 +20,15 @@ type Features struct {
 	StripsRED bool `json:"strips_red,omitempty"`
 	// Reports says that it sends a transport-wide report at once when a packet asks for one.
 	Reports bool `json:"reports,omitempty"`
-	// AV1 says that it plays that codec, and AV1Screen that it also sends its screen in it if asked.
+	// AV1 says that it plays that codec. The next two say that it also sends its screen or its camera in it, if asked.
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
+	AV1Camera bool `json:"av1_camera,omitempty"`
+}
+
+// SendsAV1 reports whether the client sends a source in that codec, if asked.
+func (f Features) SendsAV1(source track.Source) bool {
+	return source == track.Screen && f.AV1Screen || source == track.Camera && f.AV1Camera
 }
 
 // TakesRED reports whether the client can hear a publisher who sends it.
@@ -29,7 +37,7 @@ func (f Features) TakesRED() bool { return f.RED || f.StripsRED }
 func (f *Features) byName() map[string]*bool {
 	return map[string]*bool{
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
-		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen,
+		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
 	}
 }
 

@@ -24,7 +24,7 @@ type Offer struct {
 	Slots          []Slot        // the others
 	ReportRequests bool          // the slots' videos have the one that asks for a report
 	Uses
-	ScreenMid int // the m-line on which AV1 may be Sent
+	AV1Mids []int // the m-lines on which AV1 may be Sent
 }
 
 // Uses is what an offer says of the formats that not every client has.
@@ -96,7 +96,7 @@ const (
 func (o *Offer) Marshal() string {
 	w := sdpWriter{
 		ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates,
-		Uses: o.Uses, screenMid: o.ScreenMid, reportRequests: o.ReportRequests,
+		Uses: o.Uses, av1Mids: o.AV1Mids, reportRequests: o.ReportRequests,
 	}
 	w.session(o)
 	w.line("a=ice-lite")
@@ -154,7 +154,8 @@ type sdpWriter struct {
 	setup          string
 	candidates     []netip.AddrPort
 	reportRequests bool
-	mid, screenMid int
+	av1Mids        []int
+	mid            int
 }
 
 func (w *sdpWriter) line(format string, args ...any) {
@@ -184,7 +185,7 @@ func kind(c *codec.Codec) string {
 func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	c := slot.format()
 	codecs := []*codec.Codec{c}
-	if c.Video && l == uplink && w.AV1 == Sent && w.mid == w.screenMid {
+	if c.Video && l == uplink && w.AV1 == Sent && slices.Contains(w.av1Mids, w.mid) {
 		codecs = []*codec.Codec{codec.AV1, c}
 	} else if c.Video && l == downlink && w.AV1 != Unused {
 		codecs = append(codecs, codec.AV1)

@@ -4,7 +4,7 @@ import { SOUNDS } from "./copies.js";
 
 /** Repair alone hides less loss than LOSSY. The gap down to CLEAN keeps a path from flapping. */
 const [LOSSY, CLEAN] = [0.04, 0.015];
-/** From this loss on either link, three copies of the sound are too few. */
+/** From this loss on either link, three copies of the sound are too few, and repair needs more of the link. */
 const HEAVY = 0.1;
 /** A lossy path is judged by half a minute of reports. A short spell, as when a call starts too fast for its link, is over once twice as long has been clean. */
 const [REPORTS_KEPT, CLEAN_FOR_EACH_LOSSY] = [15, 2];
@@ -73,7 +73,12 @@ export class Paths {
     const members = [...this.#members.values()];
     if (!members.some(({ to }) => to.loss)) return SOUNDS.plain;
     if (this.#short) return SOUNDS.lean;
-    return members.some(({ worseLink }) => worseLink.loss > HEAVY) ? SOUNDS.dense : SOUNDS.full;
+    return this.heavyLoss ? SOUNDS.dense : SOUNDS.full;
+  }
+
+  /** Whether our own link loses heavily, or that of someone whom we send to. */
+  get heavyLoss() {
+    return [...this.#members.values()].some(({ worseLink }) => worseLink.loss > HEAVY);
   }
 
   /**

@@ -1,11 +1,12 @@
 import { SOUNDS } from "./copies.js";
+import { Lines } from "./lines.js";
 import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
 /** @import { MediaState, PublishedTrack, TrackSource } from "./protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
-/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number}} Output what to send to the owner */
+/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean}} Output what to send to the owner */
 /**
  * One encoding's m-line.
  * @typedef {object} Line
@@ -15,6 +16,7 @@ import { worker } from "./worker.js";
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
+ * @property {string} [codec] the MIME type that it sends, since the last answer
  * @property {string} [applied] what it was last set to
  */
 
@@ -23,8 +25,15 @@ export const LAYOUT = "microphone,camera,screen,camera";
 /** What a relay takes if it does not know tracks. @type {PublishedTrack[]} */
 const PLAIN = [{ source: "microphone", encodings: [{ mid: "0" }] }, { source: "camera", encodings: [{ mid: "1" }] }];
 
+const AV1 = "video/AV1";
+
 /** What relays are sized for: all of a person's video together. */
 export const VIDEO_BPS = 1_500_000;
+/**
+ * Under heavy loss, a camera in AV1 leaves more of the link to repair. It is as sharp for it, since it needs fewer keyframes.
+ * VP8 loses more by the lower rate. See journal/av1-cameras.md.
+ */
+const LOSSY_AV1_BPS = 1_000_000;
 /** The camera's part of VIDEO_BPS while a screen is sent too. */
 const CAMERA_BESIDE_SCREEN_BPS = 300_000;
 /**
@@ -58,6 +67,7 @@ export class Publisher {
   #plain = false;
   #opening = true;
   #thin = false;
+  #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
   /** The last microphone, and while it is muted a clone that is disabled. @type {{of: MediaStreamTrack, silence?: MediaStreamTrack} | undefined} */
@@ -89,9 +99,9 @@ export class Publisher {
     }
   }
 
-  /** Call it after each answer, which may have changed the sound's codec. */
+  /** Call it after each answer, which may have changed the codecs. */
   answered() {
-    for (const line of this.#lines.values()) line.applied = undefined;
+    for (const line of this.#lines.values()) Object.assign(line, { applied: undefined, codec: line.sender.getParameters().codecs[0]?.mimeType });
     return this.#apply();
   }
 
@@ -116,15 +126,17 @@ export class Publisher {
     return linesOf(camera) <= SMALL.lines ? { ...state, small_camera: true } : state;
   }
 
-  /** @param {{mid: string, bytesSent: number, pliCount?: number}[]} videos the statistics of the video senders */
+  /** @param {{mid: string, bytesSent: number, pliCount?: number, timestamp: number, framesPerSecond?: number}[]} videos the statistics of the video senders */
   observe(videos) {
-    for (const { mid, bytesSent, pliCount = 0 } of videos) {
+    for (const { mid, bytesSent, pliCount = 0, ...frames } of videos) {
       const line = this.#lines.get(mid);
       if (!line) continue;
       // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
       if (bytesSent > 0) this.#opening = false;
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
+      const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
+      if (frameRate && this.#output) this.#cameraLines.observe(frames, frameRate, this.#output);
     }
   }
 
@@ -152,21 +164,23 @@ export class Publisher {
   async #set(line) {
     const sound = this.#output?.sound ?? SOUNDS.plain;
     const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
-    if (JSON.stringify(wanted) === line.applied) return;
+    const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec === AV1 && this.#cameraLines.kept));
+    const settings = JSON.stringify([wanted, keepsLines]);
+    if (settings === line.applied) return;
     const parameters = line.sender.getParameters();
     const [encoding] = parameters.encodings;
     encoding.active = wanted.active;
     if (line.source !== "microphone") {
       Object.assign(encoding, wanted);
-      if (line.rank > 0) parameters.degradationPreference = "maintain-resolution";
-    } else if (parameters.codecs[0]?.mimeType === "audio/red") {
+      parameters.degradationPreference = keepsLines ? "maintain-resolution" : undefined;
+    } else if (line.codec === "audio/red") {
       encoding.maxBitrate = sound.opusBps + RED_OVERHEAD_BPS;
       this.#copies?.postMessage(sound.distancesMs);
     } else {
       encoding.maxBitrate = SOUNDS.plain.opusBps;
     }
     await line.sender.setParameters(parameters);
-    line.applied = JSON.stringify(wanted);
+    line.applied = settings;
   }
 
   /**
@@ -178,7 +192,8 @@ export class Publisher {
       [...this.#lines.values()].some((other) => other.source === source && other.rank === rank && this.#sent(other));
     const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
     const showsScreen = this.#plain && this.#output?.devices.screen;
-    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : VIDEO_BPS, (!showsScreen && this.#output?.cameraBps) || Infinity);
+    const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
+    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, (!showsScreen && this.#output?.cameraBps) || Infinity);
     const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     const active = !this.#output || !line.onDemand || this.#output.demand.has(source, rank);
     if (rank > 0) {

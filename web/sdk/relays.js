@@ -111,7 +111,8 @@ export class Relays {
   }
 
   get #output() {
-    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound: this.paths.sound, uplinkBps: this.paths.uplinkBps };
+    const { sound, uplinkBps, heavyLoss } = this.paths;
+    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss };
   }
 
   /** Brings every relay that has welcomed us up to date. */
@@ -328,13 +329,18 @@ export class Relays {
   }
 }
 
+const LEAST_CORES_FOR_AV1 = 4;
+
 /** What this browser can do, as the relay names it. */
 function features() {
   const hasAV1 = (/** @type {typeof RTCRtpReceiver | typeof RTCRtpSender | undefined} */ end) =>
     end?.getCapabilities("video")?.codecs.some(({ mimeType }) => mimeType === "video/AV1");
+  const sendsAV1 = IS_CHROMIUM && hasAV1(RTCRtpSender);
+  // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
+  const isComputer = () => !/Android/.test(navigator.userAgent) && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
   const able = {
     adaptive: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
-    av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: IS_CHROMIUM && hasAV1(RTCRtpSender),
+    av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: sendsAV1, av1_camera: sendsAV1 && isComputer(),
   };
   return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();
 }

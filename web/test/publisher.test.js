@@ -63,3 +63,46 @@ for (const source of /** @type {const} */ (["camera", "screen"])) {
     assert.equal(sender.track, track);
   });
 }
+
+/**
+ * A 720p camera's sender, and a way to tell its publisher of the links.
+ * @param {string} mimeType
+ */
+async function cameraIn(mimeType) {
+  /** @type {{encodings: RTCRtpEncodingParameters[], codecs: object[], degradationPreference?: string}} */
+  const parameters = { encodings: [{}], codecs: [{ mimeType }] };
+  const sender = { replaceTrack() {}, getParameters: () => parameters, setParameters() {} };
+  const camera = /** @type {any} */ ({ getSettings: () => ({ width: 1280, height: 720, frameRate: 30 }) });
+  const publisher = new Publisher();
+  publisher.accept([{ source: "camera", encodings: [{ mid: "0" }] }], () => /** @type {any} */ ({ sender }));
+  await publisher.answered();
+  let timestamp = 0;
+  /** @param {{seconds?: number, framesPerSecond?: number, uplinkBps?: number, heavyLoss?: boolean}} state */
+  return async ({ seconds = 1, framesPerSecond = 30, uplinkBps = Infinity, heavyLoss }) => {
+    for (const end = timestamp + 1000 * seconds; timestamp < end; timestamp += 250) {
+      publisher.observe([{ mid: "0", bytesSent: 1, timestamp, framesPerSecond }]);
+      await publisher.send({ devices: { ...NO_DEVICES, camera }, demand: new Demand(), sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps, heavyLoss });
+    }
+    return { bps: parameters.encodings[0].maxBitrate, keepsLines: parameters.degradationPreference === "maintain-resolution" };
+  };
+}
+
+test("heavy loss lowers the rate of a camera in AV1 while it lasts, and not of one in VP8", async () => {
+  const [av1, vp8] = [await cameraIn("video/AV1"), await cameraIn("video/VP8")];
+  const rates = [await av1({}), await av1({ heavyLoss: true }), await av1({}), await vp8({ heavyLoss: true })].map(({ bps }) => bps);
+  assert.deepEqual(rates, [VIDEO_BPS, 1_000_000, VIDEO_BPS, VIDEO_BPS]);
+});
+
+test("a camera in AV1 on a thin uplink keeps its lines through a keyframe, but not at the lasting cost of frames", async () => {
+  const [camera, uplinkBps] = [await cameraIn("video/AV1"), 750_000];
+  assert.equal((await (await cameraIn("video/VP8"))({ uplinkBps })).keepsLines, false, "in VP8");
+  assert.equal((await camera({ framesPerSecond: 10 })).keepsLines, false, "on an ample uplink");
+  assert.equal((await camera({ heavyLoss: true })).keepsLines, true, "under heavy loss");
+  for (let keyframes = 0; keyframes < 5; keyframes++) {
+    await camera({ uplinkBps, seconds: 3, framesPerSecond: 10 });
+    assert.equal((await camera({ uplinkBps, seconds: 60 })).keepsLines, true);
+  }
+  assert.equal((await camera({ uplinkBps, seconds: 12, framesPerSecond: 15 })).keepsLines, false);
+  assert.equal((await camera({ uplinkBps, seconds: 600 })).keepsLines, false, "it must not try again and again");
+  assert.equal((await (await cameraIn("video/AV1"))({ uplinkBps: 400_000, seconds: 7 })).keepsLines, false, "on a link that is too thin");
+});

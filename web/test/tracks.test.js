@@ -119,9 +119,10 @@ test("tracks", async (t) => {
    * @param {Browser} browser
    * @param {Member} member
    * @param {string} [layout]
+   * @param {number} [cores]
    */
-  async function enter(browser, { urls, token }, layout) {
-    const tab = await Tab.open(browser, cluster.info.api); // with no token, the classroom only lends its origin
+  async function enter(browser, { urls, token }, layout, cores) {
+    const tab = await Tab.open(browser, cluster.info.api, cores); // with no token, the classroom only lends its origin
     await tab.page.evaluate(join, { urls, token, layout });
     return tab;
   }
@@ -136,6 +137,32 @@ test("tracks", async (t) => {
     await Promise.all([call(plain, "camera", true), call(plain, "share", false), call(other, "share", false)]);
     await Promise.all([sees(plain, CAMERA), sees(other, CAMERA)]);
     await closeWithoutErrors([plain, other]);
+  });
+
+  await t.test("a computer's camera is AV1, through a takeover too, until someone joins who cannot play that", async () => {
+    const { id, members } = await cluster.room({}, {}, {});
+    const [tutor, student] = [await enter(chrome, members[0], undefined, 8), await enter(chrome, members[1], undefined, 2)];
+    /** @type {(viewer: Tab, type: string) => Promise<unknown>} */
+    const decodes = (viewer, type) => until(`a camera in ${type}`, async () => {
+      const before = new Map((await viewer.stats("inbound-rtp", "video")).map(({ ssrc, framesDecoded }) => [ssrc, framesDecoded]));
+      await sleep(400);
+      const [got, codecs] = [await viewer.stats("inbound-rtp", "video"), await viewer.stats("codec")];
+      const moving = got.filter(({ ssrc, framesDecoded }) => framesDecoded > before.get(ssrc));
+      return moving.map(({ codecId }) => codecs.find((codec) => codec.id === codecId)?.mimeType);
+    }, (types) => types.length > 0 && types.every((one) => one === type));
+    await Promise.all([decodes(student, "video/AV1"), decodes(tutor, "video/VP8"), tutor.isWarm(), student.isWarm()]);
+
+    const owner = await cluster.node(id, "owner");
+    process.kill(owner.pid, "SIGSTOP");
+    try {
+      await until("the next relay", () => call(student, "relay"), (relay) => Boolean(relay) && relay !== owner.id);
+      await decodes(student, "video/AV1");
+    } finally {
+      process.kill(owner.pid, "SIGCONT");
+    }
+    const plain = await enter(chrome, members[2], "");
+    await Promise.all([decodes(student, "video/VP8"), decodes(plain, "video/VP8")]);
+    await closeWithoutErrors([tutor, student, plain]);
   });
 
   await t.test("a screen is AV1 until someone joins who cannot play that, and then goes on as VP8", async () => {

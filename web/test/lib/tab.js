@@ -54,11 +54,14 @@ export class Tab {
   /**
    * @param {Browser} browser
    * @param {string} url
+   * @param {number} [cores] what the page is told, so that its camera's codec is the same on any machine. It is VP8 by default, since
+   *   AV1's encoder leaves wrong blocks in the flat patterns that tests read. Set CORES=8 to see everything else with AV1.
    */
-  static async open(browser, url) {
+  static async open(browser, url, cores = Number(process.env.CORES ?? 2)) {
     const context = await browser.createBrowserContext();
     const tab = new Tab(await context.newPage());
     await tab.page.evaluateOnNewDocument(recordConnections);
+    await tab.page.evaluateOnNewDocument((value) => void Object.defineProperty(navigator, "hardwareConcurrency", { value }), cores);
     await tab.page.goto(url);
     return tab;
   }
