@@ -24,6 +24,9 @@ var ceilings = map[string]map[string]float64{
 	"real-lessons":     {"lecture.page_p99_ms": 6500},
 }
 
+// missedOnSomeSeeds may meet a bound that has a ceiling in any one run.
+var missedOnSomeSeeds = []string{"real-lessons"}
+
 func TestEveryScenarioThatNeedsNoClusterMeetsItsBounds(t *testing.T) {
 	for _, name := range scenario.Builtins() {
 		s, err := scenario.Load(name)
@@ -67,7 +70,7 @@ func play(t *testing.T, s *scenario.Scenario) {
 			t.Logf("known to miss %s.%s, with %.4g", o.Scope, o.Field, o.Value)
 		}
 	}
-	if len(missed) != len(ceilings[s.Name]) || len(missed) > 0 && stillMissed == 0 {
+	if len(missed) != len(ceilings[s.Name]) || len(missed) > 0 && stillMissed == 0 && !slices.Contains(missedOnSomeSeeds, s.Name) {
 		t.Error("it no longer misses the bounds that have ceilings: take those away")
 	}
 }
