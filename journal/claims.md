@@ -110,12 +110,38 @@ With claims, the simulator held a takeover to 1 s on any disks. Held to that aga
 - A relay that its clients could not reach relieved a starved peer, because idle connections look ready for 8 s. The loser was no standby yet, so the room had nowhere to go.
 - A standby that woke from a pause acted on a complaint although it had become the second, and so passed over a sound first one.
 
-### What is still missed
+### A takeover in one write
 
-The simulator's failing disks take 225 to 675 ms for a write. Noticing a cut from the clients takes about 600 ms, so 1 s cannot be met there, and its limit allows one write more. The 3 s has no allowance.
-With eight times the seeds that CI plays, 9 of about 930 runs miss those limits, all on the failing disks. The worst resume took 3.45 s. With claims, none missed.
-A takeover that loses its compare-and-swap to a change pays for a second write, and so does a client that must join afresh. With an election of three syncs before them, that is over 3 s.
-Keeping the owner under a key of its own would end those races, at the price of a record in two parts. It was not built.
+The simulator's failing disks take 225 to 675 ms for a write. With eight times the seeds that CI plays, 12 of about 800 runs with faults missed their limit, all on those disks, and any change to the planner was likely to turn one of CI's seeds red.
+In most of their traces the takeover lost its compare-and-swap to a change, and paid for a second write. After an election of three syncs, that is over 3 s.
+
+| Option | Why not |
+| --- | --- |
+| Changes hold back while an owner is in doubt | The change that wins is usually on its way before the fault. The API's node also knows nothing of a cut from the clients. |
+| Start again as soon as the watch shows the change | It gains nothing when the change lands just before the takeover. |
+| Keep the owner under a key of its own | Every reader and watch would join two keys, for good, and the stored format would change. |
+| **The losing transaction stores the takeover beside the record** | |
+
+etcd runs a transaction's other branch when its comparison fails. That branch now puts a small *handover* under a second key, rewrites the record with its own value so that its revision rises, and returns both.
+The raised revision voids every write in flight. Each later write reads both keys, applies the handover if it has the record's revision, and deletes it. So the standby can serve at once, and a second write, which nobody waits for, shows the move on the watches.
+To the model this is the same single step as before. It costs each write one more key in its read, and no comparison. Earlier releases do not read that key, so it is not used while one of them is registered.
+
+Each row adds to the one before, and is about 4,000 runs with faults. A change to the code also draws other runs, so small counts are rough.
+
+| Change | Late resumes | Needless moves |
+| --- | --- | --- |
+| None, scaled from 800 runs | about 60 | not counted |
+| The handover | 13 | 2 |
+| It holds even if the failing owner has just made its standbys change places | 4 | 8 |
+| A standby that has not heard from the store for a second reads first, and two corrections to the simulator | 1 | 0 |
+
+Two of the needless moves were a write that had waited out a cut from the store. The other six were the simulator's own: it counted each of the reports that had queued during a pause, which a relay takes as one.
+It also lacked the round of mirroring that a client's answer starts, which left a newcomer cold for longer than a relay does.
+The last row's runs found one more fault. A node that was paused after it had read a new room called the lesson `full`, after it had begun elsewhere, and the client obeyed. No node can rule that out, so a client that is being served now ignores it.
+
+**What is still missed.** On the failing disks 1 s cannot be met: the verdict takes 300 ms, or 600 ms after a cut from the clients, and the one write up to 675 ms. The limit there allows that write.
+The one late run had a second fault, which killed the standby while its takeover was being written. A client that must join afresh also pays for writes of its own, which was late in 2 of 4,000 runs of an earlier row.
+A read would do for a client that is still listed, but only if no write that drops it can be on its way. That was not built.
 
 ## Reservations are gone
 

@@ -34,7 +34,7 @@ The gain of the missing read is within the spread of Raft's draws in that run. I
 Each node that embeds a member judges the other members' nodes, and passes its verdicts down the child's standard input. A member whose leader is named forgets that leader, and asks for pre-votes.
 
 - **Not `MsgTimeoutNow`.** That is how etcd hands over the lead, and it skips the pre-vote. One node with a wrong verdict would then depose a sound leader, as a test shows. With `MsgForgetLeader`, it takes a quorum.
-- **In turns.** The verdicts come within milliseconds of each other, and two members that grant each other's pre-vote split the real one, which costs a whole timeout. So the second by name waits 150 ms. This was reasoned, and not measured alone.
+- **In turns.** The verdicts come within milliseconds of each other, and two members that grant each other's pre-vote split the real one, which costs a whole timeout. So the second by name waits 150 ms. Between two real Rafts on a simulated clock, with verdicts up to 100 ms apart, 44 of 300 elections split without the turn, and none with it.
 - **Once.** A campaign that is repeated after a term has begun voids the votes that a slow disk is still syncing. etcd's own `Term` lags by that sync, so the member reads Raft's status through `expvar`.
 
 Both the message and the status reach into etcd by side doors. `TestItTakesAQuorumOfSuspicionsToDeposeALeaderThatRuns` fails if a new version closes either.

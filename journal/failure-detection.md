@@ -141,6 +141,33 @@ The copies and the verdict were changed together, and not measured apart.
 
 **Joint gains.** These were measured only together, so no part's own share is known: the three changes that took the late faults to none.
 
+## Short cuts add up
+
+A generated round cut an owner from its clients six times, for 0.25 to 0.47 s each. A complaint took 250 ms of silence and then seven replies to the standby, so no room moved, and a picture froze for 3.4 s.
+A script of eight such cuts failed four rounds of four, with freezes of up to 7 s.
+
+| Option | Why not |
+| --- | --- |
+| The owner calls itself deaf when most clients are silent for half of 2 s | A school whose network flaps looks the same. Only a standby's replies tell the two apart. |
+| Add up the standby's replies over the spells as they were | A cut of 0.35 s leaves about three reports, and their replies come a round trip later, when the spell is over. |
+| **After one silence, both go on probing for a second, and the next is reported at 180 ms** | |
+
+The standby adds up the replies that it gets during the owner's silences, and starts again whenever it misses the client for 100 ms itself. A relay that is short of CPU adds nothing up, since its own stalls would look like cuts.
+These are the real rules on a simulated clock. Times run from the first cut to the complaint, as the median and the 95th percentile of 300 trials, with 0.1 to 0.4 s between cuts.
+
+| Cuts | Link | Before | Round trip 70 ms | 200 ms |
+| --- | --- | --- | --- | --- |
+| 0.25 to 0.47 s | clean | never | 1.1, 1.6 s | 1.5, 1.8 s |
+| | 15% loss each way | 32 s or more | 1.5, 3.4 s | 1.5, 2.4 s |
+| | the same in bursts of up to 150 ms | 14 s or more | 1.8, 4.8 s | 1.8, 3.7 s |
+| 0.2 to 0.3 s | clean | never | 1.8, 2.7 s | 1.7, 2.1 s |
+| One of 2 s | clean | 0.64 and 0.92 s | the same | the same |
+
+That is one client. A room moves on its first member's complaint, and all of a deaf owner's rooms on any one. On real nodes the script then passed four rounds of four. Cuts of under 0.2 s seldom start the count, and are left to repair.
+
+False complaints were counted over 100 hours for each case, on a client with those bursts, and on one with outages as well. There were none with the two relays up to 40 ms apart in round trip. With the standby 100 ms nearer, there were three in bursts, against none before.
+Our first rule forgot the sum only if the standby was silent as a spell began, and complained falsely about once an hour in bursts. Taking one reply off for each of the standby's own misses, in place of starting again, was quicker on lossy links (2.2 s for 3.4 s), and false six times in 100 hours at 40 ms.
+
 ## A dial must not outlive a cut
 
 After a cut of 39 s had healed, a standby's connections were not offered for over 25 s, in 2 of 33 generated rounds. Go's HTTP transport lets a dial go on when its call has timed out.

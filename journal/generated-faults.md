@@ -41,10 +41,10 @@ About 500 rounds were played on main while it was being repaired. None showed a 
 | A node that heard no peer took every room. With flaps, one room moved 13 times in 32 s. | `side R bbbb,nnnn; drop * R udp` | One stranded client's complaint counted as proof that the owner was dead. |
 | Lessons on sound relays moved to the relay at fault, and were silent for up to 6 s | `cut R c`; `cut R *; w 2; heal`; `cut R * store; w 6; heal` | A relay that has just lost its rooms is the emptiest, so it evened out. A wait for each cause of loss left the next cause open, three times. Now the difference must have lasted 5 s, whatever its cause. |
 | One member did not hear another for 25 s, with no fault | Any | Probably a socket that the owner had given up unheard. The SDK dialled again after 5 s of silence, but the protocol's page did not say to. |
-| A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. It is not cured. |
-| A resume of 3.7 s at 15% loss, 6 s after one move, once | `kill R; w 6; ready; aim; drop c R` | The offer for the next standby had stalled in TCP, as in moves in a row. It is not cured. |
+| A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. [They now add up](failure-detection.md#short-cuts-add-up). |
+| A resume of 3.7 s at 15% loss, 6 s after one move, once | `kill R; w 6; ready; aim; drop c R` | The offer for the next standby had stalled in TCP, and the client's `reopen` then ended the connection that it brought. [The second is cured, and the first is about half as common](standby-connections.md#an-offer-that-stalls). |
 | A picture frozen for 3.07 s at 15% loss, 1.7 s after it had resumed, once | `drop R * peer` | Not traced. It counts, since it began within 3 s of the fault. |
-| Five packets first sent at the age of 3.6 s, as a relay woke, once | `stop L; w 3.5; cont L` | Probably a pause between the reading of the clock and the system call. Sixteen more such pauses showed none. |
+| Five packets first sent at the age of 3.6 s, as a relay woke, once | `stop L; w 3.5; cont L` | We first blamed a pause between the reading of the clock and the system call, whose odds are about one in 100,000. In fact a packet that the uplink had repaired had no age check of its own, and its stream forgot it only after the turns of earlier viewers. No removal was at stake, since it left only while its publisher had lately sent. |
 
 Most are one node's fault in two respects at once, or the moment after a fault has ended. The list had few of either.
 
@@ -68,6 +68,16 @@ Each of these first showed as a failed round.
 | Changes accepted after 4 s in a paused node | The script had then starved that node, which let it run. | Whatever ends a pause ends its timing. |
 | Two direct clients were never heard again after a cut of 39 s | They kept sessions whose ICE had failed. | They close those, and dial again. |
 | A relay welcomed a removed member | It had been left running through a rebuild, and was still cut off. | As for its media, it has until 10 s after the cut. |
+
+A model that had written none of the audit then read each of those changes against what it replaced. Three had lost a check, and those are back.
+
+| Lost | Now |
+| --- | --- |
+| A picture that froze on a sound relay, and was still frozen at the end, passed if that was under 10 s. | It fails after 3 s. |
+| A direct client never had to hear anyone again after overlapping faults. | It is excused only while its socket is silent. |
+| One sample of uneven load, of 50 ms, excused any move off a sound relay. | The difference must have lasted 4 s. |
+
+The shorter bursts, the 5 s between two devices and the end of patience make the rounds gentler, and judge them no more kindly. The relay that is left out of a rebuild cannot know better.
 
 ## Cost
 

@@ -70,3 +70,24 @@ Chromium's next check. It now probes that address, and the reply is the consent 
 - **A joiner's complaint still moved sound rooms,** twice in about 1,700 joins at 15% loss. A client that has no connection yet can only go by TCP, and the owner's welcome had been lost three times in a row.
   The owner had seen each of those dials, so it now tells the standby when the last one came, and the standby ignores the complaint.
 - **A run in which 130 viewers were late** looked like a fault of the new store process. A relay had not restarted, because that machine hands out ephemeral ports in the range that the harness takes its own from.
+
+## An offer that stalls
+
+One generated round in about 500 resumed in 3.7 s, at a fault that came 6 s after a move. The offer for the next standby had lain in TCP all that time, and the standby had then ended that connection.
+
+The second part was ours. A client asks for a connection again after 5 s without one, and the owner had the standby replace it at once, though the stalled offer was about to bring it. The owner now holds a `reopen` until the outstanding offer is answered, and drops it if that answer has the connection.
+
+For the first, we timed offers of 2 kB and their answers over the kernel's TCP, at 15% loss each way and round trips of 70 to 200 ms. The client dials again as the SDK does. Each row has 6,000 to 14,000 offers, with cubic.
+
+| Change, by itself | Over 2 s | Over 3 s | Over 5 s |
+| --- | --- | --- | --- |
+| None | 2.8% | 1.2% | 0.32% |
+| **Linear timeouts for thin streams** | 1.9% | 0.6% | 0.12% |
+| A timeout of 1 s at most | 2.5% | 0.7% | 0.30% |
+| Pings while an offer is outstanding, to prompt a fast retransmit | 2.5% | 1.2% | 0.42% |
+| A reset after 3 s, in place of a close that queues behind the offer | 2.6% | 1.0% | 0.27% |
+| A reset after 1.5 s | 4.1% | 2.0% | 0.76% |
+
+We had expected the early reset to win. But a new socket needs three round trips on the same link, and stalls more often than the old one does. Nothing added clearly to the linear timeouts. With BBR they took the offers over 3 s from 1.0 to 0.7%.
+[An earlier trial](presets.md#first-guess-tcp-can-be-tuned) found no gain in them, for a class of eight's many offers. The option must be set on each accepted connection: on Go's listener it had no effect.
+The client's half cannot be tuned, so some offers still stall. Only connections that outlive a move would end that.
