@@ -41,6 +41,21 @@ Both the message and the status reach into etcd by side doors. `TestItTakesAQuor
 
 The read had a second job: behind a partition it waited, and the cause was checked again afterwards. A write without it could land when the cut heals, and take a room from a sound relay. So it is skipped only if the store has answered since the owner fell silent.
 
+## Calls went to the dead member
+
+`failover` was still slower than with claims. Five faults of one kind at a time, under nine clean pairs on two cores, showed where. These are medians of one run each, in milliseconds, and vary by about 40.
+
+| Fault | Claims | The store | Calls pass over a dead member |
+| --- | --- | --- | --- |
+| A cut from the clients | 714 | 681 | |
+| A cut from the cluster | 478 | 494 | |
+| A pause of the store's leader | 433 | 526 | 475 |
+| A kill of the leader | 443 | 490 to 573 | |
+
+So the write itself costs next to nothing, and the loss is in the leader's faults. During the election the live members refuse a call, and its next copy went to the silent one, which cost the 100 ms of a hedge.
+The nodes' verdict now also takes that member out of a call's turn. A trace of the kills shows the rest: the election needs the later of two nodes' verdicts, which come up to 25 ms apart, and then 15 to 45 ms for the votes, a retry, the read and the write.
+Beginning the election 100 ms before the verdict would hide that, but a stall of a tenth of a second could then depose a sound leader. It was not built.
+
 ## What it leaves
 
 If only the member's process fails, or only the store's port is cut, the node's heartbeats go on and Raft's timeout applies. No media is waiting then. An external etcd gets no word either.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,6 +28,8 @@ const (
 type endpoint struct {
 	name string // empty for an external etcd
 	conn *grpc.ClientConn
+	// suspectedAt is when its node last seemed dead, or nil.
+	suspectedAt atomic.Pointer[time.Time]
 }
 
 func (s *Store) addEndpoint(name, address string, config *tls.Config) error {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -17,9 +18,28 @@ func (s *Store) Fellows() (names []string) {
 	return names
 }
 
-// Suspect says that one of the Fellows seems dead. If it led the store, the election
-// begins at once. Call it for as long as that holds. It does not wait.
-func (s *Store) Suspect(name string) { s.member.Suspect(name) }
+// Members names the nodes that embed one.
+func (s *Store) Members() (names []string) {
+	for _, e := range s.endpoints {
+		if e.name != "" {
+			names = append(names, e.name)
+		}
+	}
+	return names
+}
+
+// Suspect says that the node of one of the Members seems dead. Calls go to the others first, and if it led
+// the store, this node's member begins the election at once. Call it for as long as that holds. It does not wait.
+func (s *Store) Suspect(name string) {
+	for _, e := range s.endpoints {
+		if e.name == name {
+			e.suspectedAt.Store(new(time.Now()))
+		}
+	}
+	if s.member != nil {
+		s.member.Suspect(name)
+	}
+}
 
 // MemberAnswers reports whether the named node embeds a member, and that answers before ctx ends.
 func (s *Store) MemberAnswers(ctx context.Context, name string) bool {

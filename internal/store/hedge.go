@@ -21,6 +21,8 @@ const (
 	resendAfter = time.Second
 	// refusalPause is when a member that has refused is asked again.
 	refusalPause = 25 * time.Millisecond
+	// suspicionLasts spans a few repeats of Suspect.
+	suspicionLasts = 100 * time.Millisecond
 )
 
 // hedgeDelay follows how long answers take. Copies help when one member is slow.
@@ -44,6 +46,21 @@ type schedule struct {
 	next      int         // the endpoint whose turn it is
 	due       time.Time   // of the next copy
 	notBefore []time.Time // by endpoint
+}
+
+// newSchedule puts off the members whose nodes seem dead, as if they had just been asked. A takeover's
+// calls come at that very moment, and each copy for a silent member would cost them a hedgeDelay.
+func (s *Store) newSchedule(now time.Time) schedule {
+	p := schedule{next: int(s.preferred.Load()), notBefore: make([]time.Time, len(s.endpoints))}
+	for i, e := range s.endpoints {
+		if at := e.suspectedAt.Load(); at != nil && now.Sub(*at) < suspicionLasts {
+			p.notBefore[i] = now.Add(resendAfter)
+		}
+	}
+	if p.when().After(now) { // then this node is the one that is cut off
+		clear(p.notBefore)
+	}
+	return p
 }
 
 // when returns the time of the next copy.
@@ -81,7 +98,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		took     time.Duration
 	}
 	answers := make(chan answer)
-	plan := schedule{next: int(s.preferred.Load()), notBefore: make([]time.Time, len(s.endpoints))}
+	plan := s.newSchedule(time.Now())
 	send := func() {
 		sent := time.Now()
 		i := plan.take(sent, s.hedgeDelay())
