@@ -30,11 +30,11 @@ A relay tells connections apart by source address. None of these was measured ag
 An address is not reused for 35 s after its connection closes. That keeps the tap listening, which is how
 media to a removed member would be seen after their client has gone.
 
-## The tap decrypts a second time
+## The tap has its own SRTP state
 
-Passing plain packets through the link would save about a tenth of the generator's CPU (the tap's share of
-the profile). It would also hide every fault in which a subscriber loses SRTP's rollover count, and those
-are the price of not rewriting. So the tap has its own SRTP state, and the client decrypts after the loss.
+Passing plain packets through the link would hide every fault in which a subscriber loses SRTP's rollover count, and those
+are the price of not rewriting. So at first the tap decrypted, and the client decrypted again after the loss. Now the link carries the index
+under which the tap opened a packet, and the client refuses it if its own count gives another. A test compares that with real decryption over random losses and rollovers.
 
 Two details keep the tap from accusing the relay falsely:
 
@@ -46,14 +46,57 @@ Two details keep the tap from accusing the relay falsely:
 
 ## Cost
 
-`capacity` (4,500 streams, 1.1 million packets a second in) takes about 9 cores of generator against 5 of
-relay, on a machine that was busy with other work: 8 µs a packet. The guess beforehand was 5 cores. A quarter
-is system calls and the rest is flat, nearly all of it cache misses on each person's own state.
+We guessed 5 cores for `capacity` (4,500 streams, 1.1 million packets a second in). It took 9 on a Xeon, and 20 on a 32-core Zen 3 virtual machine whose cores were all busy.
+So three relays with 8,000 streams could not be judged on one machine. The profile was flat. Encryption was 4%, the kernel 32%, and some sixty functions had 1% each,
+which is one fetch from memory for each packet.
 
-Sharing packet buffers within a thread (4415f34) cut `Pipe.Send` from 10.8% to 6.0% of the profile and
-decryption from 10.0% to 7.4%. The total stayed near 9 cores, because a saturated poller batches more and an
-idle one less. **18,000 streams would need about 36 cores of generator, so that run does not fit a 32-core
-machine.**
+Each row adds to the one above. Entries are the generator's cores under `capacity`, with 22 threads, on that machine: single runs of 5 s unless there are two.
+The relay was the same within each group of rows.
+
+| | cores | its own gain |
+| --- | --- | --- |
+| Before (87a3625), carrying 4,264 streams since the relay was overloaded | 20.2 | |
+| **Encrypt or decrypt once.** The link carries a digest up, and only a packet's two ends down (4,404 streams) | 19.7 | 0.95 a stream |
+| **A flag for waiting work,** in place of asking each client in each tick | 19.0 | 0.94 a stream |
+| **GRO on its sockets** | 19.2, with `perf` running | 1.0; the relay went from 8.7 to 8.3 cores |
+| **Threads keep their P while they sleep** | 17.5 | 0.91 |
+| **Turns of 10 ms** (7c8acad) | 15.5, 15.5 | 0.89 |
+| **A timetable of departures** (8734b48) | 13.8, 14.4 | 0.91 |
+| One socket a worker, with an address for each person (f928dc6, reverted) | 13.5, with `perf` running | 0.95 |
+| **Huge pages,** in a trial that also had the collector off | 11.6 | 0.86 |
+
+**Turns.** What a person does cannot reach a relay sooner than their uplink's delay, and a packet from a relay cannot reach them sooner than their
+downlink's. That is the lookahead of a parallel simulation. So a thread visits each fifth of its people every 10 ms, reads their sockets, and plays the five ticks that have passed, each at its own time.
+Only departures are served in every tick. The median delay of a frame rose from 59 to 62 ms, with a relay that had begun to hold runs. A plain tick of 8 ms saved as much, but added 11 ms. Scenarios with a shared
+link get no turns, since its queue must see everyone's packets in order.
+
+What failed, and our wrong guesses:
+
+- We expected the second decryption to matter, at a tenth of the profile. Its time was cache misses, and most of them moved to the next function that touched the same memory.
+- We expected turns to halve the cost. A stream has only two or three packets in 10 ms, so each still meets mostly cold memory. Turns of 20 ms, which would need
+  people to run ahead of the clock, gave 15.1 cores against 15.7.
+- Fewer threads look cheaper, because a saturated thread batches more: 14 threads took 14.0 cores where 22 took 19.2. But they lagged by 41 ms, and 2% of frames were late.
+- One socket a worker gained least of all for its code, and only on Linux's loopback.
+- Collapsing the heap into huge pages once a second (`MADV_COLLAPSE`) hung one run. Advising the heap before it is touched does not stall.
+- GRO spares the generator nothing. It stays because on loopback the relay otherwise pays for cutting its own messages, which a card does. So figures on loopback from before and after it cannot be compared.
+
+A quarter of what is left is `sendmmsg`, at 6 µs for each published packet, and a browser's pacing leaves few runs to merge.
+
+### The checks still bite
+
+`TestTheTapsCatchEachWrongPacket` puts each kind of wrong packet through a real leg. We also broke a real relay in six ways, and ran 36 people on two threads for 10 s, with a removal and a drain:
+
+| the relay | violations | of other promises |
+| --- | --- | --- |
+| Unchanged | 0 | 0 |
+| Changes byte 300 of one packet in 5,000 | 108 of identical | 0 |
+| Seals one packet in 5,000 under the next rollover | 16,463 of identical | 0 |
+| Resends for 20 ms too long | 1,063 of age | 0 |
+| Earns at 1.1 times the ratio | 13 of budget | 0 |
+| Lets a removed member stay | 22 of durable | 0 |
+| Takes any frame's last packet for a keyframe | 25 of resume | 0 |
+
+### Lag
 
 With too few cores the first sign is not lag but joins: the workers take all the processors and the
 handshakes starve (join p99 22 s with 9 workers on 10 cores, 2 s with 11 on 12 and the shared buffers).
@@ -77,5 +120,5 @@ now claims a block by listening on its first port.
 ## Threads
 
 One thread for each 100,000 packets a second was sized on a Xeon. On eight EPYC cores, `lossy` then lagged by 10 to 24 ms with five cores idle,
-and passed four runs of six. With twice the threads it lagged by 2 to 4 ms, and passed all six. The default is now one for each 40,000. That costs the generator
-about a sixth more CPU under `capacity`, since each thread batches less.
+and passed four runs of six. With twice the threads it lagged by 2 to 4 ms, and passed all six. The default became one for each 40,000, and then
+one for each 60,000, once a packet cost 0.6 of what it had.

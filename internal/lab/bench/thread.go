@@ -53,7 +53,7 @@ func packetRate(plan scenario.Lesson) float64 {
 func heapBytes(plans []scenario.Lesson) (bytes int) {
 	const perPerson, historySeconds = 512 << 10, 8 // with the room that it leaves unused
 	for _, plan := range plans {
-		bytes += len(plan.People) * (perPerson + historySeconds*int(plan.Rooms.Media.VideoBps)/8)
+		bytes += len(plan.People) * (perPerson + historySeconds*plan.Rooms.Media.VideoBps/8)
 	}
 	return bytes
 }

@@ -21,7 +21,10 @@ const (
 )
 
 // A viewer reads only so many bytes at each end of a payload.
-const ReadAtStart, ReadAtEnd = vp8HeaderSize, stampSize
+const (
+	ReadAtStart = vp8HeaderSize
+	ReadAtEnd   = stampSize
+)
 
 // noise stands in for picture and sound. Payloads take different stretches of
 // it, so that bytes of one packet cannot pass for another's.
