@@ -22,6 +22,7 @@ We expected connected sockets to win by skipping the route lookup. But that look
 `perf`, and they lose the batch and touch a cold socket for each packet. io_uring runs the same
 `sendmsg` code with more bookkeeping, and the system call's entry was already shared by 64 packets.
 AF_XDP was not tried: it needs privileges, and cannot be measured on loopback. Nothing was kept.
+[A path past the IP stack](fast-path.md) came later, once a rig could measure it.
 
 ## Longer GSO runs
 
