@@ -80,7 +80,7 @@ func (c *target) newVisit(token api.Token) *visit {
 }
 
 // BenchmarkJoins takes two people through each room in turn. In a running cluster,
-// BenchmarkAPI must have made them, and left both members in. So the store also sees them leave, and the
+// BenchmarkFill must have made them. So the store also sees them leave, and the
 // rooms give up their relays. Every tenth visit changes the budget of its running room.
 func BenchmarkJoins(b *testing.B) {
 	target, ctx := startTarget(b, *size, "--capacity", "1000000"), b.Context()

@@ -155,6 +155,24 @@ func createRooms(b *testing.B, target *target) {
 	})
 }
 
+// BenchmarkFill restores the rooms that BenchmarkAPI would make, which is several times as quick.
+func BenchmarkFill(b *testing.B) {
+	target := startTarget(b, *size)
+	const pageSize = api.MaxRestoreRooms
+	repeat(b, "restore a page of rooms", (*rooms+pageSize-1)/pageSize, func(page int) error {
+		var saved []room.Room
+		for i := page * pageSize; i < min((page+1)*pageSize, *rooms); i++ {
+			r := room.New(lessonID(i), time.Now())
+			for _, m := range class(i) {
+				must(b, r.SetMember(m.ID, m.Name, m.Role))
+			}
+			saved = append(saved, r)
+		}
+		_, err := target.node(page).Restore(b.Context(), api.BackupPage{Rooms: saved})
+		return err
+	})
+}
+
 func readPages(want int, read func(after string) (rooms int, next string, err error)) error {
 	total := 0
 	for after, more := "", true; more; more = after != "" {
