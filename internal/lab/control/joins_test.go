@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"regexp"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -87,6 +89,7 @@ func BenchmarkJoins(b *testing.B) {
 	if target.local != nil {
 		createRooms(b, target)
 	}
+	defer target.watchTakeovers(b)()
 	var tokens, changes timings
 	var visits sync.WaitGroup
 	atRate(b, "get a token and join", min(2**rooms, int(cmp.Or(*duration, time.Minute).Seconds())**rate), func(i int) error {
@@ -118,6 +121,38 @@ func BenchmarkJoins(b *testing.B) {
 	visits.Wait()
 	tokens.print(b, "get a token")
 	changes.print(b, "change a running lesson's budget")
+}
+
+var takeoverSeries = regexp.MustCompile(`(?m)^brightrelay_cluster_events_total{event="takeovers_(\w+)"} (\S+)$`)
+
+// takeovers sums up the nodes' counts, by cause.
+func (c *target) takeovers(b *testing.B) map[string]float64 {
+	counts := map[string]float64{}
+	for _, node := range c.nodes {
+		text, err := scrape(b.Context(), node)
+		must(b, err)
+		for _, series := range takeoverSeries.FindAllStringSubmatch(text, -1) {
+			n, err := strconv.ParseFloat(series[2], 64)
+			must(b, err)
+			counts[series[1]] += n
+		}
+	}
+	return counts
+}
+
+// watchTakeovers fails a benchmark in which a room changes hands, since it breaks no relay.
+func (c *target) watchTakeovers(b *testing.B) (end func()) {
+	if *first > 0 { // another generator does it
+		return func() {}
+	}
+	before := c.takeovers(b)
+	return func() {
+		for cause, n := range c.takeovers(b) {
+			if n != before[cause] {
+				b.Errorf("%.0f rooms were taken over as %q", n-before[cause], cause)
+			}
+		}
+	}
 }
 
 func TestATimetableUsesNoCapacity(t *testing.T) {
