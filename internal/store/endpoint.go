@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 const (
@@ -40,6 +42,7 @@ func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(member.Window), grpc.WithStaticConnWindowSize(member.Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: CallTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{

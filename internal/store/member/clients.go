@@ -16,6 +16,10 @@ import (
 	"google.golang.org/grpc/keepalive"
 )
 
+// Window is gRPC's flow control window, on both sides. It fills a gigabit over 30 ms. Unless it is
+// fixed, gRPC measures the path with a ping for nearly every call, which takes a third more packets.
+const Window = 4 << 20
+
 // newClientServer serves etcd's API. A call that etcd would leave hanging is
 // refused instead, so that the client can send it again at once: one made without
 // a leader, or one that went to a leader that has since been replaced. So is one
@@ -57,6 +61,7 @@ func newClientServer(etcd *running, quotaBytes int64) *grpc.Server {
 	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
 		grpc.ChainUnaryInterceptor(refuseOverQuota, refuseLost),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
+		grpc.StaticStreamWindowSize(Window), grpc.StaticConnWindowSize(Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }
