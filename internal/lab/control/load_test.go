@@ -94,6 +94,7 @@ func repeat(b *testing.B, what string, n int, call func(i int) error) {
 
 // class gives nine rooms in ten two members, and the tenth seven: 2.5 on average, as at peak.
 func class(i int) []api.Member {
+	i += *first
 	members := []api.Member{{ID: "tutor-4f6c1d2e", Name: "Tutor's full name", Role: room.Tutor}}
 	for seat := range 1 + 5*(i%10/9) {
 		members = append(members, api.Member{ID: fmt.Sprintf("pupil-%08x", 8*i+seat), Name: "Pupil's full name", Role: room.Student})
