@@ -43,6 +43,15 @@ func TestARelayKeepsAClientThatReachedItOnlyWhileItIsNearlyTheEmptiest(t *testin
 	}
 }
 
+func TestOneClassMoreSendsNoClientAway(t *testing.T) {
+	for reserved, want := range map[int]string{66: "reached", 80: "other"} {
+		candidates := []candidate{{name: "other", reserved: 10, limit: 4000, cores: 8}, {name: "reached", reserved: reserved, largest: 56, limit: 4000, cores: 8, reached: true}}
+		if owner, _ := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
+			t.Errorf("with %d streams: got %s, want %s", reserved, owner, want)
+		}
+	}
+}
+
 func TestNoRoomIsPlacedBeyondTheLimit(t *testing.T) {
 	p := newPlacer()
 	candidates := []candidate{{name: "a", reserved: 96, limit: 100, cores: 1, shunned: true}}

@@ -12,8 +12,8 @@ const (
 	// writeLag bounds the wait for a write that admits a lesson here.
 	writeLag = 3 * time.Second
 
-	// A relay keeps a client that has reached it, unless it is this much fuller than another. That saves
-	// the client a connection. It is half the difference at which running rooms are evened out.
+	// A relay keeps a client that has reached it, unless it is this much, or its largest room, fuller than
+	// another. That saves the client a connection, and the store a write. It is half the difference at which running rooms are evened out.
 	keptShare, keptStreams = evenShare, evenStreams
 )
 
@@ -36,6 +36,7 @@ func admissionLimit(capacity, standbys int) int {
 type candidate struct {
 	name            string
 	reserved, limit int
+	largest         int // of its rooms
 	cores           float64
 	shunned         bool // it is chosen only if no other has space
 	reached         bool // it is the one that chooses, and the client has reached it
@@ -73,7 +74,7 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 			continue
 		}
 		if c.reached {
-			load = load*(1-keptShare) - keptStreams
+			load = load*(1-keptShare) - float64(max(keptStreams, c.largest))
 		}
 		if load /= c.cores; best == nil || best.shunned && !c.shunned || best.shunned == c.shunned && load < lowest {
 			best, lowest = &candidates[i], load
