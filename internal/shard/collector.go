@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"runtime/debug"
-	"runtime/metrics"
-	"time"
-)
+import "github.com/brightbay/brightrelay/internal/collector"
 
 const (
 	// leanPercent is the collector's headroom on a plain relay. Much of its heap is packet
@@ -24,31 +20,23 @@ const (
 
 // paceCollector gives the collector as little headroom as keeps it within scanBudget.
 func (e *Engine) paceCollector() {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	var before uint64
-	for percent := leanPercent; ; time.Sleep(time.Second) {
-		metrics.Read(samples)
-		allocated, scanned, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	collector.Pace(func(heap collector.Heap) int {
 		var history uint64
 		for _, s := range e.shards {
 			history += s.shared.historyBytes.Load()
 		}
-		if next := gcPercent(allocated-before, scanned, history, live); next != percent || before == 0 {
-			percent = next
-			debug.SetGCPercent(percent) // it stops the world for a moment
-		}
-		before = allocated
-	}
+		return gcPercent(heap.Allocated, heap.Scanned, history, heap.Live)
+	})
 }
 
 // gcPercent is the headroom for a heap that allocates so many bytes a second, and of
 // whose live bytes each collection scans some. Where much of it is history, more
 // headroom would take hundreds of megabytes to ease a rush of joins for some seconds.
 func gcPercent(perSecond, scanned, history, live uint64) int {
-	percentFor := func(bytes float64, most int) int { return int(min(100*bytes/float64(max(live, 1)), float64(most))) }
-	percent := percentFor(leastHeadroom, mostPercent)
+	heap := collector.Heap{Allocated: perSecond, Scanned: scanned, Live: live}
+	percent := heap.Percent(leastHeadroom, mostPercent)
 	if history <= live/6 {
-		percent = max(percent, percentFor(float64(perSecond)*float64(scanned)/scanBudget, amplePercent))
+		percent = max(percent, heap.Percent(heap.Needs(scanBudget), amplePercent))
 	}
 	return max(percent/leanPercent, 1) * leanPercent
 }

@@ -11,6 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/collector"
 )
 
 // A child is this same program, started under the name of its role.
@@ -94,6 +96,7 @@ func serveParent() error {
 	if err != nil {
 		return err
 	}
+	go collector.Pace(gcPercent)
 	ended := make(chan error, 2)
 	go func() { ended <- m.run(context.Background()) }()
 	suspects := make(chan string, len(o.Members))
