@@ -49,3 +49,13 @@ func TestRoomsWithLikeIDsAreNotListedTogether(t *testing.T) {
 		t.Errorf("%d of the first 50 rooms are of one kind", mobile)
 	}
 }
+
+func TestARoomThatItsClientHasLeftIsAwaitedNoLonger(t *testing.T) {
+	f, r := newFixture(2), room.Room{ID: "r", Owner: "n0"}
+	for i, want := range []int{2, 2, 0} {
+		r.Clients = [][]string{nil, {"c"}, nil}[i]
+		if f.write(r); f.rooms.reserved != want {
+			t.Errorf("record %d: %d streams are reserved, want %d", i, f.rooms.reserved, want)
+		}
+	}
+}
