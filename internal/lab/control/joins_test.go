@@ -23,7 +23,7 @@ import (
 // visitFor is short, because a relay lets only so many clients wait for their media at once.
 const visitFor = time.Second
 
-// visit is a member's signalling without their media: a session to the owner, and one to the standby.
+// visit is a member's signalling without their media: a session to the owner, which opens those on the standbys.
 type visit struct {
 	join    protocol.Join
 	client  *http.Client
@@ -78,7 +78,7 @@ func (v *visit) leave(ctx context.Context) {
 // newVisit gives the member connections of their own, not those that are kept for the API.
 func (c *target) newVisit(token api.Token) *visit {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls}}
-	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text()}, client: client}
+	return &visit{join: protocol.Join{Token: token.Token, Client: rand.Text(), Standbys: true}, client: client}
 }
 
 // BenchmarkJoins takes two people through each room in turn. In a running cluster,
@@ -106,9 +106,6 @@ func BenchmarkJoins(b *testing.B) {
 			defer v.leave(ctx)
 			if err != nil {
 				return
-			}
-			if v.route.Standby != nil {
-				_, _ = v.dial(ctx, v.route.Standby.URL) // only its load matters here
 			}
 			if began := time.Now(); i%10 == 0 {
 				_, err := target.node(i/10).SetBudget(ctx, id, api.BudgetChange{BurstBytes: &i})
