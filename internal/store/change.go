@@ -30,7 +30,12 @@ type Change func(*room.Room) error
 // Update changes a room and returns it as stored. If change alters nothing,
 // nothing is written. A missing room gives ErrNotFound.
 func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room, error) {
-	return s.changeOne(ctx, id, edit{change: change})
+	return s.UpdateFrom(ctx, room.Room{ID: id}, change)
+}
+
+// UpdateFrom is Update that saves a read, as UpdateKnown does.
+func (s *Store) UpdateFrom(ctx context.Context, known room.Room, change Change) (room.Room, error) {
+	return s.changeOne(ctx, known, edit{change: change})
 }
 
 // Upsert is Update for a change that will be acknowledged. It writes even if change
@@ -39,10 +44,11 @@ func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room
 // For a missing room, change gets a new one, whose Revision is zero. If it then
 // returns ErrNotFound, the room stays missing, and no earlier creation can land either.
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
-	return s.changeOne(ctx, id, edit{change: change, upsert: true})
+	return s.changeOne(ctx, room.Room{ID: id}, edit{change: change, upsert: true})
 }
 
-func (s *Store) changeOne(ctx context.Context, id string, e edit) (room.Room, error) {
+func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Room, error) {
+	id := known.ID
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	queued, stopQueueing := context.WithTimeout(ctx, maxQueueWait)
@@ -57,6 +63,11 @@ func (s *Store) changeOne(ctx context.Context, id string, e edit) (room.Room, er
 	}
 	defer func() { <-s.changes }()
 
+	if known.Revision != 0 {
+		var results []Result
+		s.changeMany(ctx, []room.Room{known}, e, func(more []Result) { results = append(results, more...) })
+		return results[0].Room, results[0].Err
+	}
 	swap := s.swap
 	if e.upsert {
 		swap = s.swapHopefully

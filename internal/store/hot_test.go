@@ -124,3 +124,31 @@ func TestANodeThatKeepsChangingARoomLetsAFartherOneIn(t *testing.T) {
 		must(t, far.UpdateMany(t.Context(), []string{hot.ID}, raiseEpoch)[0].Err)
 	}
 }
+
+func TestAnUpdateFromAKnownRecordNeedsNoReadUnlessThatIsStale(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	f := &front{}
+	s := external(t, f.serve(t, c))
+	known := put(t, s, "room", "owner", "")
+	stale := known
+	patiently(t, func() (_ room.Room, err error) { // a store that has not answered lately is read first
+		known = get(t, s, "room")
+		f.staleOnceAt.Store(known.Revision) // a read of the room takes this away
+		if known, err = s.UpdateFrom(t.Context(), known, raiseEpoch); err == nil && f.staleOnceAt.Swap(0) == 0 {
+			err = store.ErrUnavailable
+		}
+		return known, err
+	})
+	errMoved := errors.New("moved")
+	moved := put(t, c.Stores[0], "room", "other", "")
+	refused, err := s.UpdateFrom(t.Context(), stale, func(r *room.Room) error {
+		if r.Owner != "owner" {
+			return errMoved
+		}
+		return raiseEpoch(r)
+	})
+	if !errors.Is(err, errMoved) || refused.Revision != moved.Revision || get(t, s, "room").Epoch != known.Epoch {
+		t.Errorf("from a stale record: %+v, %v", refused, err)
+	}
+}
