@@ -48,6 +48,7 @@ type client struct {
 
 	// playedAt is when it last had media, or zero if it has no claim to any. It must resume within limit of that.
 	playedAt time.Duration
+	playedOn string
 	playing  bool
 	limit    time.Duration
 }
