@@ -148,6 +148,18 @@ func TestATakeoversSignallingCostsInsuranceAndNoVideo(t *testing.T) {
 	}
 }
 
+func TestAnOverflowEndsThePatience(t *testing.T) {
+	for overflowed, wantCut := range map[bool]bool{false: false, true: true} {
+		s := newShard(1)
+		for range 5 {
+			s.Plan(Measure{Elapsed: Window, Ticks: 2, Busy: 1, Overflowed: overflowed}, s.rooms)
+		}
+		if cut := s.carried() < 1-leastCut; cut != wantCut {
+			t.Errorf("overflowed is %v, and %.2f is carried", overflowed, s.carried())
+		}
+	}
+}
+
 func TestASmallShortageTouchesOnlyTheNewestRooms(t *testing.T) {
 	s := newShard(1.03 * keepsUpTo)
 	for range 100 {

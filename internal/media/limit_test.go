@@ -99,6 +99,19 @@ func TestLastFeedbackIsOfAReportThatConfirmsAPacket(t *testing.T) {
 	}
 }
 
+func TestAReportThatWaitsInTheSocketIsNotOverdue(t *testing.T) {
+	for unread, wantOverdue := range map[time.Duration]bool{0: true, 400 * ms: false} {
+		p := newPair(t, DefaultBudget)
+		p.play(10 * ms)
+		packet, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Arrivals: []time.Duration{ms, 2 * ms}})
+		p.viewer.ReceiveRTCP(p.now, packet)
+		p.core.ReadUntil(p.now + 400*ms - unread)
+		if p.play(400 * ms); (p.viewer.down.path.Overdue() > 0) != wantOverdue {
+			t.Errorf("with %v unread, it is overdue by %v", unread, p.viewer.down.path.Overdue())
+		}
+	}
+}
+
 func TestAPublisherHearsOfAnInheritedLimitInItsFirstTick(t *testing.T) {
 	for inherited, most := range map[int]unit.Rate{0: bwe.MaxPublish, 600_000: 610 * unit.Kbps} {
 		p := newPair(t, DefaultBudget)

@@ -256,8 +256,10 @@ func TestStretchedTicksKeepUpButAPauseEndsInNoBurst(t *testing.T) {
 	}
 	usual := sentAfter(TickInterval)
 	// The publisher sends one packet for each TickInterval.
-	if stretched := sentAfter(4 * TickInterval); stretched < 4 {
-		t.Errorf("%d packets after four ticks' time", stretched)
+	for _, ticks := range []int{4, 12} {
+		if stretched := sentAfter(time.Duration(ticks) * TickInterval); stretched < ticks {
+			t.Errorf("%d packets after %d ticks' time", stretched, ticks)
+		}
 	}
 	if woken := sentAfter(200 * ms); woken > usual {
 		t.Errorf("%d packets after a pause, and %d in a usual tick", woken, usual)
