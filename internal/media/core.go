@@ -107,6 +107,9 @@ func (c *Core) listenedUntil(now time.Duration) time.Duration { return min(now, 
 // SetThrifty stops insurance, for a relay that is short of CPU. Packets that are known to be lost are still resent.
 func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }
 
+// drowning reports a relay that is short of CPU, and whose socket has just overflowed.
+func (c *Core) drowning(now time.Duration) bool { return c.thrifty && now-c.overflowedAt < unit.Upkeep }
+
 // SetTimeOfDay gives the time of day at now. Relays whose viewers share a link act
 // together by it, so it should be right to a tenth of a second. No promise depends on it.
 func (c *Core) SetTimeOfDay(now time.Duration, day time.Time) {

@@ -287,6 +287,21 @@ func TestPacketsThatWaitInTheSocketAreNotAskedFor(t *testing.T) {
 	}
 }
 
+func TestARelayThatIsShortAsksForNothingWhileItsSocketOverflows(t *testing.T) {
+	for _, thrifty := range []bool{false, true} {
+		p := newPair(t, DefaultBudget)
+		p.play(time.Second)
+		p.core.SetThrifty(thrifty)
+		p.core.Overflowed(p.now)
+		p.seq += 5
+		p.play(50 * ms)
+		during := p.core.Counters[counter.UplinkNACKed]
+		if p.play(100 * ms); (during == 0) != thrifty || p.core.Counters[counter.UplinkNACKed] == 0 {
+			t.Errorf("thrifty is %v: it asked for %d packets at once, and %d in all", thrifty, during, p.core.Counters[counter.UplinkNACKed])
+		}
+	}
+}
+
 func TestThriftReachesEachViewersRepair(t *testing.T) {
 	p := newPair(t, DefaultBudget)
 	for _, thrifty := range []bool{true, false} {

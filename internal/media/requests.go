@@ -17,7 +17,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	empty := len(packet)
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
-		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), KnowsRTT: u.peer.reports.echoed,
+		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), KnowsRTT: u.peer.reports.echoed, Unwelcome: u.core.drowning(now),
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
@@ -30,7 +30,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
-		if repair.Bursty(u.link.Up.Expected()) && !u.estimator.Overflows() && !s.source.Withheld() {
+		if repair.Bursty(u.link.Up.Expected()) && !u.estimator.Overflows() && !s.source.Withheld() && !publisher.Unwelcome {
 			packet = u.appendNACK(now, packet, s, s.tail(u.core.listenedUntil(now)))
 		}
 		packet = u.appendPLI(now, packet, s)

@@ -44,6 +44,7 @@ type Publisher struct {
 	Loss        float64       // in the worse direction
 	Rate        unit.Rate     // the link's own
 	Video       bool
+	Unwelcome   bool // the relay has no room for resends, which would push other packets out of its socket
 	KnowsRTT    bool // a report has let it measure its round trip
 }
 
@@ -65,6 +66,9 @@ func (p Publisher) repeat(missing int) time.Duration {
 // window is how many missing packets, from the oldest, are asked for at a time. A browser resends at
 // more than twice its limit, so asking for more than the link holds would only lose them again.
 func (p Publisher) window() int {
+	if p.Unwelcome {
+		return 0
+	}
 	if !p.Video {
 		return MaxNACKed
 	}
