@@ -113,7 +113,7 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capaci
 	e.at = now
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
-	least := e.bounded(0, e.lasting)
+	least := min(e.bounded(0, e.lasting), mostPrice)
 	price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)

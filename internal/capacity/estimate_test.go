@@ -123,6 +123,16 @@ func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
 	}
 }
 
+func TestOnePairOnASlowMachineDoesNotShutItToAClass(t *testing.T) {
+	e, pair := NewEstimator(1, 1), Lessons{2, 2}
+	for now := Window; now < time.Minute; now += Window {
+		e.Capacity(now, Usage{0.3, pair, 2}, pair)
+	}
+	if _, limit := e.Capacity(time.Minute, Usage{0.35, Lessons{14, 6}, 10}, Lessons{14, 6}); limit < 14+6*5 {
+		t.Errorf("the limit is %d", limit)
+	}
+}
+
 func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 	for price, want := range map[float64]float64{0.002: 0.002, 0.005: 0.005, 0.0002: leastPrice, 0.05: mostPrice} {
 		t.Run(fmt.Sprint(price), func(t *testing.T) {

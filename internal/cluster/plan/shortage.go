@@ -92,11 +92,11 @@ func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
 }
 
-// drownsToo reports whether a peer sheds video, and this relay is past its limit as well. That peer may
-// miss its clients only because its socket overflows, and its rooms would do the same to this one's.
+// drownsToo reports whether a peer and this relay are both past their limits, and one of them sheds video. That peer
+// may miss its clients only because its socket overflows, and its rooms would do the same to this one's.
 func (p *Planner) drownsToo(now time.Duration, peer string) bool {
 	r, _ := p.Peers.ReportOf(now, peer)
-	return r.Saturated && r.Limit == 0 && p.shortage.saturated(now)
+	return r.Saturated && p.shortage.saturated(now) && (r.Limit == 0 || p.shortage.present(now))
 }
 
 // spareCores is what the shards leave for signalling, short of the load at which it makes their ticks late.

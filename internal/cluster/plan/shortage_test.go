@@ -178,12 +178,12 @@ func TestTheLastRelayNeedsMostRoomsAsItsWitnesses(t *testing.T) {
 
 func TestARelayPastItsLimitTakesNoRoomsFromOneThatIsDeafWithOverload(t *testing.T) {
 	for _, c := range []struct {
-		saturated         bool
-		ownersLimit, want int
-	}{{true, 0, 0}, {true, 100, 5}, {false, 0, 5}} {
+		saturated               bool
+		shed, ownersLimit, want int
+	}{{true, 0, 0, 0}, {true, 2, 100, 0}, {true, 0, 100, 5}, {false, 0, 0, 5}} {
 		f := newFixture(3)
 		f.standBy(5)
-		f.health.Saturated = c.saturated
+		f.health.Saturated, f.health.Shed = c.saturated, []int{c.shed}
 		f.report("n1", func(r *detect.Report) { r.Deaf, r.People, r.Saturated, r.Limit = true, 10, true, c.ownersLimit })
 		f.run(time.Second)
 		f.Complained(f.now, "0")
