@@ -42,7 +42,6 @@ type downlink struct {
 	allocator allocate.Allocator
 
 	peakDemand unit.Rate     // of the streams that are not paused, with room to send their keyframes in time
-	pageDemand unit.Rate     // of their screens, should a page come
 	backlog    time.Duration // longestWait, as of the last upkeep
 	overdue    time.Duration // the same, less what a screen may wait
 	opening    bool          // a picture has yet to appear
@@ -114,9 +113,9 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 	case d.estimator.Dipping(now) && !d.opening:
 		return min(pace, bwe.DipPace(d.repair.Demand))
 	case !d.path.Reports():
-		return min(pace, max(max(d.peakDemand, d.pageDemand)*unreportedGain, leastCarefulPace))
+		return min(pace, max(max(d.peakDemand, d.repair.PageDemand)*unreportedGain, leastCarefulPace))
 	case d.path.Gentle():
-		return min(pace, max(d.path.GentlePace(max(d.peakDemand, d.pageDemand)), leastCarefulPace))
+		return min(pace, max(d.path.GentlePace(max(d.peakDemand, d.repair.PageDemand)), leastCarefulPace))
 	}
 	return pace
 }

@@ -39,9 +39,8 @@ const (
 type pages struct {
 	timestamp   uint32
 	frame, last int           // bytes of the newest frame so far, and of the last page before it
-	uplink      unit.Rate     // as the last page showed it
+	uplink      unit.Rate     // as the last page proved it, or zero
 	at          time.Duration // when a page was last arriving
-	av1         bool
 	// awaited says that it is AV1 and has turned sharp, so that a low limit would only slow its next page.
 	awaited bool
 }
@@ -54,15 +53,15 @@ func (s *stream) followPages(now time.Duration, h wire.RTP, size int, newest boo
 			return
 		}
 		if p.frame >= leastPage {
-			p.last, p.uplink = p.frame, s.up.estimator.Link()
+			p.last, p.uplink = p.frame, s.up.estimator.Proven()
 		}
-		p.timestamp, p.frame, p.av1 = h.Timestamp, 0, h.PayloadType == codec.AV1.PayloadType
+		p.timestamp, p.frame = h.Timestamp, 0
 	}
 	if p.frame += size; p.frame > leastPage/4 && newest { // It is taken for one before it is sure to be.
 		p.at = now
 	}
 	if h.Marker {
-		p.awaited = p.av1 && s.source.Rate() < stillScreen
+		p.awaited = h.PayloadType == codec.AV1.PayloadType && s.source.Rate() < stillScreen
 	}
 }
 
@@ -140,5 +139,5 @@ func (sub *subscription) awaitsClearWay(now time.Duration) bool {
 // for the link's own, its losses would fill the link with insurance while the next keyframe needs it.
 func (d *downlink) pageOverflows() bool {
 	const fullQueue = 60 * ms
-	return d.pageDemand > 0 && d.estimator.Queue() > fullQueue && !d.estimator.HasRival()
+	return d.repair.PageDemand > 0 && d.estimator.Queue() > fullQueue && !d.estimator.HasRival()
 }

@@ -167,8 +167,7 @@ func (u *uplink) hiddenRTT() time.Duration {
 	if !repair.Bursty(min(u.link.Up.Share(), u.link.Down.Expected())) || u.estimator.Estimate() < roomyUplink {
 		return 0
 	}
-	// A screen's limit is low, and VP8 needs all of it to turn sharp.
-	if slices.ContainsFunc(u.videos, func(s *stream) bool { return s.showsScreen() && !s.pages.av1 }) {
+	if slices.ContainsFunc(u.videos, (*stream).showsScreen) { // Its limit is low, and the copies would come out of its pages.
 		return 0
 	}
 	return max(0, u.link.RTT()-toldRTT)

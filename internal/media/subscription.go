@@ -48,7 +48,7 @@ func (c *claim) newSubscription(s *stream) *subscription {
 	d := c.down
 	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer()}
 	sub.repair = d.repair.NewTrack(repair.Stream{
-		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Numbered: d.numbers(sub),
+		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Screen: s.isScreen(), Numbered: d.numbers(sub),
 	}, sub)
 	sub.onPath = d.path.AddStream(sub)
 	return sub

@@ -40,11 +40,11 @@ func (d *downlink) watchOpenings(now time.Duration) {
 }
 
 func (d *downlink) measureDemand(now time.Duration) {
-	d.repair.Demand, d.peakDemand, d.pageDemand, d.repair.CarriesSmall = d.allocator.Demand(), 0, 0, false
+	d.repair.Demand, d.peakDemand, d.repair.PageDemand, d.repair.CarriesSmall = d.allocator.Demand(), 0, 0, false
 	for _, sub := range d.subscriptions {
 		if s := sub.stream; sub.role > idle && (sub.flowing || sub.role == chosen) {
 			d.peakDemand += max(s.source.Demand(), unit.RateOf(s.recentKeyframe(now), keyframeTime))
-			d.pageDemand += s.pageRate()
+			d.repair.PageDemand += s.pageRate()
 			d.repair.CarriesSmall = d.repair.CarriesSmall || s.small && s.source.Sending()
 		}
 	}

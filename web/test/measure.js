@@ -1,17 +1,18 @@
 // Measures real Chromium through the emulated links. docs/performance.md has the figures.
 //
-//   npm run measure -- [links] [uplink] [--seconds 60] [--seed 1] [--runs 1] [--only mobile15]
+//   npm run measure -- [links] [uplink] [hidden] [--seconds 60] [--seed 1] [--runs 1] [--only mobile15]
 
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
-import { chromium } from "./lib/browser.js";
+import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { classOf } from "./lib/fixtures.js";
-import { build, run, scratch, sleep } from "./lib/support.js";
+import { build, run, scratch, sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
 
 /** @import { Link } from "./lib/cluster.js" */
-/** @import { Stats, Tab } from "./lib/tab.js" */
+/** @import { Stats } from "./lib/tab.js" */
 
 const WARM_UP_MS = 5000;
 const PUBLISHER_FLOOR_KBPS = 1200;
@@ -160,8 +161,51 @@ async function uplink() {
   })));
 }
 
+/**
+ * Runs in a page, and joins. The tutor sends a camera, which the others show large.
+ * @param {{urls: string[], token: string, id: string}} member
+ */
+async function watchTutor({ urls, token, id }) {
+  /** @type {import("../sdk/index.js").Lesson} */
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  lesson.on("joined", ({ id, video, tracks }) => {
+    if (id !== "m0") return;
+    document.body.append(video);
+    Object.assign(window, { camera: tracks.camera }).camera.view("large");
+  });
+  await lesson.setCamera(id === "m0");
+  await lesson.join({ url: urls, token });
+}
+
+/** Firefox hides a camera for over half a cycle of its numbers. A third member watches it, or it would send nothing. */
+async function hidden() {
+  const [PACKETS, BACK_WITHIN_S, MOVING_FOR_S, LEAST_FRAMES] = [34_000, 3, 17, 300];
+  const [cluster, chrome, fox] = await Promise.all([Cluster.start(), chromium({ busyWidth: 480 }), firefox()]);
+  try {
+    const { members } = await cluster.room({}, {}, {});
+    const [tutor, , student] = await Promise.all(members.map(async ({ urls, token, id }, i) => {
+      const tab = await Tab.open(i === 2 ? fox : chrome, cluster.info.api);
+      await tab.page.evaluate(watchTutor, { urls, token, id });
+      return tab;
+    }));
+    const view = (/** @type {string} */ size) => student.page.evaluate((size) => Reflect.get(window, "camera").view(size), size);
+    const sent = async () => Math.max(...(await tutor.stats("outbound-rtp", "video")).map((stats) => stats.packetsSent - stats.retransmittedPacketsSent));
+    await until("a picture", () => student.stats("inbound-rtp", "video"), (all) => all.some(({ framesDecoded }) => framesDecoded > 50));
+    await view("off");
+    const enough = (await sent()) + PACKETS;
+    await until(`${PACKETS} packets`, sent, (packets) => packets >= enough, 600_000);
+    await view("large");
+    await sleep(BACK_WITHIN_S * 1000);
+    const frames = (await count([student], MOVING_FOR_S))("in.video.framesDecoded");
+    console.log(`Firefox decoded ${frames} frames in ${MOVING_FOR_S} s, from ${BACK_WITHIN_S} s after it showed the camera again`);
+    expect(frames > LEAST_FRAMES, "a camera that was hidden for long moves again");
+  } finally {
+    await Promise.all([cluster.stop(), chrome.close(), fox.close()]);
+  }
+}
+
 /** @type {Record<string, () => Promise<void>>} */
-const measurements = { links, uplink };
+const measurements = { links, uplink, hidden };
 for (const name of positionals.length > 0 ? positionals : Object.keys(measurements)) {
   if (!measurements[name]) throw new Error(`choose among ${Object.keys(measurements).join(", ")}, not ${name}`);
   await measurements[name]();

@@ -75,6 +75,14 @@ func (u *Uplink) Estimate() unit.Rate {
 // Link is the link's own rate, or one that nothing fills while that is unknown.
 func (u *Uplink) Link() unit.Rate { return cmp.Or(u.link, 10*MaxPublish) }
 
+// Proven is the rate of a link that a queue has shown to be limited, or zero. Jitter alone can make Link look low.
+func (u *Uplink) Proven() unit.Rate {
+	if u.Estimate() == MaxPublish {
+		return 0
+	}
+	return max(u.link, u.Estimate())
+}
+
 // Queue is the wait at the link's bottleneck.
 func (u *Uplink) Queue() time.Duration { return u.delay.queue }
 

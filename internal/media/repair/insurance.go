@@ -26,7 +26,7 @@ const (
 	// plentiful. A video packet takes half a second of picture with it.
 	acceptedVideoRisk = 0.0013
 	acceptedAudioRisk = 0.14
-	// A small encoding accepts smallRisk times that. Its copies are few, and nothing covers its own stalls.
+	// A small encoding or a screen accepts smallRisk times that. Its copies are few, and nothing covers its stalls.
 	smallRisk = 0.1
 	// A better link needs few copies and has room for them, so they are cheaper: down to
 	// cheapInsurance times the price.
@@ -70,7 +70,7 @@ type odds struct {
 func (l *Link) weighOdds(mediaBytes uint64) {
 	loss := meter.Plausible(l.path.Down.Expected())
 	// A new bucket is low only because it started empty, and the first keyframe is worth the most.
-	plenty := min(l.Demand.BytesIn(plentiful), float64(l.bucket.Depth()), l.budget.Ratio*float64(mediaBytes)/2)
+	plenty := min(max(l.Demand, l.PageDemand).BytesIn(plentiful), float64(l.bucket.Depth()), l.budget.Ratio*float64(mediaBytes)/2)
 	price := math.Pow(scarcity, 1-min(1, float64(max(0, l.bucket.Bytes())+1)/(plenty+1)))
 	price *= min(1, max(loss*loss/(meter.WorstChance*meter.WorstChance), cheapInsurance))
 	trust := l.path.Trust()
@@ -123,7 +123,7 @@ func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) 
 	if !video {
 		deadline, accepted = min(deadline, born+audioDeadline), l.odds.acceptedAudio
 	}
-	if t.stream.Small {
+	if t.stream.Small || t.stream.Screen {
 		accepted *= smallRisk
 	}
 	overdueAt := record.sentAt + l.path.Patience()

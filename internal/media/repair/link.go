@@ -20,6 +20,7 @@ const ms = time.Millisecond
 // Conditions are what the send loop knows of a link, and repair goes by.
 type Conditions struct {
 	Demand       unit.Rate     // of the streams that are not paused
+	PageDemand   unit.Rate     // of their screens, should a page come
 	Waited       time.Duration // in the pacer, by the last new video packet
 	Congested    bool
 	CarriesSmall bool // a small encoding is being sent

@@ -26,6 +26,7 @@ type Stream struct {
 	Keyframes *keyframe.Recent
 	Video     bool
 	Small     bool // its track has a larger encoding
+	Screen    bool
 	Numbered  bool // its packets carry transport-wide numbers
 }
 
