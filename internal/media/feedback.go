@@ -3,6 +3,7 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
@@ -31,7 +32,7 @@ func (d *downlink) afterNews(now time.Duration) {
 	d.estimator.Update(now, bwe.Sender{
 		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand,
 		Tested: d.pacer.TakeLimited(),
-		Slowed: d.allocator.Short(), Backlogged: d.backlog > backloggedAfter,
+		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,
 	})
 	if d.estimator.Congested() && !d.repair.Congested {
 		d.core.count(counter.Congestions)

@@ -177,8 +177,8 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 			return true, 0
 		}
 		need, moves := a.roomFor(c, next)*resumeMargin, c.allowed != Paused
-		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that.
-		if l.Usable >= need && (!l.Congested || l.Rival) && (!moves || l.Proven) {
+		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that. No probe passes beside a rival.
+		if l.Usable >= need && (!l.Congested || l.Rival) && (!moves || l.Proven || l.Rival) {
 			c.raise(now, next)
 			a.fit(now, l.Usable)
 			return true, 0

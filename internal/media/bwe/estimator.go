@@ -40,8 +40,9 @@ type Estimator struct {
 	dip    dip
 	prober prober
 
-	wanting    bool // the media has been cut down to fit
-	backlogged bool // and still waits in the pacer
+	thin       unit.Rate // the thinFloor while it holds, and else zero
+	wanting    bool      // the media has been cut down to fit
+	backlogged bool      // and still waits in the pacer
 }
 
 // NewEstimator returns one that expects no media yet. random spreads its probes.
@@ -83,7 +84,9 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 }
 
 // Pace is the estimate, less what drains the queue.
-func (e *Estimator) Pace() unit.Rate { return max(e.pace(), min(e.estimate, e.rival.floor)) }
+func (e *Estimator) Pace() unit.Rate {
+	return max(e.pace(), min(e.estimate, e.rival.floor)*rivalPace, e.thin*thinPace)
+}
 
 // Sender is the state of the sending side as a report comes.
 type Sender struct {
@@ -91,6 +94,7 @@ type Sender struct {
 	Demand         unit.Rate // the media's, with room for its keyframes
 	Tested         bool      // the pacer has been sending at the estimate
 	Slowed         bool      // the media has been cut down to fit
+	Paused         bool      // some of it has not fitted at all
 	Backlogged     bool      // it waits in the pacer
 }
 
@@ -100,7 +104,8 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.wanting, e.backlogged = sender.Slowed, sender.Backlogged
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
 	elapsed := e.observe(now)
-	e.rival.observe(now, elapsed, e.delay.queue, e.estimate)
+	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
+	e.holdThin(now)
 	e.estimate = max(e.estimate, e.rival.floor)
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
@@ -112,12 +117,25 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
-		e.estimate = max(e.estimate, e.rival.floor)
+		e.estimate = max(e.estimate, e.rival.floor, e.thin)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
 	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
 	}
 }
+
+// holdThin decides whether the thinFloor holds. It raises no estimate.
+func (e *Estimator) holdThin(now time.Duration) {
+	if e.thin != 0 && e.estimate <= thinFloor && (e.drops.overall.Mean > thinLoss || e.delay.queue > unbearableQueue) {
+		e.rival.thinFrom, e.rival.lasted = now+limitMemory, 0
+	}
+	if e.thin = 0; e.rival.undecided(now) && e.estimate >= thinFloor {
+		e.thin = thinFloor
+	}
+}
+
+// Steadfast reports a queue that the estimate does not yield to any further.
+func (e *Estimator) Steadfast() bool { return e.HasRival() || e.estimate == e.thin }
 
 // leastAfterCut is zero for media that was cut down to fit, whose link is known to be small.
 func (e *Estimator) leastAfterCut(demand unit.Rate) unit.Rate {

@@ -23,8 +23,17 @@ const (
 	// rivalShare is the most of its earlier estimate that the sender then keeps.
 	// Publishers are asked to fill less than all of it, which makes about half.
 	rivalShare = 0.55
+	// A video that has slowed down to fit starts from firstShare of that, since too much would overflow the queue for seconds.
+	firstShare = 0.4
 	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
 	leastFloor = 400 * unit.Kbps
+	// Until it is known whose a queue is, the estimate stays at thinFloor, which carries audio and the least
+	// that a publisher sends. A link that then loses thinLoss is too small even for that, and has no such floor for limitMemory.
+	thinFloor = 350 * unit.Kbps
+	thinLoss  = 0.08
+	// rivalPace and thinPace are the paces over those floors. The publisher keeps to the floor, and a frame that
+	// has a full queue ahead has no time to wait here. A faster thinPace keeps a crowd from draining its queue.
+	rivalPace, thinPace = 2, 1.25
 	// rivalMemory outlasts the cycle of a download, whose queue empties now and then.
 	rivalMemory = 10 * time.Second
 	// The floor settles where the queue drops rivalLoss of the packets, about what a
@@ -49,10 +58,16 @@ type rival struct {
 	levelAt  time.Duration // the last time that it was not growing
 	queuedAt time.Duration // the last sight of a queue
 	seenAt   time.Duration // the last sight of one that lasted
+	thinFrom time.Duration // when the thinFloor may hold again
+}
+
+// undecided reports whether the thinFloor holds.
+func (r *rival) undecided(now time.Duration) bool {
+	return r.floor == 0 && r.lasted > 0 && now >= r.thinFrom
 }
 
 // observe follows a report that came so long after the last.
-func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate) {
+func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, paused bool) {
 	r.mean += time.Duration(float64(queue-r.mean) * float64(elapsed) / float64(trendSpan))
 	if queue <= r.mean+leastCreep {
 		r.levelAt = now
@@ -74,7 +89,9 @@ func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate) {
 	steady := r.lasted > rivalAfter/2 && now-r.levelAt > steadyAfter
 	switch {
 	case r.floor == 0 && (steady || r.lasted == rivalAfter):
-		r.floor, r.seenAt = r.most, now
+		if r.floor, r.seenAt = r.most, now; !paused {
+			r.floor = max(r.most*firstShare, leastFloor)
+		}
 	case r.lasted > rivalAfter/4:
 		r.seenAt = now
 	}
