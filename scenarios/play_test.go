@@ -20,8 +20,7 @@ var playedWhole = []string{"lossy"}
 // ceilings are the bounds that the relay does not meet, each with the most that its figure may be.
 // docs/repair.md gives the causes, under its limits.
 var ceilings = map[string]map[string]float64{
-	"rfc8867-download": {"pairs.late_frames": 0.17},
-	"real-lessons":     {"lecture.page_p99_ms": 6500},
+	"real-lessons": {"lecture.page_p99_ms": 6500},
 }
 
 // missedOnSomeSeeds may meet a bound that has a ceiling in any one run.

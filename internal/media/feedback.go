@@ -30,7 +30,7 @@ func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
 
 func (d *downlink) afterNews(now time.Duration) {
 	d.estimator.Update(now, bwe.Sender{
-		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand,
+		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand, Loss: d.path.Down.Share(),
 		Tested: d.pacer.TakeLimited(),
 		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,
 	})

@@ -92,6 +92,7 @@ func (e *Estimator) Pace() unit.Rate {
 type Sender struct {
 	TimeOfDay, RTT time.Duration
 	Demand         unit.Rate // the media's, with room for its keyframes
+	Loss           float64   // of the last ten seconds
 	Tested         bool      // the pacer has been sending at the estimate
 	Slowed         bool      // the media has been cut down to fit
 	Paused         bool      // some of it has not fitted at all
@@ -105,7 +106,9 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
-	e.holdThin(now)
+	if e.thin = 0; e.rival.undecided() && e.estimate >= thinFloor && sender.Loss < thinLoss {
+		e.thin = thinFloor
+	}
 	e.estimate = max(e.estimate, e.rival.floor)
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
@@ -121,16 +124,6 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
 	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
-	}
-}
-
-// holdThin decides whether the thinFloor holds. It raises no estimate.
-func (e *Estimator) holdThin(now time.Duration) {
-	if e.thin != 0 && e.estimate <= thinFloor && (e.drops.overall.Mean > thinLoss || e.delay.queue > unbearableQueue) {
-		e.rival.thinFrom, e.rival.lasted = now+limitMemory, 0
-	}
-	if e.thin = 0; e.rival.undecided(now) && e.estimate >= thinFloor {
-		e.thin = thinFloor
 	}
 }
 

@@ -101,7 +101,7 @@ func TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled(t *testing.T) {
 	for creep, want := range map[float64]bool{0: false, 0.015: true} {
 		var r rival
 		for at := time.Duration(0); at < 6*time.Second; at += 62 * ms {
-			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps)
+			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps, false)
 		}
 		if found := r.floor != 0; found != want {
 			t.Errorf("at %v s a second, found is %v", creep, found)
@@ -137,5 +137,35 @@ func TestOnlyALimitThatWasMetIsProven(t *testing.T) {
 	e.estimate = 3 * unit.Mbps
 	if soon, late := e.Proven(70*time.Second), e.Proven(10*time.Minute); soon > 1.2*unit.Mbps || late != e.estimate {
 		t.Errorf("%v is proven after 10 s, and %v after minutes", soon, late)
+	}
+}
+
+// standFor has a queue stand for so long, whatever the pace.
+func standFor(d time.Duration, sender Sender) *Estimator {
+	e, start := limitedTo(3 * unit.Mbps)
+	for at := time.Duration(0); at < d; at += 62 * ms {
+		sender.Demand = e.Estimate()
+		e.queueAt(130*ms, e.Estimate())
+		e.Update(start+at, sender)
+	}
+	return e
+}
+
+func TestAQueueThatStandsLeavesThinVideoUnlessTheLinkLosesMuch(t *testing.T) {
+	if e := standFor(7*time.Second, Sender{Loss: 0.01}); e.Estimate() < 300*unit.Kbps || e.Pace() < 1.2*e.Estimate() || !e.Steadfast() {
+		t.Errorf("with little loss, the estimate is %v and the pace %v", e.Estimate(), e.Pace())
+	}
+	if e := standFor(7*time.Second, Sender{Loss: 0.1}); e.Estimate() != minEstimate {
+		t.Errorf("with much, the estimate is %v", e.Estimate())
+	}
+}
+
+func TestAPausedVideoGetsItsShareBesideARivalSoonerAndInFull(t *testing.T) {
+	paused, moving := standFor(11*time.Second, Sender{Paused: true}), standFor(11*time.Second, Sender{})
+	if !paused.HasRival() || moving.HasRival() {
+		t.Errorf("a rival is found for a paused video: %v, and for one that moves: %v", paused.HasRival(), moving.HasRival())
+	}
+	if moving = standFor(30*time.Second, Sender{}); !moving.HasRival() || moving.Estimate() > 0.7*paused.Estimate() || moving.Pace() < 1.5*moving.Estimate() {
+		t.Errorf("one that moves gets %v at a pace of %v, and a paused one %v", moving.Estimate(), moving.Pace(), paused.Estimate())
 	}
 }

@@ -24,16 +24,18 @@ const (
 	// Publishers are asked to fill less than all of it, which makes about half.
 	rivalShare = 0.55
 	// A video that has slowed down to fit starts from firstShare of that, since too much would overflow the queue for seconds.
-	firstShare = 0.4
+	firstShare = 0.5
 	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
 	leastFloor = 400 * unit.Kbps
 	// Until it is known whose a queue is, the estimate stays at thinFloor, which carries audio and the least
-	// that a publisher sends. A link that then loses thinLoss is too small even for that, and has no such floor for limitMemory.
+	// that a publisher sends. A download drops few packets. From thinLoss, the link is a crowd's, or too small even for that.
 	thinFloor = 350 * unit.Kbps
-	thinLoss  = 0.08
+	thinLoss  = 0.04
+	// A crowd at that floor drains its queue more slowly. The picture moves meanwhile, so the verdict can wait thinPatience times as long.
+	thinPatience = 3
 	// rivalPace and thinPace are the paces over those floors. The publisher keeps to the floor, and a frame that
 	// has a full queue ahead has no time to wait here. A faster thinPace keeps a crowd from draining its queue.
-	rivalPace, thinPace = 2, 1.25
+	rivalPace, thinPace = 2, 1.5
 	// rivalMemory outlasts the cycle of a download, whose queue empties now and then.
 	rivalMemory = 10 * time.Second
 	// The floor settles where the queue drops rivalLoss of the packets, about what a
@@ -58,13 +60,11 @@ type rival struct {
 	levelAt  time.Duration // the last time that it was not growing
 	queuedAt time.Duration // the last sight of a queue
 	seenAt   time.Duration // the last sight of one that lasted
-	thinFrom time.Duration // when the thinFloor may hold again
+	patient  bool          // the estimate has come down to the thinFloor, and the picture still moves
 }
 
-// undecided reports whether the thinFloor holds.
-func (r *rival) undecided(now time.Duration) bool {
-	return r.floor == 0 && r.lasted > 0 && now >= r.thinFrom
-}
+// undecided reports a queue that may yet turn out to be a rival's.
+func (r *rival) undecided() bool { return r.floor == 0 && r.lasted > 0 }
 
 // observe follows a report that came so long after the last.
 func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, paused bool) {
@@ -74,6 +74,9 @@ func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, p
 	}
 	if now-r.seenAt > rivalMemory {
 		r.floor = 0
+	}
+	if r.patient = (r.patient || estimate == thinFloor) && r.undecided() && !paused; r.patient {
+		elapsed /= thinPatience
 	}
 	if queue <= congestedQueue {
 		r.lasted = max(0, r.lasted-clearWeight*elapsed)

@@ -35,3 +35,12 @@ func TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue(t *testing.T) {
 		t.Errorf("a queue of %v reads as %v", queue, u.Queue())
 	}
 }
+
+func TestOnlyAQueueProvesAnUplinksRate(t *testing.T) {
+	u := NewUplink()
+	end := sendFrames(&u, time.Minute, 50, 0)
+	unproven := u.Proven()
+	if sendFrames(&u, end, 5, 70*ms); unproven != 0 || u.Proven() == 0 {
+		t.Errorf("%v is proven without a queue, and %v with one", unproven, u.Proven())
+	}
+}

@@ -113,18 +113,18 @@ func TestInsuranceRanksLowerWhileNewVideoWaits(t *testing.T) {
 	}
 }
 
-func TestASmallEncodingIsInsuredSoonerThanALargeOne(t *testing.T) {
-	dueAt := func(small bool) time.Duration {
+func TestASmallEncodingOrAScreenIsInsuredSoonerThanALargeCamera(t *testing.T) {
+	dueAt := func(small, screen bool) time.Duration {
 		r, deadline := newDoubtfulRig()
-		r.stream.Small = small
+		r.stream.Small, r.stream.Screen = small, screen
 		now := r.now
 		for now < deadline && r.rankAt(now) == unit.Never {
 			now += ms
 		}
 		return now
 	}
-	if small, large := dueAt(true), dueAt(false); small > large-30*ms {
-		t.Errorf("its copy is due %v sooner", large-small)
+	if small, screen, large := dueAt(true, false), dueAt(false, true), dueAt(false, false); max(small, screen) > large-30*ms {
+		t.Errorf("their copies are due %v and %v sooner", large-small, large-screen)
 	}
 }
 
@@ -132,5 +132,18 @@ func TestAThriftyRelayInsuresNothing(t *testing.T) {
 	r, deadline := newDoubtfulRig()
 	if r.link.Thrifty = true; r.rankAt(deadline-60*ms) != unit.Never {
 		t.Error("a copy is due")
+	}
+}
+
+func TestAStillScreensViewerSavesTokensForAPage(t *testing.T) {
+	acceptedRisk := func(page unit.Rate) float64 {
+		r := newRig()
+		r.link.bucket.Earn(60_000)
+		r.link.Demand, r.link.PageDemand = 150*unit.Kbps, page
+		r.link.Upkeep(10 << 20)
+		return r.link.odds.acceptedVideo
+	}
+	if screen, camera := acceptedRisk(1500*unit.Kbps), acceptedRisk(0); screen < 10*camera {
+		t.Errorf("with few tokens, insurance starts at a risk of %v, and without a screen at %v", screen, camera)
 	}
 }

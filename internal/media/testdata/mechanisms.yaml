@@ -770,7 +770,7 @@
   test: TestALinkThatStaysSmall
 - name: raise-proven
   file: allocate/allocate.go
-  text: " && (!moves || l.Proven)"
+  text: " && (!moves || l.Proven || l.Rival)"
   with: ""
   package: internal/media/allocate
   test: TestOnlyAProbeRaises
@@ -1043,4 +1043,112 @@
   text: "smallRisk = 0.1"
   with: "smallRisk = 1"
   package: internal/media/repair
-  test: TestASmallEncodingIsInsuredSooner
+  test: TestASmallEncodingOrAScreen
+- name: rival-thin
+  file: bwe/rival.go
+  text: "thinFloor = 350"
+  with: "thinFloor = 0"
+  package: internal/media/bwe
+  test: TestAQueueThatStandsLeavesThinVideo
+- name: rival-thin-loss
+  file: bwe/rival.go
+  text: "thinLoss  = 0.04"
+  with: "thinLoss = 1"
+  package: internal/media/bwe
+  test: TestAQueueThatStandsLeavesThinVideo
+- name: rival-thin-pace
+  file: bwe/rival.go
+  text: "thinPace = 2, 1.5"
+  with: "thinPace = 2, 1"
+  package: internal/media/bwe
+  test: TestAQueueThatStandsLeavesThinVideo
+- name: rival-pace
+  file: bwe/estimator.go
+  text: "*rivalPace"
+  with: ""
+  package: internal/media/bwe
+  test: TestAPausedVideoGetsItsShare
+- name: rival-patience
+  file: bwe/rival.go
+  text: "thinPatience = 3"
+  with: "thinPatience = 1"
+  package: internal/media/bwe
+  test: TestAPausedVideoGetsItsShare
+- name: rival-first-share
+  file: bwe/rival.go
+  text: "firstShare = 0.5"
+  with: "firstShare = 1"
+  package: internal/media/bwe
+  test: TestAPausedVideoGetsItsShare
+- name: raise-beside-rival
+  file: allocate/allocate.go
+  text: "l.Proven || l.Rival"
+  with: "l.Proven"
+  package: scenarios
+  test: TestUntunedLinks/^download-sdk$
+- name: page-tokens
+  file: repair/insurance.go
+  text: "max(l.Demand, l.PageDemand)"
+  with: "l.Demand"
+  package: internal/media/repair
+  test: TestAStillScreensViewerSavesTokens
+- name: screen-risk
+  file: repair/insurance.go
+  text: " || t.stream.Screen"
+  with: ""
+  package: internal/media/repair
+  test: TestASmallEncodingOrAScreen
+- name: page-uplink
+  file: screen.go
+  text: ", s.uplinkPageLimit()"
+  with: ""
+  package: internal/media
+  test: TestOnlyAStillScreenInAV1
+- name: page-awaited
+  file: pages.go
+  text: " && s.source.Rate() < stillScreen"
+  with: ""
+  package: internal/media
+  test: TestOnlyAStillScreenInAV1
+- name: page-risk
+  file: pages.go
+  text: "pageRisk = 0.1"
+  with: "pageRisk = 0"
+  package: internal/media
+  test: TestOnlyAStillScreenInAV1
+- name: page-uplink-proven
+  file: bwe/uplink.go
+  text: "\t\treturn 0\n\t}\n\treturn max(u.link"
+  with: "\t}\n\treturn max(u.link"
+  package: internal/media/bwe
+  test: TestOnlyAQueueProves
+- name: page-hurried
+  file: screen.go
+  text: " && !sub.missesPage(now)"
+  with: ""
+  package: internal/media
+  test: TestAPageThatASlowViewerHasLost
+- name: page-passes
+  file: pages.go
+  text: "return now-sub.stream.pages.at < unit.Upkeep ||"
+  with: "return"
+  package: internal/media
+  test: TestAPageThatASlowViewerHasLost
+- name: page-loss-expected
+  file: pages.go
+  text: "Down.Expected()"
+  with: "Down.Share()"
+  package: internal/media
+  test: TestAPageThatASlowViewerHasLost
+- name: page-drains
+  file: pages.go
+  text: "waited < drainsWithin"
+  with: "false"
+  package: internal/media
+  test: TestASlowKeyframeWaits
+- name: page-overflows
+  file: feedback.go
+  text: "d.pageOverflows()"
+  with: "false"
+  package: internal/media
+  test: TestWhatAPageLosesInAFullQueue
