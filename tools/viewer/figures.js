@@ -44,13 +44,27 @@ function counters({ from, to }, seat, matches) {
 }
 
 /**
+ * A busy page misses a frame of its own camera now and then. That frame would pass for the one from the clip's last loop.
+ * @param {Seat["captured"]} captured
+ */
+function withMissed(captured) {
+  const MOST_MISSED = 5;
+  return captured.flatMap((frame, i) => {
+    const before = captured[i - 1] ?? frame;
+    const steps = frame.n - before.n;
+    if (steps < 1 || steps > 1 + MOST_MISSED) return frame;
+    return Array.from({ length: steps }, (_, k) => ({ n: before.n + k + 1, at: before.at + ((frame.at - before.at) * (k + 1)) / steps }));
+  });
+}
+
+/**
  * @param {Run} run
  * @param {number} viewer
  * @param {number} who
  */
 export function pictureFigures(run, viewer, who) {
   const span = run.to.at - run.from.at;
-  const { captured } = run.seats[who];
+  const captured = withMissed(run.seats[who].captured);
   // A frame that is shown again is no progress. The clip loops, so a number means its last capture.
   const all = run.seats[viewer].shown.filter((frame) => frame.who === who).filter((frame, i, frames) => frame.n !== frames[i - 1]?.n)
     .map((frame) => ({ ...frame, capturedAt: captured.findLast(({ n, at }) => n === frame.n && at <= frame.at)?.at ?? NaN }));

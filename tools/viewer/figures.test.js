@@ -33,3 +33,9 @@ test("a picture that never comes, or never returns, is frozen", () => {
 test("an older frame is a step back", () => {
   assert.equal(figuresOf((n) => (n === 50 ? 45 : n)).back, 1);
 });
+
+test("a frame whose capture was missed is not taken for the one from the clip's last loop", () => {
+  const frames = Array.from({ length: 120 }, (_, i) => ({ who: 0, n: i % 50, at: 100 * i, height: 720, psnr: 40, presented: i }));
+  const seats = [{ captured: frames.toSpliced(70, 2) }, { shown: frames.map((frame) => ({ ...frame, at: frame.at + 100 })), joinAt: 0 }];
+  assert.equal(pictureFigures(/** @type {any} */ ({ from: { at: 1000 }, to: { at: 11_000 }, seats }), 1, 0).back, 0);
+});

@@ -11,7 +11,7 @@ import { cpuSeconds, ip, machineCpuSeconds } from "./stage.js";
 
 /** @import { Stage } from "./stage.js" */
 /** @import { Mark, Run } from "./record.js" */
-/** @typedef {{cell: string, label: string, seed: number, seconds: number, binary: string, work: string}} Options */
+/** @typedef {{cell: string, label: string, seed: number, seconds: number, binary: string, work: string, vp8: boolean}} Options */
 
 /** The browser tests' copy. */
 const puppeteer = createRequire(join(import.meta.dirname, "../../web/"))("puppeteer-core");
@@ -65,7 +65,7 @@ async function seat(stage, { hub, i, clips, clip }) {
  * @param {Options} options
  * @returns {Promise<Run>}
  */
-export async function playLesson(stage, { cell: name, label, seed, seconds, binary, work }) {
+export async function playLesson(stage, { cell: name, label, seed, seconds, binary, work, vp8 }) {
   const cell = CELLS[name];
   const hub = stage.namespace("hub");
   const emulator = stage.start(hub, [join(work, "linkemu"), String(seed), JSON.stringify(cell.links)]);
@@ -78,7 +78,7 @@ export async function playLesson(stage, { cell: name, label, seed, seconds, bina
   const seats = await Promise.all(cell.links.map(async (_, i) => {
     const person = await seat(stage, { hub, i, clips: join(work, "clips"), clip: i ? "camera" : tutorsClip });
     await person.page.setViewport({ width: 1280, height: cell.links.length > 2 || cell.cameraToo ? 900 : 720 });
-    await person.call("prepare", { cell, me: i, url: relay.url, token: relay.tokens[i], source: `/${tutorsClip}.luma` });
+    await person.call("prepare", { cell, vp8, me: i, url: relay.url, token: relay.tokens[i], source: `/${tutorsClip}.luma` });
     return person;
   }));
   /** @returns {Promise<Mark>} */

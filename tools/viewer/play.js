@@ -8,7 +8,7 @@ import { CELLS } from "./cells.js";
 import { playLesson } from "./lesson.js";
 import { Stage } from "./stage.js";
 
-const USAGE = `usage: node play.js [--relay BINARY] [--label NAME] [--seeds 1,2] [--seconds 50] [--work DIRECTORY] CELL...
+const USAGE = `usage: node play.js [--relay BINARY] [--label NAME] [--seeds 1,2] [--seconds 50] [--vp8] [--work DIRECTORY] CELL...
 cells: ${Object.keys(CELLS).join(" ")}`;
 /** What a run may take beyond its measured time. */
 const SET_UP_MS = 90_000;
@@ -25,7 +25,7 @@ function readArguments() {
   const text = (usual) => ({ type: "string", default: usual });
   const options = { relay: text(join(bin, "brightrelay")), label: text("run"), seeds: text("1"), seconds: text("50"), work: text(join(bin, "viewer")) };
   try {
-    return parseArgs({ options, allowPositionals: true });
+    return parseArgs({ options: { ...options, vp8: { type: "boolean", default: false } }, allowPositionals: true });
   } catch (error) {
     return refuse(/** @type {Error} */ (error).message);
   }
@@ -49,7 +49,7 @@ for (const [cell, seed] of cells.flatMap((cell) => seeds.map((seed) => /** @type
   const stage = new Stage(`${path}.log`);
   try {
     const late = sleep(seconds * 1000 + SET_UP_MS).then(() => Promise.reject(new Error("timed out")));
-    const run = await Promise.race([playLesson(stage, { cell, label: values.label, seed, seconds, binary, work }), signalled, late]);
+    const run = await Promise.race([playLesson(stage, { cell, label: values.label, seed, seconds, binary, work, vp8: values.vp8 }), signalled, late]);
     writeFileSync(`${path}.json`, JSON.stringify(run));
     console.log(`${path}.json`);
   } catch (error) {

@@ -98,8 +98,13 @@ async function sample() {
 let join;
 
 Reflect.set(window, "seat", {
-  /** @param {{cell: Cell, me: number, url: string, token: string, source: string}} options */
-  async prepare({ cell, me, url, token, source }) {
+  /** @param {{cell: Cell, vp8: boolean, me: number, url: string, token: string, source: string}} options */
+  async prepare({ cell, vp8, me, url, token, source }) {
+    if (vp8) {
+      const { codecs = [], ...rest } = RTCRtpReceiver.getCapabilities("video") ?? { headerExtensions: [] };
+      const { getCapabilities } = RTCRtpReceiver;
+      RTCRtpReceiver.getCapabilities = (kind) => (kind === "video" ? { ...rest, codecs: codecs.filter(({ mimeType }) => mimeType !== "video/AV1") } : getCapabilities(kind));
+    }
     const judged = cell.judged.includes(me);
     /** @type {import("../../../web/sdk/index.js").Lesson} */
     const lesson = new (await import(`${url}/sdk/index.js`)).Lesson();
