@@ -17,7 +17,8 @@ func (u *uplink) sendRequests(now time.Duration) {
 	empty := len(packet)
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
-		Queue: u.estimator.Queue(), Rate: u.estimator.Link(), KnowsRTT: u.peer.reports.echoed, Unwelcome: u.core.drowning(now),
+		Queue: u.estimator.Queue(), LastWait: u.estimator.LastWait(), Rate: u.estimator.Link(),
+		KnowsRTT: u.peer.reports.echoed, Unwelcome: u.core.drowning(now),
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
@@ -43,12 +44,12 @@ func (u *uplink) sendRequests(now time.Duration) {
 // tail is the packets that should have come by now, though no gap shows them missing.
 func (s *stream) tail(now time.Duration) repair.Requests {
 	if s.small {
-		return s.gaps.Overdue(now, s.packets.AdvancedAt(), s.packets.End(), s.up.core.seqs)
+		return s.gaps.Tail(now, s.packets.AdvancedAt(), s.packets.End(), repair.SmallCadence, s.up.core.seqs)
 	}
 	if !s.midFrame && !s.up.speaking() {
 		return repair.Requests{NextAt: unit.Never}
 	}
-	return s.gaps.Tail(now, s.up.heardAt, s.packets.End(), s.source.Rate(), s.up.core.seqs)
+	return s.gaps.Tail(now, s.up.heardAt, s.packets.End(), repair.CadenceAt(s.source.Rate()), s.up.core.seqs)
 }
 
 // speaking reports whether audio was coming when the publisher was last heard. Without it, quiet between two frames is no sign of loss.

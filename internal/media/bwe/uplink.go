@@ -86,6 +86,9 @@ func (u *Uplink) Proven() unit.Rate {
 // Queue is the wait at the link's bottleneck.
 func (u *Uplink) Queue() time.Duration { return u.delay.queue }
 
+// LastWait is how long the newest packet waited there, jitter included.
+func (u *Uplink) LastWait() time.Duration { return u.delay.last }
+
 // WasFullSince reports whether a packet has waited so long that those sent behind it were probably lost to the queue.
 // One burst can do that, before any queue has lasted.
 func (u *Uplink) WasFullSince(at time.Duration) bool { return u.fullAt != 0 && u.fullAt >= at }

@@ -21,11 +21,13 @@ const (
 	quietLoss  = 0.04
 	quietUntil = 200 * ms
 	// The resends that are under way may fill the round trip, and windowQueue of the link's buffer.
-	windowQueue = 40 * ms
+	windowQueue = 25 * ms
 	leastWindow = 3
 	usualPacket = 1100
 	// Behind congestedQueue, it is asked again only for a packet that is worth waiting congestedRepeat for.
 	congestedQueue, congestedRepeat = 120 * ms, 400 * ms
+	// Behind a burst of over crowdedPackets, as after an outage, a second copy would be asked for before the first is through.
+	crowdedPackets = 16
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
 	// upstreamDoubt is the age at which a missing packet is less likely to come than a
@@ -41,6 +43,7 @@ const (
 type Publisher struct {
 	MaxAge, RTT time.Duration
 	Queue       time.Duration // at the link's bottleneck
+	LastWait    time.Duration // of the newest packet there, which shows a burst that has yet to count as a queue
 	Loss        float64       // in the worse direction
 	Rate        unit.Rate     // the link's own
 	Video       bool
@@ -56,6 +59,9 @@ func (p Publisher) repeat(missing int) time.Duration {
 	repeat := p.RTT + upstreamRepeat
 	if p.Loss > meter.Lossy {
 		repeat = min(repeat, upstreamRepeat+time.Duration(missing)*repeatPerMissing)
+	}
+	if p.Rate.BytesIn(p.LastWait) > crowdedPackets*usualPacket {
+		repeat = max(repeat, 2*p.LastWait)
 	}
 	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
 		repeat = max(repeat, blindSpacing)
@@ -173,34 +179,32 @@ func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs
 // Bursty reports whether an uplink with this loss is asked for its Tail.
 func Bursty(loss float64) bool { return loss >= quietLoss }
 
-// Tail appends to seqs the numbers from end on that would have come by now, on a Bursty uplink that was
-// last heard at heardAt. Waiting for the gap would add the burst's length to the repair.
-func (g *Gaps) Tail(now, heardAt time.Duration, end int64, rate unit.Rate, seqs []uint16) Requests {
-	switch quiet := now - heardAt; {
-	case quiet > quietUntil:
-		return Requests{Seqs: seqs, NextAt: unit.Never}
-	case quiet < QuietAfter:
-		return Requests{Seqs: seqs, NextAt: heardAt + QuietAfter}
-	default:
-		return g.askAhead(now, end, min(int64(rate.BytesIn(quiet)/usualPacket), MaxNACKed), seqs)
-	}
+// Cadence is how a stream's packets come, by which a quiet shows some to be overdue.
+type Cadence struct {
+	after, until time.Duration // the quiet that is a burst of loss. After a longer one, the stream is taken to be off.
+	perSecond    float64
+	spare        int64 // packets that are asked for beyond those
 }
 
-// Overdue is Tail for a small encoding, whose newest packet came at lastAt. It has about one packet
+// SmallCadence is a small encoding's, counted from its own newest packet. It has about one packet
 // in a frame, so a gap would show only a frame later, and one burst of loss can take two frames.
-func (g *Gaps) Overdue(now, lastAt time.Duration, end int64, seqs []uint16) Requests {
-	switch quiet := now - lastAt; {
-	case quiet > smallQuietUntil:
-		return Requests{Seqs: seqs, NextAt: unit.Never}
-	case quiet < smallOverdue:
-		return Requests{Seqs: seqs, NextAt: lastAt + smallOverdue}
-	default:
-		return g.askAhead(now, end, int64(quiet/smallOverdue)+1, seqs)
-	}
+var SmallCadence = Cadence{after: smallOverdue, until: smallQuietUntil, perSecond: float64(time.Second) / float64(smallOverdue), spare: 1}
+
+// CadenceAt is that of any other video, counted from when its publisher was last heard.
+func CadenceAt(rate unit.Rate) Cadence {
+	return Cadence{after: QuietAfter, until: quietUntil, perSecond: rate.BytesIn(time.Second) / usualPacket}
 }
 
-func (g *Gaps) askAhead(now time.Duration, end, count int64, seqs []uint16) Requests {
-	for i := range count {
+// Tail appends to seqs the numbers from end on that would have come by now, on a Bursty uplink that has
+// been quiet since quietAt. Waiting for the gap would add the burst's length to the repair.
+func (g *Gaps) Tail(now, quietAt time.Duration, end int64, c Cadence, seqs []uint16) Requests {
+	quiet := now - quietAt
+	if quiet > c.until {
+		return Requests{Seqs: seqs, NextAt: unit.Never}
+	} else if quiet < c.after {
+		return Requests{Seqs: seqs, NextAt: quietAt + c.after}
+	}
+	for i := range min(c.spare+int64(c.perSecond*quiet.Seconds()), MaxNACKed) {
 		seqs = append(seqs, uint16(end+i))
 		g.askedAhead = max(g.askedAhead, end+i+1)
 	}

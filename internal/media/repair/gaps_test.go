@@ -23,6 +23,15 @@ func TestAPublisherBehindALongQueueIsSeldomAskedAgain(t *testing.T) {
 	}
 }
 
+func TestAPublisherIsNotAskedAgainWhileABurstHoldsUpItsResends(t *testing.T) {
+	ample := Publisher{MaxAge: 400 * ms, RTT: 35 * ms, LastWait: 80 * ms, Loss: 0.02, Rate: 5 * unit.Mbps, KnowsRTT: true}
+	thin := ample
+	thin.Rate = 700 * unit.Kbps // One frame makes that wait.
+	if ample.repeat(1) < ample.RTT+ample.LastWait || thin.repeat(1) > thin.RTT {
+		t.Errorf("an ample link is asked every %v, and a thin one every %v", ample.repeat(1), thin.repeat(1))
+	}
+}
+
 func TestAThinUplinkIsAskedForAFewPacketsAtATimeFromTheOldest(t *testing.T) {
 	memory := new(history.Pool).NewHistory()
 	packets, gaps := memory.NewLog(), Gaps{}
@@ -30,7 +39,7 @@ func TestAThinUplinkIsAskedForAFewPacketsAtATimeFromTheOldest(t *testing.T) {
 	packets.Advance(time.Minute, first+100, history.Missing, 0, false)
 	gaps.Add(first, first+100)
 	asked := func(after time.Duration, rate unit.Rate) []uint16 {
-		from := Publisher{MaxAge: time.Second, RTT: 50 * ms, Rate: rate, Video: true, KnowsRTT: true}
+		from := Publisher{MaxAge: time.Second, RTT: 65 * ms, Rate: rate, Video: true, KnowsRTT: true}
 		return gaps.Due(time.Minute+after, &packets, from, nil, nil).Seqs
 	}
 	if seqs := asked(0, 500*unit.Kbps); !slices.Equal(seqs, []uint16{0, 1, 2, 3, 4}) {

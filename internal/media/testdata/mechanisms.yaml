@@ -246,6 +246,12 @@
   with: "false"
   package: internal/media/repair
   test: TestAPublisherBehindALongQueueIsSeldomAskedAgain
+- name: up-behind-burst
+  file: repair/gaps.go
+  text: "crowdedPackets = 16"
+  with: "crowdedPackets = 1600"
+  package: internal/media/repair
+  test: TestAPublisherIsNotAskedAgainWhileABurst
 - name: up-knows-rtt
   file: repair/gaps.go
   text: "!p.KnowsRTT"
