@@ -52,3 +52,35 @@ that lose 4% do not gather.
 On EPYC machines, 18 alternating runs gave a median of 68% of the bare forwarder before, and 73% after. Nine more of the new code, on a
 quieter host, gave 79%, where `first-working` had 68%. We suspected the load generator, which had got more threads in between. With its
 threads fixed at two or four the share was the same, so the difference is the host's. The target of 75% lies inside that spread.
+
+## Pairs again, and why their runs are still not held
+
+Across a veth pair, sending is 31% of a relay's time, and nearly all of that is by the message. So holding was tried for pairs once more.
+Messages were counted in `sim`, on 160 streams of `capacity`'s mix, with three seeds of 30 s. The links carry twice the media's rate.
+
+| | Messages a stream-second: all, pairs | A pair's median delay, ms | Late frames, % |
+| --- | --- | --- | --- |
+| Before | 116.5, 140 | 48 | 0.028 |
+| **Audio goes between two runs, to end the first** | 113.4, 140 | 48 | 0.034 |
+| That, and a run may overdraw the pacer by 10 ms | 112.2, 140 | 48 | 0.025 |
+| Audio between runs, and a frame's second run waits one tick if its first has just left | 108.9, 131 | 49 | 0.021 |
+| Runs of up to 15 ms wait, and may overdraw | 99.6, 96 | 56 | 0.038 |
+| That, with audio between runs | 96.3, 96 | 56 | 0.020 |
+| That, and new audio takes a waiting run along (a588bb1) | 95.4, 93 | 54 | 0.023 |
+| Whole frames wait up to 25 ms, with audio between runs | 97.6, 98 | 58 | 0.023 |
+| Runs of up to 20 ms wait, and audio waits 5 ms for one | 91.9, 86 | 56 | 0.024 |
+
+Whole frames are worse than runs: they wait longer, and are still two messages.
+
+a588bb1 sent 15% fewer messages in a real relay, and cut its time in `sendmmsg` by 11%. That was 1.03 times the streams a core, in one run with both relays on one core.
+**Real Chromium then showed a clean pair's frames 11 ms later,** from capture to screen: 121 ms (113 to 134) against 110 (105 to 116), in both directions of
+`tools/viewer`'s cell `f` on three seeds. A tenth of the delay is too much for 3%, so fd154fb took the hold out again.
+We had expected about the simulator's 6 ms. Our guess is that the browser's buffer adds to it, since frames end less evenly.
+
+Two parts cost no delay, and stayed. Audio ends a run, and a packet that only lengthens a waiting run no longer wakes its viewers' send loops.
+Neither is large enough to time by itself: 3% fewer messages is about 1% of a relay.
+
+The hold also lowered the fairness of a thinned `crowd` to 0.89 on one seed of 20, where the worst had been 0.92. With no hold in a connection's first 3 s, the worst was 0.92 again.
+
+**Not tried.** The wait costs only as long as a run takes on the viewer's link. Where that link is ten times the media's rate, holding should be free, and
+would save a third of a pair's messages. The relay would first have to measure a downlink's own rate, as it does an uplink's. None of `capacity`'s links is that fast.
