@@ -12,8 +12,8 @@ import (
 var (
 	// cores is how many the process may use, whatever TuneRuntime does later.
 	cores = min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), capacity.Quota(os.DirFS("/")))
-	// tuned says that each shard can have a P to itself, which spares it the scheduler, and that the Engine asks for huge pages
-	// and paces the collector unless GOGC is set. These affect the whole process, so only `serve` asks: journal/shards-and-the-runtime.md.
+	// tuned says that each shard can have a P to itself, which spares it the scheduler, and that the Engine paces the
+	// collector unless GOGC is set. Both affect the whole process, so only `serve` asks: journal/shards-and-the-runtime.md.
 	tuned bool
 )
 
