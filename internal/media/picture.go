@@ -34,12 +34,17 @@ func (sub *subscription) watchOpening(now time.Duration) {
 }
 
 // onKeyframeRequest takes the subscriber's own word, unless a keyframe has just gone to it.
+// For a packet whose report was lost, that word and a NACK together are as good as a report.
 func (sub *subscription) onKeyframeRequest(now time.Duration) {
 	if sub.stuck(now) {
 		sub.down.peer.desync()
 		return
 	}
 	newest := sub.stream.keyframes.Newest()
+	if seq := sub.repair.Disputed(); sub.flowing && seq >= newest && seq > sub.brokenAt {
+		sub.Break(now, seq)
+		return
+	}
 	justSent := sub.stream.packets.Has(newest) && now-sub.stream.keyframes.At() < sub.down.peer.room.budget.MaxAge+hindsight
 	if !sub.flowing || sub.frameUnderWay(now) || justSent && newest > sub.brokenAt && !sub.repair.OpeningFailed(now) {
 		sub.down.core.count(counter.KeyframeRequestsLimited)

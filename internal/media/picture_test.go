@@ -72,3 +72,48 @@ func TestAKeyframeThatOutlastsTheUsualWaitStillGetsThrough(t *testing.T) {
 		t.Errorf("%d bytes of it were sent", got)
 	}
 }
+
+// Such a viewer, as pion is, goes on NACKing packets that came as resends. So its NACKs alone prove nothing.
+func TestADistrustedNACKAndARequestTogetherBreakAPictureThatNoReportSettled(t *testing.T) {
+	for name, c := range map[string]struct {
+		reportLost, nacks bool
+		want              uint64
+	}{
+		"both": {true, true, 1}, "no NACK": {true, false, 0}, "the packet was confirmed": {false, true, 0},
+	} {
+		p := newPair(t, Budget{MaxAge: DefaultBudget.MaxAge}) // with no tokens for a blind copy, whose report would settle it
+		var base uint16
+		play := func(d time.Duration, reported bool) {
+			for range d / TickInterval {
+				p.play(TickInterval)
+				report := wire.ArrivalReport{Base: base}
+				for ; base != p.viewer.down.path.NextNumber(); base++ {
+					report.Arrivals = append(report.Arrivals, p.now)
+				}
+				if reported && len(report.Arrivals) > 0 {
+					packet, _ := wire.AppendArrivalReport(nil, report)
+					p.viewer.ReceiveRTCP(p.now, packet)
+				}
+			}
+		}
+		base = p.viewer.down.path.NextNumber()
+		play(4*time.Second, true)
+		p.nack(run(p.sentAgo(200*ms), 16)...)
+		p.publish(true)
+		play(100*ms, true)
+		missed := p.seq
+		play(20*ms, !c.reportLost)
+		play(500*ms, true)
+		asked := p.core.Counters[counter.KeyframesRequested]
+		if c.nacks {
+			p.nack(missed)
+		}
+		if play(20*ms, true); p.core.Counters[counter.KeyframesRequested] != asked {
+			t.Fatalf("%s: the NACK alone was believed", name)
+		}
+		p.viewer.ReceiveRTCP(p.now, wire.AppendPLI(nil, 1, videoSSRC))
+		if play(20*ms, true); p.core.Counters[counter.KeyframesRequested]-asked != c.want {
+			t.Errorf("%s: want %d requests", name, c.want)
+		}
+	}
+}

@@ -43,7 +43,9 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 		// With its report lost, only a NACK can save a first keyframe. Believing a false one costs little.
 		onlyWord := t.opens(seq) && record.flying == 0 && !late
 		if !t.link.trustsNACKs() && !onlyWord {
-			reason = counter.RefusedDistrusted
+			if reason = counter.RefusedDistrusted; late && record.flying == 0 {
+				t.disputed = max(t.disputed, seq)
+			}
 			break
 		}
 		// It is too late to resend, so believing a NACK that crossed the packet could only break a sound chain.
@@ -69,6 +71,10 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 	}
 	return reason, true
 }
+
+// Disputed is the newest packet that no report has settled, and that a distrusted NACK missed after its last chance.
+// If the subscriber then asks for a keyframe too, it did not arrive.
+func (t *Track) Disputed() int64 { return t.disputed }
 
 // believeNACK reports whether the NACK shows every copy of the packet to be lost.
 func (t *Track) believeNACK(now time.Duration, seq int64, record *delivery) bool {

@@ -38,11 +38,12 @@ type Track struct {
 	settled    int64 // no delivery before this needs repair
 	done       int64 // nor can come to need it
 
-	link    *Link
-	stream  Stream
-	flow    Flow
-	starved bool // a chain has broken for lack of tokens, since TakeStarved
-	opening bool // a newcomer's video, until a keyframe has arrived whole
+	link     *Link
+	stream   Stream
+	flow     Flow
+	disputed int64 // see Disputed
+	starved  bool  // a chain has broken for lack of tokens, since TakeStarved
+	opening  bool  // a newcomer's video, until a keyframe has arrived whole
 }
 
 // NewTrack returns one that has forwarded nothing.
