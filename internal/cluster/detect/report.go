@@ -14,6 +14,8 @@ type Report struct {
 	Starved bool `json:"starved,omitempty"`
 	// Saturated says that it has just been past its full load.
 	Saturated bool `json:"saturated,omitempty"`
+	// Halting says that it has lately waited for a processor, as when other work fills its machine.
+	Halting bool `json:"halting,omitempty"`
 	// Away is the share of the last moments in which it stood still.
 	Away float64 `json:"away,omitempty"`
 	// Deaf says that it has lost touch with most of its clients.

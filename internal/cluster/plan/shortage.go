@@ -18,6 +18,9 @@ const (
 
 	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
 	leastAbsence = 30 * time.Millisecond
+	// Up to longestHitch that is a wait for a processor, and not a pause. On a full machine such
+	// waits come seconds apart, and one that would pass for death follows within hitchWarnsFor.
+	longestHitch, hitchWarnsFor = time.Second, 5 * time.Second
 	// awayOver is as long as starvation takes to show.
 	awayOver = 500 * time.Millisecond
 	// A relay that is away for less than seldomAway keeps time. From mostlyAway on, any relay that does is better.
@@ -34,7 +37,8 @@ const (
 // shortage is what a relay has seen of its own lack of CPU.
 type shortage struct {
 	// away is measured on the heartbeats' ticks, which run also on a relay without lessons.
-	away float64
+	away    float64
+	hitchAt time.Duration
 	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
 	tickAt, starvedAt, shedAt, graveAt         time.Duration
 	saturatedAt, sheddingSince, keepsTimeSince time.Duration
@@ -45,6 +49,9 @@ func (s *shortage) tick(now time.Duration, health Health) {
 		var lost float64
 		if late := gap - detect.TickEvery; late >= leastAbsence {
 			lost = float64(late) / float64(gap)
+			if late < longestHitch {
+				s.hitchAt = now
+			}
 		}
 		s.away = lost + (s.away-lost)*math.Exp(-float64(gap)/float64(awayOver))
 	}
@@ -71,6 +78,8 @@ func (s *shortage) tick(now time.Duration, health Health) {
 func (s *shortage) starved(now time.Duration) bool { return now-s.starvedAt < shortageLasts }
 
 func (s *shortage) saturated(now time.Duration) bool { return now-s.saturatedAt < shortageLasts }
+
+func (s *shortage) halting(now time.Duration) bool { return now-s.hitchAt < hitchWarnsFor }
 
 func (s *shortage) present(now time.Duration) bool {
 	return now-max(s.starvedAt, s.shedAt) < shortageLasts

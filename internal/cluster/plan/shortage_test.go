@@ -136,6 +136,24 @@ func TestOnlyABusyRelayDropsADeadStandbyThatItCannotReplace(t *testing.T) {
 	}
 }
 
+func TestAnOwnerThatHasWaitedForAProcessorMayBeSilentForLonger(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		stood, ago time.Duration
+		longer     bool
+	}{{80 * ms, 3 * time.Second, true}, {10 * ms, 0, false}, {80 * ms, 6 * time.Second, false}, {5 * time.Second, 0, false}} {
+		owner, f := newFixture(3), newFixture(3)
+		owner.now += c.stood
+		owner.run(detect.TickEvery + c.ago)
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Halting = owner.Report(owner.now).Halting })
+		delete(f.reports, "n1")
+		if early := f.takeFor(600*ms, nil); (early == 0) != c.longer || early+f.takeFor(300*ms, nil) != 5 {
+			t.Errorf("%+v: took %d early, or not all in the end", c, early)
+		}
+	}
+}
+
 func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
 	owner := newFixture(3)
 	owner.Tick(owner.now, Health{Saturated: true})
