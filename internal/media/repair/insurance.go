@@ -28,6 +28,8 @@ const (
 	acceptedAudioRisk = 0.14
 	// A small encoding or a screen accepts smallRisk times that. Its copies are few, and nothing covers its stalls.
 	smallRisk = 0.1
+	// On a link that loses over farLoss, and has time for fewer than farTries, each of its packets is insured from the start.
+	farLoss, farTries = 0.1, 3
 	// A better link needs few copies and has room for them, so they are cheaper: down to
 	// cheapInsurance times the price.
 	cheapInsurance = 0.25
@@ -62,7 +64,8 @@ type odds struct {
 	silent   float64 // that one is whose report is overdue
 
 	acceptedVideo, acceptedAudio float64
-	reserve                      int // tokens
+	reserve                      int  // tokens
+	far                          bool // and lossy
 	// fading is the time, in nanoseconds, in which further tries cut a risk by e.
 	fading float64
 }
@@ -79,6 +82,7 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 		suspect:       trust * trust * min(1, l.path.Down.Share()/meter.Lossy),
 		silent:        trust * min(loss*silentGain, mostSilent),
 		reserve:       int(min(l.Demand.BytesIn(blindReserve), plenty/2)),
+		far:           l.path.Down.Share() > farLoss && farTries*l.path.RTT() > l.budget.MaxAge && !l.Short,
 		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
 		fading:        float64(min(max(l.path.RTT(), shortestTry), longestTry)) / -math.Log(loss),
@@ -128,9 +132,9 @@ func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) 
 	}
 	overdueAt := record.sentAt + l.path.Patience()
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would
-	// double the stream, which only audio is small enough for.
+	// double the stream, which only audio and a small encoding are small enough for.
 	untroubled := record.last == FirstCopy && record.flying&^record.suspected != 0 && !record.overtaken &&
-		(video || l.odds.copyLoss <= accepted)
+		(video || l.odds.copyLoss <= accepted) && (!t.stream.Small || !l.odds.far)
 	if untroubled && now < overdueAt {
 		return overdueAt, 0
 	}

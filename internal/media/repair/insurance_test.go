@@ -147,3 +147,24 @@ func TestAStillScreensViewerSavesTokensForAPage(t *testing.T) {
 		t.Errorf("with few tokens, insurance starts at a risk of %v, and without a screen at %v", screen, camera)
 	}
 }
+
+func TestASmallEncodingIsInsuredFromTheStartOnlyOnAFarLossyLink(t *testing.T) {
+	for _, c := range []struct {
+		small   bool
+		lost    int
+		rtt     time.Duration
+		insured bool
+	}{{true, 130, 180 * ms, true}, {false, 130, 180 * ms, false}, {true, 60, 180 * ms, false}, {true, 130, 90 * ms, false}} {
+		r := newRig()
+		path := r.link.path
+		path.Down.Add(c.lost, 1000-c.lost)
+		for path.Roll(); (path.RTT() - c.rtt).Abs() > ms; {
+			path.AddRTT(c.rtt)
+		}
+		r.stream.Small = c.small
+		r.link.Upkeep(0)
+		if insured := r.rankAt(r.now+c.rtt-10*ms) != unit.Never; insured != c.insured {
+			t.Errorf("%+v: insured %v", c, insured)
+		}
+	}
+}

@@ -1044,6 +1044,12 @@
   with: ""
   package: internal/lab/edgecases
   test: TestRequestsForReportsDoNotSwamp
+- name: small-far
+  file: repair/insurance.go
+  text: "farLoss, farTries = 0.1"
+  with: "farLoss, farTries = 1.0"
+  package: internal/media/repair
+  test: TestASmallEncodingIsInsuredFromTheStart
 - name: small-risk
   file: repair/insurance.go
   text: "smallRisk = 0.1"
