@@ -12,10 +12,13 @@ const [REPORTS_KEPT, CLEAN_FOR_EACH_LOSSY] = [15, 2];
 const [BAD_REPORTS, OF_REPORTS] = [2, 3];
 /** Beyond `nearMs` of round trip, resends come too late for the sound. So a far link's loss counts for more, up to `most` times. */
 const DISTANCE = { nearMs: 80, most: 3 };
+/** A far link's resends need longer, so its loss also counts for more in how long a viewer waits. */
+const WAIT_FOR_DISTANCE = { nearMs: 110, most: 1.4 };
 /** A link has room for full copies if it carries them for each voice beside a modest picture. */
 const [VOICE_BPS, PICTURE_BPS] = [150_000, 400_000];
 
 const lossToSound = (loss = 0, rttMs = 0) => loss * Math.min(DISTANCE.most, Math.max(1, (rttMs / DISTANCE.nearMs) ** 2));
+const lossToWait = (loss = 0, rttMs = 0) => loss * Math.min(WAIT_FOR_DISTANCE.most, Math.max(1, rttMs / WAIT_FOR_DISTANCE.nearMs));
 
 /** The way from one member's page, through the relay, to another's. */
 class Path {
@@ -59,7 +62,7 @@ export class Paths {
       const listener = theirs?.no_copies ? undefined : theirs; // One who cannot use copies would get only the lower rate.
       worseLink.update(listener && Math.max(recent.up ?? 0, listener.recent?.down ?? 0));
       to.update(listener && lossToSound(recent.up, rtt_ms), lossToSound(listener?.recent?.down, listener?.rtt_ms));
-      from.update(theirs?.recent?.up, theirs && recent.down);
+      from.update(lossToWait(theirs?.recent?.up, theirs?.rtt_ms), theirs && lossToWait(recent.down, rtt_ms));
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
     }
     this.uplinkBps = up || Infinity;
@@ -82,7 +85,7 @@ export class Paths {
   }
 
   /**
-   * The loss on the way from a member if it calls for protection, and else zero.
+   * The loss on the way from a member, weighed by distance, if it calls for protection, and else zero.
    * @param {string} member
    */
   lossFrom(member) {

@@ -17,6 +17,8 @@ const (
 	reportsKept, cleanForEachLossy = 15, 2
 	// Beyond nearRTT, resends come too late for the sound, and a link's loss counts for up to mostForDistance times as much.
 	nearRTT, mostForDistance = 80 * time.Millisecond, 3
+	// Beyond waitNearRTT, a link's loss also counts for up to mostForWait times as much in how long a viewer waits.
+	waitNearRTT, mostForWait = 110 * time.Millisecond, 1.4
 	// A link has room for full copies if it carries them for each voice beside a picture.
 	voiceBps, pictureBps = 150_000, 400_000
 
@@ -54,11 +56,16 @@ type Link struct {
 }
 
 // forSound returns the link with its losses weighed by its distance.
-func (l *Link) forSound() *Link {
+func (l *Link) forSound() *Link { return l.weighed(nearRTT, 2, mostForDistance) }
+
+// forWait does the same for a viewer's buffer.
+func (l *Link) forWait() *Link { return l.weighed(waitNearRTT, 1, mostForWait) }
+
+func (l *Link) weighed(near time.Duration, power, most float64) *Link {
 	if l == nil {
 		return nil
 	}
-	weight := min(max(math.Pow(float64(l.RTT)/float64(nearRTT), 2), 1), mostForDistance)
+	weight := min(max(math.Pow(float64(l.RTT)/float64(near), power), 1), most)
 	return &Link{DownLoss: weight * l.DownLoss, UpLoss: weight * l.UpLoss}
 }
 
@@ -135,7 +142,7 @@ func (p *Person) Report(links []*Link) {
 		if v != nil {
 			v.worseLink.update(own.orWorse(links[i]), &Link{})
 			v.to.update(own.forSound(), links[i].forSound())
-			v.from.update(links[i], own)
+			v.from.update(links[i].forWait(), own.forWait())
 			lossy, heavy = lossy || v.to.loss > 0, heavy || v.worseLink.loss > heavyAbove
 			short = short || links[i] != nil && links[i].lacksRoomFor(others)
 		}
