@@ -21,7 +21,8 @@ The wait for compaction then falls to that goroutine, and little memory is added
 ## Why it went
 
 The first row promised 7%, and the quiet machine showed none. Worse, one of its runs counted a violation of a promise, beside those 438 drops. Which promise was not recorded.
-Drops at the pair mean that a polling thread was held up, and only the runs with huge pages had any. So 07c93f2 took it out.
+Drops at the pair mean that a polling thread was held up. On that machine only the runs with huge pages had any, though a crowded machine
+has both drops and such violations without them. With no gain to set against that doubt, 07c93f2 took it out.
 
 A move is not free for others. A test program that touched a stretch while it was moved waited 0.3 to 2 ms on one virtual machine, and 1 to 17 ms on a crowded one.
 Touching a huge page just before, in the hope that the host would then have backed the next one, changed nothing.

@@ -62,8 +62,4 @@ A shard keeps up to 16 inboxes of about 110 KB, as many as its busiest tick need
 
 ## The distance left
 
-By those ratios the relay is now about 1% cheaper than bcdecc3. That version takes 1,384 µs for a second of one stream across a veth pair, which puts this one near 1,370 (scaled, not measured).
-That is 1.6 times the estimated roof on sockets, 860 µs, and 15 times the 90 µs that the hardware needs on paper.
-
-On loopback the kernel is 61% of the relay's time, and `sendmmsg` alone 45%. So a gain of 15% from user code means removing a third of it.
-What remains is fewer messages, a faster path through the kernel, and a denser layout: a peer is 2,280 bytes, or 36 cache lines, before its streams and keys.
+[The cost on sockets](cost-on-sockets.md) has the relay's stages against their roofs, and the effect of each further prefetch.

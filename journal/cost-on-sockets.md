@@ -1,0 +1,74 @@
+# The cost of a stream on plain sockets: 1.35 times was not reached
+
+## Problem
+
+We wanted 1.35 times bcdecc3's streams a core with default settings, across a veth pair, on `capacity`'s mix. **The relay is level with bcdecc3.**
+On a quiet Zen 3 host it made 479 to 561 streams a core in four runs, against 504 to 586 in turn with them. Sharing one Zen 5 core, it made 1.025 times as many.
+Late frames were 0.03 to 0.10%, against 0.04 to 0.06%.
+
+## Against the roofline
+
+Microseconds for one second of one outgoing stream. They are means of those four runs of `tools/rig/veth` on `fifth.yaml`, split by `perf`. The relay was 8b7478e without huge pages.
+
+| | bcdecc3 | Now | Roof on sockets | Distance |
+| --- | --- | --- | --- | --- |
+| Send | 480 | 485 | 480 | 1.0 |
+| Receive, with the polling threads | 458 | 538 | 458 | 1.2 |
+| Waking, and time that no thread was charged | 140 | 111 | 61 | 1.8 |
+| SRTP | 261 | 218 | 63 | 3.5 |
+| The media core and the shard, with prefetching | 463 | 506 | 57, with the next row | 11 |
+| Signalling, metrics and Go's runtime | 86 | 97 | | |
+| **All** | **1,888** | **1,955** | **1,120** | **1.7** |
+
+The roof takes the kernel's cost of bcdecc3's messages as given. Its other rows are AES at the hardware's rate, and a skeleton of the core with dense state and no policy. Those were
+measured on a Zen 5 core, where bcdecc3 takes 1,384 in all, and are scaled here by 1,888 over 1,384. On paper the hardware needs a sixteenth of what the relay takes.
+`recvmmsg` alone ranged from 166 to 344 between runs, so that row's rise is uncertain. Colder receive buffers, which [room order](room-order.md) brings, may be part of it.
+
+The kernel is 58% of the time. With it unchanged, 1.35 times needs all the rest to fall to a third, and Go's AES-GCM alone would take most of that third.
+
+## What was tried
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| [Holding a pair's runs](gathering.md#pairs-again-and-why-their-runs-are-still-not-held) | 3% of the relay | No: 11 ms more delay in Chromium |
+| Audio ends a run | 3% of the messages | Yes |
+| [Huge pages](huge-pages.md) | 7% on a crowded host, none on a quiet one | No |
+| [Freeing confirmed packets](early-release.md) | 60% of history, for under 1% more time | Yes |
+| Batches of 256 packets for `sendmmsg`, not 64 | 1.005, in one run on a shared core | No |
+| More prefetching, below | 1 to 2% of a shard | Partly |
+
+### Timing changes of 1%
+
+Two relays on one core preempt each other, and whichever runs second finds other buffers cold. Two builds that differ only in the core then differed by half in `recvmmsg`.
+A prefetch has no effect beyond its tick, so a trial build instead drew each option at random for each tick, and logged the thread's CPU time.
+A regression on the options and the tick's packets then gives each effect to 0.3%, from one run of 25 s with 300 streams.
+
+| Prefetch of | Change in the time outside system calls, % | Kept |
+| --- | --- | --- |
+| Keys, ledgers and repair records, for a peer whose RTCP has come | -2.1 | Yes |
+| The end of the ring of sends | -1.2 | Yes, as before |
+| The records of history's newest pages | -0.9 | Yes |
+| The repair records of a track that is due | -0.7 | Yes |
+| What a peer's upkeep reads, when it is due | -0.5 | Yes |
+| A waiting run's first packet, as the run ends | -0.5 | No |
+| The next arrival's bytes, or only its header | -0.1, 0.0 | No |
+| A batch's sessions and rooms, before it is sorted | +0.4 | No |
+| The place in history that is written next | +0.4 | No |
+| The next packet of a run | +0.6 | No |
+| The room's list, spread between the calls to AES | +0.7 | No |
+| The end of each stream's log | +1.0 | Removed |
+
+That time is half of a shard's. In three other runs, a room's list of objects was worth 8 to 19% of it.
+
+Three stalls that the profile showed on single lines were removed without being timed apart. Go checks a pointer to an array by reading its first byte, which was a miss
+on each page of history, so pages are now slices. The repair scan read the log for packets that were already settled. And each tick read the oldest page's record.
+
+## Wrong guesses
+
+- We expected fewer messages to be the largest gain. On a link of twice the media's rate, each message saved is paid for in delay.
+- We added up the samples on single loads, and expected 12% from prefetching them. Most of that time reappeared in the prefetches, or on the next cold line.
+
+## What is left
+
+The core is flat: outside AES, prefetching and copies, no function has over 1% of the relay's time. Only a rewrite with one dense block for each room could approach its roof, and that was not built.
+At 0.3 of the core's time it would give about 1.2 times. The larger gain is [the fast path](../docs/deploying.md#the-fast-path), which takes on the kernel's share.
