@@ -148,7 +148,11 @@ func TestAnOwnerThatHasWaitedForAProcessorMayBeSilentForLonger(t *testing.T) {
 		f.standBy(5)
 		f.report("n1", func(r *detect.Report) { r.Halting = owner.Report(owner.now).Halting })
 		delete(f.reports, "n1")
-		if early := f.takeFor(600*ms, nil); (early == 0) != c.longer || early+f.takeFor(300*ms, nil) != 5 {
+		early := f.takeFor(600*ms, nil)
+		if c.longer && !f.Peers.Suspects(f.now, "n1") {
+			t.Errorf("%+v: an election would wait too", c)
+		}
+		if (early == 0) != c.longer || early+f.takeFor(300*ms, nil) != 5 {
 			t.Errorf("%+v: took %d early, or not all in the end", c, early)
 		}
 	}
