@@ -116,6 +116,9 @@ func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	if onLink(page) <= mayWait {
 		return allocate.Unlimited
 	}
+	if sub.waiting(now)+d.estimator.Queue() > mayWait { // The link has less room than was reckoned.
+		return leastScreenLimit
+	}
 	pace := unit.RateOf(page, onLink(page)-mayWait) + s.beside() // They share the publisher's pace.
 	return max(pace/bwe.PublisherPace, leastScreenLimit)
 }
@@ -129,10 +132,13 @@ func (sub *subscription) missesPage(now time.Duration) bool {
 // up to empty its queue, and the lower limit takes an upkeep to be back. Behind the link's queue, it would age here.
 func (sub *subscription) awaitsClearWay(now time.Duration) bool {
 	waited := now - sub.stoppedAt
-	if !sub.stream.isScreen() || waited > passesWithin || sub.pageLimit(now) == allocate.Unlimited {
+	if !sub.stream.isScreen() || waited > passesWithin {
 		return false
 	}
-	return now-sub.stream.pages.at < unit.Upkeep || sub.down.repair.Congested && waited < drainsWithin
+	if sub.down.repair.Congested && !sub.down.estimator.HasRival() && waited < drainsWithin {
+		return true
+	}
+	return now-sub.stream.pages.at < unit.Upkeep && sub.pageLimit(now) != allocate.Unlimited
 }
 
 // pageOverflows reports a queue that a page has probably filled, as the first does on a thin link. Taken

@@ -125,3 +125,13 @@ func TestWhatAPageLosesInAFullQueueIsNotTheLinksLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageThatWaitsTooLongAllTheSameIsSlowedToTheLeast(t *testing.T) {
+	s, _, _ := newHopelessShare(t)
+	usual := s.publisher.up.screenCap(s.now)
+	s.part(codec.VP8, s.now, 170, true)
+	s.idle(300 * ms)
+	if behind := s.publisher.up.screenCap(s.now); usual <= leastScreenLimit || usual == screenLimit || behind != leastScreenLimit {
+		t.Errorf("the limit went from %.0f to %.0f", usual, behind)
+	}
+}

@@ -1142,8 +1142,8 @@
   test: TestAPageThatASlowViewerHasLost
 - name: page-passes
   file: pages.go
-  text: "return now-sub.stream.pages.at < unit.Upkeep ||"
-  with: "return"
+  text: "return now-sub.stream.pages.at < unit.Upkeep &&"
+  with: "return false &&"
   package: internal/media
   test: TestAPageThatASlowViewerHasLost
 - name: page-loss-expected
@@ -1164,3 +1164,9 @@
   with: "false"
   package: internal/media
   test: TestWhatAPageLosesInAFullQueue
+- name: page-behind
+  file: pages.go
+  text: "if sub.waiting(now)+d.estimator.Queue() > mayWait"
+  with: "if false"
+  package: internal/media
+  test: TestAPageThatWaitsTooLong
