@@ -202,7 +202,7 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	} else if red {
 		formats = append(formats, c.REDPayloadType)
 	}
-	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), strings.Trim(fmt.Sprint(formats), "[]"))
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), strings.Trim(fmt.Sprintf("%d", formats), "[]"))
 	w.section(l, direction)
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
