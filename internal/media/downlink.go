@@ -56,8 +56,8 @@ func (d *downlink) init(p *Peer) {
 	d.repair = repair.NewLink(&p.room.budget, &d.bucket, &d.path, &d.core.Counters)
 }
 
-// tick sends what the pacer allows, in the order of need. New audio never waits,
-// but goes last, where a short packet can end a run of equal ones for the kernel.
+// tick sends what the pacer allows, in the order of need. New audio never waits. It goes last, where a short
+// packet can end a run of equal ones for the kernel, except on a lossy link, where its copies have no time to queue behind video.
 func (d *downlink) tick(now time.Duration) {
 	if now < d.dueAt {
 		return
@@ -69,13 +69,20 @@ func (d *downlink) tick(now time.Duration) {
 	d.rush.SetPace(now, pace)
 	d.beginGathering(now)
 
+	if d.path.Down.Share() >= gatherLoss {
+		d.sendAudio(now)
+	}
 	d.sendVideo(now)
 	d.sendProbe(now)
+	d.sendAudio(now)
+	d.watchRepairs()
+}
+
+func (d *downlink) sendAudio(now time.Duration) {
 	for _, sub := range d.subscriptions {
 		for !sub.stream.video && sub.next(now) != nil {
 			d.sendFirst(now, sub, sub.repair.Next())
 		}
-		sub.watchRepairs()
 	}
 }
 

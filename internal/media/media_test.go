@@ -365,3 +365,20 @@ func TestAStreamThatUsesTheIDOfARequestForAReportNeverCarriesOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioLeavesAheadOfVideoOnlyOnALossyLink(t *testing.T) {
+	for lost, first := range map[int]*codec.Codec{0: codec.VP8, 100: codec.Opus} {
+		p := newPair(t, DefaultBudget)
+		var out formats
+		p.viewer.config.Output = &out
+		p.play(time.Second)
+		p.viewer.down.path.Down.Add(lost, 1000)
+		p.viewer.down.path.Roll()
+		out.types = nil
+		sound := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.Opus.PayloadType, SSRC: videoSSRC - 1, Seq: 1})
+		p.publisher.ReceiveRTP(p.now, append(sound, 0))
+		if p.play(TickInterval); len(out.types) != 2 || out.types[0] != first.PayloadType {
+			t.Errorf("with %d lost, the order is %v", lost, out.types)
+		}
+	}
+}

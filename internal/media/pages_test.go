@@ -34,8 +34,8 @@ func (s share) part(c *codec.Codec, at time.Duration, packets int, last bool) {
 func (s share) narrow(link unit.Rate, loss float64) {
 	d := &s.viewer.down
 	onWire := time.Duration(payloadSize / link.BytesIn(time.Second) * float64(time.Second))
-	for i := range time.Duration(60) {
-		d.estimator.OnReported(&feedback.Send{At: s.now + i*onWire/2, Size: payloadSize}, wire.Arrival{Received: true, At: i * onWire}, true)
+	for at := time.Duration(0); at < 60*onWire; at += onWire {
+		d.estimator.OnReported(&feedback.Send{At: s.now + at/2, Size: payloadSize}, wire.Arrival{Received: true, At: at}, true)
 	}
 	d.estimator.Update(s.now, bwe.Sender{Demand: 200 * unit.Kbps})
 	d.path.Down.Add(int(1000*loss), int(1000*(1-loss)))

@@ -25,6 +25,8 @@ const (
 	// toldRTT outlasts most bursts of loss. The further resends need a roomyUplink.
 	toldRTT     = 60 * ms
 	roomyUplink = 2750 * unit.Kbps
+	// Beyond farRTT a second resend makes a frame late, so it is told that from a lower loss.
+	farRTT, farLossGain = 130 * ms, 3
 	// senderReportSize is that of a report, its name and an echo.
 	senderReportSize = 28 + 20 + 24
 )
@@ -164,7 +166,11 @@ func (s *stream) report(now time.Duration) wire.Reception {
 // toldRTT. A browser resends a packet once in a round trip, which from afar leaves too few tries.
 func (u *uplink) hiddenRTT() time.Duration {
 	// The downlink's figure leaves out outages, which many may share. Their resends would be the next storm.
-	if !repair.Bursty(min(u.link.Up.Share(), u.link.Down.Expected())) || u.estimator.Estimate() < roomyUplink {
+	loss := min(u.link.Up.Share(), u.link.Down.Expected())
+	if u.link.RTT() > farRTT {
+		loss *= farLossGain
+	}
+	if !repair.Bursty(loss) || u.estimator.Estimate() < roomyUplink {
 		return 0
 	}
 	if slices.ContainsFunc(u.videos, (*stream).showsScreen) { // Its limit is low, and the copies would come out of its pages.

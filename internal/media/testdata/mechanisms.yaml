@@ -1170,3 +1170,15 @@
   with: "if false"
   package: internal/media
   test: TestAPageThatWaitsTooLong
+- name: audio-first
+  file: downlink.go
+  text: "if d.path.Down.Share() >= gatherLoss"
+  with: "if false"
+  package: internal/media
+  test: TestAudioLeavesAheadOfVideo
+- name: up-told-far
+  file: reports.go
+  text: "130 * ms, 3"
+  with: "130 * ms, 1"
+  package: scenarios
+  test: TestUntunedLinks/^up-far-light$
