@@ -77,13 +77,6 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 	}
 }
 
-// doubt takes a packet that the uplink is unlikely to repair.
-func (s *stream) doubt(now time.Duration, seq int64) {
-	if s.video && seq > s.keyframes.Newest() && s.viewers() > 0 && !s.patient() {
-		s.need(now, keyframe.Need{Risk: keyframe.Certain})
-	}
-}
-
 func (s *stream) need(now time.Duration, need keyframe.Need) keyframe.Answer {
 	answer := s.requests.Weigh(now, need, s.viewers())
 	s.up.dueAt = min(s.up.dueAt, s.requests.DueAt())

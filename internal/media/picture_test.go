@@ -22,17 +22,6 @@ func TestAViewersRequestIsPassedOnUnlessAKeyframeHasJustGoneToIt(t *testing.T) {
 	}
 }
 
-func TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp(t *testing.T) {
-	p := newPair(t, DefaultBudget)
-	p.play(4 * time.Second)
-	asked := p.core.Counters[counter.KeyframesRequested]
-	p.seq++
-	p.play(DefaultBudget.MaxAge - 20*ms)
-	if counts := &p.core.Counters; counts[counter.KeyframesRequested] != asked+1 || counts[counter.UplinkUnrepaired] != 0 {
-		t.Errorf("%d requests, %d packets given up", counts[counter.KeyframesRequested]-asked, counts[counter.UplinkUnrepaired])
-	}
-}
-
 func TestThinVideoIsPacedForItsKeyframe(t *testing.T) {
 	const keyframePackets = 60
 	p := newPair(t, DefaultBudget)

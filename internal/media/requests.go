@@ -27,7 +27,6 @@ func (u *uplink) sendRequests(now time.Duration) {
 		if s.brokenAt > brokenAt && s.costly() {
 			s.dropSpoiled(now)
 		}
-		s.doubt(now, requests.Doubted)
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {

@@ -30,10 +30,6 @@ const (
 	crowdedPackets = 16
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
-	// upstreamDoubt is the age at which a missing packet is less likely to come than a
-	// keyframe is to be needed. A higher age limit puts it off until doubtLead before that.
-	upstreamDoubt = 300 * ms
-	doubtLead     = 100 * ms
 	// smallOverdue is just over a small encoding's frame interval. After smallQuietUntil it is taken to be off.
 	smallOverdue    = 80 * ms
 	smallQuietUntil = 400 * ms
@@ -137,9 +133,8 @@ func isMissing(packets *history.Log, seq int64) bool {
 
 // Requests is what to ask of a publisher.
 type Requests struct {
-	Seqs    []uint16
-	Doubted int64         // the newest number that is unlikely to come, or zero
-	NextAt  time.Duration // when to look again
+	Seqs   []uint16
+	NextAt time.Duration // when to look again
 }
 
 // Due appends the numbers to ask for now to seqs. It passes those that are past the age limit to giveUp.
@@ -165,9 +160,6 @@ func (g *Gaps) Due(now time.Duration, packets *history.Log, from Publisher, seqs
 				r.Seqs = append(r.Seqs, uint16(gap.seq))
 				gap.askAge = (age + repeat).Truncate(ms)
 			}
-		}
-		if age > min(max(upstreamDoubt, from.MaxAge-doubtLead), from.MaxAge) {
-			r.Doubted = gap.seq
 		}
 		r.NextAt = min(r.NextAt, born+gap.askAge, now+unit.Upkeep/2)
 		open = append(open, gap)

@@ -264,12 +264,6 @@
   with: "return false"
   package: internal/lab/edgecases
   test: TestABurstOnALossyUplinkIsAskedForBeforeItEnds
-- name: up-doubt
-  file: repair/gaps.go
-  text: "upstreamDoubt = 300"
-  with: "upstreamDoubt = 3000"
-  package: internal/media
-  test: TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp
 - name: up-write-off
   file: stream.go
   text: "skipped > outageGap"
@@ -702,12 +696,6 @@
   with: " && false"
   package: internal/media/repair
   test: TestAPatientViewersLateNACK
-- name: cover-no-doubt
-  file: picture.go
-  text: " && !s.patient()"
-  with: ""
-  package: internal/media
-  test: TestACoveredViewerWaitsForALatePacketAndGetsItOnce
 - name: cover-ask-longer
   file: cover.go
   text: "coveredAskFor = 700"
