@@ -7,6 +7,7 @@ $report[0] as $r
 | ([$after | pairs] | from_entries) as $last
 | def rise($name): ($last[$name] // 0) - ($first[$name] // 0);
   def rate($name): rise($name) / rise("time");
+  def mbit($way): (rate("brightrelay_socket_bytes_\($way)_total") + 28 * rate("brightrelay_socket_packets_\($way)_total")) * 8 / 1e6 | round;
   ([$busy | pairs] | group_by(.key) | map(map(.value) | add / length)) as $shards
 | ($cores - rate("idle")) as $used
 | $r.relay.video_streams as $streams
@@ -22,8 +23,9 @@ $report[0] as $r
     late_audio_pct: ($r.total.late_audio * 100 | places(2)),
     delay_p50_ms: $r.total.frame_delay_p50_ms,
     video_kbps: ($r.total.video_kbps | round),
-    mbit_out: (rate("brightrelay_socket_bytes_out_total") * 8 / 1e6 | round),
-    mbit_in: (rate("brightrelay_socket_bytes_in_total") * 8 / 1e6 | round),
+    mbit_out: mbit("out"),
+    mbit_in: mbit("in"),
+    packets_a_stream: (rate("brightrelay_socket_packets_out_total") / $streams | round),
     packets_a_message: (rise("brightrelay_socket_packets_out_total") / ([1, rise("brightrelay_socket_messages_out_total")] | max) | places(2)),
     fast_share: (rise("brightrelay_socket_fast_packets_out_total") / ([1, rise("brightrelay_socket_packets_out_total")] | max) | places(2)),
     veth_drops: rise("drops"),
