@@ -13,10 +13,11 @@ const (
 	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
 	// The rest is for heartbeats, signalling and handshakes.
 	targetBusy = 0.75
-	// takeoverBusy is the load that a dead neighbour's lessons may bring. The Cadence holds it to 77% of the cores, with ticks of 6.5 ms,
-	// and still keeps up if a core then slows down by half.
+	// takeoverBusy is the load that a dead neighbour's lessons may bring. Longer batches then keep up with a core that slows
+	// down by half, or by a sixth while the takeover's signalling takes leastLeft of it.
 	takeoverBusy = 0.825
-	// leastLeft, in cores, is what the store's member, heartbeats and a crowd's refusals take, however small the relay is.
+	// leastLeft, in cores, is what the store's member and signalling were seen to take from a shard that never slept,
+	// in a takeover or a crowd. That does not shrink with the relay: journal/short-of-cpu.md.
 	leastLeft = 0.28
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams

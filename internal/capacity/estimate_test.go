@@ -176,6 +176,28 @@ func TestLessonsAdmittedInAFastSpellFitASlowOne(t *testing.T) {
 	}
 }
 
+func TestWhatIsAdmittedLosesNoVideoInADeathOrASlowSpell(t *testing.T) {
+	const signalling = 0.27 // of a core
+	for _, cores := range []int{1, 2, 6} {
+		for _, price := range []float64{0.0011, 0.0024, 0.004} {
+			for _, peers := range []float64{0, 1, 2, 4, 16} {
+				r, inherited, withSignalling := newRelay(cores, price), 0.0, 1.35
+				if peers > 0 {
+					r.share, inherited, withSignalling = peers/(peers+1), 1/peers, 1.15
+				}
+				r.offer(1000*cores, 2, 2*time.Minute)
+				load := (r.cpu() + inherited*price*r.playing.asPairs()) / float64(cores)
+				for _, need := range []float64{1.5 * load, withSignalling * load / (1 - signalling/float64(cores))} {
+					s := newShard(need)
+					if s.play(10 * time.Second); s.changes > 0 {
+						t.Errorf("%d cores at %v, with %v peers: a need of %.2f pauses videos", cores, price, peers, need)
+					}
+				}
+			}
+		}
+	}
+}
+
 // With two thirds of the capacity for new lessons, as in a cluster of three.
 func TestNoLessonIsRefusedWhileTheRelayIsFarFromItsLimit(t *testing.T) {
 	for _, cores := range []int{1, 4} {

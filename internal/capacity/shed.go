@@ -19,11 +19,12 @@ const (
 	thriftyFor = time.Second
 	// It is patient with that for as long as a takeover's signalling lasts, since a pause is the greater harm.
 	patience = 3 * time.Second
-	// Time counts so many times over once ticks are veryLongTicks, or the socket overflows. That still outlasts a hiccup.
+	// Time counts so many times over once ticks are veryLongTicks or the socket overflows, and while
+	// a cut would only make cameras small. That still outlasts a hiccup.
 	urgency       = 8
 	veryLongTicks = 80 * time.Millisecond
-	// cutShowsIn is how long a cut takes to shorten the ticks.
-	cutShowsIn = 3 * Window
+	// A camera that is made small adds to the load for switchTakes, until its publisher has stopped the large encoding.
+	switchTakes = 700 * time.Millisecond
 	// Ticks grow without bound at any shortage, so they do not tell its size. Each cut in a row takes twice the share of the last.
 	// An urgent one starts at urgentCut.
 	leastCut, urgentCut, mostCut = 0.05, 0.2, 0.4
@@ -84,11 +85,12 @@ type Shedder struct {
 	limited   bool
 	allowance float64 // in Room.cost
 
-	short        time.Duration // without a break, weighed by urgency
-	cut          float64       // the last share, in that time
+	short        time.Duration // since the last break or cut, weighed by urgency
+	cut          float64       // the last share, since the last break
+	period       time.Duration // in the last window
 	thriftyUntil time.Duration
-	// now is the sum of all windows. The others are when it last cut, and when its last refill will have stood.
-	now, cutAt, trialEnds time.Duration
+	// now is the sum of all windows. The others are when it last cut, when those cameras will have switched, and when its last refill will have stood.
+	now, cutAt, switchedAt, trialEnds time.Duration
 	// A refill goes by fullness summed over so many windows, for at least calmFor.
 	fullness float64
 	windows  int
@@ -97,15 +99,15 @@ type Shedder struct {
 
 // Plan takes a window's measure, and sets the Limit of each room, oldest first.
 func (s *Shedder) Plan(m Measure, rooms []Room) {
-	var carried, wanted float64
+	var carried, small, wanted float64
 	for i := range rooms {
 		r := &rooms[i]
-		carried, wanted = carried+r.cost(r.Limit), wanted+r.cost(media.AllVideo)
+		carried, small, wanted = carried+r.cost(r.Limit), small+r.cost(media.SmallCameras), wanted+r.cost(media.AllVideo)
 	}
 	if s.now += m.Elapsed; m.Short() {
 		s.thriftyUntil = s.now + thriftyFor
 	}
-	s.cutIfShort(m, carried)
+	s.cutIfShort(m, carried, small)
 	s.refillIfCalm(m, wanted)
 	if !s.limited {
 		s.allowance = math.Inf(1)
@@ -116,21 +118,30 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 // Thrifty reports whether the shard must save what it can before it touches a video, or while it does.
 func (s *Shedder) Thrifty() bool { return s.limited || s.now < s.thriftyUntil }
 
-func (s *Shedder) cutIfShort(m Measure, carried float64) {
-	if !m.Short() {
+// cutIfShort takes the cost of what is carried, and what that would be with every camera small.
+func (s *Shedder) cutIfShort(m Measure, carried, small float64) {
+	catchingUp := s.cut > 0 && !m.Overflowed && m.Period() < s.period-s.period/20
+	if s.period = m.Period(); !m.Short() {
 		s.short, s.cut = 0, 0
 		return
 	}
-	least, weight := leastCut, time.Duration(1)
+	least, elapsed := leastCut, min(m.Elapsed, 3*Window/2) // a pause of the process is one window, however long
 	if m.Overflowed || m.Period() >= veryLongTicks {
-		least, weight = urgentCut, urgency
+		least, elapsed = urgentCut, urgency*elapsed
+	} else if carried*(1-leastCut) >= small {
+		elapsed *= urgency
 	}
-	s.short += weight * min(m.Elapsed, 3*Window/2) // a pause is one window, however long
-	if s.short < patience || s.now-s.cutAt < cutShowsIn {
+	if s.now > s.switchedAt && !catchingUp {
+		s.short += elapsed
+	}
+	if s.short < patience {
 		return
 	}
 	s.cut = min(max(2*s.cut, least), mostCut)
-	s.limited, s.allowance = true, carried*(1-s.cut)
+	s.limited, s.allowance, s.short = true, carried*(1-s.cut), 0
+	if s.allowance >= small {
+		s.switchedAt = s.now + switchTakes
+	}
 	if s.now < s.trialEnds {
 		s.calmFor = min(2*s.calmFor, mostCalm)
 	} else if s.calmFor == 0 || s.now-s.cutAt > 2*mostCalm {

@@ -16,6 +16,9 @@ type shard struct {
 	rooms []Room
 	// load is how busy all video would make it at the usual tick. From cliff on, it costs half as much again.
 	load, cliff float64
+	// A cut takes lag to save anything.
+	lag, changedAt time.Duration
+	paidFor        float64 // the share that was carried until then
 	// In the last window:
 	busy    float64
 	period  time.Duration
@@ -50,7 +53,10 @@ func (s *shard) carried() (share float64) {
 // need is the load that the limits leave. A paused video may still come in, so audio is not all that stays.
 func (s *shard) need() float64 {
 	const stays = 0.2
-	need := s.load * (stays + (1-stays)*s.carried())
+	if s.now-s.changedAt >= s.lag || s.paidFor == 0 {
+		s.paidFor = s.carried()
+	}
+	need := s.load * (stays + (1-stays)*s.paidFor)
 	if need > s.cliff {
 		return 1.5 * need
 	}
@@ -71,7 +77,7 @@ func (s *shard) play(d time.Duration) {
 		before := slices.Clone(s.rooms)
 		s.Follow(m.Busy)
 		if s.Plan(m, s.rooms); !slices.Equal(before, s.rooms) {
-			s.changes++
+			s.changes, s.changedAt = s.changes+1, s.now
 		}
 	}
 }
@@ -99,12 +105,12 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 }
 
 func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
-	for load, within := range map[float64]time.Duration{1.45: 4 * time.Second, 1.6: time.Second, 2: 2 * time.Second, 3: 2 * time.Second, 5: 2 * time.Second} {
+	for _, load := range []float64{1.45, 1.6, 2, 3, 5} {
 		s := newShard(load)
-		if s.play(within); s.need() > keepsUpTo {
-			t.Errorf("at %v it still needs %.2f", load, s.need())
+		if s.play(3 * time.Second); s.period >= veryLongTicks {
+			t.Errorf("at %v its ticks are still %v apart", load, s.period)
 		}
-		s.play(5 * time.Second)
+		s.play(10 * time.Second)
 		s.changes = 0
 		if s.play(time.Minute); s.need() < 0.85*keepsUpTo || s.need() > keepsUpTo || s.changes > 1 {
 			t.Errorf("at %v it settled at %.2f, with %d more changes", load, s.need(), s.changes)
@@ -203,12 +209,35 @@ func TestPausedVideoTakesThePlaceOfRoomsThatLeave(t *testing.T) {
 	}
 }
 
+func (s *shard) giveSmallEncodings() {
+	for i := range s.rooms { // pairs
+		s.rooms[i].Loads = media.Loads{{In: 2, Out: 2}, {In: 1.1, Out: 1.1}, {In: 0.1, Out: 0.1}, {In: 0.05, Out: 0.05}, {}}
+	}
+}
+
+func TestCamerasAreMadeSmallSoonerThanTheyWouldBePaused(t *testing.T) {
+	s := newShard(1.42)
+	s.giveSmallEncodings()
+	if s.play(2 * time.Second); s.carried() == 1 || s.carried() < 0.8 {
+		t.Errorf("%.2f is carried", s.carried())
+	}
+}
+
+func TestCamerasThatAreMadeSmallGetTimeToSwitch(t *testing.T) {
+	s := newShard(1.55)
+	s.giveSmallEncodings()
+	s.lag = 600 * ms
+	for range 50 {
+		if s.play(Window); s.carried() < 0.7 {
+			t.Fatalf("only %.2f is carried", s.carried())
+		}
+	}
+}
+
 func TestEveryCameraIsMadeSmallBeforeAnyIsPaused(t *testing.T) {
 	for load, lowest := range map[float64]media.VideoLimit{1.6: media.SmallStudents, 3.5: media.SmallCameras, 6: media.TutorVideo} {
 		s := newShard(load)
-		for i := range s.rooms { // pairs
-			s.rooms[i].Loads = media.Loads{{In: 2, Out: 2}, {In: 1.1, Out: 1.1}, {In: 0.1, Out: 0.1}, {In: 0.05, Out: 0.05}, {}}
-		}
+		s.giveSmallEncodings()
 		s.play(20 * time.Second)
 		if first, last := s.rooms[0].Limit, s.rooms[len(s.rooms)-1].Limit; s.need() > keepsUpTo || last < lowest || last > first+1 || load < 6 && last != lowest {
 			t.Errorf("at %v it is %.2f busy, with limits from %d to %d", load, s.busy, first, last)
