@@ -43,10 +43,18 @@ About 500 rounds were played on main while it was being repaired. None showed a 
 | One member did not hear another for 25 s, with no fault | Any | Probably a socket that the owner had given up unheard. The SDK dialled again after 5 s of silence, but the protocol's page did not say to. |
 | A picture frozen for 3.4 s, once | `drop S c; w 0.35; heal; w 0.2`, six times | No cut was long enough to move the room. [They now add up](failure-detection.md#short-cuts-add-up). |
 | A resume of 3.7 s at 15% loss, 6 s after one move, once | `kill R; w 6; ready; aim; drop c R` | The offer for the next standby had stalled in TCP, and the client's `reopen` then ended the connection that it brought. [The second is cured, and the first is about half as common](standby-connections.md#an-offer-that-stalls). |
-| A picture frozen for 3.07 s at 15% loss, 1.7 s after it had resumed, once | `drop R * peer` | Not traced. It counts, since it began within 3 s of the fault. |
+| A picture frozen for 3.07 s at 15% loss, 1.7 s after it had resumed, once | `drop R * peer` | It counts, since it began within 3 s of the fault. [Its likely cause](#long-freezes-of-pions-pictures) is cured in part. |
 | Five packets first sent at the age of 3.6 s, as a relay woke, once | `stop L; w 3.5; cont L` | We first blamed a pause between the reading of the clock and the system call, whose odds are about one in 100,000. In fact a packet that the uplink had repaired had no age check of its own, and its stream forgot it only after the turns of earlier viewers. No removal was at stake, since it left only while its publisher had lately sent. |
 
 Most are one node's fault in two respects at once, or the moment after a fault has ended. The list had few of either.
+
+### Long freezes of pion's pictures
+
+That round's record was gone, so we looked for its kind, with every lesson at 15% loss. In most long freezes the relay had gone on forwarding, and had asked for no keyframe.
+pion keeps NACKing packets that came as resends, so its NACKs are distrusted. When the report on a lost packet was lost too, the viewer had only its request for a keyframe. That is ignored for a second after a keyframe, and is the first to be refused when the allowance is low, as it is after a move.
+
+Such a NACK and a request together now break the picture, as a report would. In six rounds of seven moves each, freezes of 1.5 s or more fell from 22 to 10, and those of a second or more only from 133 to 126.
+The two longest after the change took 2.3 and 2.4 s, where none had reached 2 s before. In both the relay knew of the break, and its next keyframe came about 2 s after the last, which is the pace that the allowance gives a viewer who keeps needing them. That limit was left alone.
 
 ## Where the audit was wrong
 
