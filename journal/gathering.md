@@ -75,6 +75,7 @@ Whole frames are worse than runs: they wait longer, and are still two messages.
 a588bb1 sent 15% fewer messages in a real relay, and cut its time in `sendmmsg` by 11%. That was 1.03 times the streams a core, in one run with both relays on one core.
 **Real Chromium then showed a clean pair's frames 11 ms later,** from capture to screen: 121 ms (113 to 134) against 110 (105 to 116), in both directions of
 `tools/viewer`'s cell `f` on three seeds. A tenth of the delay is too much for 3%, so fd154fb took the hold out again.
+That build then gave 102 ms in `f`, 166 in `e` and 272 in `a`, where the one before any hold had 110, 162 and 282. It did not run in turn with them, so 8 ms is within the host's drift.
 We had expected about the simulator's 6 ms. Our guess is that the browser's buffer adds to it, since frames end less evenly.
 
 Two parts cost no delay, and stayed. Audio ends a run, and a packet that only lengthens a waiting run no longer wakes its viewers' send loops.
