@@ -35,7 +35,7 @@ The kernel is 58% of the time. With it unchanged, 1.35 times needs all the rest 
 | [Huge pages](huge-pages.md) | 7% on a crowded host, none on a quiet one | No |
 | [Freeing confirmed packets](early-release.md) | 60% of history, for under 1% more time | Yes |
 | Batches of 256 packets for `sendmmsg`, not 64 | 1.005, in one run on a shared core | No |
-| More prefetching, below | 1 to 2% of a shard | Partly |
+| More prefetching, below | Up to 2% of a shard on a crowded host, none on a quiet one | Partly |
 
 ### Timing changes of 1%
 
@@ -58,7 +58,8 @@ A regression on the options and the tick's packets then gives each effect to 0.3
 | The room's list, spread between the calls to AES | +0.7 | No |
 | The end of each stream's log | +1.0 | Removed |
 
-That time is half of a shard's. In three other runs, a room's list of objects was worth 8 to 19% of it.
+That time is half of a shard's. In three other runs, a room's list of objects was worth 8 to 19% of it. All those were on a crowded Zen 5 host.
+On the quiet Zen 3, in two runs, the list was worth 5% and room order 9%. There the kept rows together gave nothing: +0.5% for the rings, and -0.4% for RTCP.
 
 Three stalls that the profile showed on single lines were removed without being timed apart. Go checks a pointer to an array by reading its first byte, which was a miss
 on each page of history, so pages are now slices. The repair scan read the log for packets that were already settled. And each tick read the oldest page's record.
@@ -70,5 +71,5 @@ on each page of history, so pages are now slices. The repair scan read the log f
 
 ## What is left
 
-The core is flat: outside AES, prefetching and copies, no function has over 1% of the relay's time. Only a rewrite with one dense block for each room could approach its roof, and that was not built.
+The core is flat: outside AES, prefetching and copies, no function has much over 1% of the relay's time. Only a rewrite with one dense block for each room could approach its roof, and that was not built.
 At 0.3 of the core's time it would give about 1.2 times. The larger gain is [the fast path](../docs/deploying.md#the-fast-path), which takes on the kernel's share.

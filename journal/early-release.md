@@ -36,3 +36,8 @@ The scan is about 1% of the time outside the kernel. Each shard keeps 2 MB of sp
 
 The ring of sends was the next largest part of the heap, at 33 MB. Each entry held an interface value for its stream, so the collector also had to scan them all.
 A one-byte index into a table of streams halves the entry to 16 bytes, and leaves it without a pointer (8b7478e).
+
+## The whole relay
+
+`capacity` for 15 s, on loopback and 12 cores of a quiet Zen 3 host, then peaked at 554, 532 and 535 MB with its store member. It passed each time, with 0.04% late frames.
+On nine cores one run took 517 MB. About 305 MB is live, and the collector's headroom adds 75. Pages of 8 KB would save 6 MB more, and were not worth twice the pages.

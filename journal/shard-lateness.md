@@ -25,6 +25,7 @@ In two alternate runs of 1,200 joins, ticks that were late in commands went from
 | With a time slice of 0.5 ms for shards, by `sched_setattr` | 0.98, 0.20, 0.36, 0.56 |
 | `capacity-storm` at 9% of its size | 0.44 |
 | `capacity-death` at 9% of its size | 0.27 |
+| `capacity` with its joins, on 12 cores of a quiet Zen 3 host, with shards 61 to 74% busy | 0.78, 0.24, 0.42 |
 
 We expected Go's preemption to be the rest: a preempted shard goes to the back of the global queue, and a thread of ordinary priority must fetch it.
 But ticks were still late without it, and the differences are within the host's noise. None of the three was kept.
