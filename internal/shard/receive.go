@@ -16,9 +16,9 @@ const (
 	// maxWait is how long a packet may have waited in the socket. One that waited
 	// longer sat out a pause: it is too late to play, and its room may have moved.
 	maxWait = 300 * time.Millisecond
-	// maxReceive keeps a flood from stopping the rooms' sends, and is enough to
-	// empty a full socket buffer.
-	maxReceive = 5 * media.TickInterval
+	// maxReceive keeps a flood from stopping the rooms' sends. With maxUnread, it gives receiving three quarters of an
+	// overloaded shard's time. It needs half, and with less than it needs the socket overflows: journal/short-of-cpu.md.
+	maxReceive = 3 * maxUnread
 	// maxUnread is how long a tick may leave the socket alone: under half of what its buffer holds.
 	// Sends can wait, but the repair of an overflow costs more than the packets would have.
 	maxUnread = 4 * media.TickInterval
