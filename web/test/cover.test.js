@@ -284,6 +284,10 @@ test("loss and tiles", async (t) => {
   });
 
   await t.test("a page with no worker plays on uncovered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {
+    // With nowhere to move to, a stall on a busy machine cannot end the cover under test.
+    const spare = cluster.info.nodes.slice(1);
+    for (const { id } of spare) await cluster.api("PUT", `relays/${id}/drain`);
+    t.after(() => Promise.all(spare.map(({ id }) => cluster.api("DELETE", `relays/${id}/drain`))));
     const { members } = await cluster.room({}, { link: lossy }, { link: lossy });
     const fox = browserFor(t, firefox());
     const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
