@@ -68,7 +68,7 @@ type heldDatagram struct {
 
 func newConnection(client *Client, relay, id string) *connection {
 	c := &connection{client: client, relay: relay, id: id, lastHeard: client.now}
-	c.local.ICE = transport.NewCredentials()
+	c.local.ICE, c.local.ReportsOnRequest = transport.NewCredentials(), c.client.conduct.ReportsOnRequest
 	return c
 }
 
@@ -180,7 +180,7 @@ func (c *connection) startMedia() {
 	c.endpoint = endpoint.New(endpoint.Config{
 		Tracks: c.tracks, Output: c, Encoder: encoder{c},
 		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
-		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser,
+		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,
 	})
 	c.subscribe()

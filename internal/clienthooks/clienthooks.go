@@ -16,9 +16,9 @@ type Conduct struct {
 	// Seed, unless zero, fixes the timers' phases and the first sequence numbers.
 	Seed uint64
 	// These go to its endpoint.Config.
-	FirstSeq *uint16
-	Quirks   endpoint.Quirks
-	Browser  bool
+	FirstSeq                  *uint16
+	Quirks                    endpoint.Quirks
+	Browser, ReportsOnRequest bool
 	// OnNeeds, if set, makes the client adaptive, as the SDK is: it takes every encoding of a video
 	// that it shows, may view one as track.Covered, and is told which of its own somebody needs.
 	OnNeeds func(track.Needs)

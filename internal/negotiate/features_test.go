@@ -160,8 +160,9 @@ func TestOnlyAClientThatAsksAndAcceptsIsAskedForReports(t *testing.T) {
 	for _, test := range []struct{ asks, accepts bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		c := (&rig{T: t}).join(Config{Member: "ann", Layout: track.None, Features: protocol.Features{Reports: test.asks}})
 		c.take(class)
+		c.answer.ReportsOnRequest = test.accepts
 		sdp := c.answer.Marshal(c.offer)
-		if test.accepts {
+		if test.accepts && !test.asks {
 			sdp = strings.ReplaceAll(sdp, "a=rtpmap:96 ", line+"a=rtpmap:96 ")
 		}
 		answer, err := c.Answer(sdp)

@@ -35,6 +35,7 @@ func ParseOffer(text string) (*Offer, error) {
 	}
 	for i, section := range d.MediaDescriptions {
 		slot, err := d.slot(section)
+		offer.ReportRequests = offer.ReportRequests || extends(section, reportRequestURI)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("SDP offer: m-line %d: %w", i, err)

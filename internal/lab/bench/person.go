@@ -101,7 +101,7 @@ func (p *person) connect() {
 		config.Audio, config.Video = true, true
 	}
 	conduct := clienthooks.Conduct{
-		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser,
+		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser, ReportsOnRequest: like.ReportsOnRequest,
 		NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
 		Wake: func() { p.woken.Store(true) },
 	}

@@ -62,6 +62,7 @@ func (l *Lesson) Endpoint(seat int) endpoint.Config {
 		Encoder: l.Standins[seat], CameraBps: l.Standins[seat].CameraBps(), Adapts: media.Adapts, Browser: media.Client == scenario.SDK,
 		Quirks: quirks[l.People[seat].Behaviour], Seed: l.Seed(),
 	}
+	config.ReportsOnRequest = config.Browser && !media.NoWorker
 	if l.People[seat].Screen != "" {
 		config.ScreenBps = scenario.ScreenBps
 	}

@@ -70,7 +70,6 @@ func newConnection(p *person) *connection {
 	}
 	config := l.Endpoint(p.seat)
 	config.Tracks, config.Output = c.tracks, clientOutput{c}
-	config.ReportsOnRequest = config.Browser && !l.Rooms.Media.NoWorker
 	c.endpoint = endpoint.New(config)
 	cast.Announce(p.member, tracks)
 
