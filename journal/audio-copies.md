@@ -68,8 +68,24 @@ Chromium accepts RED in `setParameters` and ignores it, and drops a frame that a
 | Offer again when loss begins | Not built. It needs three relays' offers over a socket that is losing packets. |
 | **The client names its features when it joins** | Chosen. The join waits for the worker to report, since a transform without one silences the microphone. |
 
-Firefox cannot play RED, and a plain client was never offered it, so the room sends plain Opus while one is there. Such a member is sent no audio until its publisher has answered, since pion abandons a stream that starts with an unknown payload type.
+A plain client was never offered RED, so the room sends plain Opus while one is there. Such a member is sent no audio until its publisher has answered, since pion abandons a stream that starts with an unknown payload type.
 The standbys learn of such a member from the owner, and keep the ban for 10 s after a takeover. Otherwise that member's sound would wait for every publisher's socket.
 
-Firefox can play RED if it is offered as Opus and a transform strips the copies. But it accepts only one Opus payload type on an m-line, so each change of a publisher's type would need its answer too.
-It would also get the lower rate and the extra bytes, and none of the gain. That was not built.
+Firefox cannot play RED either, and at first one Firefox member switched off everyone's copies. It is now offered RED's payload type under the name of Opus, and a transform strips the copies.
+It accepts only one payload type of Opus on an m-line, so its offer changes together with each publisher's. On `wifi8` it concealed 1.8% in one reading. Without the transform it heard nothing.
+It gets the lower rate and the extra bytes, and none of the gain, so its own loss switches no copies on. A pair with a Firefox member thus sounds as it did.
+Copies hidden in Opus's own padding would need no negotiation at all. But Chromium could use them only under RED's payload type, which a transform cannot give a frame. That was not tried.
+
+## Audio goes first
+
+Late sound at 15% on the viewer's leg stood at 0.55% in `sim`, against a bound of 0.6, and one seed in ten missed. Hardly a frame was lost for good. The copy that got through a long burst came a few milliseconds too late.
+
+| Change, on paired seeds | Late % |
+| --- | --- |
+| None | 0.554 |
+| Three other sets of five copies, each with one at 160 ms | 0.58 to 0.60 |
+| Insuring audio from half the risk, for 4% more keyframes | 0.540 |
+| Insuring it for 10 ms longer | 0.570 |
+| **On a lossy link, a tick's audio leaves before its video** | 0.509 |
+
+Audio had gone last so that it could end a run for the kernel, and so waited behind up to 12 ms of video at the bottleneck.

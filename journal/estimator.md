@@ -122,18 +122,56 @@ On fresh seeds, 8 for a crowd and 24 for a download, both with the relay's clock
 
 `lossy`, the storms, `own-queue`, `thin` and `first-call` did not move.
 
+## A picture while the verdict is out
+
+`rfc8867-download` then left 16% of frames late, against a bound of 10%. About 6 points were the first 5.5 s, in which the relay yielded as it must to a crowd, until video paused. The rest
+was one overflow every 5.5 s. Word of a drop takes 350 ms, so it costs about 230 ms of frames if the resend makes the age limit, and 700 ms if not. A first round of options got nowhere:
+
+| Option | Late | kbit/s |
+| --- | --- | --- |
+| As it is | 15.7% | 743 |
+| Aim at 0.5% of loss, or 0.3% | 14.1, 13.5% | 629, 573; fixed-rate video beside a download goes from 11% late to 24 and 45% |
+| A floor of 0.3 of the earlier rate | 13.1% | 544; fixed-rate video never plays |
+| Pace at 0.9, 1.3 or 2 times the floor | 16.1, 15.6, 14.0% | 750, 702, 679; fairness falls from 0.98 to 0.94 at 2 |
+| No early keyframe beside a download | 15.9 against 15.1% | 756 |
+
+The second round kept a thin picture through the wait. These are means of four seeds, each good to about half a point.
+
+| Option | Late % | kbit/s |
+| --- | --- | --- |
+| As it was | 16.6 | 740 |
+| Never cut below 330 kbit/s; the video paused all the same, and did not come back behind a queue | 15.9 | 765 |
+| That, and it may come back | 13.8 | 774 |
+| A floor of 350, and a pace of twice the download's floor | 11.5 | 672 |
+| That, and the download's floor starts at half | 10.3 | 591 |
+| That, and each resend is sent twice | 10.7 | 562 |
+| That, with no early keyframe instead | 12.9 | 595 |
+| **Instead a pace of 1.5 times the thin floor, and a verdict that waits three times as long** | 8.8, the median of twelve | 564 |
+
+Insuring every packet near the top of the queue was rejected on paper: doubling the stream there would drop a quarter of it.
+
+**The thin floor nearly cost the crowds.** Forty people who join 0.3 of their need over 8 s collapsed on 2 seeds of 24 without it, and on 8 to 11 with it. They drain their queue more slowly, and reach the verdict first.
+Ending the floor at the first heavy loss helped little, and took the download back to 11 to 15%. Letting the verdict wait cured that crowd. Three crowds in deep buffers with 2% of radio loss still collapse on 12 seeds of 120, against 9 without the floor: 6 against 2 for one of them.
+On clean links none does. Dips for those with a verdict changed nothing. Ending the floor from 2.5% of loss, and not 4%, gave 9 of 120, but the download then missed its bound on a third of its seeds. I kept 4%, since a download at home is far commoner than such a crowd.
+A download on a link that loses more than that by itself still pauses video at first.
+
+Other downloads, as late %; kbit/s over the first minute:
+
+| Link and buffer | Before | After |
+| --- | --- | --- |
+| 2 Mbit/s, 300 ms | 19.8; 746 | 10.7; 519 |
+| 1 Mbit/s, 300 ms | 21.3; 221 | 17.8; 245 |
+| 3 Mbit/s, 200 ms | 15.6; 1,117 | 9.6; 676 |
+| 10 Mbit/s, 200 ms | 15.0; 1,272 | 4.2; 949 |
+| 2 Mbit/s, 100 ms | 18.3; 479 | 15.9; 329 |
+| 5 Mbit/s, 250 ms, video that cannot slow down | 11.5; 1,359 | 11.7; 1,355 |
+| 2 Mbit/s, 300 ms, the SDK | 9.4; **101** | 6.0; 445 |
+| 6 Mbit/s, 300 ms, the SDK | 15.3; **101** | 4.6; 872 |
+
+**The last two rows were a bug that no scenario had.** A picture that moves gets a higher rung only after a probe, and no probe passes behind a download's queue. So a viewer on the SDK kept the small encoding for as long as the download ran.
+All of this is `sim` against Reno. No real browser has been behind a download.
+
 ## Still missed
-
-- `rfc8867-download` leaves 16% of frames late, and asks for 10%. About 6 points are the first 5.5 s, in which the relay yields as it must to a crowd. The rest
-  is one overflow every 5.5 s. Word of a drop takes 350 ms, so it costs about 230 ms of frames if the resend makes the age limit, and 700 ms if not.
-
-  | Option | Late | kbit/s |
-  | --- | --- | --- |
-  | As it is | 15.7% | 743 |
-  | Aim at 0.5% of loss, or 0.3% | 14.1, 13.5% | 629, 573; fixed-rate video beside a download goes from 11% late to 24 and 45% |
-  | A floor of 0.3 of the earlier rate | 13.1% | 544; fixed-rate video never plays |
-  | Pace at 0.9, 1.3 or 2 times the floor | 16.1, 15.6, 14.0% | 750, 702, 679; fairness falls from 0.98 to 0.94 at 2 |
-  | No early keyframe beside a download | 15.9 against 15.1% | 756 |
 
 - A crowd that has taken itself for a download does not recover. That needs a test which all of its relays make at once.
 

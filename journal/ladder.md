@@ -74,3 +74,4 @@ and no resend was over the budget or the age limit. The removed member got and g
 For plain clients, the report of `lossy` was the same before and after.
 
 One bound is fragile. The crowd on a tight link misses its fairness of 0.85 on about one seed in twelve, both before and after, when one joiner's base delay hides the queue and it keeps its full rate. Any change of timing draws those seeds afresh.
+That no longer shows. On 72 seeds of a later build the lowest fairness was 0.854, and on 24 with [the thin floor](estimator.md#a-picture-while-the-verdict-is-out) 0.907. The same blind joiner still brings down about one in ten of crowds in deeper buffers.

@@ -105,8 +105,47 @@ Drawing on someone else's canvas is not ours to do, and fails for WebGL. So the 
 
 A still tab at 1080p, which Chromium repeats by itself, was back 0.8 to 1.8 s after a kill at 15% loss, in six runs.
 
+## After AV1
+
+[AV1](av1-screens.md) took away most of the encoder's drops. The freezes that were left were each matched with the relay's log, and attacked by cause. Entries are frozen %; concealed %; dB in real Chromium, from one to three runs of 60 to 360 s.
+
+| Cell | Cause | Rule | Before | After | Price |
+| --- | --- | --- | --- | --- | --- |
+| Beside a camera on 1.5 Mbit/s | A page takes 330 ms, and the buffer was 180 | The buffer follows the slowest recent page | 3.9; 0; 45.3 | 0; 0; 44.9 | 200 ms of delay |
+| 1 Mbit/s, 2% loss | The limit was reckoned for 150 kB, and starved the encoder | That buffer, and a limit by the screen's own pages, only while it is still | 6.8; 1.6; 40.2 | VSLIDE | 180 ms of delay |
+| 800 kbit/s up | A page overflowed the uplink, took 1.2 s in place of 0.6, and took the sound with it | The limit of a still screen is its uplink over 2.5 | 11.8; **3.8**; 41.6 | 9.6; 0.3; 41.5 | The encoder drops frames instead |
+| 15% at 150 ms | Insurance had emptied the bucket, which looked full against a still screen's rate | Tokens are saved for a page, and its packets accept a tenth of the risk | 2.6; 0.4; 44.6 | 2.4; 0.5; 44.7 | None seen |
+
+The last gain is within Chromium's noise. In `sim`, altered to have AV1's frame sizes, saving tokens alone took breaks at 150 ms from 4.1 to 2.6 a minute, and a fifth of the risk alone took them from 0.56 to 0.26 at 70 ms.
+
+What failed:
+
+- **A short round trip for the publisher, now that sharpness was to spare** (in ca5dfc2). With loss on both legs, 1.1% frozen became 1.6% when it was told 60 ms, and 2.1% at 25 ms. The resends come out of the encoder's rate, which then drops frames after a page. `sim` had promised a fifth fewer breaks.
+- **Judging the uplink by its trains alone** (the same commit). Under jitter they read 1 to 3 Mbit/s for a link of 4, and slowed pages for nothing. A queue must now have shown the limit.
+- **A higher limit on 800 kbit/s up.** At 420 kbit/s the freezes fell to 6.9%, and 2.1% of the sound was concealed. I kept the sound.
+- Insuring small packets more, or sending each twice, gained no more in `sim` than the lower risk for all.
+
+## A slow student's first page
+
+In `real-lessons`, a student on 1 Mbit/s with 2% loss must see a page of 150 kB within 4 s of joining. The first keyframe always overflows their link, and the slow one that follows takes 1.6 s. So that one must not fail.
+These are the lectures in which someone waited longer, of 300 to 600 seeds.
+
+| Change, each on top of the last | Missed |
+| --- | --- |
+| None; the median wait was 3.85 s | 11% |
+| The limit goes by the last whole page, and the room by the viewer's other streams | 9% |
+| The stand-in answers a request in 250 ms, as the SDK does, and not at its next second; 2.9 s | **25%** |
+| The keyframe waits for the link's queue, and for a lost page, which is let through at full speed | 9% |
+| A link of unknown loss counts as lossy | 5% |
+| Loss in the overflow does not count as the link's, so no insurance fills it | 3% |
+| Any draining queue is waited for, and a page that falls behind lowers the limit at once; 3.1 s | 2% |
+
+The truer stand-in made things worse, since its second of delay had let the queue drain by accident. The three parts of the fourth row work only together: without any one, 8 to 14% missed where all three left 4%.
+On another link, 1.1 Mbit/s with 3% loss, the rules together moved the 99th percentile by no more than its noise. Most of what is left is a page that is turned while the slow keyframe leaves. The browser then speeds up to empty its queue in 2 s.
+
 ## What is left
 
-- On 800 kbit/s up, slides freeze half of the time. Each page appears within 2 s, but Chromium then drops most frames while it turns sharp. Only the pointer suffers.
-- On 1 Mbit/s with 2% loss, every page comes, but a third of the time is frozen, for the same reason and for broken chains.
+- On 800 kbit/s up, a page needs 0.6 s on the link, which is 4% frozen behind a buffer of 400 ms. The encoder's drops add as much again. A limit that is low enough for the page's pace is too low for the encoder's buffer, and Chromium ties the two together.
+- With loss on both legs, most breaks are packets that the uplink repaired after the age limit, and that were then lost once more.
+- A room with a member who lacks AV1 still has VP8's figures.
 - A screen has no cover. A small second encoding would hide a break, but could not be read.

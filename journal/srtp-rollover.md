@@ -34,3 +34,4 @@ over half a cycle past the last *decoded* frame for old ones, and a lone packet 
 With another viewer keeping the camera on, and one run each, Firefox showed the first frame after 0.4 s, and after 2.9 s by the last resort alone. Chromium took 0.3 s with no keyframes in between, and did not reconnect.
 The price is one keyframe in two minutes for the video's other viewers. In `sim`, it made no frame or audio packet late on links of 0.6 to 1.5 Mbit/s, though on the thinner two it sometimes did not get through.
 A camera that nobody watches is not sent at all, so its numbers stand still.
+So a test of this needs a third member who watches it. `npm run measure -- hidden` has one, and Firefox decoded 518 frames in the 17 s from 3 s after the camera was shown again.

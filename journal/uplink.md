@@ -155,3 +155,8 @@ In `sim` without a cover, as late frames %; keyframes a minute; the publisher's 
 A trial in Chromium with the cover, on six seeds, took freezes at 150 ms from 4.0 to 2.2% for 0.3 dB, and at 70 ms from 0.54 to 0.24% for 0.1 dB.
 It is off on an uplink of under 3 Mbit/s, which has no room for the copies. It is also off unless the way down loses as much, because that figure leaves out outages:
 going by the uplink's loss alone, a shared link took 1.3 s to recover from one, against 0.8.
+
+## A far publisher with little loss
+
+At 2% loss on both legs and 150 ms on each, one resend is in time and a second is not. `distance` left 0.057% of those frames late against a bound of 0.1, and an earlier build missed on one seed in four.
+Telling such a publisher a short round trip from a third of the usual loss gave 0.016%, as the median of 16 seeds in `sim`. It doubles its resends, to 5%. Asking its viewer for reports gave 0.049%, and a third of the accepted risk 0.039%. No real browser has played this.
