@@ -112,7 +112,7 @@ A still tab at 1080p, which Chromium repeats by itself, was back 0.8 to 1.8 s af
 | Cell | Cause | Rule | Before | After | Price |
 | --- | --- | --- | --- | --- | --- |
 | Beside a camera on 1.5 Mbit/s | A page takes 330 ms, and the buffer was 180 | The buffer follows the slowest recent page | 3.9; 0; 45.3 | 0; 0; 44.9 | 200 ms of delay |
-| 1 Mbit/s, 2% loss | The limit was reckoned for 150 kB, and starved the encoder | That buffer, and a limit by the screen's own pages, only while it is still | 6.8; 1.6; 40.2 | VSLIDE | 180 ms of delay |
+| 1 Mbit/s, 2% loss | The limit was reckoned for 150 kB, and starved the encoder | That buffer, and a limit by the screen's own pages, only while it is still | 6.8; 1.6; 40.2 | 2.5; 0.3; 43.8 | 180 ms of delay |
 | 800 kbit/s up | A page overflowed the uplink, took 1.2 s in place of 0.6, and took the sound with it | The limit of a still screen is its uplink over 2.5 | 11.8; **3.8**; 41.6 | 9.6; 0.3; 41.5 | The encoder drops frames instead |
 | 15% at 150 ms | Insurance had emptied the bucket, which looked full against a still screen's rate | Tokens are saved for a page, and its packets accept a tenth of the risk | 2.6; 0.4; 44.6 | 2.4; 0.5; 44.7 | None seen |
 
@@ -123,6 +123,7 @@ What failed:
 - **A short round trip for the publisher, now that sharpness was to spare** (in ca5dfc2). With loss on both legs, 1.1% frozen became 1.6% when it was told 60 ms, and 2.1% at 25 ms. The resends come out of the encoder's rate, which then drops frames after a page. `sim` had promised a fifth fewer breaks.
 - **Judging the uplink by its trains alone** (the same commit). Under jitter they read 1 to 3 Mbit/s for a link of 4, and slowed pages for nothing. A queue must now have shown the limit.
 - **A higher limit on 800 kbit/s up.** At 420 kbit/s the freezes fell to 6.9%, and 2.1% of the sound was concealed. I kept the sound.
+- **Leaving a page's last packets unrepairable, at a tenth of a break for each page,** to keep the limit higher (also in ca5dfc2). Seven runs had 0.7 keyframes a minute and 3.4% frozen, against none and 2.5% in two without, and no more sharpness.
 - Insuring small packets more, or sending each twice, gained no more in `sim` than the lower risk for all.
 
 ## A slow student's first page

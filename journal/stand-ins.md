@@ -80,7 +80,7 @@ The jitter buffer follows the outline of libwebrtc's, with no constant fitted to
 
 Once the SDK had two encodings, a cover and copies of audio, `client: sdk` no longer stood for it. The stand-in now has the same rules: it sends what the relay
 says is needed, asks for a cover on a lossy path, and adds copies. The rules exist twice, in JavaScript and in Go. Running the SDK's own file in a
-JavaScript engine inside `sim` would have avoided that, at the price of a large dependency for about a hundred lines. So one list of reports, with the answers to each, is played to both.
+JavaScript engine inside `sim` would have avoided that, at the price of a large dependency for about a hundred lines. So one list of reports, and one of needs, with the answers to each, is played to both.
 
 With no fitting, it came out near Chromium on the same links. The stand-in's figures are of 24 streams for 60 s, and Chromium's are means of four runs of 50 s, both before the relay asked for reports.
 

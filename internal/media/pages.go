@@ -25,8 +25,6 @@ const (
 	// A low limit blurs VP8 for everyone. So it holds only for a keyframe that follows one which
 	// failed, unless the screen's own pages take hopelessPage, and would nearly always break.
 	hopelessPage = time.Second
-	// Under a low limit AV1 drops frames after a page. So the end of one may go unrepaired, at pageRisk of a loss.
-	pageRisk = 0.1
 	// repairSlack is the time that a repair needs beyond word of the loss, for a burst of it and a second try.
 	repairSlack = 100 * ms
 	// leastScreenLimit is as far as one viewer may lower the limit. A usual page then takes 1.6 s.
@@ -91,8 +89,8 @@ func (s *stream) beside() (rate unit.Rate) {
 // pageLimit is the limit under which a page reaches the relay so slowly that this link can repair it.
 func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	d, s := sub.down, sub.stream
-	link, loss := d.estimator.Proven(now), d.path.Down.Expected()
-	if loss < pageLoss || link == 0 {
+	link := d.estimator.Proven(now)
+	if d.path.Down.Expected() < pageLoss || link == 0 {
 		return allocate.Unlimited
 	}
 	room := link * bwe.FillShare
@@ -106,8 +104,7 @@ func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	}
 	page, mayWait := s.pages.bytes(), max(0, d.peer.room.budget.MaxAge-d.path.Patience()-repairSlack)
 	switch retrying := s.keyframes.Has(sub.brokenAt) && (!sub.flowing || sub.repair.Next() <= s.keyframes.Spans()[0].End); {
-	case s.pages.awaited && !retrying:
-		mayWait += onLink(int(pageRisk / loss * wire.MaxPacket))
+	case s.pages.awaited && !retrying: // It costs such a screen no sharpness.
 	case onLink(usualPage) <= thinPage || !retrying && onLink(page) <= hopelessPage:
 		return allocate.Unlimited
 	default:

@@ -50,7 +50,7 @@ func TestOnlyAStillScreenInAV1IsSlowedForItsNextPage(t *testing.T) {
 	}{
 		"a thin uplink":            {func(s share) { s.publisher.up.estimator.Inherit(s.now, 900*unit.Kbps) }, true},
 		"a thin, lossy viewer":     {func(s share) { s.narrow(1100*unit.Kbps, 0.04) }, true},
-		"one with little loss":     {func(s share) { s.narrow(1100*unit.Kbps, 0.005) }, false},
+		"one with next to no loss": {func(s share) { s.narrow(1100*unit.Kbps, 0.001) }, false},
 		"a wide, lossy viewer":     {func(s share) { s.narrow(4*unit.Mbps, 0.1) }, false},
 		"links that show no limit": {func(share) {}, false},
 	} {

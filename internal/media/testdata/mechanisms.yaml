@@ -1110,12 +1110,6 @@
   with: ""
   package: internal/media
   test: TestOnlyAStillScreenInAV1
-- name: page-risk
-  file: pages.go
-  text: "pageRisk = 0.1"
-  with: "pageRisk = 0"
-  package: internal/media
-  test: TestOnlyAStillScreenInAV1
 - name: page-uplink-proven
   file: bwe/uplink.go
   text: "\t\treturn 0\n\t}\n\treturn max(u.link"
