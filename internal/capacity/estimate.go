@@ -34,6 +34,8 @@ const (
 	// A shared core's speed swings by half within seconds, and lessons let in at its best moments
 	// stay through its worst. So a lull counts only once it has lasted about this long.
 	lullLasts = 10 * time.Second
+	// Joins add little to the price once settledShare of the lessons have run for a few seconds.
+	settledShare = 0.9
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
 	smoothing = 500 * time.Millisecond
 )
@@ -94,6 +96,7 @@ type Estimator struct {
 	cores, shards float64
 	full          float64 // the share of the cores that new lessons may fill
 	usual         float64 // a price, which outlasts the lessons that taught it
+	settled       float64 // the booked streams of pairs, over learnsIn
 	lasting       Usage   // over lullLasts
 	at            time.Duration
 }
@@ -111,7 +114,10 @@ func NewEstimator(cores float64, shards int) *Estimator {
 // Capacity is what it can carry after a neighbour's death, and limit what new lessons may fill it to if no slack is kept for that.
 func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capacity, limit int) {
 	e.learn(min(now-e.at, smoothing), u)
-	e.at = now
+	approach(&e.settled, booked.asPairs(), now-e.at, learnsIn)
+	if e.at = now; u.CPU >= max(e.full*e.cores, e.lasting.CPU) && !e.Filling(booked) {
+		e.lasting = u // or a full relay would let more in at each lull
+	}
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
 	least := min(e.bounded(0, e.lasting), mostPrice)
@@ -127,6 +133,12 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capaci
 	return streamsAt(takeoverBusy), streamsAt(e.full)
 }
 
+// Filling reports whether a crowd has just come. Its joins and first keyframes make lessons look dearer than they are, so
+// more may fit in a moment. A lone core cannot afford to keep a crowd waiting for that.
+func (e *Estimator) Filling(booked Lessons) bool {
+	return e.cores >= 2 && e.settled < settledShare*booked.asPairs()
+}
+
 // bounded returns the price nearest to a guess that a measure allows. Streams cost at most all
 // of the time, and at least what overhead cannot explain. So any load teaches something.
 func (e *Estimator) bounded(guess float64, u Usage) float64 {
@@ -139,7 +151,5 @@ func (e *Estimator) bounded(guess float64, u Usage) float64 {
 
 func (e *Estimator) learn(elapsed time.Duration, u Usage) {
 	approach(&e.usual, min(max(e.bounded(e.usual, u), leastPrice), mostPrice), elapsed, learnsIn)
-	if e.lasting.follow(u, elapsed, lullLasts); u.CPU >= max(e.full*e.cores, e.lasting.CPU) {
-		e.lasting = u // or a relay that a crowd has just filled would let more in at each lull
-	}
+	e.lasting.follow(u, elapsed, lullLasts)
 }

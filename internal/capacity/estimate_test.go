@@ -96,6 +96,31 @@ func TestWhatFitsIsAdmitted(t *testing.T) {
 	}
 }
 
+func TestARelayIsFillingOnlyJustAfterACrowd(t *testing.T) {
+	for _, c := range []struct {
+		cores       int
+		over, since time.Duration
+		want        bool
+	}{{8, 5 * time.Second, time.Second, true}, {8, 5 * time.Second, 10 * time.Second, false}, {8, time.Minute, 0, false}, {1, 5 * time.Second, 0, false}} {
+		r := newRelay(c.cores, 0.002)
+		r.offer(100*c.cores, 2, c.over)
+		if r.wait(c.since); r.Filling(r.booked) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestThePriceOfACrowdsJoinsIsSoonForgotten(t *testing.T) {
+	r := newRelay(8, 0.0032) // with its joins
+	r.offer(1000, 2, 4*time.Second)
+	r.wait(time.Second)
+	full := r.limit
+	r.price = 0.002
+	if r.wait(1500 * ms); r.limit < full*5/4 {
+		t.Errorf("the limit went from %d to %d", full, r.limit)
+	}
+}
+
 func TestSpareTimeIsPricedAsPairs(t *testing.T) {
 	r := newRelay(4, 0.003)
 	r.offer(16, 8, 10*time.Second)

@@ -16,6 +16,8 @@ type Load struct {
 	Capacity int
 	// Limit is the part of that which needs no longer batches.
 	Limit int
+	// Filling says that a crowd has just come, and that both may soon be higher.
+	Filling bool
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
 	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
@@ -45,7 +47,9 @@ func (e *Engine) Load() Load {
 	load.Saturated = load.Saturated || capacity.Saturated(all.CPU, processCPU, cores)
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
-	load.Capacity, load.Limit = e.estimator.Capacity(udp.Now(), all, e.placement.booked())
+	booked := e.placement.booked()
+	load.Capacity, load.Limit = e.estimator.Capacity(udp.Now(), all, booked)
+	load.Filling = e.estimator.Filling(booked)
 	return load
 }
 

@@ -89,6 +89,17 @@ func TestSpaceThatIsOnlyPromisedIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestALessonWaitsForTheMeasureOfACrowdToSettle(t *testing.T) {
+	for filling, want := range map[bool]error{false: ErrFull, true: ErrSpaceSoon} {
+		f := full()
+		f.health.Filling = filling
+		f.run(time.Second)
+		if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, want) {
+			t.Errorf("filling is %v: got %v", filling, err)
+		}
+	}
+}
+
 func TestARoomThatWasSentHereHoldsItsSpaceForAWhile(t *testing.T) {
 	f := newFixture(3)
 	f.write(room.Room{ID: "r", Owner: "n0", Created: noon})
