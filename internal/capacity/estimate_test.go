@@ -111,8 +111,9 @@ func TestARelayIsFillingOnlyJustAfterACrowd(t *testing.T) {
 }
 
 func TestThePriceOfACrowdsJoinsIsSoonForgotten(t *testing.T) {
-	r := newRelay(8, 0.0032) // with its joins
+	r := newRelay(8, 0.0028)
 	r.offer(1000, 2, 4*time.Second)
+	r.price = 0.0034 // with its joins
 	r.wait(time.Second)
 	full := r.limit
 	r.price = 0.002
