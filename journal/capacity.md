@@ -65,6 +65,8 @@ have been simpler, but is for whole processors and misses interrupts. I tested t
 Tutors who wait alone still count for their whole class, since their students cannot be refused later. Counting only those present would admit any number of lessons that start on the hour.
 Nine such tutors closed three cores to classes, and now leave space for nine. Fifteen still close them, since empty rooms teach no price.
 
+The reserve for a slow spell and the shedder below were later [replaced](short-of-cpu.md).
+
 ## Pausing videos
 
 With admission off, 812 streams were put on one core, of which 252 were older lessons':
