@@ -31,20 +31,12 @@ func (s *Store) hedgeDelay() time.Duration {
 	return min(max(3*time.Duration(s.latency.Load()), minHedgeDelay), resendAfter)
 }
 
-// isMerelySlow reports whether a call has taken no longer than others do, while the store goes on
-// answering those. A copy of it would add to the queue that it waits in.
-func (s *Store) isMerelySlow(began time.Time) bool {
-	silence := time.Since(s.opened) - time.Duration(s.answered.Load())
-	return silence < resendAfter/2 && time.Since(began) < 3*time.Duration(s.latency.Load())
-}
-
 // Busy reports whether answers have been slow, so that work that can wait should.
 func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
 
 func (s *Store) noteAnswer(endpoint int, took time.Duration) {
 	const weight = 8 // so that one call that sat through an election adds little
 	s.preferred.Store(int32(endpoint))
-	s.answered.Store(int64(time.Since(s.opened)))
 	mean := s.latency.Load()
 	s.latency.Store(mean + (int64(took)-mean)/weight)
 }
@@ -119,7 +111,6 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		}()
 	}
 	var lastRefusal error
-	began := time.Now()
 	for send(); ; {
 		select {
 		case a := <-answers:
@@ -133,10 +124,6 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			lastRefusal = a.err
 			plan.refused(time.Now(), a.endpoint)
 		case <-time.After(time.Until(plan.when())):
-			if lastRefusal == nil && s.isMerelySlow(began) {
-				plan.due = time.Now().Add(minHedgeDelay)
-				continue
-			}
 			s.counters.hedges.Add(1)
 			send()
 		case <-ctx.Done():

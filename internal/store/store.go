@@ -73,7 +73,6 @@ type Store struct {
 	replaced          atomic.Bool // from then on no call is made
 	opened            time.Time
 	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
-	answered          atomic.Int64 // when the latest answer came, likewise
 	member            *member.Member
 	quotaBytes        int64
 	own               *endpoint     // the member's
