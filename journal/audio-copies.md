@@ -42,11 +42,15 @@ The buffer buys half a point of sound for 60 ms, and nothing for the picture.
 | 24; 40, 100, 160 | 1 | 0.79 | 3.5 | The first choice. The last copy often missed its turn. |
 | 24; 40, 100, 140 | 1 | 0.71 | 2.6 | Chosen up to 10% loss. |
 | 20; 20, 60, 100, 140 | 1.05 | 0.59 | 2.1 | |
-| 16; 20, 40, 80, 120, 140 | 1.05 | 0.56 | 2.0 | Chosen above that. |
+| 16; 20, 40, 80, 120, 140 | 1.05 | 0.56 | 2.0 | Chosen above that, and later given a sixth. |
 | 20; 20, 40, 80, 120, 140 | 1.3 | 0.55 | 1.9 | It raised a far room's keyframes from 11 to 12 a minute. |
 | 20; all seven to 140, with no insurance | 1.7 | 0.64 | 2.1 | Copies do not replace the relay's insurance. |
 
 In Chromium, six copies at 16 kbit/s took concealment on both legs from 0.62 to 0.43%, and were better in each of six streams.
+That deadline misled us. A real listener under heavy loss waits 190 ms or more from a packet's arrival, so a copy from 180 ms before is in time, and a burst takes all the copies less than half as often.
+With 20, 60, 100, 140 and 180 ms, concealment on the same seeds fell from 1.0% to 0.75% on both legs, and from 1.2% to 0.65% on a far publisher's. But `sim` cannot use that copy, and `real-lessons` missed its bound by a hair.
+So the copy is a sixth, for 17 kbit/s more.
+
 **Nobody has listened to Opus at 24 or 16 kbit/s here, and no score of its quality was taken.** Music will suffer more than speech. If that proves to matter more than the gaps, drop the dense set first.
 
 ## When

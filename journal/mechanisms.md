@@ -156,7 +156,6 @@ and their faults were one in thousands on real relays.
 | `up-ask-once` | Once, behind a queue | Slides on 500 kbit/s: resent 31% → 69% | `TestAPublisherBehindALongQueueIsSeldomAskedAgain` |
 | `up-knows-rtt` | Slowly until the publisher has a round trip | `open-iid`: late audio 30.9% → 34.6% | `TestPublisherThatKnowsNoRoundTripYetIsNotMadeToResendWithoutEnd` |
 | `up-tail` | NACK before the gap shows | `loss-far`: late frames 8.98% → 10.6% | `TestABurstOnALossyUplinkIsAskedForBeforeItEnds` |
-| `up-doubt` | A keyframe for an old upstream gap | `loss-far`: kbit/s 1,444 → 1,431 | `TestAPacketThatItsPublisherDoesNotResendBringsAKeyframeBeforeItIsGivenUp` |
 | `up-write-off` | No repair of an upstream outage | `storm-dark`: late frames 30.8% → 43.1% | `untuned/storm-dark` |
 | `up-queue` | Steer the uplink by delay | `up-small`: late frames 3.53% → 28.1% | `untuned/up-small` |
 | `up-standing` | A lasting queue is no jitter | 15% loss on 800 kbit/s: late frames 1.2% → 7.6% | `TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue` |
@@ -222,3 +221,4 @@ and their faults were one in thousands on real relays.
 | `first-guess-unproven` | But not from a first guess | `address-changes`: late frames 9.3 → 9.8% | `TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut` |
 
 The later rules for thin uplinks, screens and reordering have their figures in [uplink.md](uplink.md), [slides.md](slides.md) and [reordering.md](reordering.md).
+[broken-chains.md](broken-chains.md#what-still-earns-its-place) takes the rules of repair out once more, with the SDK's stand-in.

@@ -50,3 +50,19 @@ The hard case is a muted class behind one small uplink. They publish nothing, so
 | **And slower requests after a rest** | 0 | 0.19% |
 
 The rest alone was not enough, because everyone came back at the full rate and filled the queue before anyone saw it. On 3 Mbit/s, which the usual reports nearly fill, 1% is still dropped, and 0.22% of frames are late against 0.18%.
+
+## A regression that was there from the start
+
+A later table had 12 keyframes a minute on the far leg, where the first row above has 7.2. A trace showed requests resting for most of each run. The guard took its least round trip from a mean that starts at 100 ms,
+so any link of over 130 ms seemed crowded. That flaw was in the first version, so the seeds must explain some of the difference: those of the later table lose up to 19%.
+
+Fixing that alone changed nothing, because the guard had two more false alarms. Requests in one run of `sim` at 150 ms and 15% loss, where 11,000 is all:
+
+| The guard goes by | A viewer who publishes | A muted one |
+| --- | --- | --- |
+| Single round trips, over their least by 30 ms for 100 ms | 1,850 | |
+| Less the wait on the way there | 2,100 | 7,400 |
+| Counted from report to report, so that a silence is no queue | 3,000 | 11,100 |
+| **And not for a publisher,** whose own resends make 50 to 70 ms of queue, and whose uplink is measured anyway | 10,900 | 11,100 |
+
+Keyframes on that link fell from 8.8 to 7.4 a minute. The muted class on 3 to 5 Mbit/s now drops 0.08% at most, where it dropped up to 0.3%.

@@ -101,7 +101,7 @@ The creep was meant only as an escape from a reading that jitter has made too lo
 | With that again, no keyframe on a guess, and overflow not counted as loss | 6 | 0 | 33.4 to 34.0 | 0 to 2 |
 | The last build, with the cover, on fresh seeds | 6 | 0 to 0.5 | 32.1 to 33.3 | 1.2 to 2.4 |
 
-The last row is 0.8 dB below the one before, since the first seconds now take the encoder down to 360 lines, from which it needs 35 s to return. I did not find which later change does that.
+The last row is 0.8 dB below the one before, since the first seconds now take the encoder down to 360 lines, from which it needs 35 s to return. [Below](#the-first-seconds-on-a-thin-uplink) is why.
 
 The earlier bad runs all had one cause. The encoder raises its own resolution, that keyframe overflows the link, and the limit dips. If the dip lasts a second, the encoder gives
 the lines up again, and tries once more 30 s later. `sim` shows none of this, since its encoder has no such ladder. It made me delete the early sending as useless, and the browser made me put it back.
@@ -160,3 +160,24 @@ going by the uplink's loss alone, a shared link took 1.3 s to recover from one, 
 
 At 2% loss on both legs and 150 ms on each, one resend is in time and a second is not. `distance` left 0.057% of those frames late against a bound of 0.1, and an earlier build missed on one seed in four.
 Telling such a publisher a short round trip from a third of the usual loss gave 0.016%, as the median of 16 seeds in `sim`. It doubles its resends, to 5%. Asking its viewer for reports gave 0.049%, and a third of the accepted risk 0.039%. No real browser has played this.
+
+## The first seconds on a thin uplink
+
+On 800 kbit/s, the first keyframe overflows the queue within 100 ms, before any queue has lasted long enough to count. The relay took that for 45 to 60% of loss by chance. It then repeated its NACKs every 10 ms, which kept the link
+full for 2 s, and held the limit 15% low for 4 s more. The test for an overflow was a queue of 60 ms, and the trace read 59, which is how the same code could do well on one day and badly on another.
+
+Now a gap is put down to an overflow if any one packet since the stream's last has waited 60 ms, and that also proves the link's rate. The limit comes 200 ms sooner. In Chromium with VP8, three seeds gave 33.6 to 34.0 dB, for 33.1.
+It is no cure: Chromium halves its encoder's rate while it resends, so the encoder still starves for 2 s, and often gives up lines. [AV1 can be made to keep them](av1-cameras.md#keeping-the-lines).
+
+## Resends after a shared outage
+
+`storm` with the SDK's stand-in had 2.05% of the tutors' frames late, against its bound of 2% and the plain client's 1.1%. A browser resends at 2.5 times its limit, so after the outage each student overflowed their own uplink, and
+their reports waited behind that. It also answers a repeated NACK after one round trip, when its first answer is still in the queue. Half of the storm, on one seed:
+
+| | Duplicates | Dropped on the uplinks | Late % |
+| --- | --- | --- | --- |
+| Before | 29,000 | 12,900 | 2.04 |
+| Repeats twice the queue apart | 17,400 | 9,300 | 1.84 |
+| Asking for 15 ms of the buffer at a time, not 40 | 25,100 | 2,900 | 1.81, and 50 ms longer to recover |
+
+We took the first, and 25 ms. The first rule by itself cost a thin lossy uplink 18.3% frozen for 16.9%, since one frame makes such a wait there. So it goes by packets in the queue, and not by time.
