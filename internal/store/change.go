@@ -33,7 +33,8 @@ func (s *Store) Update(ctx context.Context, id string, change Change) (room.Room
 	return s.UpdateFrom(ctx, room.Room{ID: id}, change)
 }
 
-// UpdateFrom is Update that saves a read, as UpdateKnown does.
+// UpdateFrom is Update that saves a read, as UpdateKnown does. What change has
+// seen may be out of date, unless the returned room has a Revision.
 func (s *Store) UpdateFrom(ctx context.Context, known room.Room, change Change) (room.Room, error) {
 	return s.changeOne(ctx, known, edit{change: change})
 }
