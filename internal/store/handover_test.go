@@ -124,3 +124,26 @@ func TestAHandoverTakesNoRoomThatHasMovedOrGone(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletingAnUnreadableRoomWaitsForAnHeirThatNoCopyShowsYet(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{}
+	f.serve(t, c)
+	direct, raw := c.Stores[0], rawStore{t, pb.NewKVClient(f.member)}
+	known := put(t, direct, "a", "dead", "heir")
+	patiently(t, func() (room.Room, error) {
+		return direct.Update(t.Context(), "a", func(r *room.Room) error { r.AddClients([]string{"ann"}); return nil })
+	})
+	served := takeOverInOneWrite(t, c, known, false)
+	write := func(key, value string) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("brightrelay/" + key), Value: []byte(value)}}}
+	}
+	// Damage leaves the record and its handover with one revision.
+	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":2}`), write("handovers/a", raw.get("handovers/a"))}})
+	must(t, err)
+
+	patiently(t, func() (bool, error) { return true, direct.CloseUnreadable(t.Context(), "a") })
+	if closed := get(t, direct, "a"); !closed.Closed || closed.Tenure() != served.Tenure() || !closed.IsFormer("dead") {
+		t.Errorf("%+v is served, and was closed as %+v", served, closed)
+	}
+}

@@ -21,7 +21,7 @@ func RoomOf(key string) string { return strings.TrimPrefix(key, roomPrefix) }
 // A record that can be read is left as it is.
 func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 	key := roomPrefix + id
-	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
 			return nil, nil
 		}
@@ -38,10 +38,11 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 		}
 		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
 			closed = sound[0]
+			storedRoomOf(current).handOver(&closed)
 		}
 		closed.Close()
 		value, err := closed.MarshalJSON()
-		writes := []*pb.RequestOp{putOp(key, value)}
+		writes := []*pb.RequestOp{putOp(key, value), deleteOp(handoverPrefix + id)}
 		for _, held := range copies {
 			if slices.Contains(closed.Relays(), holderOf(held)) {
 				writes = append(writes, putOp(string(held.Key), value))
