@@ -13,12 +13,14 @@ func TestTheOffsetBetweenACamerasEncodingsIsThatOfTwinFrames(t *testing.T) {
 	const large, small, offset, frameTime = 11, 13, uint32(0xfff0_0000), 33 * ms
 	for name, c := range map[string]struct {
 		reportsApart   time.Duration
+		reportAfter    int           // so many frames, for the small encoding
 		smallStampedBy time.Duration // later than its twin
 		encoding       time.Duration // of a large frame
 		heldUp         int           // of each five large frames, by 200 ms
 		within         time.Duration
 	}{
 		"exact stamps":                     {encoding: 25 * ms},
+		"one report is not enough":         {reportAfter: offsetSamples + 5},
 		"a later report":                   {reportsApart: 700 * ms},
 		"a report from hours before":       {reportsApart: -8 * time.Hour},
 		"most large frames are held up":    {encoding: 5 * ms, heldUp: 3},
@@ -37,9 +39,11 @@ func TestTheOffsetBetweenACamerasEncodingsIsThatOfTwinFrames(t *testing.T) {
 			p.ReceiveRTP(time.Minute+at, append(wire.AppendRTPHeader(nil, header), 0x10, 1))
 		}
 		report(large, 0, 0)
-		report(small, offset, c.reportsApart)
 		for i := range 2 * offsetSamples {
-			if known := p.Stats().KnowsSmallOffset; known != (i >= offsetSamples) {
+			if i == c.reportAfter {
+				report(small, offset, c.reportsApart)
+			}
+			if known := p.Stats().KnowsSmallOffset; known != (i >= max(offsetSamples, c.reportAfter)) {
 				t.Errorf("%s: after %d frames, known is %v", name, i, known)
 			}
 			now, lag := time.Duration(i+10)*frameTime, c.encoding
@@ -49,9 +53,9 @@ func TestTheOffsetBetweenACamerasEncodingsIsThatOfTwinFrames(t *testing.T) {
 			send(now, large, i, ticks(now-lag))
 			send(now, small, i, offset+ticks(now+c.smallStampedBy))
 		}
-		wrongBy := time.Duration(int32(p.Stats().SmallOffset-offset-ticks(c.smallStampedBy))/90) * ms
-		if wrongBy.Abs() > c.within {
-			t.Errorf("%s: the offset is %v out", name, wrongBy)
+		const rounding = 1
+		if wrongBy := int32(p.Stats().SmallOffset - offset - ticks(c.smallStampedBy)); max(wrongBy, -wrongBy) > int32(ticks(c.within))+rounding {
+			t.Errorf("%s: the offset is %d ticks out", name, wrongBy)
 		}
 	}
 }
