@@ -143,6 +143,19 @@ func TestFastPathFollowsTheKernelsTables(t *testing.T) {
 	})
 }
 
+// Otherwise each change of a neighbour would add a letter for each of an idle shard's last flows, for ever.
+func TestNewsIsTakenWithNothingToSend(t *testing.T) {
+	isolated(t, func(n *network) {
+		c := n.call(families[0], "::")
+		c.nearIP("route add unreachable " + c.client)
+		c.eventually("the flow lost its hop", func() bool {
+			c.relayConn.Send(c.out)
+			_, known := c.relayConn.fast.hops.Hop(c.relayAddr.Addr(), c.clientConn.Addr())
+			return !known
+		})
+	})
+}
+
 func (n *network) nearMAC() net.HardwareAddr {
 	near, err := net.InterfaceByName("near")
 	n.must(err)
@@ -324,15 +337,18 @@ func TestFastPathKeepsTheAgeLimit(t *testing.T) {
 func TestFastPathAllocatesNothing(t *testing.T) {
 	isolated(t, func(n *network) {
 		c, up, in, payload := n.call(families[0], "::"), NewOutbox(), NewInbox(), make([]byte, 1000)
-		if got := testing.AllocsPerRun(2000, func() { // so many that the Table's goroutine does not show
-			c.addDown(payload, 0)
-			up.Add(payload, c.relayAddr, 0)
-			c.relayConn.Send(c.out)
-			c.clientConn.Send(up)
-			c.relayConn.Receive(in)
-		}); got != 0 {
-			t.Errorf("%v allocations", got)
-		}
+		// The Table's goroutine allocates ten times a second, so one stretch between two of its polls must do.
+		n.eventually("twenty packets each way allocated nothing", func() bool {
+			return testing.AllocsPerRun(1, func() {
+				for range 20 {
+					c.addDown(payload, 0)
+					up.Add(payload, c.relayAddr, 0)
+					c.relayConn.Send(c.out)
+					c.clientConn.Send(up)
+					c.relayConn.Receive(in)
+				}
+			}) == 0
+		})
 	})
 }
 

@@ -37,14 +37,14 @@ type sendControl struct {
 // Send empties the Outbox. Neighbouring packets of one size for one address
 // leave as one GSO message, which a shorter packet may end.
 func (c *Conn) Send(o *Outbox) {
+	if c.fast != nil {
+		c.fast.hops.Update(Now()) // also with nothing to send, or the news of an idle socket's flows would pile up
+	}
 	if len(o.packets) == 0 {
 		return
 	}
 	start, gso := o.now(), !c.noGSO
 	giveUp := start + fullBufferWait
-	if c.fast != nil {
-		c.fast.hops.Update(start)
-	}
 	for waiting := o.packets; len(waiting) > 0; {
 		fd, count := c.buildCall(o, nextCall(waiting, start), gso)
 		ends, fast := o.system.ends[:count], fd != c.fd
