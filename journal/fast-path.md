@@ -74,13 +74,26 @@ Zero-copy needs a real card, and none was measured. Nothing made the plain socke
 - **Checksums** are verified in Go. A sender on the same host leaves only the pseudo-header's sum in the field, and XDP cannot see that it did, so that one value passes too. SRTP's tag is still behind it.
 
 `tools/rig/failover` passed three of three runs on each path, with the I/O of f28fc8a, over IPv4 and IPv6. Each had 3 million packets, 295,000 resends and 1,200 resumes, the slowest in 1.4 s on the fast path and 1.5 s on sockets.
-Two Chromium tabs played through it for 15 s on each IP version, with checksums done in software, and lost nothing.
+Two Chromium tabs played through it for 15 s on each IP version, with checksums done in software, and lost nothing. Nor did one on TURN over TCP, with its partner on the fast path.
 
-On busy hosts, `tools/rig/veth` reported resends as too old in 4 of 33 runs on the fast path and none of 11 on sockets, and on both paths on an overloaded one. Each of those runs had overflowed the pair's own rings.
-The rig allows 2 ms for transit, and in the run that was examined its round trip reached 33 ms at p99. We take these for the rig's stalls, but no capture proved it.
+On busy hosts, `tools/rig/veth` reported resends as too old in 4 of 33 runs on the fast path and none of 11 on sockets. Each of those runs had overflowed the pair's own rings.
+To find out whose fault that was, a witness learnt to see the fast path: its own XDP program stamps each frame and then calls the relay's. Then the relay was paused, and each end's polls were held back, for 30 to 360 ms at a time, beside busy loops.
+
+| Resends | Seemed too old at the taps | Too old at the relay's end | Oldest there, ms |
+| --- | --- | --- | --- |
+| Sockets, 4 runs | 30,232 of 424,051 | 0 | 396.2 |
+| Fast path, 4 runs | 18,219 of 358,165 | 0 | 396.4 |
+| With transmit queues, a run on each path | 12,164 of 154,307 | 1,028 | 560 |
+| A relay made to resend 20 ms late, a run on each path | 11,977 of 63,419 | 10,980 | 416.6 |
+
+Two more runs gave no answer, since `bench` asked the witness about the same packets so often that it refused the question. It now asks once for each.
+
+So it was the rig. A resend that has left the socket in time waits in the transmit queue while the pair's ring is full, and a capture sees it only after that. The rig's `--witness` therefore has no such queues.
+A real card that stalls would do the same, and the promise ends at the socket.
 
 ## What we got wrong
 
 - Tests as root hid that the program did not load with the documented capabilities. Without `CAP_PERFMON`, the verifier wants the stack written first. It also adds barriers, which cost 140 ns a packet, or about 1% of the relay. The rig runs as root, and does not pay that.
 - Ring and socket first took turns to fill a batch. That let a sender's fragmented packets pass its others by a whole tick, so they are now merged by arrival.
 - With a port that the host redirects, packets came by the socket, and the replies left by the fast path from the wrong port. Chromium lost 21 packets and went on only because that port was open too. Now whoever is heard by the socket is answered by it.
+- A shard took the news of its routes only when it had something to send. On an idle one, each change of a neighbour's state added a message for each of its last flows, without end.

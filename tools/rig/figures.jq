@@ -10,6 +10,11 @@ $report[0] as $r
   def mbit($way): (rate("brightrelay_socket_bytes_\($way)_total") + 28 * rate("brightrelay_socket_packets_\($way)_total")) * 8 / 1e6 | round;
   ([$busy | pairs] | group_by(.key) | map(map(.value) | add / length)) as $shards
 | ($cores - rate("idle")) as $used
+# Full rings lose and delay packets between the taps and the relay. Without a witness, that cannot be told from a late resend.
+| ($witness == "" and rise("drops") > 0 and $r.promises.age.violations > 0 and $r.total.refused_joins == 0
+    and ([$r.promises[].violations] | add) == $r.promises.age.violations and all($r.expect[]?; .met)) as $unproven
+# What a witness has timed stands, however far the load generator fell behind.
+| any($r.promises.age.examples[]?; endswith("on the relay's machine")) as $proven
 | $r.relay.video_streams as $streams
 | {
     streams_a_core: ($streams / $used | round),
@@ -33,6 +38,6 @@ $report[0] as $r
     lag_ms: $r.harness.lag_p99_ms,
     refused: $r.total.refused_joins,
     violations: ([$r.promises[].violations] | add),
-    verdict: $r.verdict,
+    verdict: (if $proven then "fail" elif $unproven then "inconclusive" else $r.verdict end),
   }
 | to_entries | map("\(.key) \(.value)") | join(" ")

@@ -124,7 +124,9 @@ func (l *Log) take(socket int, block []byte) bool {
 	for range header.Num_pkts {
 		h := (*unix.Tpacket3Hdr)(unsafe.Pointer(&frame[0]))
 		segment := binary.NativeEndian.Uint16(frame[h.Mac-offloadHeader+segmentSizeAt:])
-		l.addPacket(frame[h.Net:uint32(h.Mac)+h.Snaplen], int(segment), time.Duration(h.Sec)*time.Second+time.Duration(h.Nsec))
+		at := time.Duration(h.Sec)*time.Second + time.Duration(h.Nsec)
+		l.through = max(l.through, at)
+		l.addPacket(frame[h.Net:uint32(h.Mac)+h.Snaplen], int(segment), at)
 		frame = frame[h.Next_offset:]
 	}
 	atomic.StoreUint32(&header.Block_status, unix.TP_STATUS_KERNEL)
@@ -134,7 +136,6 @@ func (l *Log) take(socket int, block []byte) bool {
 // addPacket takes an IPv4 packet with one UDP datagram, or with a run of them of a size.
 func (l *Log) addPacket(packet []byte, segment int, at time.Duration) {
 	const ipHeader, addressAt, portAt, rtpHeader = 20, 16, 2, 12
-	l.through = max(l.through, at)
 	udp := max(ipHeader, 4*int(packet[0]&0x0f))
 	if len(packet) < udp+udpHeader {
 		return

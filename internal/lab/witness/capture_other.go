@@ -11,3 +11,8 @@ import (
 func Watch(context.Context, string, uint16, uint16) (*Log, error) {
 	return nil, errors.New("a witness needs Linux")
 }
+
+// WatchFastPath needs Linux.
+func (*Log) WatchFastPath(context.Context, string, uint16, uint16) (<-chan struct{}, error) {
+	return nil, errors.New("a witness needs Linux")
+}

@@ -94,6 +94,8 @@ type Log struct {
 	through time.Duration
 	// blind says why a packet may be missing or mistimed. Such a log proves nothing.
 	blind error
+	// catchUp, if set, adds the packets that wait at a tap on the fast path.
+	catchUp func()
 }
 
 // add takes an SRTP packet, whose header is in the clear.
@@ -138,6 +140,9 @@ func (l *Log) upToNow(ctx context.Context) ([][]entry, error) {
 	const every = 10 * time.Millisecond
 	for now := timeOfDay(); wait.Sleep(ctx, every); {
 		l.mu.Lock()
+		if l.catchUp != nil {
+			l.catchUp()
+		}
 		pages, through, blind := slices.Clone(l.pages), l.through, l.blind // entries never change
 		l.mu.Unlock()
 		if blind != nil || through >= now {
@@ -192,7 +197,7 @@ func (l *Log) Handler() http.Handler {
 
 // Ask finds out when the witness at an address saw these packets.
 func Ask(ctx context.Context, address string, marks []Mark) (testimony Testimony, err error) {
-	question, err := json.Marshal(marks)
+	question, err := json.Marshal(slices.Compact(slices.Sorted(slices.Values(marks)))) // neighbouring resends share most of theirs
 	if err != nil {
 		return testimony, err
 	}
