@@ -1,6 +1,6 @@
 /**
  * Decides which frames of a camera's two encodings are shown, and when: the large one's at once, and the small
- * one's while those stall. The picture never steps back in time. It runs in the worker. See journal/cover.md.
+ * one's while those stall. By their timestamps, the picture never steps back. It runs in the worker. See journal/cover.md.
  * @param {{now: () => number, wait: (then: () => void, ms: number) => void}} clock
  */
 export function merger({ now, wait }) {
