@@ -36,6 +36,8 @@ Simulcast by `rid` was passed over: one keyframe request makes a keyframe on eve
 
 - **Time.** Each encoding's RTP clock starts at random. The relay ties them together by their sender reports, to about 1.5 ms. The trial let a large frame replace a small one of the same instant, and stepped back once.
   Now a frame of the other encoding must be 8 ms newer, which tolerates an offset that is 25 ms out. The page follows each new offset: a member who came back within one report would have kept the old one for good.
+- **A sender who comes back** keeps their SSRCs, and starts a new clock. Half of the time it is behind the old one, and the rule against stepping back then froze the picture for good. A class with Firefox in `npm run faults` found that.
+  A large frame that is 10 s out of step with the last now starts the cover's time afresh.
 - **Lips.** A browser syncs only one video with the sound. Small frames are therefore held until the large one's usual time. We timed beeps and a clock drawn in the picture, three times each. The picture led the sound by
   33 ms on a clean link, 33 ms on the large encoding at 15% loss, 12 ms on the cover, and 21 ms in a small tile.
 - **Failover.** A cover belongs to one connection's receivers, and ends with them. The new relay's tracks play directly, so its first keyframe waits for no message and no buffer. Loss, views and needs carry over.

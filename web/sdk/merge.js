@@ -13,6 +13,8 @@ export function merger({ now, wait }) {
   const GUARD_MS = 20;
   /** A second's worth: the large frames whose lag is remembered, and the small ones that may wait. */
   const KEPT = 30;
+  /** A large frame that is so much older than the last, or newer than it can be, is from a sender who has connected again. */
+  const NEW_CLOCK_MS = 10_000;
 
   /** The frame on screen: its RTP timestamp and its time on the large encoding's clock, and when it was shown. */
   let shown = { rtp: 0, time: -Infinity, at: Infinity, small: false };
@@ -21,7 +23,22 @@ export function merger({ now, wait }) {
   const lags = [];
   /** @type {{rtp: number, time: number, show: () => void}[]} small frames, the oldest first */
   const waiting = [];
+  /** The last large frame, shown or not. @type {{rtp: number, at: number} | undefined} */
+  let last;
   const timeOf = (/** @type {number} */ rtp) => (lags.length ? shown.time + ((rtp - shown.rtp) | 0) / TICKS_PER_MS : 0);
+
+  /**
+   * A new clock starts at random, so the frames would seem older than the one on screen for hours.
+   * @param {number} rtp
+   */
+  function followClock(rtp) {
+    const stepMs = last ? ((rtp - last.rtp) | 0) / TICKS_PER_MS : 0;
+    if (last && (stepMs < -NEW_CLOCK_MS || stepMs > now() - last.at + NEW_CLOCK_MS)) {
+      shown = { ...shown, time: -Infinity };
+      lags.length = waiting.length = 0;
+    }
+    last = { rtp, at: now() };
+  }
 
   function cover() {
     // The large encoding's lag includes its wait for the sound, so the lips stay in step on the small one.
@@ -49,6 +66,7 @@ export function merger({ now, wait }) {
      * @param {number} rtp
      */
     large(rtp) {
+      followClock(rtp);
       const time = timeOf(rtp);
       const newer = time > shown.time + (shown.small ? SAME_MS : 0);
       if (newer) shown = { rtp, time, at: now(), small: false };

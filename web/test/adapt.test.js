@@ -135,8 +135,9 @@ test("the encoding that the relay sends is played, whichever was asked for", () 
  * Plays 30 frames a second through a merger. The small encoding has every other one, 40 ms after its capture.
  * @param {(captured: number) => number} arrival of a large frame
  * @param {number} error in the offset, in milliseconds
+ * @param {number} jump in the timestamps, from 1 s on
  */
-function merge(arrival, error = 0) {
+function merge(arrival, error = 0, jump = 0) {
   const start = 2 ** 32 - 90 * 2100; // the timestamps wrap in the stall
   /** @type {{at: number, then: () => void}[]} */
   const events = [];
@@ -145,13 +146,21 @@ function merge(arrival, error = 0) {
   let now = 0;
   const { large, small } = merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
   for (let n = 0; n < 150; n++) {
-    const [captured, rtp] = [(n * 100) / 3, start + n * 3000];
+    const [captured, rtp] = [(n * 100) / 3, start + n * 3000 + (n < 30 ? 0 : jump)];
     events.push({ at: arrival(captured), then: () => large(rtp >>> 0) && shown.push({ at: now, captured, small: false }) });
     if (n % 2) events.push({ at: captured + 40, then: () => small(rtp - 90 * error, () => shown.push({ at: now, captured, small: true })) });
   }
   for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 5000; next.then()) now = next.at;
   return shown;
 }
+
+test("a cover plays on, and covers again, when its sender comes back with another clock", () => {
+  for (const jump of [-(2 ** 30), -(2 ** 21), 2 ** 21, 2 ** 30]) {
+    const shown = merge((captured) => (captured > 3000 && captured < 3700 ? Infinity : captured + 250), 0, jump);
+    assert.ok(shown.slice(1).every(({ at, captured }, i) => at - shown[i].at < 200 && captured > shown[i].captured), `a jump of ${jump}`);
+    assert.deepEqual([shown.some(({ small }) => small), shown.at(-1)?.captured], [true, 14_200 / 3], `a jump of ${jump}`);
+  }
+});
 
 test("the small encoding covers a stall in step with the sound, and the picture never steps back", () => {
   const LAG = 250;
