@@ -117,12 +117,95 @@ were starved for 4 s in its middle. **It is no cure.** CPU no longer doubled, an
 began before the starving. When compaction began the store fell behind, and another 6,800 rooms moved because their owners seemed to have lost the store.
 The join p99 was 4.8 s, and 2.7% failed. There was no control run, so the change's own effect is not measured.
 
+## 8. Two standbys, and the thread that applies writes
+
+A second standby made each write five keys: the room, three copies and a receipt. The first run after that (400 relays, members of 6 cores) lost half its joins within 4 s of starting. Only 3 rooms moved, so the
+detector held where section 7's had not. etcd's applying thread had 0.58 of a core, the collector 0.86, and 0.56 of that was work forced on goroutines that allocate.
+
+A run with real relays cost 200 cores. So most options were compared on two smaller rigs, one run each, on machines whose stolen time varied from 0 to 25%.
+
+**32 real relays, 120,000 rooms, 1,000 joins a second.** Three changes were made at once. Each has a count of its own, but the p99 of a change, which fell from 285-395 ms to 200-255, is their joint gain.
+
+| Change | Its own effect | |
+| --- | --- | --- |
+| A fixed window for gRPC (41b9be4) | A member's packets fell from 26,500 to 21,700 a second, some of that from fewer redirects. gRPC had been measuring the path with a ping for nearly every call. | Kept |
+| A relay keeps a client unless it is a whole class fuller than another (dfa48ca) | Redirected joins fell from 72% to 53%. Each costs a TLS handshake and a read, and the first in a room a write. | Kept |
+| Short reads without etcd's copy of the uncommitted keys | None: 117 ms of CPU a second before, 130 with the barrier after, and the same for the collector. | Dropped |
+
+I had reckoned that copy at 400 MB of garbage a second. But reads are released in batches by one round through the quorum, and a batch shares one copy.
+
+**400 simulated relays that make a real lesson's calls, 300,000 rooms, 2,000 joins a second,** without releases. The figures are a change's time in the store alone.
+
+| Calls | `GOGC` | Median | p99 |
+| --- | --- | --- | --- |
+| As they were: 3.75 writes and 10 reads a lesson | 100 | 126 ms | 1,061 ms |
+| | 400 | 140 ms | 1,478 ms |
+| An owner starts from the record that it holds, and does not read first (622d65d) | 400 | 78 ms | 593 ms |
+| Also a fifth of joins redirected, and no dial at a standby | 100, two runs | 84, 90 ms | 960, 2,500 ms |
+| | 400, two runs (4fd28c7) | 31, 59 ms | 294, 568 ms |
+| The same, but the owner reads first | 400 | 89 ms | 742 ms |
+| The same without the read, and without the standbys' copies | 400 | 27 ms | 182 ms |
+
+Past saturation the collector's headroom is worth nothing, and just under it a great deal. The member had lost the relay's pacing of its collector when it became a process of its own. It now takes up to 400% while it allocates fast.
+The benchmark's clients had still dialled a standby, as those of 38a3309 did. They now ask the owner to, which takes two reads off the store and puts four calls on the relays. A room also counted as awaited for 5 s
+after its only visit had ended, which made light loads look uneven (d557f6f). That change was not measured by itself.
+
+**A cure that did harm.** Once answers take a second, each call goes to all three members, which must feed the overload. So a call that had waited no longer than the node's others sent no copy (0349bc5). In the
+second run with 400 relays, 8,600 rooms moved in a minute as `storeless`, and none had in the first. One member falls behind the others. Its nodes saw all their calls slow alike, and so stayed with it, while their
+neighbours had prompt answers from another. The copies are how a node finds the quicker member. That is inferred from the causes and the members' warnings, and the revert (31f89d7) was not run at that size.
+
+With all the rest, that run carried 1,500 joins a second and lost 26% at 2,000. The applying thread was then 80% busy. Touching 12 GB beforehand did not rid it of the kernel's cost for new pages.
+
 ## What is left
 
-- About 5,000 writes a second is all that these members carry, and compaction takes the slack. Fewer keys for each write is the next
-  step: the standby's copy need not follow every join, and a departure could release its room in the same write.
-- A slow store should not make a relay look cut off from it. A probe gives up after 1 s, which is also the longest wait before
-  it tries another member. That may be the cause; it was not traced.
-- With 17 relays behind one tunnel, we cannot tell late heartbeats of our making from the tunnel's.
+- **Fewer keys.** The last row above bounds what it gains to leave the standbys' copies alone when only the list of clients changes. It was not built: a drain and a complaint both go by the standby's list, and
+  even that row misses 100 ms before any HTTP call or confirmation. A join could also do without its receipt, since making it twice is harmless.
+- **A departure cannot release its room in the same write.** The owner keeps a member's tokens across a reconnect, which the budget's promise needs.
+- **The target of 100 ms** was missed at 1,000 joins a second too, where a token, which is one read, took 25 ms at the median. A change is six round trips, between machines that are half busy and carry their own tunnels.
+- **Past its limit the store does not degrade gently.** Calls that have been given up still cost their work, and a leader resigns for being slow when all members are.
+- **Compaction** goes through at most 16,000 versions a second, by its batch and pause, and this load writes more. It suits a rush, and not hours at that rate.
+
+## The figures of earlier builds
+
+These are from before rooms had a second standby.
+
+300,000 rooms and 400 relays, on AMD EPYC virtual machines of 8 cores, 2 ms apart, with three for the store. Their network runs
+through tunnels that use those cores. With `-urls`, `-keys` and `-store-members`, the benchmarks use a running cluster.
+
+**Real relays,** 16 or 17 to a machine. Four machines each ran `-bench API` and then `-bench Joins`, with
+`-rooms 75000 -rate 500` and their own `-first-room`. The worst of the four is given. A join here is signalling over TLS to
+the owner and the standby, without media. Its member leaves after a second, so the store takes about 5,000 writes a second.
+
+| | runs | median | p99 |
+| --- | --- | --- | --- |
+| Create a room, at 2,000 a second | 5 | 9 to 17 ms | 20 to 41 ms |
+| Change a budget or remove a member in an empty room, at 2,000 a second | 5 | 9 to 16 ms | 19 to 40 ms |
+| List all rooms; back them up | 1 | 9.2 s; 11.3 s | |
+| Get a token and join, at 2,000 a second | the 2 good ones | 108 to 138 ms | 321 to 393 ms |
+| | the other 3 | 130 to 780 ms | 3.3 to 5.2 s |
+| Change a running lesson's budget during those joins | the 2 good ones | 28 to 34 ms | 135 to 181 ms |
+| | the other 3 | 38 to 281 ms | 0.7 to 2.5 s |
+
+**The joins are at the limit of these machines.** In three of five runs heartbeats came late, relays took rooms from healthy
+ones, and up to 2.7% of joins failed. The builds differ a little. Only the last run has the present choice of witnesses, and it was one of
+the three: its machines were slower, two were starved for 4 s on purpose, and its store fell behind once a compaction began.
+
+An idle relay used 0.06 cores and 34 MB, as in a cluster of 39, and 0.17 to 0.25 cores during the joins. A member of the store used 0.2 to
+0.5 cores when idle. During the joins it used up to 4.2 cores, 4.8 GB of memory and a database of 3.4 GB.
+
+**Simulated relays,** each with its own connections and watch, and every room in a lesson:
+`-bench Store -rooms 300000 -relays 400 -duration 400s`, two runs. None of the 1.6 million joins failed.
+
+| | median | p99 |
+| --- | --- | --- |
+| Store a join, at 2,000 a second | 13 to 14 ms | 43 to 54 ms |
+| The same while the store compacts, by 20 s period | 15 to 19 ms | 39 to 47 ms |
+| The same in the 20 s in which a compaction starts, and holds up writes for 0.8 s | 11 to 15 ms | 579 to 592 ms |
+| A join reaches the owner's and the standby's watch | 5 to 6 ms | 18 to 20 ms |
+| Store the takeover of a dead relay's 750 rooms | 45 to 61 ms | 73 ms at worst of 10 |
+| All 400 relays read their rooms at once | 2.4 to 2.5 s | |
+
+A compaction starts every 3 to 6 minutes. A member with a database of 2.7 GB that started on an empty disk was ready after 50 s,
+not counting the check of its copy, which reads about 270 MB/s.
 
 **Joint gains.** These were measured only together, so no part's own share is known: the rows for ab7f846 and ee6117c, the gentler compaction, the receipts with the collector, and the run with tokens that write nothing.

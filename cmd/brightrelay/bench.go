@@ -37,7 +37,7 @@ type benchCommand struct {
 	Transit    time.Duration `group:"A running cluster" default:"10ms" help:"The longest round trip to a relay, which the age and removal checks allow for."`
 	// WitnessPort keeps the network from accusing or excusing a relay, but needs root on each relay's machine.
 	// Set it for runs across machines: journal/switches.md.
-	WitnessPort uint16     `group:"A running cluster" placeholder:"7443" help:"Allow age nothing for transit, and ask the witness on each relay's machine about resends that seem too old."`
+	WitnessPort uint16     `group:"A running cluster" placeholder:"7443" help:"Allow nothing for transit, and ask the witness on each relay's machine about what may be the network's fault."`
 	SavePart    outputFile `group:"A running cluster" placeholder:"FILE" help:"Save the raw result, for --merge."`
 	Merge       []string   `group:"A running cluster" placeholder:"FILE" xor:"plot" help:"Play nothing, and judge these saved parts together."`
 }
