@@ -9,7 +9,7 @@ or because it exists to measure. A comment beside each says what it gains and wh
 | `--plain-http` | One TLS layer and one certificate fewer. Not measured. | Tokens and the API key would cross the network in the clear. |
 | `--metrics-listen` | A scraper needs no key that can also delete lessons. | It is a port without authentication. |
 | `--pprof` | Profiles from a running relay. | Taking one costs the relay time. |
-| `bench --witness-port` | A capture at the relay decides whether a resend was too old, so the test network's delay does not. | It needs root on each relay's machine, and on one machine there is no transit to excuse. |
+| `bench --witness-port` | A capture at the relay decides whether a resend was too old, a stream began without a keyframe or media followed a removal, so the test network does not. | It needs root on each relay's machine, and on one machine there is no transit to excuse. |
 | `dev --link` | A page can be tried under loss. | A first look should show the product on a good link. |
 | `OnBitrate`, `OnTrackBitrate` | The relay can slow a publisher down before it takes a picture from a viewer. | The Go client has no encoder. Pacing at a lower rate than the caller encodes at would only build a queue. |
 | `Conduct`, `Quirks` | Load tests can repeat a run, stand for the SDK, or misbehave. | They are for judging a relay. |

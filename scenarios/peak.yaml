@@ -1,7 +1,8 @@
 # The whole service at its peak: 30,000 rooms, 74,000 people and 153,000 video streams, joining at
 # 2,000 people a second. It is for `bench --cluster` on many machines, against 40 relays. The media is
 # thinned to ten packets a second a person, so this loads signalling, the store and failover, and
-# not the packet path. Make the faults from outside, such as at 15, 40, 60, 85, 110 and 130 s.
+# not the packet path. Make the faults from outside: docs/performance.md lists the eight that we make,
+# at 15, 40, 60, 85, 97, 110, 120 and 130 s.
 name: peak
 seed: 9
 duration: 150s
