@@ -80,7 +80,8 @@ A shard that is short also asks for no resends while its socket overflows. One r
 
 The first cell of the last row had no overflow at all, so it may be luck. With SDK clients the busy loop also starved the signalling that tells publishers to stop.
 
-A relay that overflows misses its clients' reports, and passes for deaf. On a crowded host its one standby, at 90%, then took all 117 rooms. A relay past its limit now takes none for that cause from one that is past its own, while either pauses videos.
+A relay that overflows misses its clients' reports, and passes for deaf. On a crowded host its one standby, at 90%, then took all 117 rooms. A relay past its limit now waits 1.2 s before it takes rooms for that cause from one that is past its own, while either pauses videos.
+My first version waited for as long as that held, which a review showed would ignore a real cut for good. That overflow had lasted about 4 s, before receiving got its 60 ms, so the wait may be too short.
 
 ## Admission
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,6 +16,10 @@ const (
 	shortageLasts = time.Second
 	// shedsAloneFor is how long a relay sheds before it offers rooms. That outlasts a dead neighbour's handshakes.
 	shedsAloneFor = 5 * time.Second
+
+	// shedsWithin lets a relay whose socket overflows make three cuts, and leaves a real cut from its clients the time
+	// to be cured within 3 s. A peer gets that wait once in awaitedEvery.
+	shedsWithin, awaitedEvery = 1200 * time.Millisecond, 10 * time.Second
 
 	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
 	leastAbsence = 30 * time.Millisecond
@@ -101,11 +106,19 @@ func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
 }
 
-// drownsToo reports whether a peer and this relay are both past their limits, and one of them sheds video. That peer
-// may miss its clients only because its socket overflows, and its rooms would do the same to this one's.
-func (p *Planner) drownsToo(now time.Duration, peer string) bool {
+// awaitsShedding reports whether to wait before taking rooms from a peer that misses its clients. If it and this relay are both past their
+// limits, and one sheds video, its socket may only be overflowing, and its rooms would do the same to this one's.
+func (p *Planner) awaitsShedding(now time.Duration, peer string) bool {
 	r, _ := p.Peers.ReportOf(now, peer)
-	return r.Saturated && p.shortage.saturated(now) && (r.Limit == 0 || p.shortage.present(now))
+	if !r.Saturated || !p.shortage.saturated(now) || r.Limit > 0 && !p.shortage.present(now) {
+		return false
+	}
+	awaited := p.takeovers.awaitedSince
+	maps.DeleteFunc(awaited, func(_ string, since time.Duration) bool { return now-since >= awaitedEvery })
+	if _, began := awaited[peer]; !began {
+		awaited[peer] = now
+	}
+	return now-awaited[peer] < shedsWithin
 }
 
 // spareCores is what the shards leave for signalling, short of the load at which it makes their ticks late.

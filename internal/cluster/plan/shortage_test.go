@@ -198,7 +198,7 @@ func TestTheLastRelayNeedsMostRoomsAsItsWitnesses(t *testing.T) {
 	}
 }
 
-func TestARelayPastItsLimitTakesNoRoomsFromOneThatIsDeafWithOverload(t *testing.T) {
+func TestARelayPastItsLimitWaitsBrieflyForOneThatMayBeDeafWithOverload(t *testing.T) {
 	for _, c := range []struct {
 		saturated               bool
 		shed, ownersLimit, want int
@@ -208,9 +208,19 @@ func TestARelayPastItsLimitTakesNoRoomsFromOneThatIsDeafWithOverload(t *testing.
 		f.health.Saturated, f.health.Shed = c.saturated, []int{c.shed}
 		f.report("n1", func(r *detect.Report) { r.Deaf, r.People, r.Saturated, r.Limit = true, 10, true, c.ownersLimit })
 		f.run(time.Second)
-		f.Complained(f.now, "0")
-		if got := f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}})); got != c.want {
-			t.Errorf("%+v: %d rooms were taken", c, got)
+		complain := func() int {
+			f.Complained(f.now, "0")
+			return f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}}))
+		}
+		taken := complain()
+		if f.run(time.Second); taken == 0 {
+			taken = complain()
+		}
+		if taken != c.want {
+			t.Errorf("%+v: %d rooms were taken in a second", c, taken)
+		}
+		if f.run(300 * time.Millisecond); taken == 0 && complain() != 5 {
+			t.Errorf("%+v: the rooms stay with an owner that is really cut off", c)
 		}
 	}
 }
