@@ -46,6 +46,9 @@ func (p *Party) asked() Formats {
 // Sends returns the formats that the party's media may have. The others' Views depend on it.
 func (p *Party) Sends() Formats { return p.sends }
 
+// DeclinedAV1 reports whether the party's first answer left that codec out, whatever its features say.
+func (p *Party) DeclinedAV1() bool { return p.first != nil && !p.first.AV1 }
+
 // takesAsOpus reports whether the party is offered a publisher's RED as Opus. Firefox takes only one
 // payload type of Opus on an m-line, so its offer changes together with the publisher's.
 func (p *Party) takesAsOpus(from *Party) bool {

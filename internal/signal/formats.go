@@ -30,7 +30,7 @@ func (b *formatBar) holds(l *lesson, cannotPlay func(*session) bool) bool {
 func (l *lesson) allowedFormats() negotiate.Formats {
 	return negotiate.Formats{
 		RED: !l.withoutRED.holds(l, func(s *session) bool { return !s.features.TakesRED() }),
-		AV1: !l.withoutAV1.holds(l, func(s *session) bool { return !s.features.AV1 }),
+		AV1: !l.withoutAV1.holds(l, func(s *session) bool { return !s.features.AV1 || s.party.DeclinedAV1() }),
 	}
 }
 

@@ -1,12 +1,15 @@
 package signal
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 func TestFormatsStayBarredWhileAPlainMemberReconnectsOrFailsOver(t *testing.T) {
@@ -36,4 +39,22 @@ func TestFormatsStayBarredWhileAPlainMemberReconnectsOrFailsOver(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A browser may list a codec among its capabilities, and still decline the relay's parameters for it.
+func TestAMemberWhoseAnswerLacksAV1BarsItWhateverTheirFeatures(t *testing.T) {
+	l := &lesson{hub: &Hub{config: Config{Relay: "a"}}}
+	s := &session{features: protocol.Features{AV1: true}}
+	s.party = l.offers.Join(negotiate.Config{Member: "ann", Layout: track.None, Features: s.features, Transport: transport.Offer{
+		ICE: transport.NewCredentials(), Fingerprint: "sha-256 AB", Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:9")},
+	}})
+	l.sessions = []*session{s}
+	offer, err := transport.ParseOffer(s.party.Offer(nil).SDP)
+	if err != nil || !l.allowedFormats().AV1 {
+		t.Fatalf("before the answer, the room allows %+v: %v", l.allowedFormats(), err)
+	}
+	answer := transport.Answer{ICE: transport.NewCredentials(), Fingerprint: "sha-256 CD"}
+	if _, err := s.party.Answer(answer.Marshal(offer)); err != nil || l.allowedFormats().AV1 {
+		t.Errorf("after it, the room allows %+v: %v", l.allowedFormats(), err)
+	}
 }
