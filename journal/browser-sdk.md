@@ -116,6 +116,25 @@ Two things were seen and not tried:
 
 **The released SDK on the new relays,** paired with the new one, came through all of 42 faults with a median of 965 ms. It has one standby, so two kills just after a takeover took 3.3 and 4.1 s.
 
+### A slow device threw its own connections away
+
+**Problem.** On two slow cores, the third tab of a class sometimes never joined. Its socket's trace showed that the browser needed 2 to 5 s for one answer. The SDK gave the connection up 2 s after
+the welcome, while it was still answering, and the relay closed the socket after 3 s. Each new socket brought another offer, which queued behind those of the dead sockets. After three connections
+the 20 s of `join` were over, and the page blamed the student's internet connection.
+
+**Fix.** The failover machine's clock and the limit of `join` stand still while the browser answers for a connection that is not up, for 10 s at most. An offer whose socket has gone is skipped. The relay waits 6 s for a first answer.
+Longer fixed limits would have slowed the recovery from a stall of TCP, which is what they are for.
+
+With `setRemoteDescription` delayed in Chromium, one run each on a busy machine:
+
+| Delay | Before | After |
+| --- | --- | --- |
+| 2.5 s | Joined after 9.6 s | 3.8 s |
+| 4 s | `unreachable` | 5.2 s |
+| 7 s | `unreachable` | 14.7 s |
+
+A device that is starved further still fails: with a compiler and a busy loop on the same two cores, handshakes and dials also outlast their limits.
+
 ### Faults before the standbys are warm again
 
 **Problem.** Only one node is faulty at a time in those sequences, so the promise covers them, and the wait for standbys was taken out again. A sequence is a fault that has

@@ -274,6 +274,7 @@ func TestASocketThatBringsNoAnswerIsClosedAndItsConnectionKept(t *testing.T) {
 	n := newSite(t).start("first")
 	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
 	join.Standbys = true
+	began := time.Now()
 	stalled := dial(t, n.url, join)
 	join.Connection = stalled.expect(protocol.TypeWelcome).Connection
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // a connection that never comes up lasts 30 s
@@ -284,6 +285,9 @@ func TestASocketThatBringsNoAnswerIsClosedAndItsConnectionKept(t *testing.T) {
 	}
 	if websocket.CloseStatus(err) != websocket.StatusNormalClosure {
 		t.Fatalf("it ended with %v", err)
+	}
+	if waited := time.Since(began); waited < 6*time.Second {
+		t.Errorf("a slow device had only %v for its first answer", waited)
 	}
 	next := dial(t, n.url, join)
 	if id := next.expect(protocol.TypeWelcome).Connection; id != join.Connection || next.expect(protocol.TypeOffer).SDP == "" {

@@ -12,7 +12,8 @@ import (
 
 // A client cannot see that its own half of a socket is deep in TCP's back-off. So a socket whose offer has no
 // answer after answerWithin is closed, and the client attaches another. That doubles, in case it is only slow.
-const answerWithin, mostStalls = 3 * time.Second, 3
+// A first offer starts at firstStalls: it is the most work for a slow device, and the client times that one itself.
+const answerWithin, firstStalls, mostStalls = 3 * time.Second, 1, 3
 
 // negotiation is a session's offers and answers on its present socket.
 type negotiation struct {

@@ -65,6 +65,10 @@ export class Connection {
     });
   }
 
+  get up() {
+    return this.#peer.connectionState === "connected";
+  }
+
   /** Whether ICE is under way and has had no answer. */
   get pathless() {
     return this.#negotiated && ["new", "checking"].includes(this.#peer.iceConnectionState);

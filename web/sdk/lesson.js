@@ -117,9 +117,13 @@ export class Lesson extends Emitter {
     for (const device of this.#allDevices) device.joining();
     this.#devicesChanged();
 
-    const timeout = setTimeout(() => {
-      this.#end(new LessonError("unreachable", `could not join: ${relays.lastFailure ?? "no answer"}`));
-    }, JOIN_TIMEOUT_MS);
+    /** @param {number} excusedMs a slow device's own time, which has been added to the wait */
+    const expire = (excusedMs) => {
+      const { answeringMs } = relays;
+      if (answeringMs > excusedMs) timeout = setTimeout(expire, answeringMs - excusedMs, answeringMs);
+      else this.#end(new LessonError("unreachable", `could not join: ${relays.lastFailure ?? "no answer"}`));
+    };
+    let timeout = setTimeout(expire, JOIN_TIMEOUT_MS, 0);
     addEventListener("pagehide", this.#onPageHide);
     await new Promise((resolve, reject) => {
       this.#joining = { resolve: () => resolve(undefined), reject };

@@ -16,6 +16,8 @@ import { IS_CHROMIUM, PLAYS_RED, redStripper, worker } from "./worker.js";
 const TICK_MS = 100;
 /** A reading costs up to 2 ms of script. While the owner is heard, a takeover is unlikely, and the standbys get fewer. */
 const READ_STANDBYS_EVERY_MS = 250;
+/** A swamped device needs seconds to answer an offer. One that takes longer than this is stuck. */
+const LONGEST_ANSWER_MS = 10_000;
 
 /**
  * @typedef {object} RelayHooks
@@ -48,6 +50,8 @@ export class Relays {
   #timer;
   /** Offers are answered strictly in order. */
   #answering = Promise.resolve();
+  /** The time spent on earlier answers for a connection that was not up, and when the present one began. */
+  #setup = { ms: 0, since: Infinity };
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #began = Date.now();
   #flowing = false;
@@ -72,6 +76,11 @@ export class Relays {
   /** Whether the owner's packets are arriving. */
   get flowing() {
     return this.#flowing && Boolean(this.owner?.beating);
+  }
+
+  /** How long this device's own work on offers has held up its connections. That says nothing of a relay or the way to it. */
+  get answeringMs() {
+    return this.#setup.ms + Math.min(Math.max(0, performance.now() - this.#setup.since), LONGEST_ANSWER_MS);
   }
 
   start() {
@@ -139,7 +148,7 @@ export class Relays {
    * @param {InHand} [inHand]
    */
   #step(event, inHand = {}) {
-    const actions = this.#machine.step(performance.now(), event);
+    const actions = this.#machine.step(performance.now() - this.answeringMs, event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
     for (const action of actions) {
       if (action.kind !== "use") continue;
@@ -318,10 +327,13 @@ export class Relays {
       return connection?.id === part.connection ? [{ connection, part }] : [];
     });
     this.#answering = this.#answering.then(async () => {
+      if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
+      if (!own.up) this.#setup.since = performance.now();
       const [sdp, ...standbys] = await Promise.all([
         own.answer(offer),
         ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
       ]);
+      this.#setup = { ms: this.answeringMs, since: Infinity };
       this.#tell(); // only its offer shows whether a relay knows tracks
       socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
       this.#hooks.changed();

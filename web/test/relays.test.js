@@ -41,6 +41,29 @@ test("answers keep their order, and a connection that closes in mid-answer holds
   assert.deepEqual(answers(world).map(({ id }) => id), [1, 2, 3]);
 });
 
+test("a slow device keeps the connection whose offer it is still answering, unless it is stuck", async (t) => {
+  for (const [seconds, state] of /** @type {const} */ ([[9, "new"], [13, "closed"]])) {
+    await t.test(`for ${seconds} s`, async (t) => {
+      const world = new World(t);
+      await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "slow" });
+      await world.tick(10 * seconds);
+      assert.equal(world.connection("slow").connectionState, state);
+    });
+  }
+});
+
+test("an offer whose socket has gone before its turn holds up no other", async (t) => {
+  const world = await joined(t);
+  const connection = world.connection("a");
+  for (const [id, sdp] of /** @type {const} */ ([[2, "slow"], [3, "a"], [4, "a"]])) {
+    world.socket("a").dispatchEvent(new Event("close"));
+    await world.tick(20);
+    await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id, sdp });
+  }
+  await connection.finish();
+  assert.deepEqual([answers(world).map(({ id }) => id), connection.offers], [[4], 3]);
+});
+
 for (const standby of ["b", "c"]) {
   for (const sign of [{ type: "outbound-rtp", pliCount: 1 }, { type: "inbound-rtp", packetsReceived: 1 }]) {
     test(`one tick of a hidden tab finds ${standby}'s takeover in ${sign.type}, though the old owner still sends`, async (t) => {

@@ -83,6 +83,35 @@ test("the packed SDK on another origin", async (t) => {
     assert.equal(state, "idle");
   });
 
+  await t.test("a join outlasts its time limit by as long as the browser has worked on an offer", async () => {
+    const { members: [{ urls, token }] } = await cluster.room({});
+    const tab = await Tab.open(browser, application);
+    const states = await tab.page.evaluate(async (sdk, options) => {
+      /** @type {Lesson} */
+      const lesson = new (await import(sdk)).Lesson();
+      const working = new Promise((resolve) => (RTCPeerConnection.prototype.setRemoteDescription = () => new Promise(() => resolve(undefined))));
+      const { setTimeout: later } = window;
+      let timeUp = () => {};
+      /** @type {(call: Function, ms: number, ...args: unknown[]) => unknown} */
+      const catchLimit = (call, ms, ...args) => (ms === 20_000 ? (timeUp = () => call(...args)) : later(call, ms, ...args));
+      Object.assign(window, { setTimeout: catchLimit });
+      lesson.join(options).catch(() => {});
+      await working;
+      await new Promise((resolve) => later(resolve, 20));
+      timeUp();
+      const slow = lesson.state;
+      lesson.leave();
+
+      /** @type {Lesson} */
+      const lost = new (await import(sdk)).Lesson();
+      const joining = lost.join(options).catch((error) => error.code);
+      timeUp();
+      return [slow, await joining];
+    }, `${cluster.info.api}/sdk/index.js`, { url: urls, token });
+    assert.deepEqual(states, ["connecting", "unreachable"]);
+    await tab.close();
+  });
+
   await t.test("muting stops the packets and releases the camera, and unmuting brings them back", async () => {
     const cameraState = await within(ada, async (lesson) => {
       const { camera } = lesson.devices;

@@ -108,16 +108,19 @@ class FakeSocket extends EventTarget {
   }
 }
 
-/** It cannot apply the SDP "bad", never finishes with "slow", and finds no path for "blocked". Any other connects at once. */
+/** It cannot apply the SDP "bad", finishes with "slow" only when told to, and finds no path for "blocked". Any other connects at once. */
 class FakeConnection extends EventTarget {
   connectionState = "new";
   iceConnectionState = "checking";
   offered = "";
+  offers = 0;
   localDescription = { sdp: "" };
   /** What getStats gives, beside bytes that always grow. @type {object[]} */
   stats = [];
   /** Nothing comes any more. */
   silent = false;
+  /** Ends the work on a "slow" offer. */
+  finish = async () => {};
   #bytes = 0;
 
   /** @param {RTCConfiguration} config */
@@ -129,8 +132,9 @@ class FakeConnection extends EventTarget {
   /** @param {{sdp: string}} offer */
   async setRemoteDescription({ sdp }) {
     this.offered = sdp;
+    this.offers++;
     if (sdp === "bad") throw new Error("bad SDP");
-    if (sdp === "slow") await new Promise(() => {});
+    if (sdp === "slow") await new Promise((resolve) => (this.finish = () => settle(resolve(undefined))));
   }
 
   async setLocalDescription() {
