@@ -55,7 +55,7 @@ I feared for slow computers, and the opposite was true here: VP8's threads wait 
 | An uplink of 800 kbit/s, and two busy loops as well, VP8 | 19 to 20 | 360 to 540 | 32.8 |
 | The same, AV1 | 29 | 720 | 39.6 |
 
-In `npm run faults` with AV1 cameras, every fault of a settled room or after a join was over within 3 s, for viewers in Chromium and in Firefox.
+In `npm run faults` with AV1 cameras, every fault of a settled room or after a join was over within 3 s, for viewers in Chromium and in Firefox. That run also found [a freeze of the cover](cover.md#one-element), which had nothing to do with the codec.
 
 ## A trap
 

@@ -13,16 +13,20 @@ Late frames, in %:
 | **The limit:** an oracle that sends only between bursts | 0.005 | 0.004 | 0.04 | 0.01 | 0.01 | 0 |
 | Each loss known after exactly one round trip, with no insurance and no age limit | 0.05 | 0.07 | 0.5 | 2.4 | 2.3 | 0.8 |
 | The release bcdecc3, with plain clients | 1.2 | 0.8 | 5.3 | 7.0 | 6.8 | 1.5 |
-| Plain clients, with a short round trip told to the publisher | 1.1 | 0.4 | 4.5 | 7.2 | 2.5 | 0.9 |
-| The SDK's stand-in, with that and the cover | 0.085 | 0.024 | 0.25 | 0.74 | 0.17 | 0.04 |
-| Its time on the small picture, % | 1.9 | 0.5 | 7.9 | 9.3 | 2.6 | 1.5 |
+| Plain clients now | 1.3 | 0.6 | 4.2 | 6.9 | 2.5 | 0.9 |
+| The SDK's stand-in, with the cover | 0.05 | 0.05 | 0.18 | 0.18 | 0.14 | under 0.005 |
+| Its large keyframes a minute | 1.8 | 0.1 | 4.2 | 6.6 | 0.2 | 0.5 |
+| Its time on the small picture, % | 1.7 | 0.6 | 5.5 | 6.7 | 2.8 | 0.8 |
+| The same at 1 Mbit/s, as [a camera in AV1](av1-cameras.md) sends under heavy loss | 0.06 | 0.005 | 0.12 | 0.26 | 0.04 | 0.01 |
+| Its large keyframes a minute | 0.7 | 0 | 1.7 | 5.6 | 0 | 0.1 |
+| Its time on the small picture, % | 0.6 | 0.2 | 2.1 | 5.2 | 0.8 | 0.2 |
 
-The last three rows were measured before [reports on request](reports-on-request.md) were built. On other seeds, those and more insurance for the small encoding took the stand-in in a, b and g
-from 0.11, 0.33 and 0.92% late to 0.04, 0.14 and 0.53%, and from 2.5, 6.2 and 9.9 keyframes a minute to 1.8, 5.1 and 6.3.
+The rows from "now" on are of f44d1b9, and the stand-in's are means of two seeds. Its late frames are a few events a cell, and good only to a factor of two.
 
-**Our distance.** One encoding was a hundred times or more above the oracle, which no real sender can be. Against perfect feedback it was ten to twenty times too high near the relay, and two or three times from afar.
-The short round trip brought the far publisher to that second row, since a second copy is insurance and needs no feedback. With the cover, late frames are at or below the second row in every cell but a,
-and 6 to 70 times the oracle's. But the cover shows a late frame's moment at 180 lines, so what is left of the distance is now paid in sharpness: about 0.12 dB for each 1% on the small picture, and 0.2 dB for each keyframe a minute.
+**Our distance.** One encoding is a hundred times or more above the oracle, which no real sender can be. Against perfect feedback it is eight to twenty-five times too high near the relay, and up to three times from afar.
+A short round trip brought the far publisher to that second row, since a second copy is insurance and needs no feedback. With the cover, late frames are about at the second row in a and well below it elsewhere,
+and up to 26 times the oracle's. But the cover shows a late frame's moment at 180 lines, so what is left of the distance is paid in sharpness: about 0.12 dB for each 1% on the small picture, and 0.2 dB for each keyframe a minute.
+At 1 Mbit/s, the breaks in a are down to the 0.9 a minute that perfect feedback leaves without insurance. In g the budget binds, and a lower rate earns fewer tokens. [broken-chains.md](broken-chains.md) counts the causes.
 
 **What is missing is knowledge, and time to use it.** Trials on bcdecc3, with plain clients on other seeds:
 

@@ -181,3 +181,5 @@ their reports waited behind that. It also answers a repeated NACK after one roun
 | Asking for 15 ms of the buffer at a time, not 40 | 25,100 | 2,900 | 1.81, and 50 ms longer to recover |
 
 We took the first, and 25 ms. The first rule by itself cost a thin lossy uplink 18.3% frozen for 16.9%, since one frame makes such a wait there. So it goes by packets in the queue, and not by time.
+
+The whole storm now has 1.70 to 1.78% on three seeds. `storm-far` holds with the stand-in too. `storm-muted` is at the edge of its bounds on recovery and rate, and missed them on one seed in seven, as it did on one in five before.
