@@ -59,13 +59,13 @@ func TestADrainGoesRoundAStandbyThatIsFull(t *testing.T) {
 	}
 }
 
-func TestStandbysChangeAtABoundedRateAndNotWhileEveryoneResumes(t *testing.T) {
+func TestStandbysChangeAtABoundedRateAndHardlyWhileEveryoneResumes(t *testing.T) {
 	f := newFixture(3)
 	for i := range 200 {
 		f.write(running(fmt.Sprint(i), 2, "n0"))
 	}
 	early := f.upkeep()
-	if f.run(time.Second); early != 0 || f.upkeep() != 50 {
+	if f.run(time.Second); early != 5 || f.upkeep() != 50 {
 		t.Errorf("%d changes at once, or not 50 in a later round", early)
 	}
 }
@@ -223,5 +223,24 @@ func TestAFormerOwnerIsAStandbyOnlyOnceItIsOffTheList(t *testing.T) {
 	r = f.room("r")
 	if DropFormer(&r, "n1", 2); !standsBy() {
 		t.Errorf("afterwards: %+v", f.room("r"))
+	}
+}
+
+func TestOnlyAFewRoomsThatHaveJustMovedGetAStandbyThatTheyLack(t *testing.T) {
+	for name, c := range map[string]struct {
+		standbys []string
+		want     int
+	}{
+		"none left": {nil, standbysPerRound / settlingSlower},
+		"one left":  {[]string{"n1"}, standbysPerRound / settlingSlower},
+		"uneven":    {[]string{"n1", "n2"}, 0},
+	} {
+		f := newFixture(5)
+		for i := range 2 * standbysPerRound {
+			f.write(running(fmt.Sprint(i), 2, "n0", c.standbys...))
+		}
+		if changed := f.upkeep(); changed != c.want {
+			t.Errorf("%s: the first round changes %d rooms, want %d", name, changed, c.want)
+		}
 	}
 }
