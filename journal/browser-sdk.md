@@ -154,6 +154,24 @@ Most runs shared six cores with a second run.
 an offer and an answer over TCP. At 15% loss each way, any of those may stall for seconds. If the fault comes first, the member joins cold over the same TCP. If it is a cut from clients and nobody is
 warm, only `unreached` moves the room, after three tries. Two of the late ones were drains, which wait for a warm standby while the old relay plays on. The rig counts that wait too.
 
-Not tried: naming a standby within a second of a move, when a drain has left the room with one; keeping an answer whose call to the standby was never made; and a connection that can serve a second epoch, which would remove the cause.
+Not tried: keeping an answer whose call to the standby was never made, and a connection that can serve a second epoch, which would remove the cause.
+
+**It got worse when rooms began to change hands only through the store,** and we did not notice, since nobody played these sequences again. A former owner used to be a standby from the move on. Now it must first leave the list of former
+owners, and the new owner named no standby for a second after any move. So two moves in a row left a room with none. We first suspected that day's other changes, but the build before them was as bad.
+
+Entries are sequences with a resume over 3 s, and with one over 10 s, from `npm run faults -- --moment after-takeover` on four to six cores. The machines differ: one with a fifth of its time stolen had 9 late of 35 on the last row.
+
+| Build | All machines | On one machine that played most rows |
+| --- | --- | --- |
+| bcdecc3 | | 4 and 0 of 105 |
+| Through the store, 87a3625 | 34 and 18 of 162 | 13 and 8 of 81 |
+| With the one-write takeover and the rest of that day's changes | 33 and 14 of 157 | |
+| A dial counts as a reply | 8 and 2 of 35 | |
+| And a room with no standby gets one at once | 12 and 1 of 101 | |
+| **And so does a room with one, five rooms in a round** | 27 and 1 of 285 | 2 and 0 of 73 |
+
+- **A dial counts as a reply.** With nobody connected to the standby, a cut from the clients waited 5 s for a silent socket and then for three tries of 2 s. The standby already knew that the owner heard nobody, and was turning those very members away.
+  Three such cuts then took 5 to 8 s. It does nothing for a client that still hears the owner, since that one searches only after 8 s.
+- **Five rooms in a round** is a tenth of the usual pace, and none on a relay with no time to spare. So a whole relay's resume still has its first second to itself.
 
 One run was thrown away, since three lessons on six cores starved the browsers. It had a cut from clients that took 7.8 s to notice though both members were warm, and that was not explained or seen again.
