@@ -133,7 +133,8 @@ With `setRemoteDescription` delayed in Chromium, one run each on a busy machine:
 | 4 s | `unreachable` | 5.2 s |
 | 7 s | `unreachable` | 14.7 s |
 
-A device that is starved further still fails: with a compiler and a busy loop on the same two cores, handshakes and dials also outlast their limits.
+A device that is starved further still fails. Beside a busy loop on two crowded cores, one tab that had joined lost socket after socket while it answered, and so did not hear a newcomer for a minute.
+With two classes on those cores, joins still ended as `unreachable`. Not tried: keeping an answer for the next socket, when its offer has not changed.
 
 ### Faults before the standbys are warm again
 
