@@ -64,3 +64,12 @@ Two rows are off. The stand-in freezes far more on the small uplink, and the cau
 
 `sim` and `bench` agree on `real-lessons` with a fifth of its rooms: 7.0 and 7.1% late, and 1,116 kbit/s in both. With a relay killed in that run, one student resumed
 after 4.4 s. Their tutor has 800 kbit/s up, where a new connection starts at the full rate and goes through keyframe after keyframe. Real Chromium made some twenty at its join on that link.
+
+## What only `bench` shows
+
+With [the rules for a slow student's first page](slides.md#a-slow-students-first-page) and [audio first](audio-copies.md#audio-goes-first), `real-lessons` passed `sim` on 30 of 32 fresh seeds, and `distance` on all 32.
+In `bench`, `distance` passed and `real-lessons` did not. Two things differed.
+
+- `bench`'s stand-in for the SDK had never asked for reports on request. With them, the relay's resends at 15% loss fell from 50 to 39%, where `sim` has 37.
+- `sim` has no TCP. At 15% loss each way, over a quarter of handshakes lose a packet and wait a second, and a pair then needs two offers and answers. The slowest of 80 joins took 4.9 to 10.7 s, against a bound of 2.5, in an earlier build too.
+  No rule of the media core can reach that. It would need several sockets at once, which was not built. A slow student's first page took 3.6, 3.7, 4.0 and 5.4 s in four runs.

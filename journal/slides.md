@@ -117,6 +117,7 @@ A still tab at 1080p, which Chromium repeats by itself, was back 0.8 to 1.8 s af
 | 15% at 150 ms | Insurance had emptied the bucket, which looked full against a still screen's rate | Tokens are saved for a page, and its packets accept a tenth of the risk | 2.6; 0.4; 44.6 | 2.4; 0.5; 44.7 | None seen |
 
 The last gain is within Chromium's noise. In `sim`, altered to have AV1's frame sizes, saving tokens alone took breaks at 150 ms from 4.1 to 2.6 a minute, and a fifth of the risk alone took them from 0.56 to 0.26 at 70 ms.
+With VP8's sizes the two together saved a tenth to a quarter of the breaks. In Chromium, VP8 with loss on both legs froze 11.1% with all of this section's rules and 11.2% without, in four paired runs on machines that were short of CPU.
 
 What failed:
 
