@@ -15,6 +15,7 @@ Chromium 156 on a clean link, with the viewer's clip, one short run each. The re
 | VP9 | 41.9 | 40.2 | 11.0 | 3.5 | 157 |
 | **AV1** | 42.9 | 41.4 | 6.9 | 3.6 | 141 |
 
+That short run understated the price. Over six seeds on quiet machines, the page took 151% of a core for 120% on a clean link, and 190% for 140% on a lossy one.
 Two of the decibels in every figure with AV1 are the codec's, and any relay that forwards AV1 would gain them.
 
 **The rate under heavy loss.** Entries are PSNR; keyframes a minute; frames a second, on the same two seeds for each pair of rows.
@@ -46,7 +47,7 @@ VP8 would pay with the frame rate, so it is left to itself.
 
 A Chromium with four cores or more, but not on Android, while every member plays AV1. We had no phone to measure, and no ARM machine. Hardware encoders were not tried either.
 
-I feared for slow computers, and the opposite was true here: VP8's threads wait for each other by spinning, and AV1's do not seem to. With both browsers, the relay and the judge on four cores, two runs each:
+I feared for slow computers, but here AV1 held up better, though it takes more CPU when there is plenty. I did not find out why. With both browsers, the relay and the judge on four cores, two runs each:
 
 | | Encoded frames a second | Lines | PSNR dB |
 | --- | --- | --- | --- |

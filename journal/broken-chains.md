@@ -89,3 +89,11 @@ So the insurance stays. Three more were in doubt:
 - **Assuming the worst of a long silence** stays. It brings plain clients a fifth more keyframes, but `lossy` has 1.63% late without it, for 1.55%.
 - **A keyframe for a packet that has been missing upstream for 300 ms** is deleted (144aea3). A publisher now resends so often that the guess was mostly wrong. A far one's plain viewers get 4.4 keyframes a minute for 13.7, at the same late frames.
   With loss on both legs, late frames rose by 0 to 5% of themselves, which is at the edge of the noise.
+
+## What is left
+
+On six fresh seeds that lost 16.3%, Chromium had 3.2 large keyframes a minute in a and 10 in g with AV1, against targets of 2 and 7. With VP8 it had 4.8 and 12, which is hardly better than the 5.4 and 12 that we began with on other seeds.
+`sim` at 15% gives about half of that, or less. So in VP8 the gains of the first table are not shown in a real browser, and six seeds are too few to show them. The gains in freezes and sound on the far legs are.
+Both legs together froze 1.0%, against 0.3% on the six seeds that we tuned on, and 0.5% in `sim`. Putting the deleted keyframe back changes nothing in `sim`, and was not tried in Chromium.
+
+The next attack is an erasure code inside the budget, since most insurance is copies of packets that arrived.
