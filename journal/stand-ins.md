@@ -96,3 +96,18 @@ It freezes about half as much again as Chromium, and mostly makes fewer keyframe
 
 Its first runs found three things that the browser's cells had not. Seven silent students on 1.2 Mbit/s sat on the small encoding 78% of the time, because cameras that were off were given room on the ladder.
 A camera that overflowed a thin uplink as it started kept its copies and its cover for half a minute. And 2% of loss at 150 ms never switched the copies on, though no resend of audio can be in time there.
+
+## Against Chromium again
+
+After the later changes to repair, on the viewer's own links. The stand-in's figures are of 48 to 96 streams of 50 s in `sim`, and Chromium's are means of six runs in VP8, which is what the stand-in models.
+
+| Cell | Frozen on screen, %: stand-in, Chromium | Large keyframes a minute |
+| --- | --- | --- |
+| `a`, the viewer's leg | 0.3, 0.4 | **1.6, 4.8** |
+| `a`, the publisher's leg | 0.8, 0.4 | 0, 0 |
+| `b` | 0.7, 0.8 | 3.9, 4.5 |
+| `e` | 0, 0 | 0, 1.0 |
+| `g`, the viewer's leg | 0.4, 0.5 | **6.0, 12** |
+| `g`, the publisher's leg | 1.1, 0.5 | 0.2, 0 |
+
+Freezes agree to 0.6 points. With loss on the viewer's leg alone, the stand-in breaks a third to half as many chains as Chromium, and that is still untraced. It has no model of AV1, and its slides keep the sizes of VP8 at 1080p.
