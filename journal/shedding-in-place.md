@@ -63,7 +63,7 @@ Five more runs, on hosts whose cores were slower or changed speed, all missed. T
 None passed rooms round, and no sound stopped. The last showed one more cause. A relay that had shed for 5 s was passed over as a standby for a minute, so all 107 rooms of the next dead relay went to the one other.
 Only starvation and being unreachable now have that effect. Two runs after that change missed too, with 34 and 300 lessons. In the second, the cores slowed by up to 1.6 times after all 300 pairs were in.
 The slack covers a death or a slow spell, and not both. Keeping both in reserve is what had refused two classes in three on idle relays.
-That conclusion was [mostly wrong](short-of-cpu.md): the survivors were wasting their time.
+That conclusion was [only part of it](short-of-cpu.md): the survivors were also wasting their time.
 
 ## Five relays and two deaths
 

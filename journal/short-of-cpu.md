@@ -2,7 +2,7 @@
 
 **Problem.** Three one-core relays take what they admit of 300 pairs, a third of them at 15% loss. Each is killed in turn, and is back 20 s later.
 [Shedding in place](shedding-in-place.md) had stopped rooms from bouncing. But 75 to 243 lessons of about 250 still lost a picture for over 3 s, and most were not the dead relay's.
-That entry concluded that the slack covers a death or a slow core, and not both. It was mostly wrong: the survivors had the time, and wasted it.
+That entry concluded that the slack covers a death or a slow core, and not both. That is true of the worst spells. But in most, the survivors had the time, and wasted it.
 
 All runs are on 8-core AMD EPYC virtual machines, with the clients on five of the cores. A packet cost 4 to 8 µs from one second to the next, and 8 to 12 on a crowded host.
 So two runs say little about a cost, and I compared costs only inside one process, by switching modes every 0.4 s.
@@ -95,6 +95,7 @@ Without any reserve, a lone core filled to 75% and failed `overload` in two runs
 
 On a quiet machine, nine cores refused 764 of `capacity`'s 2,460 people and were then 54% busy. Made to admit everyone, they passed. The crowd comes in 5 s, and its joins and first keyframes count as the lessons' price.
 A lesson now waits up to 1.8 s for the measure to settle. On three cores of a virtual machine that changed nothing, since a crowd there ends at a true 70 to 82%: 1,186, 1,264 and 1,320 streams, against 1,174, 1,356 and 1,218 without.
+On nine cores a later build refused 466, with its shards 70% busy. It had other changes too, and may have run on another host.
 
 ## Runs
 
@@ -107,8 +108,18 @@ A lesson now waits up to 1.8 s for the measure to settle. On three cores of a vi
 | Patience and no insurance (f9bd50f), with the mixed order | 267 | 0 |
 | The same on a crowded host, whose cores slowed by 1.7 times after admission | 214 | 193 |
 | dc9eb29 | 252 | 0 |
+| Receiving first (a17e8a2) | 293 | 4 |
+| ea9b7f2, with cheaper streams | 261, 281 | 0, 6 |
+| fc8bce0 | 300, 300, 300 | 137, 90, 0 |
 
 Each row has all the changes above it, and the host's speed differs between rows. No change's own share of the result is known, but for the batches' saving above.
+
+So it passes three runs of the last five, where a twentieth of the lessons may lose a picture. Both failures admitted all 300 pairs at 44 to 52% busy, in a fast spell.
+In the first, a survivor's cost for each packet doubled for 9 s, from just before the death. In the second, complaints moved 16 rooms off a survivor that had stalled, and the other later carried 330 streams where it had admitted 206.
+The margin covers a core that slows down by half, and these cores do more. A `takeoverBusy` of 0.7 might cover them, but on the slower hosts it would admit under the 200 pairs that are wanted. It was not tried.
+
+Two things look wrong in those runs, and are not cured. A deeply overloaded shard can now take 200 ms for a tick, which the pacers take for a pause and answer with their smallest burst.
+And rooms still move on complaints from an owner that is merely overloaded.
 
 ## Five relays on five machines
 
