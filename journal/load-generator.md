@@ -65,6 +65,8 @@ The relay was the same within each group of rows.
 | One socket a worker, with an address for each person (f928dc6, reverted) | 13.5, with `perf` running | 0.95 |
 | **Huge pages,** in a trial that also had the collector off | 11.6 | 0.86 |
 
+As landed (5066c6f), one run took 12.3 cores: 0.61 of the first row, or 0.58 for each stream.
+
 **Turns.** What a person does cannot reach a relay sooner than their uplink's delay, and a packet from a relay cannot reach them sooner than their
 downlink's. That is the lookahead of a parallel simulation. So a thread visits each fifth of its people every 10 ms, reads their sockets, and plays the five ticks that have passed, each at its own time.
 Only departures are served in every tick. The median delay of a frame rose from 59 to 62 ms, with a relay that had begun to hold runs. A plain tick of 8 ms saved as much, but added 11 ms. Scenarios with a shared
