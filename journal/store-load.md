@@ -156,6 +156,18 @@ neighbours had prompt answers from another. The copies are how a node finds the 
 
 With all the rest, that run carried 1,500 joins a second and lost 26% at 2,000. The applying thread was then 80% busy. Touching 12 GB beforehand did not rid it of the kernel's cost for new pages.
 
+## 9. What grows in a soak
+
+An earlier soak had one member and 7 writes a second, and that node still grew by 5 MB in its last 40 minutes. With three members, each keeps its last 40,000 entries of the log, so at that rate it would grow for the whole hour. The soak
+now has more writes beside it, so that this fills early. The members' memory stopped rising when it should by that count: after about 11 minutes with 40 more joins a second, and after 25 with 15. No heap profile was taken to confirm it.
+
+| Members' memory by ten minutes, MB | | Outcome |
+| --- | --- | --- |
+| 40 more joins a second, 3 cores | 253, 426, 443, 448, 454, 456 | The machine was full, so `bench` fell 0.5 s behind and the run failed on resumes and refusals. |
+| 15 more, 6 cores | 185, 296, 372, 381, 383, 385 | Passed. |
+
+An hour cannot tell the last 1 to 2% from a slow leak.
+
 ## What is left
 
 - **Fewer keys.** The last row above bounds what it gains to leave the standbys' copies alone when only the list of clients changes. It was not built: a drain and a complaint both go by the standby's list, and
