@@ -71,6 +71,11 @@ A count inside a bucket that is too small to have a page of its own is no longer
 | Power loss on one machine, two runs: 24 of one node, 12 of two, 26 of all | 62 | 96,919 | 549 | linearizable |
 | Three separate machines, 5 minutes, with real power losses of one node at a time | 34 | 98,760 | 571 | linearizable |
 | The same for 12 minutes, on one core each, with the store's identity and takeovers through the store: 11 of one node, 3 of two and 5 of all three in turn | 32 | 87,785 | 1,075 | linearizable |
+| The same for 6 minutes on 48f9ea8, on two cores each: 10 of one node, 1 of two and 6 of all three at once | 17 | 27,529 | 335 | linearizable |
+
+The history test seldom changes a room just as it is taken over. So beside the last run, nine running lessons were each changed about 40 times a second, and a watch of the store saw at least 8 takeovers lose to a change.
+None of 47,200 reads of those rooms showed less than had been acknowledged or read before, a falling epoch, or two owners of one epoch.
+That load overwhelmed the store, whose file grew to 260 MB. The last four restarts of all three nodes took 10, 14, 15 and 25 s to a quorum, and we did not find out why.
 
 For a power loss on one machine, each node's ext4 file system was shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`), and mounted again. That drops unsynced writes,
 but the kernel still closes the sockets.
