@@ -36,7 +36,7 @@ Relays carry 300 or 600 streams and not 4,500, which keeps runs short and makes 
 | --- | --- |
 | durable | No relay passes media between two clients by a record older than an acknowledged one. |
 | epoch | No epoch is carried by two relays, and the store never gives one to two. |
-| resume | 1 s from the fault if the lesson was connected to its standbys and the store keeps its leader, and otherwise 3 s. On the disks of 450 ms, one write is added to the 1 s, and nothing to the 3 s. [Some seeds miss that](claims.md#what-is-still-missed). |
+| resume | 1 s from the fault if the lesson was connected to its standbys and the store keeps its leader, and otherwise 3 s. On the disks of 450 ms, one write is added to the 1 s, and nothing to the 3 s. [Some seeds missed that](claims.md#a-takeover-in-one-write). |
 | needless, circling, restless | Only a faulty relay loses rooms, except to even the load. That moves a lesson at most twice after a return, and ends. |
 | uneven | The busiest relay has at most 1.3 of the mean load, and of the mean of first standbys' streams. |
 | overfilled, underfilled, slack | A rush of 130% fills no relay past its limit, and the cluster to 90% of it. A death then leaves none more than 2% over its capacity. |
