@@ -95,6 +95,17 @@ func TestEveningOutIsPacedAndGoesWellPastWhereItStarts(t *testing.T) {
 	}
 }
 
+func TestARelayThatHasLatelyMissedTheStoreEvensNothingOut(t *testing.T) {
+	f := newFixture(3)
+	f.storeless = true
+	f.run(storelessAfter + time.Second)
+	f.storeless = false
+	const calmFrom = int(evenAfterStall / time.Second)
+	if taken := f.evenOut(200, calmFrom+10); slices.Max(taken[:calmFrom-1]) > 0 || slices.Max(taken) == 0 {
+		t.Errorf("rooms taken in each second: %v", taken)
+	}
+}
+
 func TestARelayWithMoreCoresIsDueMoreOfTheLoad(t *testing.T) {
 	f := newFixture(3)
 	f.health.Cores = 24 // against 8
