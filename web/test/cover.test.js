@@ -187,12 +187,14 @@ const becomes = (tab, name, wanted) => until(`${name} to be ${wanted}`, () => ca
  * @param {Tab} tab
  * @param {string} type
  * @param {"audio" | "video"} kind
+ * @param {number[]} [ssrcs] only these streams'
  */
-async function growth(tab, type, kind) {
+async function growth(tab, type, kind, ssrcs) {
   const before = await tab.stats(type, kind);
   await sleep(1000);
   const after = await tab.stats(type, kind);
-  const sum = (/** @type {typeof after} */ all, /** @type {string} */ field) => all.reduce((total, stats) => total + (stats[field] ?? 0), 0);
+  const sum = (/** @type {typeof after} */ all, /** @type {string} */ field) =>
+    all.filter(({ ssrc }) => ssrcs?.includes(ssrc) ?? true).reduce((total, stats) => total + (stats[field] ?? 0), 0);
   return (/** @type {string} */ field) => sum(after, field) - sum(before, field);
 }
 
@@ -205,7 +207,8 @@ async function growth(tab, type, kind) {
 function hears(listener, speaker, copies) {
   return until(`sound with${copies ? "" : "out"} copies`, async () => {
     const opusBps = await call(speaker, "opusBps");
-    const grew = await growth(listener, "inbound-rtp", "audio");
+    const voice = (await speaker.stats("outbound-rtp", "audio")).map(({ ssrc }) => ssrc);
+    const grew = await growth(listener, "inbound-rtp", "audio", voice);
     return { opusBps, packets: grew("packetsReceived"), bytes: grew("bytesReceived") / grew("packetsReceived"), energy: grew("totalAudioEnergy") };
   }, ({ opusBps, packets, bytes, energy }) => packets > 25 && energy > 0 && (copies ? opusBps < 40_000 && bytes > 130 : opusBps >= 64_000));
 }
