@@ -31,11 +31,18 @@ func storedRoomOf(values []*mvccpb.KeyValue) storedRoom { return storedRoom{valu
 
 // handOver turns the record into the room.
 func (s storedRoom) handOver(r *room.Room) {
-	if s.handover == nil || s.handover.ModRevision != s.record.GetModRevision() {
+	if s.handover.GetModRevision() == s.record.GetModRevision() {
+		applyHandover(s.handover, r)
+	}
+}
+
+// applyHandover takes a stored handover, or nil.
+func applyHandover(stored *mvccpb.KeyValue, r *room.Room) {
+	if stored == nil {
 		return
 	}
 	var h room.Handover
-	if unmarshal(s.handover, func(value []byte) error { return json.Unmarshal(value, &h) }) != nil {
+	if unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &h) }) != nil {
 		r.Release() // whichever standby it named is then a former owner
 		return
 	}

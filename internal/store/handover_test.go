@@ -138,8 +138,8 @@ func TestDeletingAnUnreadableRoomWaitsForAnHeirThatNoCopyShowsYet(t *testing.T) 
 	write := func(key, value string) *pb.RequestOp {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("brightrelay/" + key), Value: []byte(value)}}}
 	}
-	// Damage leaves the record and its handover with one revision.
-	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":2}`), write("handovers/a", raw.get("handovers/a"))}})
+	// Here the damage is a write, so the record no longer has its handover's revision.
+	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":2}`)}})
 	must(t, err)
 
 	patiently(t, func() (bool, error) { return true, direct.CloseUnreadable(t.Context(), "a") })

@@ -38,7 +38,7 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 		}
 		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
 			closed = sound[0]
-			storedRoomOf(current).handOver(&closed)
+			applyHandover(storedRoomOf(current).handover, &closed) // of any revision, since the damage may have been a write
 		}
 		closed.Close()
 		value, err := closed.MarshalJSON()
