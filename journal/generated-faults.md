@@ -56,14 +56,17 @@ pion keeps NACKing packets that came as resends, so its NACKs are distrusted. Wh
 Such a NACK and a request together now break the picture, as a report would. In six rounds of seven moves each, freezes of 1.5 s or more fell from 22 to 10, and those of a second or more only from 133 to 126.
 The two longest after the change took 2.3 and 2.4 s, where none had reached 2 s before. In both the relay knew of the break, and its next keyframe came about 2 s after the last, which is the pace that the allowance gives a viewer who keeps needing them. That limit was left alone.
 
-## What is left
+## What the second check found
 
-The check of 48f9ea8 found two faults, and neither is cured. Both causes are read from the logs and the code, and were not proved by a test.
+The check of 48f9ea8 found two faults. Both causes are read from the logs and the code.
 
 | Fault | Evidence | Cause |
 | --- | --- | --- |
 | A sound relay's room moved to the relay at fault, and on to a third 6 ms later, in 1 round of 344 | Seed 501102: `drop L * tcp` for 1 to 3 s at a time, with lulls of 0.1 to 0.3 s. The relay at fault logged `uneven`, and the third `storeless`. | Evening out waits 30 s after a stall, a silence of all peers or a complaint, but not after a loss of the store. |
 | A running class of eight got a final `full`, 5 s after the first node of three had been upgraded from 38a3309 | The relays were 94 to 99% busy before the upgrade began. Only the new program has that refusal's wording. It came about a second after the new node had taken rooms from starved ones. | A lesson counts as begun by its clients, its former owners or its `attended` time. A move can empty both lists. 38a3309 writes a record back without the fields that it does not know, so its write as a former owner erases `attended`. bcdecc3 keeps such fields. |
+
+Evening out now also waits 30 s after 3 s without the store, and an owner counts a lesson as begun if it has itself seen clients in it. Each rule has a test that fails without it.
+That seed then passed, and so did three upgrades. Each fault had shown only once, so those runs are weak evidence. The second rule is memory and not a stored fact, so it does not cover an owner that restarts in that second.
 
 ## Where the audit was wrong
 
