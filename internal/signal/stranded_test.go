@@ -3,6 +3,7 @@ package signal
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
@@ -41,4 +42,26 @@ func TestADialStandsInForRepliesOnlyWhileTheOwnerGoesOnHearingNobody(t *testing.
 			t.Errorf("%s: %d complaints, want %d", script, len(l.complaints), want)
 		}
 	}
+}
+
+func TestTheOwnersWordAndADialMakeAComplaintAtAStandbyWithNoConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heard := &complaints{}
+		hub := &Hub{config: Config{Relay: "standby"}, Directory: heard}
+		l := &lesson{hub: hub, record: room.Room{Owner: "owner", Standby: "standby", Clients: []string{"1"}}, complaints: map[string]complaint{}}
+		hub.lessons = map[string]*lesson{"maths": l}
+		tellForASecond := func() {
+			for range time.Second / UnheardEvery {
+				time.Sleep(UnheardEvery)
+				hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}, true)
+			}
+		}
+		if tellForASecond(); heard.count > 0 {
+			t.Error("the owner's word alone made a complaint")
+		}
+		l.stranding.turnedAway(time.Now())
+		if tellForASecond(); heard.count == 0 {
+			t.Error("a second after the dial, there is no complaint")
+		}
+	})
 }
