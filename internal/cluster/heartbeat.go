@@ -33,7 +33,8 @@ type heartbeat struct {
 	Report    *detect.Report   `json:"report,omitempty"`
 	Clock     time.Time        `json:"clock,omitzero"` // in a pong
 	Testimony detect.Testimony `json:"testimony,omitzero"`
-	Store     string           `json:"store,omitempty"` // its identity
+	Store     string           `json:"store,omitempty"`  // its identity
+	Roster    string           `json:"roster,omitempty"` // the store's members, with Rebuilt
 	// Any of these makes it neither a ping nor a pong.
 	Rebuilt bool     `json:"rebuilt,omitempty"` // "my store answers, and it is not yours"
 	Ask     *version `json:"ask,omitempty"`

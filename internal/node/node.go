@@ -139,7 +139,7 @@ func (n *node) fail(err error) {
 func (n *node) openStore(listener net.Listener) (err error) {
 	config := store.Config{
 		Name: n.Name, Members: n.members, Listener: listener, Dir: n.DataDir, Keys: n.keys,
-		External: n.StoreEndpoints, Log: n.log,
+		External: n.StoreEndpoints, HoldAlone: cluster.HoldAlone, Log: n.log,
 	}
 	if len(n.members) == 0 && listener != nil {
 		config.Members = map[string]string{n.Name: n.advertised("", listener)}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"math"
@@ -34,12 +35,12 @@ type endpoint struct {
 	suspectedAt atomic.Pointer[time.Time]
 }
 
-func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
+func (s *Store) addEndpoint(name, address string, config *tls.Config, options ...grpc.DialOption) error {
 	security := insecure.NewCredentials()
 	if config != nil {
 		security = credentials.NewTLS(config)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+address,
+	conn, err := grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(member.Window), grpc.WithStaticConnWindowSize(member.Window),
@@ -48,7 +49,7 @@ func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: refusalPause, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRedialDelay},
 			MinConnectTimeout: CallTimeout,
-		}))
+		}))...)
 	if err != nil {
 		return fmt.Errorf("store address %s: %w", address, err)
 	}
@@ -56,6 +57,16 @@ func (s *Store) addEndpoint(name, address string, config *tls.Config) error {
 	s.endpoints = append(s.endpoints, &endpoint{name: name, conn: conn})
 	return nil
 }
+
+// addressee is metadata that names the member for which each call is meant.
+type addressee map[string]string
+
+func (a addressee) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return a, nil
+}
+func (addressee) RequireTransportSecurity() bool { return true }
+
+func (s *Store) isExternal() bool { return s.endpoints[0].name == "" }
 
 // home is the endpoint to try first: the node's own member, or any.
 func (s *Store) home(name string) int {

@@ -35,3 +35,6 @@ func (s *Store) ProposeWithoutQuorum(ctx context.Context) {
 	defer cancel()
 	_, _ = pb.NewKVClient(s.own.conn).Put(ctx, &pb.PutRequest{Key: []byte(sweepKey)})
 }
+
+// PreferEndpoint sends the next call to that one first.
+func (s *Store) PreferEndpoint(i int32) { s.preferred.Store(i) }

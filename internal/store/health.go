@@ -15,7 +15,7 @@ func (s *Store) Ready(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := s.probe(ctx); err != nil || s.member == nil {
+	if err := s.probe(ctx); err != nil || s.member == nil {
 		return err
 	}
 	// Any member may have answered that. Until this one does, the store cannot spare another.
@@ -33,8 +33,7 @@ func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, 
 	if ago, ok := s.confirmedAgo(); ok && ago < fresh {
 		return ago, nil
 	}
-	_, err := s.probe(ctx)
-	return 0, err
+	return 0, s.probe(ctx)
 }
 
 // Leader names the node whose embedded member leads, or is empty if none is known.

@@ -111,7 +111,11 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		}()
 	}
 	var lastRefusal error
-	for send(); ; {
+	var none T
+	if s.replaced.Load() {
+		return none, ErrUnavailable
+	}
+	for send(); !s.replaced.Load(); {
 		select {
 		case a := <-answers:
 			if a.err == nil {
@@ -131,10 +135,10 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			if lastRefusal != nil { // it may be a wrong address or certificate
 				s.warning.Do(func() { s.log.Warn("the store does not answer", "last_refusal", lastRefusal) })
 			}
-			var none T
 			return none, ErrUnavailable
 		}
 	}
+	return none, ErrUnavailable
 }
 
 // final returns the error to give up with, or nil if another try may succeed.

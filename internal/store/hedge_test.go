@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -36,6 +37,8 @@ type front struct {
 	staleAt atomic.Int64
 	// staleOnceAt is staleAt for the next read of a room, whatever its kind.
 	staleOnceAt atomic.Int64
+	// wokenAt, unless zero, is the revision at which reads are answered until a call goes through the log, as by etcd 3.4 after a pause.
+	wokenAt atomic.Int64
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -58,6 +61,11 @@ func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespons
 		read.Revision = f.staleAt.Load()
 	} else if bytes.Contains(read.GetKey(), []byte("/rooms/")) {
 		read.Revision = f.staleOnceAt.Swap(0)
+	}
+	if !txn.IsTxnReadonly(request) {
+		f.wokenAt.Store(0)
+	} else if at := f.wokenAt.Load(); at != 0 {
+		read.Revision = at
 	}
 	if read.GetRevision() > 0 {
 		response, err := pb.NewKVClient(f.member).Txn(ctx, request)

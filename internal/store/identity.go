@@ -2,12 +2,16 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/store/member"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // label is the record that identifies a store. It is compared as it is stored.
@@ -21,8 +25,8 @@ type identity struct {
 
 func (l label) identity() *identity { return &identity{l, member.ParseLabel([]byte(l)).ID} }
 
-// Identity names the store that first answered, and is empty until one has. Revisions mean
-// nothing across stores, so no answer of another is ever returned: the Store fails instead.
+// Identity names the store that most endpoints first answered for, and is empty until they have.
+// Revisions mean nothing across stores, so no answer of another is ever returned.
 func (s *Store) Identity() string {
 	if known := s.identity.Load(); known != nil {
 		return known.name
@@ -30,50 +34,155 @@ func (s *Store) Identity() string {
 	return ""
 }
 
+// Roster names the store's members as this node was given them. Nodes that have the same one
+// take their store's identity from the same majority.
+func (s *Store) Roster() string { return s.roster }
+
+// IsAlone reports whether this node embeds the store's only member.
+func (s *Store) IsAlone() bool { return s.own != nil && len(s.endpoints) == 1 }
+
 // ReplacedBy fails the Store, because the cluster has gone on with another.
 func (s *Store) ReplacedBy(other string) {
-	s.abandon(fmt.Errorf("it was rebuilt, since its identity was %s and is now %s: restart this node", s.Identity(), other))
+	s.Abandon(fmt.Errorf("it was rebuilt, since its identity was %s and is now %s: restart this node", s.Identity(), other))
 }
 
-func (s *Store) abandon(reason error) {
+// Abandon fails the Store, which makes no further call.
+func (s *Store) Abandon(reason error) {
 	s.replaced.Store(true)
-	s.fail(reason)
+	select {
+	case s.failed <- reason:
+	default:
+	}
 }
 
-// knownLabel asks the store for its label, unless that is known.
+// knownLabel waits until the store is identified.
 func (s *Store) knownLabel(ctx context.Context) (label, error) {
-	if s.identity.Load() == nil {
-		if err := s.identify(ctx); err != nil {
-			return "", err
+	select {
+	case <-s.identified:
+		return s.identity.Load().label, nil
+	case <-ctx.Done():
+		return "", s.giveUp()
+	}
+}
+
+// errStranger is one endpoint's refusal.
+var errStranger = errors.New("a member has answered for another store, or from the past")
+
+// doubt has all endpoints asked whether the store is still the known one.
+func (s *Store) doubt() error {
+	select {
+	case s.doubts <- struct{}{}:
+	default:
+	}
+	return errStranger
+}
+
+// keepIdentified learns which store this is, lets calls begin after a hold, and asks again after each doubt.
+func (s *Store) keepIdentified(ctx context.Context, hold time.Duration) {
+	for s.identity.Load() == nil && ctx.Err() == nil {
+		s.identify(ctx)
+	}
+	if !wait.Sleep(ctx, hold) {
+		return
+	}
+	for close(s.identified); ; wait.Sleep(ctx, resendAfter) {
+		select {
+		case <-s.doubts:
+			s.identify(ctx)
+		case <-ctx.Done():
+			return
 		}
 	}
-	return s.identity.Load().label, nil
 }
 
-// identify labels a store that has no label, and fails the Store unless it is the one that has answered so far.
+// claim is what one endpoint says of its store.
+type claim struct {
+	label    label
+	wentBack bool
+}
+
+// identify goes by what most endpoints say, since any one may belong to another store. It adopts
+// their label, or fails the Store unless theirs is the one that has answered so far.
+func (s *Store) identify(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	type answer struct {
+		*pb.TxnResponse
+		from *endpoint
+		err  error
+	}
+	floor, answers := s.latest.Load(), make(chan answer, len(s.endpoints))
+	for _, e := range s.endpoints {
+		asking.Go(func() {
+			response, err := e.askLabel(ctx)
+			answers <- answer{response, e, err}
+		})
+	}
+	votes := map[claim]int{}
+	var refusals error
+	for range s.endpoints {
+		a := <-answers
+		if a.err != nil {
+			refusals = errors.Join(refusals, a.err)
+			continue
+		}
+		said := claim{labelIn(a.TxnResponse), a.Header.Revision < floor}
+		votes[said]++
+		// Of an even number, half will do at the start if their store is as large as the list.
+		margin := 2*votes[said] - len(s.endpoints)
+		if margin > 0 || margin == 0 && s.identity.Load() == nil && a.from.countMembers(ctx) >= len(s.endpoints) {
+			s.accept(said, floor, a.Header.Revision)
+			return
+		}
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		s.warning.Do(func() {
+			s.log.Warn("the store does not answer", "stores_heard", len(votes), "last_refusal", refusals)
+		})
+	}
+	<-ctx.Done()
+}
+
+func (s *Store) accept(said claim, floor, revision int64) {
+	found := said.label.identity()
+	s.identity.CompareAndSwap(nil, found)
+	switch {
+	case found.label != s.identity.Load().label:
+		s.ReplacedBy(found.name)
+	case said.wentBack:
+		s.Abandon(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
+	}
+}
+
+// askLabel labels a store that has no label, and reads it. It tries until ctx ends.
 // The call goes through raft's log even if it writes nothing, so unlike a read it is never stale.
-func (s *Store) identify(ctx context.Context) error {
-	floor := s.latest.Load()
+func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	request := &pb.TxnRequest{
 		Compare: []*pb.Compare{unwrittenSince(member.LabelKey, 0)},
 		Success: []*pb.RequestOp{putOp(member.LabelKey, member.NewLabel()), getOp(member.LabelKey)},
 		Failure: []*pb.RequestOp{getOp(member.LabelKey)},
 	}
-	response, err := s.send(ctx, request)
-	if err != nil {
-		return err
+	var refusal error
+	for {
+		response, err := pb.NewKVClient(e.conn).Txn(ctx, request)
+		if err == nil {
+			return response, nil
+		}
+		if refusal == nil || ctx.Err() == nil {
+			refusal = err
+		}
+		if !wait.Sleep(ctx, refusalPause) {
+			return nil, refusal
+		}
 	}
-	found := labelIn(response).identity()
-	s.identity.CompareAndSwap(nil, found)
-	switch revision := response.Header.Revision; {
-	case found.label != s.identity.Load().label:
-		s.ReplacedBy(found.name)
-	case revision < floor:
-		s.abandon(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
-	default:
-		return nil
-	}
-	return ErrUnavailable
+}
+
+// countMembers is zero if the endpoint does not answer.
+func (e *endpoint) countMembers(ctx context.Context) int {
+	list, _ := pb.NewClusterClient(e.conn).MemberList(ctx, &pb.MemberListRequest{})
+	return len(list.GetMembers())
 }
 
 // labelled returns a request that also reads the label, last, and writes to no other store.
@@ -100,14 +209,16 @@ func labelIn(response *pb.TxnResponse) (found label) {
 }
 
 // checkEndpoint returns nil if a member belongs to the known store.
-func (s *Store) checkEndpoint(ctx context.Context, e *endpoint) error {
+func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	found, err := pb.NewKVClient(e.conn).Range(ctx, &pb.RangeRequest{Key: []byte(member.LabelKey), Serializable: true})
-	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == s.identity.Load().label {
+	known, err := s.knownLabel(ctx)
+	if err != nil {
 		return err
 	}
-	// The store may have been rebuilt, or this member may be left over from an earlier one.
-	_, _ = s.probe(ctx)
-	return ErrUnavailable
+	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(member.LabelKey), Serializable: true})
+	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == known {
+		return err
+	}
+	return s.doubt()
 }

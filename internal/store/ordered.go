@@ -10,47 +10,40 @@ import (
 
 // transact returns only an answer of the known store that is no older than any before it.
 func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return s.confirm(ctx, request, s.isExternal())
+}
+
+// confirm is transact. Some releases of etcd can answer a read from the past after a pause, and this
+// node may have seen nothing later. With viaLog a read goes through raft's log, as a write does.
+func (s *Store) confirm(ctx context.Context, request *pb.TxnRequest, viaLog bool) (*pb.TxnResponse, error) {
+	began := time.Since(s.opened)
+	response, err := s.sendLabelled(ctx, request, s.latest.Load(), viaLog)
+	if err != nil {
+		return nil, err
+	}
+	raise(&s.latest, response.Header.Revision)
+	raise(&s.confirmed, int64(began))
+	return response, nil
+}
+
+// sendLabelled takes an answer of another store, or from before the floor, for that endpoint's refusal.
+func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor int64, viaLog bool) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	for {
-		began := time.Since(s.opened)
-		response, inOrder, err := s.sendLabelled(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if inOrder {
-			raise(&s.latest, response.Header.Revision)
-			raise(&s.confirmed, int64(began))
-			return response, nil
-		}
-		// Either the store was replaced, or one member's read was stale, as in some releases of etcd after a pause.
-		if err := s.identify(ctx); err != nil {
-			return nil, err
-		}
-		s.counters.hedges.Add(1)
-		s.preferred.Store((s.preferred.Load() + 1) % int32(len(s.endpoints)))
-	}
-}
-
-func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse, inOrder bool, _ error) {
 	known, err := s.knownLabel(ctx)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	floor := s.latest.Load()
-	response, err := s.send(ctx, known.labelled(request))
-	if err != nil {
-		return nil, false, err
-	}
-	return response, labelIn(response) == known && response.Header.Revision >= floor, nil
-}
-
-func (s *Store) send(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if s.replaced.Load() {
-		return nil, ErrUnavailable
+	labelled := known.labelled(request)
+	if viaLog && len(labelled.Compare) == 0 { // with nothing to compare, this branch is never taken
+		labelled.Failure = []*pb.RequestOp{deleteOp(receiptPrefix)}
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
-		return kv.Txn(ctx, request)
+		response, err := kv.Txn(ctx, labelled)
+		if err == nil && (labelIn(response) != known || response.Header.Revision < floor) {
+			return nil, s.doubt()
+		}
+		return response, err
 	})
 }
 
@@ -74,33 +67,41 @@ func (s *Store) read(ctx context.Context, request *pb.RangeRequest) (*pb.RangeRe
 }
 
 // readPage is read for a request with a limit, which in a transaction would visit every later key.
-// So it goes by itself, between two calls that show which store answers. The first gives its revision.
+// So it goes by itself, between two calls that show which store answers.
 func (s *Store) readPage(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	if request.Revision == 0 {
-		present, err := s.probe(ctx)
+		present, err := s.transact(ctx, probeRequest())
 		if err != nil {
 			return nil, err
 		}
-		request.Revision = present
+		request.Revision = present.Header.Revision
 	}
 	page, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.RangeResponse, error) {
-		return kv.Range(ctx, request)
+		if err := s.checkEndpoint(ctx, kv); err != nil {
+			return nil, err
+		}
+		page, err := kv.Range(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return page, s.checkEndpoint(ctx, kv)
 	})
 	if err != nil {
 		return nil, err
 	}
 	page.Header.Revision = request.Revision
-	_, err = s.probe(ctx)
-	return page, err
+	return page, s.probe(ctx)
 }
 
-// probe returns the store's revision.
-func (s *Store) probe(ctx context.Context) (int64, error) {
-	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp(sweepKey)}})
-	return response.GetHeader().GetRevision(), err
+// probe shows that the store answers, and has not gone back.
+func (s *Store) probe(ctx context.Context) error {
+	_, err := s.confirm(ctx, probeRequest(), false)
+	return err
 }
+
+func probeRequest() *pb.TxnRequest { return &pb.TxnRequest{Success: []*pb.RequestOp{getOp(sweepKey)}} }
 
 // readOneMember makes a transaction's reads without the quorum. The answer may be out of date, but not by more than CallTimeout.
 func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -110,8 +111,9 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 	for _, op := range request.Success {
 		op.GetRequestRange().Serializable = true
 	}
-	response, inOrder, err := s.sendLabelled(ctx, request)
-	if err == nil && !inOrder {
+	floor := s.latest.Load()
+	response, err := s.sendLabelled(ctx, request, 0, false) // a member that lags is no cause for doubt
+	if err == nil && response.Header.Revision < floor {
 		return nil, ErrUnavailable
 	}
 	return response, err

@@ -13,11 +13,13 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/store/member"
@@ -60,6 +62,10 @@ type Config struct {
 	// ExternalTLS is nil for an etcd without TLS.
 	ExternalTLS *tls.Config
 
+	// HoldAlone is how long a node that embeds the only member makes no call, once that has started.
+	// A cluster that counts the node as its own can say so meanwhile.
+	HoldAlone time.Duration
+
 	Log *slog.Logger
 }
 
@@ -70,6 +76,9 @@ type Store struct {
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
 	identity          atomic.Pointer[identity]
+	identified        chan struct{} // closed once calls may begin
+	doubts            chan struct{} // asks for another look at the identity
+	roster            string
 	replaced          atomic.Bool // from then on no call is made
 	opened            time.Time
 	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
@@ -97,8 +106,10 @@ func Open(c Config) (*Store, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{
-		opened:  time.Now(),
-		changes: make(chan struct{}, maxChanges),
+		opened:     time.Now(),
+		changes:    make(chan struct{}, maxChanges),
+		identified: make(chan struct{}), doubts: make(chan struct{}, 1),
+		roster:  strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
 		turns:   newTurns(),
 		failed:  make(chan error, 1),
 		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
@@ -112,6 +123,10 @@ func Open(c Config) (*Store, error) {
 		s.Close()
 		return nil, err
 	}
+	if !s.IsAlone() {
+		c.HoldAlone = 0
+	}
+	s.background.Go(func() { s.keepIdentified(ctx, c.HoldAlone) })
 	s.background.Go(func() { s.keepSweeping(ctx) })
 	return s, nil
 }
@@ -149,7 +164,11 @@ func (s *Store) connect(c Config) error {
 		if name == c.Name {
 			address = c.Listener.Addr().String()
 		}
-		if err := s.addEndpoint(name, address, c.Keys.ClientTLS()); err != nil {
+		var options []grpc.DialOption
+		if len(c.Members) > 1 { // the only member may go by any name
+			options = append(options, grpc.WithPerRPCCredentials(addressee{member.AddresseeHeader: name}))
+		}
+		if err := s.addEndpoint(name, address, c.Keys.ClientTLS(), options...); err != nil {
 			return err
 		}
 	}
@@ -164,7 +183,7 @@ func (s *Store) connect(c Config) error {
 	var err error
 	s.member, err = member.Start(member.Config{
 		Name: c.Name, Members: c.Members, Dir: memberDir(c.Dir), KeysDir: c.Keys.Dir, QuotaBytes: s.quotaBytes,
-	}, c.Listener, s.log, s.fail)
+	}, c.Listener, s.log, s.Abandon)
 	return err
 }
 
@@ -183,13 +202,6 @@ func (s *Store) Close() {
 // Failed yields an error if the embedded member can never start, or if the store
 // has been rebuilt or has gone back. The node should then exit.
 func (s *Store) Failed() <-chan error { return s.failed }
-
-func (s *Store) fail(err error) {
-	select {
-	case s.failed <- err:
-	default:
-	}
-}
 
 // memberDir keeps a member, which replaces whole directories, away from anything else in dir.
 func memberDir(dir string) string { return filepath.Join(dir, "store") }

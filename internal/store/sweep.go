@@ -73,6 +73,9 @@ func (s *Store) dropReceipts(ctx context.Context, before int64) error {
 
 func (s *Store) compact(ctx context.Context, before int64) error {
 	_, err := hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.CompactionResponse, error) {
+		if err := s.checkEndpoint(ctx, kv); err != nil {
+			return nil, err
+		}
 		return kv.Compact(ctx, &pb.CompactionRequest{Revision: before})
 	})
 	if errors.Is(err, ErrCompacted) { // by another copy of this call

@@ -57,9 +57,10 @@ type orders struct {
 
 // report is one line of a member's standard output: its state, its last words, or a log record.
 type report struct {
-	State   *State `json:"state,omitempty"`
-	Failure string `json:"failure,omitempty"`
-	Refusal string `json:"refusal,omitempty"`
+	State     *State `json:"state,omitempty"`
+	Failure   string `json:"failure,omitempty"`
+	Refusal   string `json:"refusal,omitempty"`
+	Dismissal string `json:"dismissal,omitempty"`
 
 	Level   slog.Level     `json:"level,omitempty"`
 	Message string         `json:"msg,omitempty"`
@@ -73,9 +74,16 @@ type refusalError string
 
 func (e refusalError) Error() string { return string(e) }
 
+// dismissalError ends the node, even if its member has run.
+type dismissalError string
+
+func (e dismissalError) Error() string { return string(e) }
+
 func runMember() {
 	if err := serveParent(); errors.As(err, new(refusalError)) {
 		report{Refusal: err.Error()}.send()
+	} else if errors.As(err, new(dismissalError)) {
+		report{Dismissal: err.Error()}.send()
 	} else if err != nil {
 		report{Failure: err.Error()}.send()
 	}

@@ -24,7 +24,7 @@ const Window = 4 << 20
 // refused instead, so that the client can send it again at once: one made without
 // a leader, or one that went to a leader that has since been replaced. So is one
 // whose answer is damaged, if there is another member to ask.
-func newClientServer(etcd *running, quotaBytes int64) *grpc.Server {
+func (m *server) newClientServer(etcd *running) *grpc.Server {
 	refuseDamaged := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, request)
 		if isDamaged(answer) && len(etcd.Cluster().Members()) > 1 {
@@ -53,12 +53,13 @@ func newClientServer(etcd *running, quotaBytes int64) *grpc.Server {
 		return handle(ctx, request)
 	}
 	refuseOverQuota := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if etcd.Backend().SizeInUse() > quotaBytes && creates(request) {
+		if etcd.Backend().SizeInUse() > m.config.QuotaBytes && creates(request) {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
 		return handle(ctx, request)
 	}
 	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
+		grpc.InTapHandle(m.refuseMisdirected),
 		grpc.ChainUnaryInterceptor(refuseOverQuota, refuseLost),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
 		grpc.StaticStreamWindowSize(Window), grpc.StaticConnWindowSize(Window),

@@ -78,7 +78,7 @@ type Member struct {
 }
 
 // Start takes over the listener, and returns at once. It calls onRefusal if the member
-// has never run and never can. Any other failure is retried.
+// has never run and never can, or must not go on. Any other failure is retried.
 func Start(c Config, listener net.Listener, log *slog.Logger, onRefusal func(error)) (*Member, error) {
 	defer listener.Close()
 	tcp, ok := listener.(*net.TCPListener)
@@ -118,7 +118,7 @@ func (m *Member) keepRunning(ctx context.Context, c Config) error {
 			}
 			return nil
 		}
-		if errors.As(err, new(refusalError)) && m.State().Reached.Applied == 0 {
+		if errors.As(err, new(dismissalError)) || errors.As(err, new(refusalError)) && m.State().Reached.Applied == 0 {
 			return err
 		}
 		if time.Since(began) > settledAfter {
@@ -185,6 +185,8 @@ func (m *Member) readReports(output io.Reader, heard func()) (reason error) {
 			})
 		case r.Refusal != "":
 			reason = refusalError(r.Refusal)
+		case r.Dismissal != "":
+			reason = dismissalError(r.Dismissal)
 		case r.Failure != "":
 			reason = errors.New(r.Failure)
 		default:

@@ -17,30 +17,39 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		m.noteCaller(r)
 		if etcd := m.etcd.Load(); etcd != nil {
 			m.streams.serve(etcd.raft, thinReplies(w, r, etcd.behind), r)
 		} else {
 			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
 		}
 	})
-	return mux
+	return m.signed(mux)
 }
 
 // call makes a request of another member, and returns the body of a success.
 func (m *server) call(ctx context.Context, method, name, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+m.config.Members[name]+path, nil)
+	response, err := m.send(ctx, method, m.config.Members[name], name, path)
 	if err != nil {
 		return nil, err
 	}
-	response, err := m.peers.Do(request)
-	if err != nil {
-		return nil, err
+	if err := m.checkSender(name, response.Header); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
 	}
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 		return nil, errors.Join(fmt.Errorf("%s: %q", name, reason), response.Body.Close())
 	}
 	return response.Body, nil
+}
+
+func (m *server) send(ctx context.Context, method, address, addressee, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(AddresseeHeader, addressee)
+	return m.peers.Do(request)
 }
 
 // quorumOfOthers asks all other members at once, and reports whether a quorum says yes within readTimeout.

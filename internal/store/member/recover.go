@@ -55,7 +55,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	var failedDonor string
 	for {
 		answers, absences := m.survey(ctx, failedDonor)
-		if errors.Is(absences, errNotChecked) {
+		if errors.Is(absences, errNotChecked) || errors.Is(absences, errMisconfigured) {
 			return absences
 		}
 		d, err := decide(m.config.Name, m.names(), answers)
@@ -73,7 +73,11 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		if errors.Is(err, errMisconfigured) {
 			return err
 		}
-		m.waiting.Store(new(err.Error()))
+		reason := err.Error()
+		if errors.Is(absences, errOtherRoster) {
+			reason += ": " + absences.Error()
+		}
+		m.waiting.Store(&reason)
 		if time.Since(logged) > waitLogInterval {
 			m.log.Warn("store member is waiting", "reason", err, "unanswered", absences)
 			logged = time.Now()

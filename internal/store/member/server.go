@@ -30,6 +30,7 @@ type server struct {
 	port    *http.Server
 	door    *door
 	streams streams
+	callers chan string // the addresses of members that have called a store of one
 
 	// disk is held for reading while the files are read, and for writing while
 	// they are replaced and etcd starts on them.
@@ -56,7 +57,8 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	}
 	m := &server{
 		config: o, keys: keys, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
-		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
+		callers: make(chan string, 1),
+		peers:   &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
 	}
 	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir())); err != nil {
 		return nil, err
@@ -86,7 +88,8 @@ func (m *server) run(ctx context.Context) error {
 	}
 	m.waiting.Store(new("waiting for a leader"))
 	etcd := m.etcd.Load()
-	unfit := make(chan error, 2)
+	unfit := make(chan error, 3)
+	go func() { unfit <- m.awaitLargerStore(ctx) }()
 	go func() { unfit <- m.awaitDamage(ctx, etcd) }()
 	go func() { unfit <- m.awaitOtherStore(ctx, etcd) }()
 	go m.keepPace(ctx, etcd)
@@ -95,7 +98,7 @@ func (m *server) run(ctx context.Context) error {
 		case <-ready:
 			go etcd.KV().Commit() // until its first, a new store logs errors about its version
 			go clearAlarms(ctx, etcd.EtcdServer)
-			go newClientServer(etcd, m.config.QuotaBytes).Serve(m.door) //nolint:errcheck // ends with the process
+			go m.newClientServer(etcd).Serve(m.door) //nolint:errcheck // ends with the process
 			m.waiting.Store(new(""))
 			m.log.Info("store member is ready", "after", time.Since(began).Round(time.Millisecond).String())
 		case <-etcd.StopNotify():

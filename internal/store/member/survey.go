@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"time"
 )
@@ -54,28 +55,42 @@ func (m *server) survey(ctx context.Context, lastResort string) (answers map[str
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type answer struct {
-		name   string
-		status status
-		err    error
+		name, from string
+		status     status
+		err        error
 	}
 	results := make(chan answer, len(m.config.Members))
 	for name := range m.config.Members {
 		go func() {
-			s, err := m.askStatus(ctx, name)
-			results <- answer{name, s, err}
+			a := answer{name: name}
+			trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { a.from = got.Conn.RemoteAddr().String() }}
+			a.status, a.err = m.askStatus(httptrace.WithClientTrace(ctx, trace), name)
+			results <- a
 		}()
 	}
 	answers = map[string]status{}
+	heard := map[string]string{} // by address, so that a member that does not name itself counts once too
+	var otherRosters int
 	for range m.config.Members {
 		a := <-results
+		if other := heard[a.from]; a.err == nil && other != "" {
+			a.err = fmt.Errorf("its address leads to the same member as that of %s", other)
+		}
+		if errors.Is(a.err, errOtherRoster) {
+			otherRosters++
+		}
 		if a.err != nil {
 			absences = errors.Join(absences, fmt.Errorf("%s: %w", a.name, a.err))
 			continue
 		}
+		heard[a.from] = a.name
 		if answers[a.name] = a.status; a.status.Serving && a.name != lastResort {
 			delete(answers, lastResort)
 			break
 		}
+	}
+	if otherRosters >= quorumOf(len(m.config.Members)) {
+		absences = fmt.Errorf("%w: %w", errMisconfigured, absences)
 	}
 	return answers, absences
 }
