@@ -99,6 +99,10 @@ func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
 		return
 	}
+	if n.engine.HandshakesStalled() > stuckAfter {
+		http.Error(w, "no DTLS handshake can begin", http.StatusServiceUnavailable)
+		return
+	}
 	_, _ = fmt.Fprintln(w, "ok")
 }
 

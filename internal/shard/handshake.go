@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/transport"
 )
@@ -85,3 +86,6 @@ func (s *Session) freeHandshake() {
 		s.handshake = nil
 	}
 }
+
+// HandshakesStalled is how long handshakes have waited with none beginning.
+func (e *Engine) HandshakesStalled() time.Duration { return e.workers.Stalled() }

@@ -2,17 +2,21 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
+	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v4"
 	"github.com/pion/dtls/v4/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v4/pkg/protocol"
 	"github.com/pion/logging"
+	"github.com/pion/transport/v5/deadline"
 
 	"github.com/brightbay/brightrelay/internal/srtp"
 )
@@ -44,10 +48,12 @@ type HandshakeConfig struct {
 	// retransmission timer that matters.
 	Relay   bool
 	Workers *Workers
-	// Send and Done are called on the handshake's own goroutine. Send may keep
+	// Send and Done are called on the handshake's own goroutines. Send may keep
 	// the datagram. Done is called once, also after Close.
 	Send func(datagram []byte)
 	Done func(Keys, error)
+
+	newest protocol.Version // of DTLS, for tests of the older one
 }
 
 // Handshake is a running DTLS handshake. It frees itself soon after its end.
@@ -61,12 +67,17 @@ type Handshake struct {
 func StartHandshake(config HandshakeConfig) *Handshake {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Handshake{inbound: make(chan []byte, handshakeQueue), cancel: cancel, ctx: ctx}
+	run := &handshakeRun{HandshakeConfig: config, link: link{
+		ctx: ctx, inbound: h.inbound, send: config.Send, copies: 1, workers: config.Workers, readBy: deadline.New(),
+	}}
+	if config.Relay {
+		run.link.copies = relayCopies
+	}
+	// The end is reported from outside, so that it does not depend on what a peer has made of pion's state.
+	context.AfterFunc(ctx, func() { run.finish(Keys{}, ctx.Err()) })
 	go func() {
 		defer cancel()
-		run := handshakeRun{HandshakeConfig: config, inbound: h.inbound}
-		if err := run.drive(ctx); !run.done {
-			config.Done(Keys{}, fmt.Errorf("DTLS handshake: %w", err))
-		}
+		run.drive(ctx, cancel)
 	}()
 	return h
 }
@@ -91,26 +102,24 @@ func (h *Handshake) Ended() bool { return h.ctx.Err() != nil }
 // peer's first SRTP packet, which shows that it has finished too.
 func (h *Handshake) Close() { h.cancel() }
 
-// handshakeRun is the state that only the handshake's goroutine holds.
+// handshakeRun is the state of a handshake's own goroutines.
 type handshakeRun struct {
 	HandshakeConfig
-	inbound  <-chan []byte
-	conn     *dtls.DetachedConn
-	deadline *time.Timer
-	verified bool
-	done     bool
+	link     link
+	verified atomic.Bool
+	finished sync.Once
 }
 
 var quietLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 
-func (r *handshakeRun) open() (*dtls.DetachedConn, error) {
+func (r *handshakeRun) open() (*dtls.Conn, error) {
 	common := []dtls.Option{
 		dtls.WithCertificates(r.Identity.certificate),
 		dtls.WithInsecureSkipVerify(true), // the fingerprint takes the place of a chain
 		dtls.WithVerifyPeerCertificate(r.verify),
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
 		dtls.WithMinVersion(protocol.Version1_2),
-		dtls.WithMaxVersion(protocol.Version1_3),
+		dtls.WithMaxVersion(cmp.Or(r.newest, protocol.Version1_3)),
 		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256), // each flight fits one datagram
 		dtls.WithFlightInterval(retransmitInterval),
 		dtls.WithDisableRetransmitBackoff(r.Relay),
@@ -123,88 +132,69 @@ func (r *handshakeRun) open() (*dtls.DetachedConn, error) {
 		client, server = append(client, option), append(server, option)
 	}
 	if r.Relay {
-		return dtls.DetachedClient(&net.UDPAddr{}, client...)
+		return dtls.Client(&r.link, nowhere, client...)
 	}
-	return dtls.DetachedServer(&net.UDPAddr{}, server...)
+	return dtls.Server(&r.link, nowhere, server...)
 }
 
 func (r *handshakeRun) verify(certificates [][]byte, _ [][]*x509.Certificate) error {
-	if r.verified = len(certificates) > 0 && r.Peer.matches(certificates[0]); !r.verified {
+	if r.verified.Store(len(certificates) > 0 && r.Peer.matches(certificates[0])); !r.verified.Load() {
 		return ErrFingerprint
 	}
 	return nil
 }
 
-// drive runs the handshake and its lingering, and returns what ended them.
-func (r *handshakeRun) drive(ctx context.Context) (err error) {
-	if r.conn, err = r.open(); err != nil {
-		return err
+// drive runs the handshake and its lingering.
+func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
+	giveBack, err := r.Workers.begin(ctx)
+	if err != nil {
+		return
 	}
-	defer func() { _ = r.conn.Close() }() // its close_notify is never sent
-	// A step's failure also arrives as an event, after the alert to send. Only Close may stop pion:
-	// cancelled just as it finishes, it reports success, and its next call never returns.
-	if err := r.Workers.begin(ctx, func() { _ = r.conn.Start(context.WithoutCancel(ctx)) }); err != nil {
-		return err
+	r.link.giveBack.Store(&giveBack)
+	defer r.link.endStep()
+	conn, err := r.open()
+	if err != nil {
+		r.finish(Keys{}, err)
+		return
 	}
-	r.deadline = time.NewTimer(HandshakeTimeout)
-	defer r.deadline.Stop()
-	for {
-		if err := r.handleEvents(); err != nil {
-			return err
-		}
-		select {
-		case datagram := <-r.inbound:
-			r.Workers.do(func() { _ = r.conn.HandleDatagram(datagram, nil) })
-		case <-r.conn.EventReady():
-		case <-r.deadline.C:
-			return context.DeadlineExceeded
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	timeout := time.AfterFunc(HandshakeTimeout, func() {
+		r.finish(Keys{}, context.DeadlineExceeded)
+		cancel()
+	})
+	defer timeout.Stop()
+	defer conn.Close() //nolint:errcheck // the link sends nothing by then
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		r.finish(Keys{}, err)
+		return
 	}
-}
-
-func (r *handshakeRun) handleEvents() error {
-	for {
-		switch event := r.conn.NextEvent(); event.Kind {
-		case dtls.DetachedNoEvent:
-			return nil
-		case dtls.DetachedClosed:
-			return event.Err
-		case dtls.DetachedWriteDatagrams:
-			r.send(event.Datagrams)
-		case dtls.DetachedHandshakeDone:
-			keys, err := r.keys()
-			if err != nil {
-				return err
-			}
-			r.done = true
-			r.deadline.Reset(linger)
-			r.Done(keys, nil)
-		default: // there is no data channel
-		}
+	keys, err := r.keys(conn)
+	if r.finish(keys, err); err != nil {
+		return
+	}
+	timeout.Reset(linger)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	// There is no data channel, but data that nobody reads would keep pion's reader, and its worker.
+	for discard := make([]byte, 1); ctx.Err() == nil && !errors.Is(err, io.EOF); {
+		_, err = conn.Read(discard)
 	}
 }
 
-func (r *handshakeRun) send(flight [][]byte) {
-	copies := 1
-	if r.Relay {
-		copies = relayCopies
+// finish reports the first outcome.
+func (r *handshakeRun) finish(keys Keys, err error) {
+	if err != nil {
+		err = fmt.Errorf("DTLS handshake: %w", err)
 	}
-	for range copies {
-		for _, datagram := range flight {
-			r.Send(datagram)
-		}
-	}
+	r.finished.Do(func() { r.Done(keys, err) })
 }
 
 // keys exports the SRTP keys as RFC 5764, section 4.2, lays them out.
-func (r *handshakeRun) keys() (Keys, error) {
-	if !r.verified {
+func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
+	if !r.verified.Load() {
 		return Keys{}, ErrFingerprint
 	}
-	profile, _ := r.conn.SelectedSRTPProtectionProfile()
-	state, ok := r.conn.ConnectionState()
+	profile, _ := conn.SelectedSRTPProtectionProfile()
+	state, ok := conn.ConnectionState()
 	if !ok || profile != dtls.SRTP_AEAD_AES_128_GCM {
 		return Keys{}, errors.New("the peer does not support SRTP with AEAD_AES_128_GCM")
 	}

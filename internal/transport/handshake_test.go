@@ -2,11 +2,8 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -119,40 +116,22 @@ func TestClosedHandshakeReportsAnError(t *testing.T) {
 	}
 }
 
-// lateContext holds pion back from its wait for the handshake's end until it is cancelled,
-// as a starved thread does once in 30,000 handshakes.
-type lateContext struct{ context.Context }
-
-func (c lateContext) Done() <-chan struct{} {
-	if caller, _, _, _ := runtime.Caller(1); strings.HasSuffix(runtime.FuncForPC(caller).Name(), "(*Conn).handshake") {
-		<-c.Context.Done()
-	}
-	return c.Context.Done()
-}
-
 func TestAHandshakeClosedJustAsItFinishesEnds(t *testing.T) {
-	for range 40 { // two random choices of select must both go wrong
-		relay, client := newSide(t), newSide(t)
-		ctx, cancel := context.WithCancel(t.Context())
-		h := &Handshake{inbound: make(chan []byte, handshakeQueue), cancel: cancel, ctx: ctx}
-		relay.handshake.Store(h)
-		client.start(t, false, relay, relay.identity.Fingerprint, never)
-		run := handshakeRun{inbound: h.inbound, HandshakeConfig: HandshakeConfig{
-			Identity: relay.identity, Peer: client.identity.Fingerprint, Relay: true, Workers: NewWorkers(1),
-			Send: func(datagram []byte) { client.handshake.Load().Receive(datagram) },
-			Done: func(Keys, error) {
-				h.Close()
-				time.Sleep(time.Millisecond)
-				h.Receive([]byte{22, 0})
-			},
-		}}
-		ended := make(chan struct{})
-		go func() { _ = run.drive(lateContext{ctx}); close(ended) }()
-		select {
-		case <-ended:
-		case <-time.After(HandshakeTimeout):
-			t.Fatal("the handshake hangs")
-		}
+	for i := range 40 {
+		synctest.Test(t, func(t *testing.T) { // it fails if a goroutine is left
+			relay, client := newSide(t), newSide(t)
+			var flights atomic.Int64
+			client.start(t, false, relay, relay.identity.Fingerprint, func() bool {
+				if flights.Add(1) > int64(i%4) {
+					go relay.handshake.Load().Close()
+				}
+				return false
+			})
+			relay.start(t, true, client, client.identity.Fingerprint, func() bool { return relay.handshake.Load() == nil })
+			<-relay.done
+			relay.handshake.Load().Close()
+			relay.handshake.Load().Receive([]byte{22, 0})
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/pion/stun/v4"
 )
@@ -18,17 +17,16 @@ func NewProbe(relay, client Credentials, id CheckID) []byte {
 // NewLargeProbe builds a check that is filled up to a size, or to three bytes less.
 func NewLargeProbe(relay, client Credentials, id CheckID, size int) []byte {
 	const header, filler = 4, 0xC0FF // unassigned, and of the range that a client ignores
-	fill := (size - len(NewProbe(relay, client, id)) - header) &^ 3
+	fill := max(0, size-len(NewProbe(relay, client, id))-header) &^ 3
 	return newProbe(relay, client, id, stun.RawAttribute{Type: filler, Value: make([]byte, fill)})
 }
 
 func newProbe(relay, client Credentials, id CheckID, more ...stun.Setter) []byte {
-	return stun.MustBuild(slices.Concat([]stun.Setter{
-		stun.BindingRequest, stun.NewTransactionIDSetter(id),
-		stun.NewUsername(client.Ufrag + ":" + relay.Ufrag),
+	return signed(client.Password, append([]stun.Setter{
+		stun.BindingRequest, stun.NewTransactionIDSetter(id), username(client, relay),
 		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
-	}, more, []stun.Setter{stun.NewShortTermIntegrity(client.Password), stun.Fingerprint})...).Raw
+	}, more...)...)
 }
 
 // AnswerProbe returns the client's reply, or nil if the datagram is no probe signed for it.
@@ -38,7 +36,7 @@ func AnswerProbe(datagram []byte, client Credentials) []byte {
 	if !decode(datagram, &m) || m.Type != stun.BindingRequest || integrity.Check(&m) != nil {
 		return nil
 	}
-	return stun.MustBuild(stun.BindingSuccess, stun.NewTransactionIDSetter(m.TransactionID), integrity, stun.Fingerprint).Raw
+	return signed(client.Password, stun.BindingSuccess, stun.NewTransactionIDSetter(m.TransactionID))
 }
 
 // ReplyID returns the id of the check that a datagram claims to answer. IsReply tells whether it does.

@@ -174,6 +174,9 @@ func parseDescription(text string) (d *description, err error) {
 	if d.ice.Ufrag == "" || d.ice.Password == "" {
 		return nil, errors.New("need a=ice-ufrag and a=ice-pwd")
 	}
+	if max(len(d.ice.Ufrag), len(d.ice.Password)) > maxCredential {
+		return nil, fmt.Errorf("a=ice-ufrag and a=ice-pwd may have %d characters each", maxCredential)
+	}
 	d.fingerprint, err = parseFingerprints(d.shared("fingerprint"))
 	return d, err
 }

@@ -14,6 +14,9 @@ import (
 // Credentials are one side's ICE username fragment and password.
 type Credentials struct{ Ufrag, Password string }
 
+// maxCredential is the longest of either (RFC 8839, 5.4). Each check carries the one and is signed with the other.
+const maxCredential = 256
+
 // NewCredentials returns random Credentials.
 func NewCredentials() Credentials {
 	const ufragLength = 12 // 60 bits, so that no two of a relay's sessions share one
@@ -33,12 +36,21 @@ const (
 // and renews consent. Send one every few seconds.
 func NewCheck(client, relay Credentials) []byte {
 	tiebreaker := sha256.Sum256([]byte(client.Ufrag)) // random, and the same in each check
-	return stun.MustBuild(stun.BindingRequest, stun.TransactionID,
-		stun.NewUsername(relay.Ufrag+":"+client.Ufrag),
+	return signed(relay.Password, stun.BindingRequest, stun.TransactionID, username(relay, client),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: tiebreaker[:8]},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
-		stun.RawAttribute{Type: stun.AttrUseCandidate},
-		stun.NewShortTermIntegrity(relay.Password), stun.Fingerprint).Raw
+		stun.RawAttribute{Type: stun.AttrUseCandidate})
+}
+
+// signed builds a message. It takes only headers and raw attributes, which cannot fail, whatever a peer has put in them.
+func signed(password string, parts ...stun.Setter) []byte {
+	var m stun.Message
+	_ = m.Build(append(parts, stun.NewShortTermIntegrity(password), stun.Fingerprint)...)
+	return m.Raw
+}
+
+func username(to, from Credentials) stun.RawAttribute {
+	return stun.RawAttribute{Type: stun.AttrUsername, Value: []byte(to.Ufrag + ":" + from.Ufrag)}
 }
 
 // IsReply reports whether a datagram is the relay's signed yes to a check.

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/transport/v5/deadline"
+)
+
+// link is the socket that pion's DTLS is given. pion reads the next datagram only once it has dealt
+// with the last, so the time between two reads is a step, for which the link borrows a worker.
+//
+// pion's DetachedConn would need no socket, but a peer can leave it in a call that nothing can end.
+type link struct {
+	ctx      context.Context
+	inbound  <-chan []byte
+	send     func(datagram []byte)
+	copies   int
+	workers  *Workers
+	readBy   *deadline.Deadline
+	giveBack atomic.Pointer[func()]
+}
+
+var nowhere = &net.UDPAddr{}
+
+func (l *link) endStep() {
+	if giveBack := l.giveBack.Swap(nil); giveBack != nil {
+		(*giveBack)()
+	}
+}
+
+func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	l.endStep()
+	select {
+	case datagram := <-l.inbound:
+		giveBack, err := l.workers.lend(l.ctx)
+		if err != nil {
+			return 0, nil, net.ErrClosed
+		}
+		l.giveBack.Store(&giveBack)
+		return copy(buffer, datagram), nowhere, nil
+	case <-l.readBy.Done():
+		return 0, nil, os.ErrDeadlineExceeded
+	case <-l.ctx.Done():
+		return 0, nil, net.ErrClosed
+	}
+}
+
+// WriteTo sends nothing once the handshake has ended. A close_notify would end the peer's media too.
+func (l *link) WriteTo(datagram []byte, _ net.Addr) (int, error) {
+	if l.ctx.Err() == nil {
+		datagram = bytes.Clone(datagram)
+		for range l.copies {
+			l.send(datagram)
+		}
+	}
+	return len(datagram), nil
+}
+
+func (l *link) SetReadDeadline(t time.Time) error {
+	l.readBy.Set(t)
+	return nil
+}
+
+func (l *link) SetDeadline(t time.Time) error    { return l.SetReadDeadline(t) }
+func (l *link) SetWriteDeadline(time.Time) error { return nil }
+func (l *link) LocalAddr() net.Addr              { return nowhere }
+func (l *link) Close() error                     { return nil }
