@@ -164,10 +164,10 @@ func FuzzJoin(f *testing.F) {
 }
 
 func TestNoOrderOfRecordsHangsAHandshake(t *testing.T) {
-	const seeds = 150
+	const first, seeds = 2200, 150 // one of these hangs pion's DetachedConn
 	connected := 0
 	for seed := range uint64(seeds) {
-		if join(t, "", "", seed) {
+		if join(t, "", "", first+seed) {
 			connected++
 		}
 	}

@@ -10,7 +10,7 @@
 
 **Fix.** The handshake uses pion's ordinary `Conn` over a socket in memory (`link`), which has no such signals and ends with its context. That order of records now connects. A worker is lent for 100 ms at most, the outcome is reported from outside pion, and `/healthz` fails when handshakes have waited 5 s with none beginning. pion/dtls went to v4.0.5, which bounds what a DTLS 1.3 peer can make it keep.
 
-**Test.** `TestALastFlightOutOfOrderBesideARepeatedRecordConnects` hangs on ce391a4. `TestNoOrderOfRecordsHangsAHandshake` plays 150 seeded orders in both versions, and fails on any goroutine that is left. `TestAStepThatNeverEndsHoldsUpNoOther` and `TestWorkersAreStalledOnlyWhileNoHandshakeBegins` cover the workers.
+**Test.** `TestALastFlightOutOfOrderBesideARepeatedRecordConnects` hangs on ce391a4. `TestNoOrderOfRecordsHangsAHandshake` plays 150 seeded orders in both versions, and fails on any goroutine that is left. From seed 0 on, ce391a4 hangs at 2,322, and the fix passed all 12,000. `TestAStepThatNeverEndsHoldsUpNoOther` and `TestWorkersAreStalledOnlyWhileNoHandshakeBegins` cover the workers.
 
 **Cost.** None measured: both sides of a handshake take 2.65 ms and 312 kB, against 2.73 ms and 299 kB (one run each, on shared cores). The relay sends a datagram's three copies together, where it repeated whole flights.
 
