@@ -15,11 +15,17 @@ const (
 	sweepPageEvery = time.Second
 )
 
+func (c *Cluster) expired(r room.Room) bool {
+	return ask(c, func(p *plan.Planner, _ time.Duration) bool {
+		return p.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry)
+	})
+}
+
 func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
 	inParallel(ids, func(id string) {
-		err := c.config.Store.Delete(ctx, id, func(r room.Room) bool { return plan.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry) })
+		err := c.config.Store.Delete(ctx, id, c.expired)
 		if err != nil {
 			c.count("writes_failed", 1)
 		}
@@ -38,7 +44,7 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
 			var ids []string
 			for _, r := range page.Rooms {
-				if after = r.ID; plan.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry) {
+				if after = r.ID; c.expired(r) {
 					ids = append(ids, r.ID)
 				}
 			}

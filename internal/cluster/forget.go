@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -88,15 +87,7 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	for _, r := range rooms {
 		ids = append(ids, r.ID)
 	}
-	failed := c.write(ctx, ids, func(r *room.Room) {
-		if r.Owner == relay && r.Standby != "" {
-			r.Promote(r.Standby, r.Epoch+1)
-		} else if r.Owner == relay {
-			r.Release()
-		}
-		r.SetStandbys(slices.DeleteFunc(r.Standbys(), func(name string) bool { return name == relay }))
-		plan.DropFormer(r, relay, math.MaxUint64)
-	})
+	failed := c.write(ctx, ids, func(r *room.Room) { plan.Forget(r, relay, c.config.Clock.Now()) })
 	if failed > 0 {
 		return store.ErrUnavailable
 	}

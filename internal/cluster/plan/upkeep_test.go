@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func TestEmptyRoomsAreReleasedAFewAtATimeWhenTheStoreIsQuiet(t *testing.T) {
@@ -77,5 +78,41 @@ func TestAStoppingRelayWaitsOnlyWhileThatCanHelp(t *testing.T) {
 	early := f.Drained(f.now, 1)
 	if f.run(time.Second); early || !f.Drained(f.now, 1) {
 		t.Error("it must give up soon after its last heir is gone, and not at once")
+	}
+}
+
+func TestNoRecordGoesByItselfWhileARelayMayCarryItsRoomByAClaim(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		f, elder := newFixture(2), store.Relay{Name: "n1", TwoStandbys: true, Started: noon}
+		if upgraded {
+			elder.StoreOnly = noon
+		}
+		f.SetRelays([]store.Relay{{Name: "n0"}, elder})
+		closed := room.Room{ID: "deleted", Owner: "n0", Epoch: 1, Closed: true}
+		f.write(closed)
+		deleted, swept := len(f.upkeepWith(nil, false).Delete) > 0, f.Expired(closed, noon, time.Hour)
+		expired := f.Expired(room.Room{Epoch: 2}, noon, time.Hour)
+		if deleted != upgraded || swept != upgraded || expired != upgraded {
+			t.Errorf("upgraded = %v: deleted by its owner %v, by the sweep %v, and expired %v", upgraded, deleted, swept, expired)
+		}
+	}
+}
+
+func TestALongLessonsRoomDoesNotExpireWhenItsRelayIsTakenOff(t *testing.T) {
+	for name, takeOff := range map[string]func(*fixture, *room.Room){
+		"it is forgotten":             func(_ *fixture, r *room.Room) { Forget(r, "n0", noon) },
+		"a former owner is forgotten": func(_ *fixture, r *room.Room) { r.Release(); Forget(r, "n0", noon) },
+		"a former owner returns": func(f *fixture, r *room.Room) {
+			r.Release()
+			f.write(*r)
+			f.Tend(noon, r, f.Upkeep(f.now, noon, nil, false), room.Presence{})
+		},
+	} {
+		f, r := newFixture(1), running("r", 2, "n0")
+		r.Created, r.Used = noon.Add(-2*time.Hour), noon.Add(-2*time.Hour)
+		takeOff(f, &r)
+		if f.Expired(r, noon.Add(time.Minute), time.Hour) || !f.Expired(r, noon.Add(2*time.Hour), time.Hour) {
+			t.Errorf("%s: the room must be kept for an hour from then: %+v", name, r)
+		}
 	}
 }
