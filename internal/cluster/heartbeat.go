@@ -67,7 +67,7 @@ func (s sealer) open(packet []byte) (h heartbeat, ok bool) {
 
 func (c *Cluster) send(h heartbeat, to netip.AddrPort) {
 	h.From, h.Store = c.name, c.config.Store.Identity()
-	if _, err := c.config.Heartbeats.WriteToUDPAddrPort(c.sealer.seal(h), to); err != nil {
+	if !c.outlet.send(c.sealer.seal(h), h.To, to) {
 		c.count("heartbeats_unsent", 1)
 	}
 }
@@ -110,9 +110,12 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		switch h, ok := c.sealer.open(packet[:max(n, 0)]); {
-		case !ok || h.To != c.name:
+		h, ok := c.sealer.open(packet[:max(n, 0)])
+		if !ok || h.To != c.name {
 			c.count("heartbeats_rejected", 1)
+			continue
+		}
+		switch c.outlet.heard(h.From); {
 		case c.config.Store.Identity() != "" && c.isOtherStore(h.Store):
 			c.onStranger(h, from)
 		case h.Ask != nil:
