@@ -14,11 +14,12 @@ import (
 // 6% more, and a relay's heartbeats do not grow with the cluster.
 const spread = 16
 
-// ring orders the registered relays. It does not change.
+// ring orders the registered relays. Their order does not change.
 type ring struct {
 	relays     []store.Relay
 	index      map[string]int
 	neighbours map[string]neighbours // a cache
+	absent     map[string]bool       // those that have long been silent
 	// maxStandbys is one while any node would drop a second from a record that it rewrites.
 	maxStandbys int
 }
@@ -77,24 +78,42 @@ func (r *ring) relay(name string) (store.Relay, bool) {
 	return store.Relay{}, false
 }
 
-// neighboursOf returns the relays that follow one on the ring.
+func (r *ring) setAbsent(absent map[string]bool) {
+	r.absent = absent
+	clear(r.neighbours)
+}
+
+// neighboursOf returns the relays that follow one on the ring, and a further one for each of them that is draining or absent.
 func (r *ring) neighboursOf(name string) neighbours {
 	n, cached := r.neighbours[name]
 	start, known := r.index[name]
 	if cached || !known {
 		return n
 	}
-	for step := 1; step < len(r.relays); step++ {
-		next, list := r.relays[(start+step)%len(r.relays)], &n.otherZone
+	var otherZone, sameZone []store.Relay
+	for _, next := range slices.Concat(r.relays[start+1:], r.relays[:start]) {
 		if next.Zone == r.relays[start].Zone {
-			list = &n.sameZone
-		}
-		if len(*list) < spread {
-			*list = append(*list, next.Name)
+			sameZone = append(sameZone, next)
+		} else {
+			otherZone = append(otherZone, next)
 		}
 	}
+	n = neighbours{r.nearest(otherZone), r.nearest(sameZone)}
 	r.neighbours[name] = n
 	return n
+}
+
+func (r *ring) nearest(relays []store.Relay) (names []string) {
+	for i, fit := 0, 0; i < len(relays) && fit < spread; i++ {
+		isFit := !relays[i].Draining && !r.absent[relays[i].Name]
+		if isFit {
+			fit++
+		}
+		if isFit || i < spread {
+			names = append(names, relays[i].Name)
+		}
+	}
+	return names
 }
 
 // standbys returns the usable relays over which an owner's first standbys are spread.
@@ -120,7 +139,7 @@ func (r *ring) sharers(owner string) int {
 			}
 		}
 		if count > 0 {
-			return count
+			return min(count, spread)
 		}
 	}
 	return 0
