@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -42,8 +43,8 @@ type Directory interface {
 	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
 	// Complained says that a room's Presence has a complaint.
 	Complained(roomID string)
-	// Left takes the "leave" of a client that has no session here. It does not wait.
-	Left(roomID, client string)
+	// Left has a client's word stored, once the delay has passed. It does not wait.
+	Left(d room.Departure, delay time.Duration)
 	// Mirror passes a Mirror to a standby's Hub.Host.
 	Mirror(ctx context.Context, standby string, m Mirror) (Hosted, error)
 	// AskOwner has the room's owner call Hub.Remirror. It does not wait.
@@ -120,12 +121,15 @@ func (h *Hub) Counters() map[string]uint64 {
 // Close ends every session.
 func (h *Hub) Close() {
 	h.closed.Store(true) // the standbys must keep their sessions
-	h.mu.Lock()
-	ids := slices.Collect(maps.Keys(h.lessons))
-	h.mu.Unlock()
-	for _, id := range ids {
+	for _, id := range h.lessonIDs() {
 		h.with(id, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
 	}
+}
+
+func (h *Hub) lessonIDs() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.lessons))
 }
 
 func (h *Hub) setActive(s *session, active bool) {

@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -44,7 +45,9 @@ type session struct {
 	active       bool         // it is the owner's, not a standby's
 	connected    bool
 	ended        bool
+	identity     string // of its room
 	switched     uint64
+	searched     complaint // when its socket at this second standby was last new
 	doubt        doubt
 	probing      bool  // between the spells of its doubt
 	doubtForAll  doubt // of a spell in which the owner hears nobody in the room
@@ -115,9 +118,9 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeComplain:
 		l.complain(s.claims.Member, m.Epoch)
 	case protocol.TypeSwitched:
-		l.departed(s, min(m.Epoch, l.record.Epoch))
+		l.switched(s, m.Epoch)
 	case protocol.TypeLeave:
-		l.departed(s, everyEpoch)
+		l.departed(s, room.EveryEpoch)
 		l.end(s, nil)
 	default: // from a newer client
 	}

@@ -45,7 +45,6 @@ func (l *lesson) upkeep() {
 		l.lastKeepalive = time.Now()
 		l.broadcast(l.routeMessage())
 	}
-	l.forgetDepartures()
 	l.forgetLapsed()
 	l.after(upkeepEvery, l.upkeep)
 }

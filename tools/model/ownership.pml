@@ -256,12 +256,13 @@ inline apply(learner, later) {
     printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); \
     copy(w, stored[top]); w.clients = w.clients & ~BIT(c); write() }
 
-/* An entry goes on its relay's own word, or on that of its last client. The wait after that outlasts every held packet. */
+/* An entry goes on its relay's own word, or on that of its last client. The wait after that outlasts every held packet.
+ * Whichever relay has a client's word may store it, also when it has lost the room since. */
 inline tend() {
   copy(w, stored[top]);
   for (i : 1 .. EPOCHS - 1) {
     for (j : 0 .. CLIENTS - 1) {
-      if :: STILL_OWNS && LEFT(r, j) > i -> w.former[i] = w.former[i] & ~BIT(j) :: else fi
+      if :: LEFT(r, j) > i -> w.former[i] = w.former[i] & ~BIT(j) :: else fi
     }
     if :: !FORMER_CLIENTS(w.former[i]) || FORMER_RELAY(w.former[i]) == r && i < VIEW(r).epoch -> w.former[i] = 0 :: else fi;
     ok = ok || w.former[i] != stored[top].former[i]
@@ -295,7 +296,7 @@ end:
   :: LEARN(2) :: LEARN(3) :: LEARN(4) :: LEARN(5) :: LEARN(6) :: LEARN(7) :: LEARN(8) :: LEARN(9)
   :: MIRROR(0) :: MIRROR(1) :: MIRROR(2)
 
-  /* A room changes hands only through the store. */
+  /* A room changes hands only through the store. Either standby may take it at any time, whatever the other does. */
   :: d_step { MAY_WRITE && (stored[top].standbys & BIT(r)) && stored[top].epoch < EPOCHS ->
        printf("relay %d takes the room over\n", r); copy(w, stored[top]); retire();
 #ifdef FORMER_STANDS_BY
@@ -333,8 +334,9 @@ inline follow(route) {
   d_step { stay[c] && VIEW(r).life == stay[c] && VIEW(r).epoch > told[c] -> \
     printf("client %d follows %d's route to epoch %d\n", c, r, VIEW(r).epoch); follow(VIEW(r)) }
 
+/* The client may know of a takeover before the new owner does. */
 #define SWITCHED(r) \
-  d_step { uses[c] == r && OWNS(r) && VIEW(r).life == stay[c] && LEFT(r, c) < told[c] && told[c] > 1 -> \
+  d_step { uses[c] == r && SERVES(VIEW(r), r) && VIEW(r).life == stay[c] && LEFT(r, c) < told[c] && told[c] > 1 -> \
     printf("client %d tells %d that it has switched to epoch %d\n", c, r, told[c]); LEFT(r, c) = told[c] }
 
 #ifdef TOKEN_ALONE

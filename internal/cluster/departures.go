@@ -1,0 +1,106 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+const (
+	// departureAgainAfter is how often a word looks for the takeover of an owner that still lists its client.
+	departureAgainAfter = time.Second
+	// departuresWithin is how long a relay that is stopping stays for the words that it holds.
+	departuresWithin = signal.MediaLifetime + writeWithin
+)
+
+// departures are the clients' words that no owner will store. This relay may be none of their rooms'.
+type departures struct {
+	mu    sync.Mutex
+	words map[leaver]heldWord
+}
+
+type leaver struct{ room, client string }
+
+type heldWord struct {
+	room.Departure
+	due time.Time
+}
+
+// Left implements signal.Directory.
+func (c *Cluster) Left(d room.Departure, delay time.Duration) {
+	c.departures.mu.Lock()
+	defer c.departures.mu.Unlock()
+	who := leaver{d.Room, d.Client}
+	if held := c.departures.words[who]; held.Below < d.Below || held.Below != room.EveryEpoch && held.Identity != d.Identity {
+		c.departures.words[who] = heldWord{d, time.Now().Add(delay)}
+	}
+}
+
+// ripe lists the words that are due, by room.
+func (ds *departures) ripe() map[string][]room.Departure {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	byRoom := map[string][]room.Departure{}
+	for _, held := range ds.words {
+		if time.Now().After(held.due) {
+			byRoom[held.Room] = append(byRoom[held.Room], held.Departure)
+		}
+	}
+	return byRoom
+}
+
+// settle keeps a word until the store shows that it matters no more.
+func (ds *departures) settle(d room.Departure, result store.Result) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	switch who := (leaver{d.Room, d.Client}); {
+	case ds.words[who].Departure != d: // the client has said more since
+	case result.Err == nil && !d.Matters(result.Room), errors.Is(result.Err, store.ErrNotFound), errors.Is(result.Err, store.ErrUnreadable):
+		delete(ds.words, who)
+	default:
+		ds.words[who] = heldWord{d, time.Now().Add(departureAgainAfter)}
+	}
+}
+
+func (ds *departures) any() bool {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	return len(ds.words) > 0
+}
+
+func (c *Cluster) storeDepartures(ctx context.Context) {
+	ripe := c.departures.ripe()
+	var rooms []room.Room
+	for id := range ripe {
+		rooms = append(rooms, room.Room{ID: id})
+	}
+	c.config.Store.UpdateKnown(ctx, rooms, func(r *room.Room) error {
+		for _, d := range ripe[r.ID] {
+			if d.Apply(r) {
+				r.Attend(c.config.Clock.Now())
+			}
+		}
+		return nil
+	}, func(results []store.Result) {
+		for _, result := range results {
+			for _, d := range ripe[result.ID] {
+				c.departures.settle(d, result)
+			}
+		}
+	})
+}
+
+// awaitDepartures keeps a relay that is stopping from taking a client's word with it.
+func (c *Cluster) awaitDepartures(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, departuresWithin)
+	defer cancel()
+	until(ctx, func() bool {
+		return !c.config.Hub.HoldsDepartures() && !c.departures.any() || ask(c, (*plan.Planner).Storeless) > writeWithin
+	})
+}
