@@ -2,6 +2,9 @@ module github.com/brightbay/brightrelay
 
 go 1.26.8
 
+// A Multipath TCP connection outlives a cut, whatever limits its socket has.
+godebug multipathtcp=0
+
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1

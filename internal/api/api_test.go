@@ -191,6 +191,10 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"PATCH /v1/rooms/a/budget", `{"max_age_ms":18446744074110}`, CodeInvalid, "max_age_ms"}, // wraps to 400 ms
 		{"PATCH /v1/rooms/b/budget", "", CodeNotFound, ""},
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":-1}`, CodeInvalid, "ttl_seconds"},
+		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":0}`, CodeInvalid, "ttl_seconds"},
+		{"DELETE /v1/rooms/a", `{"member":"pupil"}`, CodeInvalid, "member"},
+		{"DELETE /v1/rooms/a/members/pupil", strings.Repeat(" ", maxBody+1), CodeTooLarge, ""},
+		{"PUT /v1/relays/n0/drain", `{"drain":false}`, CodeInvalid, "drain"},
 		{"GET /v1/rooms?limit=many", "", CodeInvalid, "limit"},
 		{"GET /v1/backup?after=a", "", CodeInvalid, "after"},
 		{"GET /v1/backup?after=2@ANOTHERSTORE/a", "", CodeInvalid, "after"},

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -67,18 +69,24 @@ func (s *server) restore(r *http.Request) (any, error) {
 			ids, saved[record.ID] = append(ids, record.ID), record
 		}
 	}
+	ctx, cancel := whileWanted(r)
+	defer cancel()
 	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
-	epoch, err := s.Store.NextEpoch(r.Context(), uint64(s.Clock.Now().UnixMilli()))
+	epoch, err := s.Store.NextEpoch(ctx, uint64(s.Clock.Now().UnixMilli()))
 	if err != nil {
 		return nil, err
 	}
+	run := r.URL.Query().Get("run")
+	call := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: callOf(r).noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
 	var result RestoreResult
 	var applying errgroup.Group
-	for i, outcome := range s.Store.UpsertMany(r.Context(), ids, func(record *room.Room) error {
-		if kept[record.ID] = record.Revision != 0 && !record.Closed; !kept[record.ID] {
+	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
+		if record.Revision == 0 || record.Closed {
 			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
+			record.NoteCall(call, s.Clock.Now())
 		}
+		kept[record.ID] = !record.ChangedBy(call.ID)
 		return nil
 	}) {
 		switch {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/brightbay/brightrelay/internal/wait"
 )
@@ -75,6 +76,9 @@ func (c *Client) Rooms(ctx context.Context, after string, limit int) (RoomPage, 
 
 // PutMember adds a member, or changes their name and role.
 func (c *Client) PutMember(ctx context.Context, roomID string, m Member) (Member, error) {
+	if !utf8.ValidString(m.Name) { // the encoder would silently replace the bytes
+		return Member{}, invalid("name", "is not UTF-8")
+	}
 	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m)
 }
 
@@ -85,8 +89,10 @@ func (c *Client) RemoveMember(ctx context.Context, roomID, member string) error 
 
 // Token makes a token for a member. Zero ttl means DefaultTokenTTL.
 func (c *Client) Token(ctx context.Context, roomID, member string, ttl time.Duration) (Token, error) {
-	// Rounding away from zero keeps any other ttl from becoming the default.
-	body := TokenRequest{TTLSeconds: int(ttl/time.Second) + cmp.Compare(ttl%time.Second, 0)}
+	var body TokenRequest
+	if ttl != 0 { // it is rounded away from zero
+		body.TTLSeconds = new(int(ttl/time.Second) + cmp.Compare(ttl%time.Second, 0))
+	}
 	return request[Token](ctx, c, http.MethodPost, memberPath(roomID, member)+"/token", body)
 }
 
@@ -127,7 +133,7 @@ func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
 
 // Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
 func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {
-	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore", page)
+	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?run="+url.QueryEscape(page.Run), page)
 }
 
 // segment keeps any ID, however wrong, within its own part of the path. Otherwise
@@ -149,8 +155,18 @@ func request[T any](ctx context.Context, c *Client, method, path string, body an
 	return answer, err
 }
 
+// keepMethod follows no redirect that turns a change into a GET, whose success would pass for the change's.
+func keepMethod(next *http.Request, via []*http.Request) error {
+	const maxRedirects = 10
+	if next.Method != via[0].Method || len(via) >= maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
-	client := cmp.Or(c.HTTP, http.DefaultClient)
+	client := *cmp.Or(c.HTTP, http.DefaultClient)
+	client.CheckRedirect = keepMethod
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(client.Timeout, defaultCallTimeout))
 	defer cancel()
 	var payload bytes.Buffer
@@ -180,7 +196,11 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 	if err != nil {
 		return &url.Error{Op: method, URL: req.URL.String(), Err: err}
 	}
-	if resp.StatusCode >= http.StatusMultipleChoices {
+	if target, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
+		return fmt.Errorf("%s %s was redirected to %s and not carried out: use that address", method, req.URL, target)
+	}
+	// A proxy's own page may come with 200, and a call with no answer to decode would take it for a success.
+	if resp.StatusCode >= http.StatusMultipleChoices || answer == nil && resp.StatusCode != http.StatusNoContent {
 		failure := &Error{}
 		if json.Unmarshal(data, failure) != nil || failure.Code == "" {
 			return fmt.Errorf("%s %s: %s: %.200s", method, req.URL, resp.Status, bytes.TrimSpace(data))

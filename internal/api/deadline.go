@@ -62,9 +62,6 @@ func (s *server) stampTime(w http.ResponseWriter) {
 func (s *server) byDeadline(r *http.Request, handle handler) (any, error) {
 	text := r.Header.Get(deadlineHeader)
 	if text == "" {
-		if r.Method != http.MethodGet && socketOf(r).stale() {
-			return nil, errStale
-		}
 		return handle(r)
 	}
 	deadline, err := time.Parse(time.RFC3339, text)

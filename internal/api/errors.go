@@ -48,7 +48,7 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"`
-	// Stored is what a pending restore has done. Its repeat counts those rooms as kept.
+	// Stored is what a pending restore has done. A repeat counts those rooms as kept, unless it names the same run.
 	Stored *RestoreResult `json:"stored,omitempty"`
 	// Relays are those that a pending change waits for.
 	Relays []string `json:"relays,omitempty"`

@@ -48,15 +48,32 @@ func validatePath(r *http.Request) error {
 // readBody decodes a JSON object. An empty body counts as {}.
 func readBody[T any](r *http.Request, limit int) (T, error) {
 	var value T
-	data, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
+	data, err := readAtMost(r.Body, limit)
+	if err == nil {
+		err = decodeJSON(data, &value)
+	}
+	return value, err
+}
+
+func readAtMost(body io.Reader, limit int) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, int64(limit)+1))
 	if err != nil {
-		return value, invalid("", "the body could not be read: %v", err)
+		return nil, invalid("", "the body could not be read: %v", err)
 	}
 	if len(data) > limit {
-		return value, &Error{Code: CodeTooLarge, Message: fmt.Sprintf("the body is over %d bytes", limit)}
+		return nil, &Error{Code: CodeTooLarge, Message: fmt.Sprintf("the body is over %d bytes", limit)}
 	}
-	err = decodeJSON(data, &value)
-	return value, err
+	return data, nil
+}
+
+// plainChange is a change whose body has no fields. One that names a member must not delete their room.
+func plainChange(handle handler) handler {
+	return change(maxBody, func(r *http.Request) (any, error) {
+		if _, err := readBody[struct{}](r, maxBody); err != nil {
+			return nil, err
+		}
+		return handle(r)
+	})
 }
 
 func decodeJSON(data []byte, value any) error {

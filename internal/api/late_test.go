@@ -18,34 +18,56 @@ import (
 // caller makes calls without a deadline, on one connection.
 type caller struct {
 	*rig
-	conn    net.Conn
-	answers *bufio.Reader
+	conn     net.Conn
+	answers  *bufio.Reader
+	deadline string // for the few that have one
+}
+
+func (r *rig) connect(node *httptest.Server) caller {
+	conn, err := net.Dial("tcp", node.Listener.Addr().String())
+	must(r.t, err)
+	r.t.Cleanup(func() { conn.Close() })
+	return caller{rig: r, conn: conn, answers: bufio.NewReader(conn)}
 }
 
 // dial returns once the node has answered on the connection.
 func (r *rig) dial(node *httptest.Server) caller {
-	conn, err := net.Dial("tcp", node.Listener.Addr().String())
-	must(r.t, err)
-	r.t.Cleanup(func() { conn.Close() })
-	c := caller{r, conn, bufio.NewReader(conn)}
+	c := r.connect(node)
 	c.call("GET time", "")
 	return c
 }
 
 func (c caller) call(route, body string) int {
+	c.write(c.text(route, body))
+	return c.status()
+}
+
+// text is a request as it is sent.
+func (c caller) text(route, body string) string {
 	method, path, _ := strings.Cut(route, " ")
 	request, err := http.NewRequestWithContext(c.t.Context(), method, "http://relay/v1/"+path, strings.NewReader(body))
 	must(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.Key)
-	must(c.t, request.Write(c.conn))
-	answer, err := http.ReadResponse(c.answers, request)
+	request.Header.Set(deadlineHeader, c.deadline)
+	var text strings.Builder
+	must(c.t, request.Write(&text))
+	return text.String()
+}
+
+func (c caller) write(text string) {
+	_, err := c.conn.Write([]byte(text))
+	must(c.t, err)
+}
+
+func (c caller) status() int {
+	answer, err := http.ReadResponse(c.answers, nil)
 	must(c.t, err)
 	must(c.t, answer.Body.Close())
 	return answer.StatusCode
 }
 
 func (r *rig) listen() *httptest.Server {
-	node := httptest.NewUnstartedServer(r.handler)
+	node := httptest.NewUnstartedServer(NoteAnswers(r.handler))
 	node.Listener = Listener(node.Listener)
 	r.t.Cleanup(node.Close)
 	return node

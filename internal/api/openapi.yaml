@@ -156,6 +156,8 @@ paths:
       operationId: restore
       summary: Add those of up to 500 saved rooms that do not exist
       description: A restored room has a higher epoch, and its earlier tokens are void. It is pending while a relay may still carry an earlier room of that ID.
+      parameters:
+        - {name: run, in: query, description: Any text that is new for each restore. A repeat with the same text counts what an earlier try stored as restored., schema: {type: string}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
       responses:

@@ -20,7 +20,9 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 }
 
 func (s *server) drain(r *http.Request) (any, error) {
-	return nil, s.Cluster.Drain(r.Context(), r.PathValue("relay"), r.Method == http.MethodPut)
+	ctx, cancel := whileWanted(r)
+	defer cancel()
+	return nil, s.Cluster.Drain(ctx, r.PathValue("relay"), r.Method == http.MethodPut)
 }
 
 func (s *server) forgetRelay(r *http.Request) (any, error) {

@@ -71,9 +71,6 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
 			record.Reopen(s.Clock.Now())
 		}
-		if err := s.refuseLateAddition(r, record, change.Members...); err != nil {
-			return err
-		}
 		if err := change.apply(record); err != nil {
 			return err
 		}
@@ -83,7 +80,7 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		s.touch(record)
 		return nil
 	}
-	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), put)
+	record, err := s.upsert(r, put, change.Members...)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +95,9 @@ func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
 	if answer, err := s.deleteRoom(r); !errors.Is(err, store.ErrUnreadable) {
 		return answer, err
 	}
-	if err := s.Store.CloseUnreadable(r.Context(), r.PathValue("room")); err != nil {
+	ctx, cancel := whileWanted(r)
+	defer cancel()
+	if err := s.Store.CloseUnreadable(ctx, r.PathValue("room")); err != nil {
 		return nil, err
 	}
 	return s.deleteRoom(r)
@@ -135,11 +134,8 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	var existed bool
 	_, err = s.update(r, func(record *room.Room) error {
 		_, existed = record.Member(id)
-		if err := s.refuseLateAddition(r, record, m); err != nil {
-			return err
-		}
 		return record.SetMember(id, m.Name, m.Role)
-	})
+	}, m)
 	if existed {
 		return m, err
 	}
@@ -169,10 +165,13 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if most := int(MaxTokenTTL.Seconds()); asked.TTLSeconds < 0 || asked.TTLSeconds > most {
-		return nil, invalid("ttl_seconds", "must be from 1 to %d", most)
+	ttl := DefaultTokenTTL
+	if seconds := asked.TTLSeconds; seconds != nil {
+		if most := int(MaxTokenTTL.Seconds()); *seconds < 1 || *seconds > most {
+			return nil, invalid("ttl_seconds", "must be from 1 to %d", most)
+		}
+		ttl = time.Duration(*seconds) * time.Second
 	}
-	ttl := cmp.Or(time.Duration(asked.TTLSeconds)*time.Second, DefaultTokenTTL)
 	expires := s.Clock.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
 	var m room.Member
 	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
@@ -209,9 +208,9 @@ func (s *server) openRoom(r *http.Request) (room.Room, error) {
 // update changes the room that the path names, and waits until that is in force.
 // It waits even if nothing changed, as the call may repeat one that was pending.
 // For the same reason a closed room is "not found" only once its media has ended.
-func (s *server) update(r *http.Request, change store.Change) (room.Room, error) {
+func (s *server) update(r *http.Request, change store.Change, adds ...Member) (room.Room, error) {
 	var wasClosed bool
-	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+	record, err := s.upsert(r, func(record *room.Room) error {
 		if record.Revision == 0 {
 			return store.ErrNotFound
 		}
@@ -220,7 +219,7 @@ func (s *server) update(r *http.Request, change store.Change) (room.Room, error)
 		}
 		s.touch(record)
 		return change(record)
-	})
+	}, adds...)
 	if err == nil {
 		err = s.awaitApplied(r.Context(), record)
 	}

@@ -54,21 +54,21 @@ type created struct{ body any }
 func (s *server) routes() map[string]handler {
 	return map[string]handler{
 		"GET /v1/rooms":                                s.listRooms,
-		"PUT /v1/rooms/{room}":                         s.putRoom,
+		"PUT /v1/rooms/{room}":                         change(maxBody, s.putRoom),
 		"GET /v1/rooms/{room}":                         s.getRoom,
-		"DELETE /v1/rooms/{room}":                      s.deleteAnyRoom,
-		"PUT /v1/rooms/{room}/members/{member}":        s.putMember,
-		"DELETE /v1/rooms/{room}/members/{member}":     s.removeMember,
+		"DELETE /v1/rooms/{room}":                      plainChange(s.deleteAnyRoom),
+		"PUT /v1/rooms/{room}/members/{member}":        change(maxBody, s.putMember),
+		"DELETE /v1/rooms/{room}/members/{member}":     plainChange(s.removeMember),
 		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,
 		"GET /v1/rooms/{room}/budget":                  s.getBudget,
-		"PATCH /v1/rooms/{room}/budget":                s.setBudget,
+		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/relays":                               s.listRelays,
-		"DELETE /v1/relays/{relay}":                    s.forgetRelay,
-		"PUT /v1/relays/{relay}/drain":                 s.drain,
-		"DELETE /v1/relays/{relay}/drain":              s.drain,
+		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay),
+		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
+		"DELETE /v1/relays/{relay}/drain":              plainChange(s.drain),
 		"GET /v1/backup":                               s.backup,
-		"POST /v1/restore":                             s.restore,
+		"POST /v1/restore":                             change(maxRestoreBody, s.restore),
 		"GET /v1/time":                                 s.getTime,
 	}
 }
@@ -134,6 +134,7 @@ func (s *server) admit(r *http.Request, handle handler) (any, error) {
 	if err := Authorize(r, s.APIKeys); err != nil {
 		return nil, err
 	}
+	r = dated(r)
 	socketOf(r).dropWhenCut(r)
 	select {
 	case s.calls <- struct{}{}:

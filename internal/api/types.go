@@ -52,9 +52,9 @@ type RoomPage struct {
 	Unreadable []string `json:"unreadable,omitempty"`
 }
 
-// TokenRequest asks for a token. Zero TTLSeconds means DefaultTokenTTL.
+// TokenRequest asks for a token. No TTLSeconds means DefaultTokenTTL.
 type TokenRequest struct {
-	TTLSeconds int `json:"ttl_seconds,omitempty"`
+	TTLSeconds *int `json:"ttl_seconds,omitempty"`
 }
 
 // Token is all that a client needs to join.
@@ -133,6 +133,8 @@ type BackupPage struct {
 	Next  string      `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
+	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
+	Run string `json:"-"`
 }
 
 // RestoreResult counts the rooms of a BackupPage that were restored, and those

@@ -63,7 +63,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
-	n.serve(listener, mux)
+	n.serve(listener, api.NoteAnswers(mux))
 }
 
 func (n *node) serve(listener net.Listener, handler http.Handler) {

@@ -28,6 +28,5 @@ func (r *Room) NoteRemoval(id string, now time.Time) {
 
 // RemovedBetween reports whether an ID that is no member may have been removed in that time.
 func (r Room) RemovedBetween(id string, from, to time.Time) bool {
-	within := func(at time.Time) bool { return at.After(from) && at.Before(to) }
-	return r.indexOf(id) < 0 && (within(r.Removed[id]) || within(r.Removed[AnyoneElse]))
+	return r.indexOf(id) < 0 && (between(r.Removed[id], from, to) || between(r.Removed[AnyoneElse], from, to))
 }

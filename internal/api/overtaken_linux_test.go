@@ -1,0 +1,204 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+func (r *rig) setRatio(id string, ratio float64) {
+	must(r.t, errOf(r.SetBudget(r.t.Context(), id, BudgetChange{Ratio: &ratio})))
+}
+
+func (r *rig) ratio(id string) float64 {
+	found, err := r.Room(r.t.Context(), id)
+	must(r.t, err)
+	return found.Budget.Ratio
+}
+
+func (c caller) expect(why string, got, want int) {
+	c.t.Helper()
+	if got != want {
+		c.t.Errorf("%s got %d, want %d", why, got, want)
+	}
+}
+
+// A node cannot tell a call that a cut has held from one that is sent later, so this one is sent later.
+func TestAChangeIsDatedByItsConnectionUntilACutWouldEndThat(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	held, asking, watched := r.connect(node), r.connect(node), r.dial(node)
+	held.call("GET openapi.yaml", "")
+	time.Sleep(store.CallTimeout)
+	held.expect("a call after another path's answer", held.call("PATCH rooms/a/budget", `{"ratio":4}`), http.StatusServiceUnavailable)
+	if r.ratio("a") == 4 {
+		t.Error("it was stored")
+	}
+	held.expect("its repeat", held.call("PATCH rooms/a/budget", `{"ratio":4}`), http.StatusOK)
+	watched.expect("a call on an idle connection of the API", watched.call("PATCH rooms/a/budget", `{"ratio":3}`), http.StatusOK)
+	asking.call("GET openapi.yaml", "")
+	asking.expect("a call right after another path's answer", asking.call("PATCH rooms/a/budget", `{"ratio":2}`), http.StatusOK)
+}
+
+// Under TLS the call itself is written only when the paused node has answered the handshake.
+func TestAConnectionIsAsOldAsItsHandshake(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	paused := r.listen()
+	held := r.connect(paused)
+	time.Sleep(store.CallTimeout + 5*kernelTick)
+	paused.Start()
+	held.expect("the call", held.call("DELETE rooms/a", ""), http.StatusServiceUnavailable)
+	r.ratio("a")
+}
+
+func TestTheWaitForABodyCountsTowardsLateness(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	held := r.dial(node)
+	headers, body, _ := strings.Cut(held.text("PATCH rooms/a/budget", `{"ratio":4}`), "\r\n\r\n")
+	held.write(headers + "\r\n\r\n")
+	time.Sleep(store.CallTimeout + 5*kernelTick)
+	held.write(body)
+	if held.expect("the call", held.status(), http.StatusServiceUnavailable); r.ratio("a") == 4 {
+		t.Error("it was stored")
+	}
+}
+
+func TestADeletionWithABodyEndsWhenItsCallerCloses(t *testing.T) {
+	r := newRig(t)
+	working, ended := make(chan struct{}), make(chan error)
+	s := &server{Config: Config{APIKeys: []string{r.Key}}, calls: make(chan struct{}, 1)}
+	node := httptest.NewServer(s.serve("", plainChange(func(r *http.Request) (any, error) {
+		close(working)
+		ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
+		defer cancel()
+		<-ctx.Done()
+		ended <- ctx.Err()
+		return nil, nil
+	})))
+	defer node.Close()
+	c := r.connect(node)
+	c.write(c.text("DELETE rooms/a", "{}"))
+	<-working
+	must(t, c.conn.Close())
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the work ended with %v", err)
+	}
+}
+
+func TestAChangeThatWasOvertakenInAShortPauseUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []string{"budget", "member", "room", "other"} {
+		r.lesson(id)
+	}
+	paused := r.listen()
+	late := map[string]caller{}
+	for route, body := range map[string]string{
+		"PATCH rooms/budget/budget": `{"ratio":4}`, "DELETE rooms/member/members/pupil": "", "DELETE rooms/room": "",
+	} {
+		late[route] = r.connect(paused)
+		late[route].write(late[route].text(route, body))
+	}
+	time.Sleep(2 * together)
+	r.setRatio("budget", 0.1)
+	must(t, errOf(r.PutMember(t.Context(), "member", Member{ID: "pupil"})))
+	r.lesson("room")
+	paused.Start()
+	for route, c := range late {
+		c.expect(route, c.status(), http.StatusServiceUnavailable)
+	}
+	if r.ratio("budget") != 0.1 || !r.admits(r.token("member", "pupil")) || !r.admits(r.token("room", "pupil")) {
+		t.Error("a later change was undone")
+	}
+}
+
+func TestALaterChangeOfAnotherPartRefusesNothing(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	record, err := r.stores.Stores[0].Get(t.Context(), "a")
+	must(t, err)
+	now := time.Now().Add(time.Second)
+	record.NoteCall((&call{id: "later", part: "members/tutor", sent: time.Now()}).noted(now), now)
+	for part, want := range map[string]error{"members/tutor": errOvertaken, "": errOvertaken, "members/pupil": nil, "budget": nil} {
+		sent := time.Now().Add(-300 * time.Millisecond)
+		if got := (&call{id: "held", part: part, heard: sent, sent: sent}).refuseIfLate(record, now, nil); !errors.Is(got, want) {
+			t.Errorf("a change of %q got %v, want %v", part, got, want)
+		}
+	}
+}
+
+func TestAProxysLateCopyOfACallUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	for id, deadline := range map[string]string{"with": time.Now().Add(time.Hour).Format(time.RFC3339), "without": ""} {
+		r.lesson(id)
+		first, second, third := r.dial(node), r.dial(node), r.dial(node)
+		first.deadline, second.deadline, third.deadline = deadline, deadline, deadline
+		time.Sleep(5 * kernelTick)
+		route := "PATCH rooms/" + id + "/budget"
+		second.expect("the proxy's second copy", second.call(route, `{"ratio":4}`), http.StatusOK)
+		third.expect("a copy that undoes nothing", third.call(route, `{"ratio":4}`), http.StatusOK)
+		r.setRatio(id, 0.1)
+		if first.expect("the first copy", first.call(route, `{"ratio":4}`), http.StatusServiceUnavailable); r.ratio(id) != 0.1 {
+			t.Errorf("%s a deadline, the budget was undone", id)
+		}
+		first.expect("a repeat by a caller who is waiting", first.call(route, `{"ratio":4}`), http.StatusOK)
+	}
+}
+
+func TestNoPortOfTheProgramSpeaksMultipathTCP(t *testing.T) {
+	var config net.ListenConfig
+	if config.MultipathTCP() {
+		t.Error("listeners use it by default")
+	}
+}
+
+func TestACreationThatWasOvertakenByADeletionMakesNoRoom(t *testing.T) {
+	r := newRig(t)
+	paused := r.listen()
+	late := r.connect(paused)
+	late.write(late.text("PUT rooms/a", ""))
+	time.Sleep(2 * together)
+	r.lesson("a")
+	must(t, r.DeleteRoom(t.Context(), "a"))
+	paused.Start()
+	status := late.status()
+	knownbug.Expect(t, "late-creation", func(t testing.TB) {
+		if _, err := r.Room(t.Context(), "a"); CodeOf(err) != CodeNotFound {
+			t.Errorf("the late call got %d, and the deleted room is back", status)
+		}
+	})
+}
+
+// The node gets the same packets as from a call that was sent after the change.
+func TestACallThatWasHeldBeforeItsConnectionUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	held := caller{rig: r}.text("PATCH rooms/a/budget", `{"ratio":4}`)
+	r.setRatio("a", 0.1)
+	time.Sleep(2 * together)
+	late := r.connect(node)
+	late.write(held)
+	late.status()
+	knownbug.Expect(t, "call-held-before-its-connection", func(t testing.TB) {
+		if got := r.ratio("a"); got != 0.1 {
+			t.Errorf("the ratio is %v", got)
+		}
+	})
+}
