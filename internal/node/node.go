@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/connlimit"
+	"github.com/brightbay/brightrelay/internal/logqueue"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -83,9 +83,9 @@ func run(ctx context.Context, settings Settings, systemClock func() time.Time) e
 
 func newLogger(s Settings) *slog.Logger {
 	options := &slog.HandlerOptions{Level: s.LogLevel}
-	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewJSONHandler(logqueue.Stderr(), options)
 	if s.LogFormat == "text" {
-		handler = slog.NewTextHandler(os.Stderr, options)
+		handler = slog.NewTextHandler(logqueue.Stderr(), options)
 	}
 	return slog.New(handler).With("node", s.Name)
 }
