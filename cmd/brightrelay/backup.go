@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/durable"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -77,16 +75,9 @@ func (c *backupCommand) read() (rooms []room.Room, badKeys []string, err error) 
 
 // write leaves a file that only its owner can read, since it holds children's names.
 func (b backupFile[Room]) write(path string) error {
-	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file, and a backup would replace it", path)
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
+	data, err := json.Marshal(b)
 	if err != nil {
 		return err
 	}
-	defer file.Cleanup() //nolint:errcheck // it only removes an incomplete file
-	if err := json.NewEncoder(file).Encode(b); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return durable.WritePrivate(path, append(data, '\n'))
 }

@@ -109,3 +109,9 @@ func TestAVariableThatTheAdminCommandsReadDoesNotOverrideANodesOwnFile(t *testin
 		t.Errorf("where the environment describes the node: %+v", got)
 	}
 }
+
+func TestADashIsNotTakenForAFilesName(t *testing.T) {
+	if _, err := kong.Must(&commands{}).Parse([]string{"backup", "-"}); err == nil {
+		t.Error("it was accepted")
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,9 @@ import (
 type outputFile string
 
 func (f *outputFile) UnmarshalText(text []byte) error {
+	if string(text) == "-" {
+		return errors.New("name a file: standard output is not supported")
+	}
 	path := kong.ExpandPath(string(text))
 	if dir, err := os.Stat(filepath.Dir(path)); err != nil || !dir.IsDir() {
 		return fmt.Errorf("there is no directory %s", filepath.Dir(path))

@@ -3,15 +3,18 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
 type restoreCommand struct {
@@ -47,14 +50,12 @@ func (c *restoreCommand) Run() error {
 
 // restorePage counts a room as restored whichever of its tries stored it.
 func (c *restoreCommand) restorePage(rooms []room.Room) (api.RestoreResult, error) {
-	earlier := 0
+	page := api.BackupPage{Rooms: rooms, Run: rand.Text()}
 	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
-		result, err := client.Restore(ctx, api.BackupPage{Rooms: rooms})
+		result, err := client.Restore(ctx, page)
 		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Stored != nil {
 			result = *pending.Stored
 		}
-		result.Restored, result.Kept = result.Restored+earlier, result.Kept-earlier
-		earlier = result.Restored
 		return result, err
 	})
 }
@@ -64,6 +65,12 @@ func readBackup(path string) (sound []room.Room, unreadable, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, err
+	}
+	if data, err = textfile.UTF8(data); err != nil {
+		return nil, nil, err
+	}
+	if !utf8.Valid(data) { // the decoder would silently replace the bytes
+		return nil, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
 	}
 	var backup backupFile[json.RawMessage]
 	if err := json.Unmarshal(data, &backup); err != nil {

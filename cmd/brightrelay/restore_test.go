@@ -1,32 +1,40 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
 func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
-	stored := map[string]bool{}
+	stored := map[string]string{} // the run that stored each room
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
 		var page api.BackupPage
 		if json.NewDecoder(r.Body).Decode(&page) != nil {
-			return // it asks for the time
+			w.WriteHeader(http.StatusNoContent) // it asks for the time
+			return
 		}
 		var result api.RestoreResult
 		for _, saved := range page.Rooms {
-			if stored[saved.ID] {
+			if run := r.URL.Query().Get("run"); cmp.Or(stored[saved.ID], run) != run || run == "" {
 				result.Kept++
 			} else {
-				stored[saved.ID], result.Restored = true, result.Restored+1
+				stored[saved.ID], result.Restored = run, result.Restored+1
 			}
 		}
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -45,5 +53,25 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	}
 	if err := c.Run(); api.CodeOf(err) != api.CodePending || len(stored) != len(rooms) {
 		t.Errorf("%d rooms are stored: %v", len(stored), err)
+	}
+}
+
+func TestABackupThatAnEditorSavedGivesTheSameRoomsOrNamesTheCause(t *testing.T) {
+	const name = "Zoë\u00a0B"
+	path, saved := filepath.Join(t.TempDir(), "rooms.json"), room.New("a", time.Now())
+	must(t, saved.SetMember("pupil", name, room.Student))
+	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: []room.Room{saved}}.write(path))
+	clean, err := os.ReadFile(path)
+	must(t, err)
+	for as, usable := range map[encoding.Encoding]bool{
+		unicode.UTF8BOM: true, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM): true, charmap.Windows1252: false,
+	} {
+		data, err := as.NewEncoder().Bytes(clean)
+		must(t, err)
+		must(t, os.WriteFile(path, data, 0o600))
+		rooms, _, err := readBackup(path)
+		if usable && (len(rooms) != 1 || rooms[0].Members[0].Name != name) || !usable && !strings.Contains(fmt.Sprint(err), "UTF-8") {
+			t.Errorf("in %v: got %v, %v", as, rooms, err)
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/brightbay/brightrelay/internal/durable"
 )
 
 const (
@@ -47,11 +47,11 @@ func Generate(dir string, hosts ...string) (*Keys, error) {
 			return nil, fmt.Errorf("%s already holds keys; choose another directory", dir)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirPrivate(dir); err != nil {
 		return nil, err
 	}
 	for name, data := range files {
-		if err := renameio.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+		if err := durable.WritePrivate(filepath.Join(dir, name), data); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +85,7 @@ func RotateTokenKey(dir string) error {
 	if len(keys) > 1 {
 		rotated = []string{keys[1], newSecret(), keys[0]}
 	}
-	return renameio.WriteFile(path, secretLines(rotated...), 0o600)
+	return durable.WritePrivate(path, secretLines(rotated...))
 }
 
 func newSecret() string { return rand.Text() + rand.Text() }

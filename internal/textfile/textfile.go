@@ -12,6 +12,12 @@ var plain = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
 // Decode takes UTF-8, or UTF-16 with a BOM, and gives it plain newlines and spaces.
 func Decode(data []byte) (string, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	decoded, err := UTF8(data)
 	return plain.Replace(string(decoded)), err
+}
+
+// UTF8 undoes a BOM and UTF-16, and leaves the text as it is.
+func UTF8(data []byte) ([]byte, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return decoded, err
 }

@@ -1,0 +1,80 @@
+// Package durable writes the files that must outlast a power loss: backups and keys.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+)
+
+// WritePrivate replaces a file whole or not at all, with one that only its owner can read.
+// It writes through a symbolic link, and keeps the owner of a file that root replaces.
+func WritePrivate(path string, data []byte) error {
+	old, err := os.Stat(path)
+	switch _, noLink := os.Lstat(path); {
+	case err == nil && !old.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file", path)
+	case err == nil:
+		path, err = filepath.EvalSymlinks(path)
+	case noLink == nil:
+		err = fmt.Errorf("%s is a link that leads to no file; mount or create that first: %w", path, err)
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes an incomplete file
+	if old != nil && os.Geteuid() == 0 {
+		owner := old.Sys().(*syscall.Stat_t)
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirs(dir)
+}
+
+// MkdirPrivate is os.MkdirAll for directories that only their owner can enter.
+func MkdirPrivate(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := MkdirPrivate(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDirs(parent)
+}
+
+// SyncDirs puts the names in directories on disk. Syncing a file does not do that for its own.
+func SyncDirs(dirs ...string) error {
+	for _, path := range dirs {
+		dir, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
