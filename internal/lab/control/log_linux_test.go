@@ -3,45 +3,48 @@ package control
 import (
 	"context"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
-func TestANodeOutlivesItsLogsReader(t *testing.T) {
-	for name, fault := range map[string]func(pipe *os.File){
-		"gone": func(pipe *os.File) { _ = pipe.Close() },
-		"stalled": func(pipe *os.File) {
-			_ = pipe.SetWriteDeadline(time.Now().Add(time.Second))
-			_, _ = pipe.Write(make([]byte, 4<<20)) // until it is full
+func TestANodeStartsAndEndsWhateverItsLogsReaderDoes(t *testing.T) {
+	for name, fault := range map[string]func(reader, writer *os.File){
+		"gone": func(reader, _ *os.File) { _ = reader.Close() },
+		"stalled": func(_, writer *os.File) {
+			_ = writer.SetWriteDeadline(time.Now().Add(time.Second))
+			_, _ = writer.Write(make([]byte, 4<<20)) // until it is full
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			node := harnesstest.Start(t, 1).Nodes[0]
+			node.Kill()
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
-			node := harnesstest.Start(t, 1).Nodes[0]
-			log := node.DataDir() + ".log"
-			must(t, os.Remove(log))
-			must(t, syscall.Mkfifo(log, 0o600))
-			pipe, err := os.OpenFile(log, os.O_RDWR, 0)
+			reader, writer, err := os.Pipe()
 			must(t, err)
-			defer pipe.Close()
-			must(t, node.Restart(harness.KeptDisk))
-			must(t, os.Remove(log)) // the harness would wait to read it
-			must(t, node.AwaitReady(ctx))
-
-			fault(pipe)
-			first := node.StorePID()
-			for node.KillStore(); node.StorePID() == 0 || node.StorePID() == first; time.Sleep(10 * time.Millisecond) {
-				must(t, node.Crash())
-				must(t, ctx.Err())
+			defer reader.Close()
+			defer writer.Close()
+			fault(reader, writer)
+			start := func() *exec.Cmd {
+				serve := exec.CommandContext(ctx, harnesstest.Binary(t), node.Args()...)
+				serve.Stderr = writer
+				must(t, serve.Start())
+				return serve
 			}
+
+			serve := start()
 			must(t, node.AwaitReady(ctx))
-			must(t, node.Terminate(ctx))
+			second := start()
+			if err := second.Wait(); second.ProcessState.ExitCode() != 1 {
+				t.Errorf("a node whose port is taken ended with %v", err)
+			}
+			must(t, serve.Process.Signal(syscall.SIGTERM))
+			must(t, serve.Wait())
 		})
 	}
 }
