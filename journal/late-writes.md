@@ -1,5 +1,7 @@
 # Changes that land late
 
+[One date for each call](bugs/late-after-another-path.md#one-date-for-each-call) has what came after this.
+
 **Problem.** An application adds a pupil, gets no answer, and removes them. The removal is acknowledged, and then the
 addition lands. There are two ways for that to happen.
 

@@ -13,8 +13,9 @@ func sinceLastData(conn *net.TCPConn) time.Duration {
 }
 
 // sinceHandshake is how long ago the kernel first answered a connection on which nothing has been written.
-func sinceHandshake(conn *net.TCPConn) time.Duration {
-	info := tcpInfo(conn)
+func sinceHandshake(conn *net.TCPConn) time.Duration { return handshakeAge(tcpInfo(conn)) }
+
+func handshakeAge(info unix.TCPInfo) time.Duration {
 	queued := max(0, time.Duration(info.Last_data_sent)*time.Millisecond-kernelTick)
 	if info.Total_retrans == 0 {
 		return queued + time.Duration(info.Rtt)*time.Microsecond

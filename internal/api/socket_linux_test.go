@@ -88,3 +88,15 @@ func TestAnAdditionThatLayInTheSocketForAMomentDoesNotUndoARemoval(t *testing.T)
 		t.Errorf("got %s", answer.Status)
 	}
 }
+
+func TestARepeatedHandshakeAgesItsConnection(t *testing.T) {
+	for want, info := range map[time.Duration]unix.TCPInfo{
+		900 * time.Millisecond: {Rtt: 900_000},
+		3 * time.Second:        {Rtt: 100, Total_retrans: 1},
+		33 * time.Second:       {Total_retrans: 4, Last_data_sent: 2010},
+	} {
+		if got := handshakeAge(info); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
