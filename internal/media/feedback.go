@@ -29,7 +29,9 @@ func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
 }
 
 func (d *downlink) afterNews(now time.Duration) {
+	lastRTT, leastRTT := d.path.RoundTrips()
 	d.estimator.Update(now, bwe.Sender{
+		LastRTT: lastRTT, LeastRTT: leastRTT,
 		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand, Loss: d.path.Down.Share(),
 		Tested: d.pacer.TakeLimited(),
 		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,

@@ -70,7 +70,7 @@ func (d *downlink) link() allocate.Link {
 	e := &d.estimator
 	return allocate.Link{
 		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Backlog: d.overdue,
-		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.Steadfast(), Measured: d.path.Reports(),
+		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.Steadfast(), Measured: d.path.EverReported(),
 	}
 }
 

@@ -36,3 +36,25 @@ func TestVideoReturnsToASubscriberWhoStopsReporting(t *testing.T) {
 		return p.At < 0 || p.Person != student || len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP && p.Up)) == 0
 	})
 }
+
+func TestASubscriberWhoStopsReportingIsSentNoVideoThatDidNotFit(t *testing.T) {
+	var before, after int
+	simulate(t, `
+duration: 40s
+links: {home: {down: 2500kbps}}
+rooms: [{name: class, people: [{link: clean}, {link: home}, {count: 2, link: clean}]}]
+`, sim.Options{Tap: func(p sim.Packet) bool {
+		switch {
+		case p.Person != student:
+			return true
+		case p.At < 0:
+			before = p.Peer.Stats().PausedStreams
+			return true
+		}
+		after = p.Peer.Stats().PausedStreams
+		return len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP && p.Up)) == 0
+	}})
+	if before == 0 || after < before {
+		t.Errorf("%d videos were paused while it reported, and %d in the end", before, after)
+	}
+}

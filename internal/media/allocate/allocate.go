@@ -42,7 +42,7 @@ type Link struct {
 
 	Outage, Congested bool
 	Rival             bool // the congestion is someone else's
-	Measured          bool // the subscriber sends reports
+	Measured          bool // the subscriber has sent reports
 	Proven            bool // a probe has just passed
 }
 

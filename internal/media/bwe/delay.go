@@ -10,6 +10,8 @@ const (
 	// baseSpan is how long the least delay is remembered, at least. Clocks that
 	// drift by 100 parts in a million move 2 ms in that time.
 	baseSpan = 10 * time.Second
+	// Under a deep queue it is kept, and rises by one part in baseCreep of the time, in case the route has grown.
+	baseCreep = 1000
 	// queueSpan is how long every packet must have waited before it counts as a
 	// queue: longer than jitter and than the burst of one frame.
 	queueSpan = 25 * ms
@@ -39,6 +41,9 @@ type delayMeter struct {
 	least time.Duration // the same, with no allowance for jitter
 	last  time.Duration // what the last packet alone waited, with no allowance
 
+	// deep keeps a queue that outlasts baseSpan from passing for the link's own delay.
+	deep bool
+
 	base, recent    minimum
 	jitter, samples time.Duration
 	lastWaited      time.Duration
@@ -53,6 +58,10 @@ type delayMeter struct {
 // that no packet was lost just before it.
 func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
+	if m.deep {
+		m.base.since += sent - m.lastSent
+		m.base.raise((sent - m.lastSent) / baseCreep)
+	}
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	least := m.recent.add(sent, waited, queueSpan)
 	m.least, m.last = least, waited
@@ -111,8 +120,7 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 	case m.jumpHigh > m.jumpLow+detourSpread || m.jumpLow < busyAbove:
 		m.jumpAt = 0
 	case sent-m.jumpAt > detourAfter:
-		m.base.current += m.jumpLow
-		m.base.previous += m.jumpLow
+		m.base.raise(m.jumpLow)
 		m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
 	}
 }
@@ -136,4 +144,9 @@ func (m *minimum) add(now, value, span time.Duration) time.Duration {
 		m.current = min(m.current, value)
 	}
 	return min(m.current, m.previous)
+}
+
+func (m *minimum) raise(by time.Duration) {
+	m.current += by
+	m.previous += by
 }

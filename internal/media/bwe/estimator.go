@@ -90,13 +90,14 @@ func (e *Estimator) Pace() unit.Rate {
 
 // Sender is the state of the sending side as a report comes.
 type Sender struct {
-	TimeOfDay, RTT time.Duration
-	Demand         unit.Rate // the media's, with room for its keyframes
-	Loss           float64   // of the last ten seconds
-	Tested         bool      // the pacer has been sending at the estimate
-	Slowed         bool      // the media has been cut down to fit
-	Paused         bool      // some of it has not fitted at all
-	Backlogged     bool      // it waits in the pacer
+	TimeOfDay, RTT    time.Duration
+	LastRTT, LeastRTT time.Duration
+	Demand            unit.Rate // the media's, with room for its keyframes
+	Loss              float64   // of the last ten seconds
+	Tested            bool      // the pacer has been sending at the estimate
+	Slowed            bool      // the media has been cut down to fit
+	Paused            bool      // some of it has not fitted at all
+	Backlogged        bool      // it waits in the pacer
 }
 
 // Update follows a report that brought news.
@@ -104,6 +105,12 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	demand := sender.Demand
 	e.wanting, e.backlogged = sender.Slowed, sender.Backlogged
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
+	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
+	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
+	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
+		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
+		e.limit(now, minEstimate)
+	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
 	if e.thin = 0; e.rival.undecided() && e.estimate >= thinFloor && sender.Loss < thinLoss {

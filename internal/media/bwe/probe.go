@@ -60,7 +60,7 @@ func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
 // ProbeFor starts a probe that can raise the estimate to wanted, unless it is a bad time for one.
 func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
 	p := &e.prober
-	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestWait
+	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
 	queued := !e.clear() && !e.HasRival()
 	if underWay || queued || now < p.nextAt {
 		return false

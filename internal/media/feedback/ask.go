@@ -33,7 +33,6 @@ const (
 // asking is the state of the requests to one subscriber.
 type asking struct {
 	nextAt            time.Duration
-	leastRTT, lastRTT time.Duration
 	queuedSince       time.Duration // or zero
 	rest, restedUntil time.Duration
 	trials            int
@@ -44,7 +43,7 @@ type asking struct {
 // waited is how long its newest packet waited on the way there.
 func (p *Path) WatchCrowding(now, waited time.Duration) {
 	a := &p.asking
-	if !a.answered || a.lastRTT-waited <= a.leastRTT+crowdedQueue || now < a.restedUntil {
+	if !a.answered || p.lastRTT-waited <= p.leastRTT+crowdedQueue || now < a.restedUntil {
 		a.queuedSince = 0
 	} else if a.queuedSince = cmp.Or(a.queuedSince, now); now-a.queuedSince > crowdedAfter {
 		a.backOff(now)
@@ -62,11 +61,6 @@ func (p *Path) Ask(now time.Duration) (count uint16) {
 		a.nextAt, a.trials = now+trialGap, a.trials+1
 	}
 	return uint16(min(p.sends.End()+1-p.unreported, mostAsked))
-}
-
-// onRTT takes a single sample. The path's mean starts from a guess, which on a far link is below any real round trip.
-func (a *asking) onRTT(rtt time.Duration) {
-	a.lastRTT, a.leastRTT = rtt, min(rtt, cmp.Or(a.leastRTT, rtt))
 }
 
 func (a *asking) gap(now time.Duration) time.Duration {

@@ -3,6 +3,7 @@
 package feedback
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -14,8 +15,10 @@ import (
 const (
 	ms = time.Millisecond
 
-	// LongestWait is how long a sent packet waits for its report.
-	LongestWait = 1200 * ms
+	// LongestRoundTrip is more than any route takes. A report that comes later has met a queue.
+	LongestRoundTrip = 1200 * ms
+	// longestWait is how long a sent packet waits for its report: longer than the deepest buffers hold it.
+	longestWait = 10 * time.Second
 	// reportedSpan is how long it is kept after all, for word of a late arrival.
 	reportedSpan = 400 * ms
 
@@ -77,7 +80,9 @@ type Path struct {
 	probeEnd   int64         // the first number after the last probe
 	reportedAt time.Duration // zero while the subscriber is taken to send no reports
 	reportGap  time.Duration
-	silence    silence
+	// The newest round trip and the least, as single samples. The mean starts from a guess, which on a far link is below any real one.
+	lastRTT, leastRTT time.Duration
+	silence           silence
 
 	suspicions meter.Average
 	reordering reordering
@@ -115,6 +120,12 @@ func (p *Path) extend(number uint16) int64 { return wire.Extend(p.sends.End()-1,
 // Reports says whether the subscriber sends reports. One that has stopped doing so no longer counts.
 func (p *Path) Reports() bool { return p.reportedAt != 0 }
 
+// EverReported says whether it has done so at any time. What those reports showed of the link still holds.
+func (p *Path) EverReported() bool { return p.unreported > 0 }
+
+// RoundTrips are the newest and the least, or zero.
+func (p *Path) RoundTrips() (last, least time.Duration) { return p.lastRTT, p.leastRTT }
+
 // ConfirmedAt is the arrival of the last report that confirmed a packet, or zero.
 func (p *Path) ConfirmedAt() time.Duration { return p.confirmedAt }
 
@@ -129,7 +140,7 @@ func (p *Path) Upkeep(now time.Duration) {
 	p.Roll()
 	for ; !p.sends.Empty(); p.sends.Pop() {
 		oldest := p.sends.At(p.sends.First())
-		if age := now - oldest.At; age < reportedSpan || age < LongestWait && p.sends.First() >= p.unreported {
+		if age := now - oldest.At; age < reportedSpan || age < longestWait && p.sends.First() >= p.unreported {
 			return
 		}
 	}
@@ -150,7 +161,8 @@ func (p *Path) overdue(now time.Duration) time.Duration {
 // whole says that no report was lost before it.
 func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	p.AddRTT(max(now-sentAt, ms))
-	p.asking.onRTT(now - sentAt)
+	p.lastRTT = max(now-sentAt, ms)
+	p.leastRTT = min(p.lastRTT, cmp.Or(p.leastRTT, p.lastRTT))
 	if whole && p.reportedAt != 0 {
 		p.reportGap += (min(now-p.reportedAt, 2*p.reportGap+reportJitterSlack, MaxReportGap) - p.reportGap) / 8
 	}

@@ -1,8 +1,10 @@
 package feedback
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -27,11 +29,15 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	base, arrivals, ok := report.TransportFeedback(scratch, now+p.farLead)
 	first := p.extend(base)
 	end := first + int64(len(arrivals))
-	if !ok || end > p.sends.End() || end <= p.sends.First() {
+	if !ok || end > p.sends.End() || end <= min(p.sends.First(), p.unreported) {
 		return Invalid
 	}
 	if p.reportedAt == 0 && len(arrivals) > 0 {
 		p.farLead = arrivals[0].At - now
+	}
+	if end <= p.sends.First() {
+		p.onTooLate(now, end)
+		return NoNews
 	}
 	whole := first <= p.unreported
 	for n := max(p.unreported, p.sends.First()); n < first; n++ {
@@ -63,6 +69,12 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	}
 	p.learnTiming(now, newest, whole)
 	return News
+}
+
+// onTooLate takes the first word of sends that are forgotten. It shows a subscriber who
+// does report, from behind a queue, so the link turns dark and stays so until that has drained.
+func (p *Path) onTooLate(now time.Duration, end int64) {
+	p.unreported, p.reportedAt, p.silence.heardAt = end, cmp.Or(p.reportedAt, now), unit.Never
 }
 
 // onNews takes the first word of a send.

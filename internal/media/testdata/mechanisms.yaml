@@ -1004,8 +1004,8 @@
   test: TestAFarViewersOwnDelaysDoNotPass
 - name: ask-way-back
   file: feedback/ask.go
-  text: "a.lastRTT-waited"
-  with: "a.lastRTT"
+  text: "p.lastRTT-waited"
+  with: "p.lastRTT"
   package: internal/lab/edgecases
   test: TestAFarViewersOwnDelaysDoNotPass
 - name: up-burst-not-loss
