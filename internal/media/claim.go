@@ -75,6 +75,7 @@ func (c *claim) setView(now time.Duration, view allocate.View, adaptive bool) {
 		allocator.SetView(&c.Claim, view)
 	default:
 		allocator.Add(&c.Claim, view, c)
+		c.inheritRung(now)
 	}
 	if c.viewed() {
 		c.Follow(now)

@@ -51,6 +51,8 @@ type PeerConfig struct {
 	Output  Output
 	// UplinkBps, unless zero, is the limit that the last relay had found for what the peer sends.
 	UplinkBps int
+	// Downlink is what it had found of the way to the peer.
+	Downlink Downlink
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
 	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
@@ -94,11 +96,7 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 	p.up.init(p)
 	p.down.init(p)
 	p.obeyVideoLimit(now)
-	if config.UplinkBps > 0 { // The peer must hear of it before it encodes its first keyframe.
-		p.up.estimator.Inherit(now, unit.Rate(config.UplinkBps))
-		p.reports.hurry()
-		p.upkeepAt = now
-	}
+	p.inherit(now)
 	return p
 }
 

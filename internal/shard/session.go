@@ -43,6 +43,7 @@ type Session struct {
 	strayProbed        time.Duration
 	views              []track.View
 	uplinkBps          int
+	downlink           media.Downlink
 	answer             *transport.Answer // nil until Connect
 	published, offered []track.Track
 	ssrcs              []uint32 // of published, and then any others of its RTCP
@@ -106,8 +107,20 @@ func (s *Session) SetTutor(tutor bool) {
 	})
 }
 
-// SetUplink gives the media.PeerConfig's UplinkBps, for when the session's media starts.
-func (s *Session) SetUplink(bps int) { s.shard.call(func() { s.uplinkBps = bps }) }
+// SetLinks gives the media.PeerConfig's UplinkBps and Downlink, for when the session's media starts.
+func (s *Session) SetLinks(uplinkBps int, downlink media.Downlink) {
+	s.shard.call(func() { s.uplinkBps, s.downlink = uplinkBps, downlink })
+}
+
+// Downlink is the peer's, and is not known while it carries no media.
+func (s *Session) Downlink() (link media.Downlink, known bool) {
+	s.shard.call(func() {
+		if s.peer != nil {
+			link, known = s.peer.Downlink()
+		}
+	})
+	return link, known
+}
 
 // Silence is the time since the client's last authenticated packet, or since the
 // session was opened. It never waits for the shard.
@@ -160,7 +173,7 @@ func (s *Session) join() {
 	}
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps,
+		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1,
 	})

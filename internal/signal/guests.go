@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/token"
@@ -37,6 +38,8 @@ type Guest struct {
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
 	Views  []protocol.View  `json:"views,omitempty"`
+	// Downlink lets a viewer on a small link go on with the videos that fitted it.
+	Downlink media.Downlink `json:"downlink,omitzero"`
 	// UplinkBps lets a publisher on a thin uplink go on at its rate after a takeover.
 	UplinkBps int    `json:"uplink_bps,omitempty"`
 	Answer    string `json:"answer,omitempty"` // to the standby's last offer
@@ -118,9 +121,9 @@ func (l *lesson) seat(guest Guest) {
 		}
 	}
 	s.dialledOwner = time.Now().Add(-guest.Dialled)
-	if s.uplinkBps != guest.UplinkBps {
-		s.uplinkBps = guest.UplinkBps
-		s.media.SetUplink(s.uplinkBps)
+	if s.uplinkBps != guest.UplinkBps || s.downlink.Bps != guest.Downlink.Bps || !slices.Equal(s.downlink.Held, guest.Downlink.Held) {
+		s.uplinkBps, s.downlink = guest.UplinkBps, guest.Downlink
+		s.media.SetLinks(s.uplinkBps, s.downlink)
 	}
 	if s.party.Screen() != guest.Screen {
 		s.party.SetScreen(guest.Screen)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
@@ -21,10 +22,8 @@ const (
 	// which also spreads the handshakes of a relay that returns.
 	firstMirrorPause, longestMirrorPause = 250 * time.Millisecond, time.Second
 
-	// ampleUplinkBps carries the rate at which a browser starts, with its audio and resends.
-	ampleUplinkBps = 2_000_000
-	// uplinkStep is the least ratio between two estimates that is worth a round.
-	uplinkStep = 1.2
+	// estimateStep is the least ratio between two estimates of a link that is worth a round.
+	estimateStep = 1.2
 )
 
 // mirroring is an owner's side of that.
@@ -61,14 +60,21 @@ func (l *lesson) mirrorAll() {
 
 // mirrorUplink keeps the standbys' idea of a thin uplink near the owner's.
 func (l *lesson) mirrorUplink(s *session, bps int) {
-	if bps >= ampleUplinkBps {
-		bps = 0
-	}
-	if s.mirrored && float64(max(bps, s.uplinkBps)) > uplinkStep*float64(min(bps, s.uplinkBps)) {
+	if bps = media.ThinUplink(bps); s.mirrored && estimatesDiffer(bps, s.uplinkBps) {
 		s.uplinkBps = bps
 		l.mirrorAll()
 	}
 }
+
+// mirrorDownlink does the same for a short downlink, and the videos that it holds back.
+func (l *lesson) mirrorDownlink(s *session, link media.Downlink) {
+	if s.mirrored && (estimatesDiffer(link.Bps, s.downlink.Bps) || !slices.Equal(link.Held, s.downlink.Held)) {
+		s.downlink = link
+		l.mirrorAll()
+	}
+}
+
+func estimatesDiffer(a, b int) bool { return float64(max(a, b)) > estimateStep*float64(min(a, b)) }
 
 // startMirror runs one more round soon. Only one runs at a time.
 func (l *lesson) startMirror() {
@@ -132,7 +138,7 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 			reopen := s.negotiation.reopens[standby] && offers[s] != nil
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
-				Tracks: s.layout, Features: s.features, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps,
+				Tracks: s.layout, Features: s.features, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
 				Answer: s.negotiation.answers[standby], Reopen: reopen, WantsOffer: offers[s] != nil,
 			})
 			// If the call fails, the standby offers again what is still unanswered.

@@ -3,6 +3,7 @@ package signal
 import (
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
@@ -17,6 +18,26 @@ func TestStandbysLearnOfAThinUplinkButNotOfItsSmallChanges(t *testing.T) {
 		l.mirrorUplink(s, step.estimate)
 		if told := l.mirrorFor("standby", nil).Guests[0].UplinkBps; told != step.told {
 			t.Errorf("at an estimate of %d, the standby is told %d", step.estimate, told)
+		}
+	}
+}
+
+func TestStandbysLearnOfAShortDownlinkAndOfEachVideoThatItHoldsBack(t *testing.T) {
+	s := &session{mirrored: true, party: &negotiate.Party{}}
+	l := &lesson{hub: &Hub{config: Config{Relay: "owner"}}, sessions: []*session{s}}
+	held := []media.HeldVideo{{From: "ann", Source: "camera", Paused: true}}
+	for _, step := range []struct {
+		link    media.Downlink
+		toldBps int
+	}{
+		{media.Downlink{Bps: 900_000}, 900_000},
+		{media.Downlink{Bps: 950_000}, 900_000},
+		{media.Downlink{Bps: 950_000, Held: held}, 950_000},
+		{media.Downlink{}, 0},
+	} {
+		l.mirrorDownlink(s, step.link)
+		if told := l.mirrorFor("standby", nil).Guests[0].Downlink; told.Bps != step.toldBps || len(told.Held) != len(step.link.Held) {
+			t.Errorf("of %+v, the standby is told %+v", step.link, told)
 		}
 	}
 }

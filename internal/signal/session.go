@@ -39,7 +39,8 @@ type session struct {
 	negotiation  negotiation
 	state        protocol.State
 	views        []protocol.View
-	uplinkBps    int // as the standbys know it, or zero if it is ample
+	uplinkBps    int            // as the standbys know it, or zero if it is ample
+	downlink     media.Downlink // as they know it
 	paused       []pause
 	needs        *track.Needs // nil until the packet path has said
 	active       bool         // it is the owner's, not a standby's

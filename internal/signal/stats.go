@@ -40,6 +40,9 @@ func (l *lesson) sample(s *session) {
 	}
 	l.hub.config.ObserveLink(stats)
 	l.mirrorUplink(s, stats.UplinkEstimateBps)
+	if link, known := s.media.Downlink(); known {
+		l.mirrorDownlink(s, link)
+	}
 	now, last := time.Now(), s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
 	member := s.claims.Member

@@ -39,7 +39,12 @@ func simulate(t *testing.T, file string, options sim.Options) *sim.Result {
 // play simulates a scenario, which must keep the promises and meet its own `expect`.
 func play(t *testing.T, file string, tap func(sim.Packet) bool) {
 	t.Helper()
-	result := simulate(t, file, sim.Options{Tap: tap})
+	playWith(t, file, sim.Options{Tap: tap})
+}
+
+func playWith(t *testing.T, file string, options sim.Options) {
+	t.Helper()
+	result := simulate(t, file, options)
 	if result.Report.Verdict != report.Pass {
 		var text strings.Builder
 		_ = result.PrintCounters(&text)

@@ -73,7 +73,10 @@ func newConnection(p *person) *connection {
 	c.endpoint = endpoint.New(config)
 	cast.Announce(p.member, tracks)
 
-	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: tracks, Output: c, ReportsOnRequest: config.ReportsOnRequest})
+	c.peer = l.room.Join(l.relayNow(), media.PeerConfig{
+		ID: l.memberID(p.seat), Tutor: p.Tutor, Tracks: tracks, Output: c, ReportsOnRequest: config.ReportsOnRequest,
+		UplinkBps: p.mirrored.uplinkBps, Downlink: p.mirrored.downlink,
+	})
 	return c
 }
 

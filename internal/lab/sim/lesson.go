@@ -32,6 +32,7 @@ type lesson struct {
 	lead      time.Duration // of its relay's own clock, which the core goes by
 	open      standin.Span
 	events    []scenario.Event // still to come
+	moved     bool
 	lastSSRC  uint32
 	sampleDue time.Duration
 	reportDue time.Duration
@@ -110,6 +111,9 @@ func (l *lesson) step(start time.Duration) {
 	for len(l.events) > 0 && l.run.measured.From+l.events[0].At <= l.now {
 		l.apply(l.events[0])
 		l.events = l.events[1:]
+	}
+	if at := l.run.options.Takeover; at != 0 && !l.moved && l.now >= l.run.measured.From+at {
+		l.move()
 	}
 	for _, p := range l.people {
 		p.signal()

@@ -31,6 +31,7 @@ type person struct {
 	connectAt    time.Duration // Never unless a join is under way
 	connection   *connection
 	port         uint8
+	mirrored     mirrored // until the next connection has taken it
 
 	now, tickDue time.Duration
 	// Packets from the access link to a shared link wait in midway.
@@ -85,6 +86,7 @@ func (p *person) signal() {
 		p.connection = newConnection(p)
 		p.standin.Connect(p.connection.endpoint)
 		p.meetOthers()
+		p.mirrored = mirrored{}
 	}
 	if c := p.connection; c != nil {
 		for len(c.offered) > 0 && c.offered[0].answered <= l.now {
@@ -105,7 +107,11 @@ func (p *person) meetOthers() {
 	for _, other := range p.lesson.people {
 		if theirs := other.connection; other != p && theirs != nil {
 			p.connection.subscribe(theirs)
-			theirs.offered = append(theirs.offered, offer{p.connection, p.lesson.now + other.roundTrip})
+			if p.mirrored.warm {
+				theirs.subscribe(p.connection)
+			} else {
+				theirs.offered = append(theirs.offered, offer{p.connection, p.lesson.now + other.roundTrip})
+			}
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Options struct {
 	// Tap sees each packet before any link does, and loses it by returning false.
 	// Calls for different lessons come from different goroutines.
 	Tap func(Packet) bool
+	// Takeover, unless zero, is when every room moves to a warm standby, from the start of the measured time.
+	Takeover time.Duration
 	// Plot records Result.Timeline.
 	Plot bool
 }

@@ -28,8 +28,11 @@ const (
 	crowdedGain     = 1.1
 	// pauseDeficit keeps a passing squeeze, met with a backlog, from lowering anything.
 	pauseDeficit = 150 * ms
+	// settlesIn is how long after a takeover the first keyframes and guesses inflate each stream's rate.
+	settlesIn = 2 * time.Second
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
 	resumeMargin = 1.15
+	leastMargin  = 1.03
 	// A probe that fails delays the audio. While everyone moves, the rest between probes doubles up to longestRest.
 	shortestRest, longestRest = 500 * ms, 8 * time.Second
 )
@@ -57,7 +60,13 @@ type Allocator struct {
 	congestedAt time.Duration
 
 	probedAt, rest time.Duration
+	// settlesAt is zero unless the link was inherited.
+	settlesAt time.Duration
 }
+
+// Inherit starts on a link that another relay had found too small. The rungs that
+// fitted there are kept until their rates have been measured here.
+func (a *Allocator) Inherit(now time.Duration) { a.short, a.settlesAt = true, now+settlesIn }
 
 // Add makes c the claim of a flow. It starts on the top rung, and Follow must come next.
 func (a *Allocator) Add(c *Claim, view View, flow Flow) {
@@ -111,6 +120,10 @@ func (a *Allocator) OnCongestion(now time.Duration) {
 // Shed lowers the videos that have not fitted for some time, and reports whether there
 // were any. Call it at each upkeep, then Raise, and then ShareOut.
 func (a *Allocator) Shed(now time.Duration, l Link) (lowered bool) {
+	if now < a.settlesAt {
+		a.short = true
+		return false
+	}
 	var load unit.Rate
 	for _, c := range a.claims {
 		load += c.cost(c.rung, a.short)
@@ -172,13 +185,14 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 	}
 	a.sort()
 	for c, next := range a.dueSteps(now) {
-		if !l.Measured {
+		if !l.Measured && a.settlesAt == 0 {
 			c.raise(now, next)
 			return true, 0
 		}
-		need, moves := a.roomFor(c, next)*resumeMargin, c.allowed != Paused
+		need, moves := a.roomFor(c, next)*a.marginFor(now, c, next), c.allowed != Paused
 		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that. No probe passes beside a rival.
-		if l.Usable >= need && (!l.Congested || l.Rival) && (!moves || l.Proven || l.Rival) {
+		trusted := !moves && now >= a.settlesAt
+		if l.Usable >= need && (!l.Congested || l.Rival) && (trusted || l.Proven || l.Rival) {
 			c.raise(now, next)
 			a.fit(now, l.Usable)
 			return true, 0
@@ -188,6 +202,16 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 		}
 	}
 	return false, needed
+}
+
+// marginFor is the room that a step needs beyond its cost. A viewer with no picture at all is
+// given one that barely fits, as it would have kept it. Each time that fails, the next try waits longer.
+func (a *Allocator) marginFor(now time.Duration, c *Claim, next Rung) unit.Rate {
+	moves := func(other *Claim) bool { return other.view.Top.video && other.rung != Paused && !other.off() }
+	if next == Top && now-c.loweredAt >= c.stay && !slices.ContainsFunc(a.claims, moves) {
+		return leastMargin
+	}
+	return resumeMargin
 }
 
 // dueSteps yields the steps that may be tried now, in the ladder's order.

@@ -63,6 +63,16 @@ type Claim struct {
 // Rung is what must be sent.
 func (c *Claim) Rung() Rung { return c.rung }
 
+// Allowed is the rung that the link and the tokens leave it.
+func (c *Claim) Allowed() Rung { return c.allowed }
+
+// HoldAt lowers a new claim to a rung, if it has that one, until there is room for the next. Follow must come next.
+func (c *Claim) HoldAt(now time.Duration, r Rung) {
+	if r == Paused || c.view.Low != nil {
+		c.allowed, c.loweredAt, c.stay = r, now, shortestStay
+	}
+}
+
 // Gets reports whether an encoding must be sent.
 func (c *Claim) Gets(s *Source) bool { return c.WouldGet(s, c.view.Top.ceiling) }
 

@@ -33,6 +33,9 @@ func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
 	}
 }
 
+// Inherit starts from the Estimate that another relay had found.
+func (e *Estimator) Inherit(now time.Duration, estimate unit.Rate) { e.limit(now, estimate) }
+
 // Proven is the estimate, but little more than the last limit that the link showed, or zero if there was none.
 // Thin media lets the estimate itself grow untested.
 func (e *Estimator) Proven(now time.Duration) unit.Rate {

@@ -283,8 +283,8 @@
   package: internal/media/bwe
   test: TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue
 - name: up-inherited
-  file: peer.go
-  text: "config.UplinkBps > 0"
+  file: inherit.go
+  text: "p.config.UplinkBps > 0"
   with: "false"
   package: internal/media
   test: TestAPublisherHearsOfAnInheritedLimitInItsFirstTick
@@ -764,7 +764,7 @@
   test: TestALinkThatStaysSmall
 - name: raise-proven
   file: allocate/allocate.go
-  text: " && (!moves || l.Proven || l.Rival)"
+  text: " && (trusted || l.Proven || l.Rival)"
   with: ""
   package: internal/media/allocate
   test: TestOnlyAProbeRaises
