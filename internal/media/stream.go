@@ -38,6 +38,7 @@ type stream struct {
 	up            *uplink
 	video         bool
 	small         bool // its track has a larger encoding
+	off           bool // its publisher has switched it off
 	usesRequestID bool // for an element of its own, which a subscriber could take for the relay's
 	ssrc          uint32
 	codec         *codec.Codec
@@ -54,6 +55,7 @@ type stream struct {
 	rtx, offeredRTX uint32
 
 	brokenAt int64 // the newest video packet that will never come
+	onFrom   int64 // the first number since it was last switched on
 	staleRun int
 	skipped  int64 // numbers, less those earned back
 
@@ -102,7 +104,9 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	s.up.core.count(counter.PacketsReceived)
 	s.packets.Hold(now, seq, bytes, h.HeaderSize)
-	if s.source.Add(wire.LinkSize(len(bytes))) {
+	if s.off {
+		s.up.core.count(counter.DroppedSwitchedOff)
+	} else if s.source.Add(wire.LinkSize(len(bytes))) {
 		s.wake(now)
 	}
 	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)

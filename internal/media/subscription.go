@@ -185,7 +185,7 @@ func (sub *subscription) hasKeyframe(now time.Duration) bool {
 // last connection may have had it, which would make this copy a resend.
 func (sub *subscription) mayStartAt(now time.Duration, seq int64) bool {
 	packets := &sub.stream.packets
-	return packets.Has(seq) && packets.At(seq).Born() >= max(now-freshKeyframe, sub.down.peer.joinedAt)
+	return sub.stream.sentWhileOn(seq) && packets.Has(seq) && packets.At(seq).Born() >= max(now-freshKeyframe, sub.down.peer.joinedAt)
 }
 
 // skipTo makes seq the next packet to forward.
@@ -231,7 +231,7 @@ func (sub *subscription) upkeep(now time.Duration) {
 		sub.watchLag(now)
 		sub.watchPicture(now)
 	}
-	if !sub.flowing && (sub.stream.video || sub.role == idle) {
+	if !sub.flowing && (sub.stream.video || sub.stream.off || sub.role == idle) {
 		sub.keepInStep(now)
 	}
 }

@@ -43,6 +43,12 @@ func (p *Party) publishes(source track.Source) bool {
 	return ok
 }
 
+// SwitchedOff lists the tracks that a roster shows as not sending.
+func SwitchedOff(said protocol.State) []track.Source {
+	sending := map[track.Source]bool{track.Microphone: !said.AudioMuted, track.Camera: !said.VideoMuted, track.Screen: said.Screen}
+	return slices.DeleteFunc(slices.Clone(track.Sources), func(source track.Source) bool { return sending[source] })
+}
+
 // Describe turns what a client says of its tracks into a roster's State and Tracks.
 func (p *Party) Describe(said protocol.State) (protocol.State, protocol.TrackStatuses) {
 	camera := protocol.TrackStatus{ID: track.Camera, Source: track.Camera, Sending: !said.VideoMuted}

@@ -42,6 +42,7 @@ type Session struct {
 	width              width
 	strayProbed        time.Duration
 	views              []track.View
+	off                []track.Source
 	uplinkBps          int
 	downlink           media.Downlink
 	answer             *transport.Answer // nil until Connect
@@ -177,6 +178,7 @@ func (s *Session) join() {
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1,
 	})
+	peer.SetOff(udp.Now(), s.off)
 	s.peer, s.sender = peer, srtp.NewSender(s.keys.Send)
 	s.room.addPeers(1)
 	for _, other := range s.room.open {

@@ -24,6 +24,15 @@ func (s *Session) SetViews(views []track.View) {
 	})
 }
 
+// SetOff lists the client's own tracks that it has switched off, without waiting.
+func (s *Session) SetOff(off []track.Source) {
+	s.shard.commands.Post(func() {
+		if s.off = off; s.peer != nil {
+			s.peer.SetOff(udp.Now(), off)
+		}
+	})
+}
+
 // view applies the views of one publisher's encodings.
 func (s *Session) view(publisher *Session) {
 	if s.peer != nil && publisher.peer != nil {

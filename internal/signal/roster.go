@@ -3,6 +3,7 @@ package signal
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/token"
@@ -44,6 +45,7 @@ func (l *lesson) rosterMessage() protocol.Message {
 func (l *lesson) setState(s *session, state protocol.State) {
 	if s.state != state {
 		s.state, l.rosterDue = state, true
+		s.media.SetOff(negotiate.SwitchedOff(state))
 		l.announceSoon()
 	}
 }

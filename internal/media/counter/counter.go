@@ -25,14 +25,15 @@ const (
 	DroppedMalformed
 	DroppedUnknownStream
 	DroppedDuplicate
-	DroppedStale     // older than anything that its stream remembers
-	DroppedJump      // further ahead than loss explains
-	DroppedOverRate  // above a publisher's bitrate or feedback limit
-	DroppedFeedback  // about numbers that were never sent
-	DroppedQueued    // waited too long for a subscriber's link
-	UplinkNACKed     // numbers asked of publishers
-	UplinkRepaired   // numbers that then came
-	UplinkUnrepaired // numbers that never did
+	DroppedStale       // older than anything that its stream remembers
+	DroppedJump        // further ahead than loss explains
+	DroppedOverRate    // above a publisher's bitrate or feedback limit
+	DroppedFeedback    // about numbers that were never sent
+	DroppedQueued      // waited too long for a subscriber's link
+	DroppedSwitchedOff // of a track that its publisher says is off
+	UplinkNACKed       // numbers asked of publishers
+	UplinkRepaired     // numbers that then came
+	UplinkUnrepaired   // numbers that never did
 
 	KeyframesRequested
 	KeyframeRequestsLimited
@@ -72,6 +73,7 @@ var names = [Len]string{
 	DroppedOverRate:         "dropped_over_rate",
 	DroppedFeedback:         "dropped_feedback",
 	DroppedQueued:           "dropped_queued",
+	DroppedSwitchedOff:      "dropped_switched_off",
 	UplinkNACKed:            "uplink_nacked",
 	UplinkRepaired:          "uplink_repaired",
 	UplinkUnrepaired:        "uplink_unrepaired",

@@ -1,0 +1,76 @@
+package media
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+func TestAVideoThatIsSwitchedOffReachesNobodyThoughItIsSent(t *testing.T) {
+	p := newPresentation(t)
+	p.presenter.SetOff(p.now, []track.Source{track.Screen})
+	p.view(track.Camera, track.Large)
+	p.view(track.Screen, track.Large)
+	for _, c := range []struct {
+		off  []track.Source
+		seen []uint32
+	}{
+		{[]track.Source{track.Screen}, []uint32{largeCamera}},
+		{[]track.Source{track.Camera}, []uint32{screen}},
+		{track.Sources, nil},
+		{nil, []uint32{largeCamera, screen}},
+	} {
+		p.presenter.SetOff(p.now, c.off)
+		if _, seen := p.play(); !slices.Equal(seen, c.seen) {
+			t.Errorf("with %v off, the viewer got %v", c.off, seen)
+		}
+	}
+}
+
+func TestAKeyframeThatCameWhileOffIsNotShownLater(t *testing.T) {
+	p := newPresentation(t)
+	p.view(track.Camera, track.Large)
+	p.presenter.SetOff(p.now, track.Sources)
+	p.play()
+	p.seq++
+	p.publish(largeCamera, true)
+	p.presenter.SetOff(p.now, nil)
+	if p.room.Tick(p.now + TickInterval); len(p.seen.packets) > 0 {
+		t.Errorf("the viewer got %v", p.seen.packets)
+	}
+}
+
+// Firefox sends silence for as long as it is muted.
+func TestAMutedMicrophoneIsNotForwardedAndComesBackAfterAnyTime(t *testing.T) {
+	const voice = 50
+	p := newPresentation(t)
+	listener := &recorder{}
+	speaker := p.room.Join(p.now, PeerConfig{
+		Output: &recorder{}, Tracks: []track.Track{{Source: track.Microphone, Codec: track.Opus, Encodings: []track.Encoding{{SSRC: voice}}}},
+	})
+	p.viewer.View(p.now, speaker, track.Microphone, track.Large)
+	p.room.Join(p.now, PeerConfig{Output: listener}).View(p.now, speaker, track.Microphone, track.Large)
+	speak := func(packets int) (heard int) {
+		p.seen.packets = map[uint32]int{}
+		for range packets {
+			p.now, p.seq = p.now+20*ms, p.seq+1
+			speaker.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.Opus.PayloadType, Seq: p.seq, SSRC: voice}), 0xf8))
+			p.room.Tick(p.now)
+		}
+		return p.seen.packets[voice]
+	}
+	speak(10)
+	for _, muted := range []int{100, 40_000} {
+		speaker.SetOff(p.now, track.Sources)
+		if heard := speak(muted); heard > muted/keepInStep {
+			t.Errorf("%d of %d muted packets were forwarded", heard, muted)
+		}
+		speaker.SetOff(p.now, nil)
+		if heard := speak(10); heard != 10 || listener.desynced {
+			t.Errorf("after %d muted packets, %d of 10 were forwarded, and desynced is %v", muted, heard, listener.desynced)
+		}
+	}
+}
