@@ -2,7 +2,7 @@
 // token or invite, any number of url, and overlay.
 
 import { Lesson, LessonError } from "../sdk/index.js";
-import { setUpControls, showDeviceProblem } from "./controls.js";
+import { setUpControls } from "./controls.js";
 import { find } from "./dom.js";
 import { ending } from "./messages.js";
 import { Grid, Tile } from "./tiles.js";
@@ -98,9 +98,7 @@ addEventListener("hashchange", () => location.reload());
 if (link.has("token") || link.has("invite")) {
   find("#name-field", HTMLElement).hidden = !link.has("invite");
   find("#preview", HTMLElement).append(myTile.root);
-  setUpControls(lesson, link.has("overlay"));
-  lesson.setMicrophone(true).catch(showDeviceProblem);
-  lesson.setCamera(true).catch(showDeviceProblem);
+  myTile.follow(setUpControls(lesson, link.has("overlay")));
 } else {
   showEnding("no_link");
 }

@@ -1,87 +1,133 @@
 import { LessonError } from "../sdk/index.js";
+import { Choice } from "./choice.js";
 import { element, find, percent, rate } from "./dom.js";
 import { deviceProblem } from "./messages.js";
 
 /** @import { Lesson, Quality } from "../sdk/index.js" */
 
+/** Two reports are overdue by then. */
+const QUALITY_LASTS_MS = 5000;
+
 const notice = find("#notice", HTMLElement);
+/** @type {Map<string, string>} what the notice says, by device */
+const problems = new Map();
+
+function showProblems() {
+  find("span", HTMLElement, notice).textContent = [...problems.values()].join(" ");
+  notice.hidden = problems.size === 0;
+}
 
 /** @param {unknown} error */
-export function showDeviceProblem(error) {
+function showDeviceProblem(error) {
   if (!(error instanceof LessonError)) throw error;
-  if (error.code === "screen_denied") return; // they closed the picker
-  find("span", HTMLElement, notice).textContent = deviceProblem(error.code);
-  notice.hidden = false;
+  if (error.code === "ended") return;
+  // A closed picker and a system's refusal have one name. Only Chromium's words tell them apart.
+  const refused = error.code === "screen_denied" && /system/i.test(String(error.cause));
+  if (error.code === "screen_denied" && !refused && navigator.userAgent.includes("Chrome/")) return;
+  problems.set(error.code.split("_")[0], deviceProblem(refused ? "screen_refused" : error.code));
+  showProblems();
 }
 
 /**
- * Wires the buttons, the settings and the overlay.
+ * Wires the buttons, the settings and the overlay, and starts the devices.
  * @param {Lesson} lesson
  * @param {boolean} overlay whether the overlay starts open
  */
 export function setUpControls(lesson, overlay) {
-  find("button", HTMLElement, notice).addEventListener("click", () => (notice.hidden = true));
+  find("button", HTMLElement, notice).addEventListener("click", () => {
+    problems.clear();
+    showProblems();
+  });
   lesson.on("deviceerror", showDeviceProblem);
 
-  toggle(lesson, "microphone", ["Mute", "Unmute"], (on) => lesson.setMicrophone(on));
-  toggle(lesson, "camera", ["Stop video", "Start video"], (on) => lesson.setCamera(on));
-  toggle(lesson, "screen", ["Stop sharing", "Share"], (on) => lesson.setScreen(on));
+  const microphone = toggle(lesson, "microphone", ["Mute", "Unmute"]);
+  const camera = toggle(lesson, "camera", ["Stop video", "Start video"]);
+  toggle(lesson, "screen", ["Stop sharing", "Share"]);
   find("#screen", HTMLElement).hidden = !navigator.mediaDevices?.getDisplayMedia;
 
-  const cameras = find("#cameras", HTMLSelectElement);
-  const microphones = find("#microphones", HTMLSelectElement);
-  cameras.addEventListener("change", () => lesson.setCamera(cameras.value).catch(showDeviceProblem));
-  microphones.addEventListener("change", () => lesson.setMicrophone(microphones.value).catch(showDeviceProblem));
+  const lists = [list(lesson, "camera", camera), list(lesson, "microphone", microphone)];
   find("#open-settings", HTMLElement).addEventListener("click", async () => {
     const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
-    list(cameras, devices.filter(({ kind }) => kind === "videoinput"), lesson.devices.camera);
-    list(microphones, devices.filter(({ kind }) => kind === "audioinput"), lesson.devices.microphone);
+    for (const fill of lists) fill(devices);
     find("#settings", HTMLDialogElement).showModal();
   });
+  setUpOverlay(lesson, overlay);
+  for (const choice of [microphone, camera]) choice.resume();
+  return { microphone, camera };
+}
 
+/**
+ * @param {Lesson} lesson
+ * @param {boolean} open
+ */
+function setUpOverlay(lesson, open) {
   const details = find("#overlay", HTMLElement);
   const wanted = find("#show-overlay", HTMLInputElement);
-  wanted.checked = overlay;
+  wanted.checked = open;
   const showOverlay = () => (details.hidden = !wanted.checked || !details.hasChildNodes());
+  /** @param {Record<string, string>} rows */
+  function show(rows) {
+    details.replaceChildren(...Object.entries(rows).flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]));
+    showOverlay();
+  }
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let lapse;
   wanted.addEventListener("change", showOverlay);
   lesson.on("quality", (quality) => {
-    details.replaceChildren(...describe(quality, lesson.relay ?? ""));
-    showOverlay();
+    if (lesson.state !== "connected") return;
+    show(describe(quality, lesson.relay ?? ""));
+    clearTimeout(lapse);
+    lapse = setTimeout(() => lesson.state === "connected" && show({ Connection: "not measured" }), QUALITY_LASTS_MS);
   });
+  lesson.on("state", (state) => show({ Connection: state === "connected" ? "not measured" : state }));
 }
 
 /**
  * @param {Lesson} lesson
  * @param {"microphone" | "camera" | "screen"} device
  * @param {[string, string]} labels while on, and while off
- * @param {(on: boolean) => Promise<void>} set
  */
-function toggle(lesson, device, labels, set) {
+function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
+  const choice = new Choice(lesson, device, showDeviceProblem);
   const show = () => {
-    const on = Boolean(lesson.devices[device]);
-    find("span", HTMLElement, button).textContent = labels[on ? 0 : 1];
-    if (device === "screen") button.classList.toggle("is-on", on);
-    else button.classList.toggle("is-off", !on);
+    find("span", HTMLElement, button).textContent = labels[choice.on ? 0 : 1];
+    find("small", HTMLElement, button).hidden = !choice.starting;
+    if (device === "screen") button.classList.toggle("is-on", choice.on);
+    else button.classList.toggle("is-off", !choice.on);
   };
   button.addEventListener("click", () => {
-    notice.hidden = true;
-    set(!lesson.devices[device]).catch(showDeviceProblem).finally(show);
+    problems.delete(device);
+    showProblems();
+    choice.switch(!choice.on);
   });
-  lesson.on("changed", show);
+  choice.addEventListener("change", show);
   show();
+  return choice;
 }
 
 /**
- * @param {HTMLSelectElement} select
- * @param {MediaDeviceInfo[]} devices
- * @param {MediaStreamTrack | null} track
+ * Wires a list of devices. It shows the one in use, or while none is, the one that was picked.
+ * @param {Lesson} lesson
+ * @param {"microphone" | "camera"} device
+ * @param {Choice} choice
+ * @returns {(devices: MediaDeviceInfo[]) => void} fills it
  */
-function list(select, devices, track) {
-  const named = devices.filter(({ deviceId }) => deviceId); // ids are hidden until the device is allowed
-  select.replaceChildren(...named.map(({ deviceId, label }) => element("option", { value: deviceId }, label)));
-  if (!track) select.prepend(element("option", { value: "", disabled: true }, "Off"));
-  select.value = track?.getSettings().deviceId ?? "";
+function list(lesson, device, choice) {
+  const select = find(`#${device}s`, HTMLSelectElement);
+  const show = () => {
+    select.value = lesson.devices[device]?.getSettings().deviceId ?? choice.id;
+    if (select.selectedIndex < 0) select.value = "";
+  };
+  select.addEventListener("change", () => choice.pick(select.value));
+  choice.addEventListener("change", show);
+  return (devices) => {
+    // Ids are hidden until the device is allowed.
+    const named = devices.filter(({ kind, deviceId }) => deviceId && kind === (device === "camera" ? "videoinput" : "audioinput"));
+    select.replaceChildren(...named.map(({ deviceId, label }) => element("option", { value: deviceId }, label)));
+    select.append(element("option", { value: "", hidden: true }, "The default"));
+    show();
+  };
 }
 
 /**
@@ -89,7 +135,7 @@ function list(select, devices, track) {
  * @param {string} relay
  */
 function describe(quality, relay) {
-  return Object.entries({
+  return {
     Connection: quality.level,
     "Loss to you": percent(quality.loss),
     "Loss from you": percent(quality.uplinkLoss),
@@ -99,5 +145,5 @@ function describe(quality, relay) {
     "Estimate from you": rate(quality.uplinkEstimateBps),
     "Round trip": `${Math.round(quality.rttMs)} ms`,
     Relay: relay,
-  }).flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]);
+  };
 }

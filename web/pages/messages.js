@@ -6,6 +6,9 @@ const DEVICE_PROBLEMS = {
   missing: "We can't find a $. Plug one in, then press its button below.",
   busy: "Your $ didn't start. Close other apps that use it, then press its button below.",
   unsupported: "This browser can't use the $ on this page.",
+  screen_denied: "Nothing was shared. If you did pick a screen, allow this browser to record it in your system's settings.",
+  screen_refused: "Your system is blocking screen sharing. Allow this browser to record the screen in its settings.",
+  screen_missing: "There is no screen to share. Check that your system allows this browser to record it.",
 };
 
 /** @type {Record<string, {title: string, advice: string, retry?: boolean}>} */
@@ -25,7 +28,7 @@ const ENDINGS = {
 /** @param {string} code such as camera_denied */
 export function deviceProblem(code) {
   const [device, problem] = code.split("_");
-  return (DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", device);
+  return (DEVICE_PROBLEMS[code] ?? DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", device);
 }
 
 /** @param {string} code */

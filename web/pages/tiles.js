@@ -1,6 +1,7 @@
 import { find } from "./dom.js";
 
 /** @import { Person, Track } from "../sdk/index.js" */
+/** @import { Choice } from "./choice.js" */
 
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
@@ -9,6 +10,8 @@ const TILE_ASPECT = 4 / 3;
 export class Tile {
   root = find(".tile", HTMLElement, document.importNode(find("#tile", HTMLTemplateElement).content, true));
   #track;
+  /** @type {Record<"microphone" | "camera", Choice> | undefined} only our own tile has any */
+  #choices;
 
   /**
    * @param {Person} person
@@ -26,12 +29,19 @@ export class Tile {
     return this.#track ?? this.person.tracks[this.person.screen ? "screen" : "camera"];
   }
 
+  /** @param {Record<"microphone" | "camera", Choice>} choices a device that is starting is not shown as off */
+  follow(choices) {
+    this.#choices = choices;
+    for (const choice of Object.values(choices)) choice.addEventListener("change", () => this.update());
+    this.update();
+  }
+
   update() {
     const { name, self, role, speaking, audioMuted } = this.person;
     const { source, sending, paused } = this.track;
     const screen = source === "screen";
     const shown = name || (self ? "You" : "Guest");
-    for (const [style, on] of Object.entries({ self, screen, speaking, silent: audioMuted })) {
+    for (const [style, on] of Object.entries({ self, screen, speaking, silent: audioMuted && !this.#choices?.microphone.on })) {
       this.root.classList.toggle(style, on);
     }
     const part = (/** @type {string} */ selector) => find(selector, HTMLElement, this.root);
@@ -39,7 +49,8 @@ export class Tile {
     part(".badge").textContent = role === "tutor" ? "Tutor" : "";
     part(".initial").textContent = [...shown][0].toUpperCase();
     part(".cover").hidden = sending && !paused;
-    part(".reason").textContent = sending ? "Video paused: your connection is slow" : "Camera off";
+    const off = this.#choices?.camera.on ? "Starting camera…" : "Camera off";
+    part(".reason").textContent = sending ? "Video paused: your connection is slow" : off;
   }
 }
 

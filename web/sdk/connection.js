@@ -2,7 +2,7 @@ import { PageTimes } from "./buffer.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
-import { withdraw } from "./withdrawn.js";
+import { lease } from "./withdrawn.js";
 import { redStripper } from "./worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
@@ -33,8 +33,6 @@ export class Connection {
   #publisher = new Publisher();
   /** @type {Output | undefined} only the owner's has any */
   #output;
-  /** @type {WeakMap<RTCRtpReceiver, string>} whose track each has carried last */
-  #carried = new WeakMap();
   #negotiated = false;
   #closed = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
@@ -97,8 +95,12 @@ export class Connection {
     return this.#publisher.state(devices);
   }
 
+  /** @returns {Promise<RTCStatsReport | undefined>} nothing if the connection is closed meanwhile */
   getStats() {
-    return this.#peer.getStats();
+    return new Promise((resolve) => {
+      this.#waiting.add(resolve);
+      this.#peer.getStats().then(resolve, () => resolve(undefined)).finally(() => this.#waiting.delete(resolve));
+    });
   }
 
   /** Reports whether the owner has sent anything since the last reading, or a standby any media at all. */
@@ -140,15 +142,14 @@ export class Connection {
     this.#negotiated = true;
     if (this.#output) this.publish(this.#output);
     this.receivers = new Map();
+    /** @type {Map<string | null | undefined, string>} by mid */
+    const carried = new Map();
     for (const { member, id, encodings } of offeredTracks(offer)) {
+      for (const { mid, ssrc } of encodings) carried.set(mid, `${id} of ${member} under ${ssrc}`);
       const receivers = encodings.flatMap(({ mid }) => this.#transceiver(mid)?.receiver ?? []);
-      for (const receiver of receivers) {
-        const carries = `${id} of ${member}`;
-        if ((this.#carried.get(receiver) ?? carries) !== carries) withdraw(receiver); // the relay uses m-lines again
-        this.#carried.set(receiver, carries);
-      }
       this.receivers.set(member, { ...this.receivers.get(member), [id]: receivers });
     }
+    for (const { mid, receiver } of this.#peer.getTransceivers()) lease(receiver, carried.get(mid) ?? "");
     return this.#peer.localDescription?.sdp;
   }
 

@@ -1,11 +1,12 @@
 import { LessonError } from "./errors.js";
 
 /**
- * Where audio or video comes from: `true` for the device last used, or else the
- * default; a track of your own, which the SDK never stops; `false` for off; or a device id,
+ * Where audio or video comes from: `true` for the device last chosen, or else the
+ * default; a track of your own, which the SDK never stops; `false` or `null` for off; or a device id,
  * which chooses the device and leaves it on or off.
- * @typedef {boolean | string | MediaStreamTrack} Source
+ * @typedef {boolean | null | string | MediaStreamTrack} Source
  */
+/** @typedef {{id: string, own?: MediaStreamTrack}} Choice a device, or "" for the default, and the page's track in its place */
 
 /** 720p at 30 frames a second is what 1.5 Mbit/s of VP8 carries well. */
 const VIDEO = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: 30 } };
@@ -18,17 +19,21 @@ const PROBLEMS = {
   OverconstrainedError: "missing",
 };
 
-/** The microphone, the camera or the screen. */
+/** The microphone, the camera or the screen. Each call notes the wish at once, and what is open follows it. */
 export class Device {
   /** @type {MediaStreamTrack | null} what to publish */
   track = null;
 
-  /** @type {string | MediaStreamTrack | undefined} */
-  #choice;
-  /** @type {MediaStreamTrack | undefined} the track that we opened */
+  /** It is on, or opening. */
+  #on = false;
+  /** Until the page says on or off, or joins, an id switches it on. */
+  #unset = true;
+  /** @type {Choice} */
+  #choice = { id: "" };
+  /** @type {Choice | undefined} what has worked since it was switched on, to go back to */
+  #working;
+  /** @type {{id: string, track: MediaStreamTrack} | undefined} the device that we opened */
   #opened;
-  /** @type {boolean | undefined} whether it is on or opening; unknown until the page says so, or joins */
-  #on;
   #request = 0;
   #kind;
   #onChange;
@@ -48,45 +53,39 @@ export class Device {
    * @param {Source} source
    */
   async set(source) {
-    if (typeof source === "object" && source.readyState === "ended") {
-      throw new LessonError(`${this.#kind}_missing`, `the ${this.#kind}'s track has ended`);
-    }
-    const request = ++this.#request;
-    if (source === false) {
-      this.#on = false;
-      // An open microphone unmutes without clipping the first word. A camera's light must go out.
-      if (this.#kind !== "microphone") this.#stop();
-      return this.#use(null);
-    }
-    if (typeof source === "string" && this.#on === false) {
-      if (source !== this.#choice) this.#stop();
-      this.#choice = source;
+    this.#check(source);
+    const [request, before] = [++this.#request, this.#choice];
+    if (typeof source === "string") this.#choice = { id: source };
+    else this.#unset = false;
+    if (source === false || source === null) return this.#switchOff();
+    if (typeof source === "object") this.#choice = { id: before.id, own: source };
+    if (typeof source === "string" && !this.#on && !this.#unset) {
+      if (source !== this.#opened?.id) this.#stop();
       return;
     }
-    const [wasOn, before] = [this.#on, this.track];
+    if (source === true && this.#kind === "screen") this.#choice = { id: "" }; // it is picked anew each time
+    else if (source === true && this.track?.readyState === "live") return;
+    const choice = this.#choice;
     this.#on = true;
     try {
-      await this.#start(source === true ? this.#choice : source, source !== true, request);
+      await this.#start(choice, source !== true || Boolean(this.#working), request);
     } catch (error) {
-      // A switch that fails goes back to the device that worked. A screen cannot be opened again unasked.
-      const back = before?.readyState === "live" ? before : this.#kind !== "screen" && this.#choice;
-      if (before && back !== false && request === this.#request) await this.#start(back, false, request).catch(() => {});
-      if (!this.track && request === this.#request) this.#on = wasOn === undefined && source !== true ? undefined : false;
+      if (this.#choice === choice) this.#choice = before;
+      if (request === this.#request) await this.#goBack(request);
       throw error;
     }
   }
 
   /** From now on others would see and hear, so naming a device no longer switches it on. */
   joining() {
-    this.#on ??= false;
+    this.#unset = false;
   }
 
   /** Switches off if the track has ended. Call it now and then, as a track that the page stops fires no event. */
   noticeEnd() {
     if (this.track?.readyState !== "ended") return;
-    this.#on = false;
     this.#stop();
-    this.#use(null, this.#kind === "screen" ? undefined : new LessonError(`${this.#kind}_missing`, `the ${this.#kind} stopped`));
+    this.#switchOff(this.#kind === "screen" ? undefined : new LessonError(`${this.#kind}_missing`, `the ${this.#kind} stopped`));
   }
 
   release() {
@@ -96,33 +95,76 @@ export class Device {
     this.track = null;
   }
 
-  /**
-   * @param {string | MediaStreamTrack | undefined} choice
-   * @param {boolean} exact false if another device will do, should that one be gone
-   * @param {number} request
-   */
-  async #start(choice, exact, request) {
-    if (typeof choice === "object" && choice.readyState === "ended") choice = undefined;
-    if (typeof choice === "object") {
-      if (choice !== this.#opened) this.#stop();
-    } else if (choice !== this.#choice || this.#opened?.readyState !== "live") {
-      this.#stop(); // phones cannot open two cameras at once
-      this.#use(null);
-      // Chromium ignores an id that is merely preferred.
-      const track = await this.#open(choice).catch((error) => {
-        if (exact || !choice || !error.code.endsWith("_missing") || request !== this.#request) throw error;
-        return this.#open(undefined);
-      });
-      if (request !== this.#request) return track.stop();
-      this.#opened = track;
+  /** @param {Source} source */
+  #check(source) {
+    if (typeof source === "boolean" || source === null || (typeof source === "string" && this.#kind !== "screen")) return;
+    const kind = this.#kind === "microphone" ? "audio" : "video";
+    if (typeof source !== "object" || source.kind !== kind || !source.readyState) {
+      throw new LessonError(`${this.#kind}_unsupported`, `the ${this.#kind} takes true, false${this.#kind === "screen" ? "" : ", a device id"} or a track of ${kind}`);
     }
-    const track = typeof choice === "object" ? choice : this.#opened;
-    if (this.#kind !== "screen") this.#choice = choice; // a screen is picked anew each time
-    else if (track) track.contentHint ||= "detail";
-    this.#use(track ?? null);
+    if (source.readyState === "ended") throw new LessonError(`${this.#kind}_missing`, `the ${this.#kind}'s track has ended`);
   }
 
-  /** @param {string | undefined} id */
+  /** @param {LessonError} [lost] */
+  #switchOff(lost) {
+    [this.#on, this.#working] = [false, undefined];
+    // An open microphone unmutes without clipping the first word. A camera's light must go out.
+    if (this.#kind !== "microphone") this.#stop();
+    this.#use(null, lost);
+  }
+
+  /**
+   * After a switch that failed. Only what was on the air goes on, and never another device in its place.
+   * @param {number} request
+   */
+  async #goBack(request) {
+    const back = this.#working;
+    if (back) this.#choice = back;
+    if (back && !this.track && back.own?.readyState !== "ended") await this.#start(back, true, request).catch(() => {});
+    if (!this.track && request === this.#request) this.#switchOff();
+  }
+
+  /**
+   * @param {Choice} choice
+   * @param {boolean} exact false if the default will do, should that device be gone
+   * @param {number} request
+   */
+  async #start({ id, own }, exact, request) {
+    if (own?.readyState === "live") {
+      // The page may make its track from ours, as a blur does. One that is a capture itself needs no other.
+      const { groupId, displaySurface } = own.getSettings();
+      if (own !== this.#opened?.track && (groupId || displaySurface)) this.#stop();
+      return this.#air(own, { id, own });
+    }
+    let opened = this.#opened;
+    if (this.#kind === "screen" || opened?.id !== id || opened.track.readyState !== "live") {
+      if (this.#kind !== "screen") {
+        this.#stop(); // phones cannot open two cameras at once
+        this.#use(null);
+      }
+      // Chromium ignores an id that is merely preferred.
+      opened = await this.#open(id).catch((error) => {
+        if (exact || !id || !error.code.endsWith("_missing") || request !== this.#request) throw error;
+        return this.#open("");
+      });
+      if (request !== this.#request) return opened.track.stop();
+      this.#stop();
+      this.#opened = opened;
+    }
+    this.#air(opened.track, { id: opened.id });
+  }
+
+  /**
+   * @param {MediaStreamTrack} track
+   * @param {Choice} working
+   */
+  #air(track, working) {
+    [this.#on, this.#working] = [true, working];
+    if (this.#kind === "screen") track.contentHint ||= "detail";
+    this.#use(track);
+  }
+
+  /** @param {string} id */
   async #open(id) {
     const devices = navigator.mediaDevices;
     if (!devices || (this.#kind === "screen" && !devices.getDisplayMedia)) {
@@ -133,7 +175,7 @@ export class Device {
       const stream = await (this.#kind === "screen"
         ? devices.getDisplayMedia({ video: { height: { max: 1080 } } })
         : devices.getUserMedia(this.#kind === "camera" ? { video: { ...VIDEO, ...chosen } } : { audio: chosen }));
-      return stream.getTracks()[0];
+      return { id, track: stream.getTracks()[0] };
     } catch (cause) {
       const problem = PROBLEMS[/** @type {Error} */ (cause).name] ?? "busy";
       throw new LessonError(`${this.#kind}_${problem}`, `cannot open the ${this.#kind}: ${cause}`, { cause });
@@ -153,7 +195,7 @@ export class Device {
   }
 
   #stop() {
-    this.#opened?.stop();
+    this.#opened?.track.stop();
     this.#opened = undefined;
   }
 }

@@ -1,10 +1,11 @@
 import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
-import { holdsWithdrawn, withdraw } from "./withdrawn.js";
+import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
 /** @import { Size, TrackSource } from "./protocol.js" */
+/** @import { Lease } from "./withdrawn.js" */
 /** @typedef {{loss: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 
 /**
@@ -26,7 +27,7 @@ export class Encodings {
   wantsCover = false;
   /** @type {Cover | CanvasCover | undefined} */
   #cover;
-  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, at: number, since: number}[]} */
+  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, lease?: Lease, at: number, since: number}[]} */
   #frames = [];
   #lookedAt = 0;
   #source;
@@ -47,9 +48,9 @@ export class Encodings {
    * @param {Link} link
    */
   update(receivers, size, { loss, smallOffset, pageMs }) {
-    if (receivers.length !== this.#frames.length || receivers.some((receiver, i) => receiver !== this.#frames[i].receiver)) {
+    if (receivers.length !== this.#frames.length || this.#frames.some(({ receiver, lease }, i) => receiver !== receivers[i] || lease?.ended)) {
       this.close();
-      this.#frames = receivers.map((receiver) => ({ receiver, at: -Infinity, since: -Infinity }));
+      this.#frames = receivers.map((receiver) => ({ receiver, lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
       this.receiver = undefined;
     }
     const coverable = size === "large" && this.#source === "camera" && receivers.length > 1;

@@ -2,6 +2,7 @@ import { assign, Seat } from "./seat.js";
 
 /** @import { Connection, Receivers } from "./connection.js" */
 /** @import { Paths } from "./paths.js" */
+/** @import { RosterEntry } from "./protocol.js" */
 /** @import { Devices } from "./publisher.js" */
 /** @import { Person } from "./seat.js" */
 
@@ -65,6 +66,15 @@ export class People {
     const link = (/** @type {string} */ id) => ({
       loss: paths.lossFrom(id), smallOffset: owner.smallOffsets.get(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
     });
+    /** @type {(id: string, seat: Seat, entry: RosterEntry) => void} */
+    const show = (id, seat, entry) => {
+      const [known, receivers] = [this.#others.has(id), owner.receivers.get(id)];
+      seat.listen(receivers, now);
+      const changed = seat.describe(entry, this.#rosterAt, owner.paused.get(id));
+      this.#others.set(id, seat);
+      if (!known || changed) this.#emit(known ? "changed" : "joined", seat.person);
+      seat.receive(receivers, link(id));
+    };
     if (owner !== this.#owner) {
       this.#owner = owner;
       this.#awaited = new Set(this.#others.keys());
@@ -74,7 +84,7 @@ export class People {
       if (owner.roster?.some(({ member }) => member === id)) continue;
       // The new owner's roster may be stuck in TCP while their media flows.
       const receivers = owner.receivers.get(id);
-      if (this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) seat.receive(receivers, link(id));
+      if (seat.entry && this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) show(id, seat, seat.entry);
       else this.#remove(id);
     }
     // While its socket is stalled, a new owner's roster may not know who shares a screen.
@@ -87,13 +97,8 @@ export class People {
         if (assign(this.me, { id, name, role })) this.#emit("changed", this.me);
         continue;
       }
-      const known = this.#others.get(id);
-      const seat = known ?? new Seat(false, this.#emit, this.#refresh);
-      const receivers = owner.receivers.get(id);
-      const changes = [seat.describe((outdated && seat.entry) || entry, owner.paused.get(id)), seat.listen(receivers, now)];
-      this.#others.set(id, seat);
-      if (!known || changes.includes(true)) this.#emit(known ? "changed" : "joined", seat.person);
-      seat.receive(receivers, link(id));
+      const seat = this.#others.get(id) ?? new Seat(false, this.#emit, this.#refresh);
+      show(id, seat, (outdated && seat.entry) || entry);
     }
   }
 

@@ -1,6 +1,7 @@
 import { latestFrame } from "./withdrawn.js";
 
 /** @import { TrackSource } from "./protocol.js" */
+/** @import { Lease } from "./withdrawn.js" */
 
 /**
  * Keeps a media element playing one track after another.
@@ -14,6 +15,8 @@ export class Player {
   track = null;
   /** @type {TrackSource | undefined} what the element has in it, which may lag behind `track` */
   shows;
+  /** @type {Lease | undefined} under which that came */
+  lease;
   #onBlocked;
   /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
   #awaited;
@@ -25,24 +28,23 @@ export class Player {
   constructor(kind, onBlocked) {
     this.#onBlocked = onBlocked;
     this.element = document.createElement(kind);
-    if (this.element instanceof HTMLVideoElement) {
-      Object.assign(this.element, { muted: true, playsInline: true });
-      // A browser pauses an element that is taken out of the page, as frameworks do.
-      this.element.addEventListener("pause", () => this.play());
-    }
+    if (kind === "video") Object.assign(this.element, { muted: true, playsInline: true });
+    // A browser pauses an element that is taken out of the page, as frameworks do.
+    this.element.addEventListener("pause", () => this.play());
   }
 
   /**
    * @param {MediaStreamTrack | null} track
    * @param {TrackSource} [source]
+   * @param {Lease} [lease]
    */
-  set(track, source) {
+  set(track, source, lease) {
     this.#awaited = undefined;
     if (track === this.track) return;
     this.track = track;
     const attach = () => {
       if (track !== this.track) return;
-      this.shows = source;
+      [this.shows, this.lease] = [source, lease];
       this.element.srcObject = track && new MediaStream([track]);
       this.play();
     };

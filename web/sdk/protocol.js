@@ -14,8 +14,8 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
-/** @typedef {{member: string, id: TrackSource, encodings: {mid?: string}[]}} OfferedTrack */
-/** @typedef {{member: string, audio_mid?: string, video_mid?: string}} Stream */
+/** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
+/** @typedef {{member: string, audio_mid?: string, video_mid?: string, audio_ssrc?: number, video_ssrc?: number}} Stream */
 /** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], streams?: Stream[]}} Description */
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
@@ -35,7 +35,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   | {type: "paused" | "resumed", member: string, track?: TrackSource}
  *   | {type: "quality", quality: LinkReport}
  *   | {type: "needs", needs?: Need[]}
- *   | {type: "isolated"}
+ *   | {type: "isolated" | "pong"}
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message
  */
@@ -46,9 +46,9 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  * @returns {OfferedTrack[]}
  */
 export function offeredTracks({ tracks, streams = [] }) {
-  return tracks ?? streams.flatMap(({ member, audio_mid, video_mid }) => [
-    { member, id: "microphone", encodings: [{ mid: audio_mid }] },
-    { member, id: "camera", encodings: [{ mid: video_mid }] },
+  return tracks ?? streams.flatMap(({ member, audio_mid, video_mid, audio_ssrc, video_ssrc }) => [
+    { member, id: "microphone", encodings: [{ mid: audio_mid, ssrc: audio_ssrc }] },
+    { member, id: "camera", encodings: [{ mid: video_mid, ssrc: video_ssrc }] },
   ]);
 }
 

@@ -1,5 +1,6 @@
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
+import { blankTrack } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
@@ -152,6 +153,7 @@ export class Publisher {
     const tracks = [...this.#lines.values()].map((line) => {
       let track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
       if (line.source === "microphone") track = this.#orSilence(track);
+      else if (line.track) track ??= blankTrack();
       return track === line.track ? undefined : line.sender.replaceTrack((line.track = track));
     });
     this.#applying = this.#applying.then(async () => {
@@ -195,7 +197,8 @@ export class Publisher {
     const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
     const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, (!showsScreen && this.#output?.cameraBps) || Infinity);
     const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
-    const active = !this.#output || !line.onDemand || this.#output.demand.has(source, rank);
+    // Firefox repeats the last frame of a track that has been taken away, unless the encoding is inactive.
+    const active = !this.#output || sends(source, rank);
     if (rank > 0) {
       const scaleResolutionDownBy = Math.max(1, linesOf(this.#clone?.track) / SMALL.lines || 1);
       const maxFramerate = this.#output?.demand.coverOnly ? SMALL.coverFrameRate : undefined;

@@ -1,8 +1,9 @@
+import { Age } from "./age.js";
 import { Connection } from "./connection.js";
 import { Demand } from "./demand.js";
 import { Failover } from "./failover.js";
 import { Paths } from "./paths.js";
-import { baseURL } from "./protocol.js";
+import { baseURL, SOURCES } from "./protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
@@ -53,7 +54,7 @@ export class Relays {
   /** The time spent on earlier answers for a connection that was not up, and when the present one began. */
   #setup = { ms: 0, since: Infinity };
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
-  #began = Date.now();
+  #age = new Age();
   #flowing = false;
   #standbysDue = 0;
   #machine;
@@ -94,10 +95,12 @@ export class Relays {
    * @param {number} [cameraBps] the page's limit
    */
   publish(devices, cameraBps = VIDEO_BPS) {
+    const switched = SOURCES.some((source) => !devices[source] !== !this.#devices[source]);
     this.#devices = devices;
     this.#cameraBps = cameraBps;
+    this.#tell(); // first, since a relay forwards no track that it takes for off
     this.owner?.publish(this.#output);
-    this.#tell();
+    for (const socket of this.#sockets.values()) if (switched && this.#connections.get(socket.relay ?? "")?.id) socket.confirm();
   }
 
   /** @param {View[]} views */
@@ -136,9 +139,11 @@ export class Relays {
 
   #tick() {
     const now = performance.now();
+    this.#age.advance();
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
+    for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
     this.#hooks.changed();
   }
@@ -201,7 +206,7 @@ export class Relays {
 
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
-    const age = String(Math.max(0, Date.now() - this.#began));
+    const age = String(this.#age.ms);
     const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {

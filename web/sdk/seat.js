@@ -2,7 +2,8 @@ import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
 import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
 import { Tile } from "./tile.js";
-import { holdsWithdrawn, withdraw } from "./withdrawn.js";
+import { Voice } from "./voice.js";
+import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
 /** @import { Receivers } from "./connection.js" */
 /** @import { Link } from "./encodings.js" */
@@ -38,11 +39,6 @@ import { holdsWithdrawn, withdraw } from "./withdrawn.js";
  * @property {(size: Size | "auto") => void} view says how large you show it; `auto` goes by its element, and is off for a camera behind a screen
  */
 
-/** About -35 dBov, which is above a quiet room. */
-const SPEAKING_LEVEL = 0.02;
-/** Bridges the gaps between words. */
-const SPEAKING_HOLD_MS = 600;
-
 /** A Person, and what plays them. */
 export class Seat {
   /** @type {RosterEntry | undefined} the latest that described them */
@@ -61,7 +57,9 @@ export class Seat {
   #ids = new Map();
   /** @type {Devices | undefined} only our own seat has any */
   #devices;
-  #spokeAt = -Infinity;
+  #voice = new Voice();
+  /** The id may have passed to someone else while we had no socket. */
+  #renamed = false;
   #emit;
   #refresh;
 
@@ -100,32 +98,32 @@ export class Seat {
 
   /**
    * @param {RosterEntry} entry
+   * @param {number} rosterAt when that was last known to be up to date
    * @param {Set<TrackSource>} [paused] ids
    * @returns {boolean} whether anything changed
    */
-  describe(entry, paused) {
+  describe(entry, rosterAt, paused) {
     const { member: id, name = "", role, state: { audio_muted = false, video_muted = false, screen = false } = {} } = entry;
+    this.#renamed = Boolean(this.entry) && name !== this.person.name;
     this.entry = entry;
-    const listed = rosterTracks(entry);
+    const audioMuted = audio_muted && !this.#voice.heardSince(rosterAt);
+    const listed = rosterTracks(entry).map((track) => (track.source === "microphone" ? { ...track, sending: !audioMuted } : track));
     this.#ids = new Map(listed.map((track) => [track.source, track.id]));
     const changes = SOURCES.map((source) => {
       const track = listed.find((track) => track.source === source);
       return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
     });
     const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
-    return assign(this.person, { id, name, role, audioMuted: audio_muted, videoMuted: video_muted, screen, videoPaused }) || changes.includes(true);
+    const speaking = !audioMuted && this.#size("microphone") !== "off" && this.#voice.speaking;
+    return assign(this.person, { id, name, role, audioMuted, videoMuted: video_muted, screen, videoPaused, speaking }) || changes.includes(true);
   }
 
   /**
    * @param {Receivers | undefined} receivers
    * @param {number} now
-   * @returns {boolean} whether `speaking` changed
    */
   listen(receivers, now) {
-    const [latest] = receivers?.microphone?.[0]?.getSynchronizationSources() ?? [];
-    if ((latest?.audioLevel ?? 0) >= SPEAKING_LEVEL) this.#spokeAt = now;
-    const heard = !this.person.audioMuted && this.#size("microphone") !== "off";
-    return assign(this.person, { speaking: heard && now - this.#spokeAt < SPEAKING_HOLD_MS });
+    this.#voice.listen(receivers?.microphone?.[0], now);
   }
 
   /**
@@ -135,7 +133,8 @@ export class Seat {
   receive(receivers = {}, link) {
     const theirs = Object.values(receivers).flat();
     /** @param {TrackSource} source */
-    const stopped = (source) => source !== "microphone" && !this.person.tracks[source].sending;
+    const stopped = (source) => source !== "microphone" && (!this.person.tracks[source].sending || (source === "camera" && this.#renamed));
+    for (const { track } of receivers.microphone ?? []) track.enabled = !this.person.audioMuted; // whoever is shown as muted is not heard
     for (const [source, id] of this.#ids) if (stopped(source)) receivers[id]?.forEach(withdraw);
     for (const source of SOURCES) {
       const id = this.#ids.get(source);
@@ -148,21 +147,21 @@ export class Seat {
      */
     const play = (player, source) => {
       const [{ receiver: offered, covered }, size] = [this.#encodings[source], this.#size(source)];
-      if (player.shows && stopped(player.shows)) player.set(null);
+      if (player.lease?.ended || (player.shows && stopped(player.shows))) player.set(null);
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
-      if (covered) return player.set(covered, source);
+      if (covered) return player.set(covered, source, leaseOf(offered));
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
       const showsThem = theirs.some(({ track }) => track === player.track) || this.#encodings.camera.made(player.track);
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
       if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
-      // A live track that is not theirs any more may be handed to someone else.
-      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null, receiver && source);
+      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null, receiver && source, leaseOf(receiver));
     };
     this.#announcing(() => {
       play(this.#audio, "microphone");
       play(this.#video, this.person.screen ? "screen" : "camera");
       for (const [source, player] of this.#extras) play(player, source);
     });
+    this.#renamed = false;
   }
 
   /**

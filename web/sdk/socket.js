@@ -2,6 +2,9 @@ import { PROTOCOL } from "./protocol.js";
 
 /** @import { Message } from "./protocol.js" */
 
+/** Spans a lost segment or two. Past this, TCP is backing off or the socket is dead, and a new one is quicker. */
+const PONG_WITHIN_MS = 1000;
+
 /** The WebSocket to one node. It reports nothing once it is closed. */
 export class Socket {
   /** @type {string | undefined} known once the relay has said welcome */
@@ -9,6 +12,9 @@ export class Socket {
   #socket;
   /** @type {Map<string, string>} by type */
   #told = new Map();
+  /** Since when a pong has been awaited. */
+  #awaitedSince = Infinity;
+  #pings = 0;
   #closing = new AbortController();
 
   /**
@@ -23,7 +29,9 @@ export class Socket {
     this.#socket.addEventListener("close", () => lost(`no connection to ${url}`), { signal });
     this.#socket.addEventListener("message", ({ data }) => {
       try {
-        message(JSON.parse(data));
+        const parsed = JSON.parse(data);
+        if (parsed.type === "pong") this.#awaitedSince = parsed.id < this.#pings ? performance.now() : Infinity;
+        message(parsed);
       } catch (error) {
         if (!signal.aborted) lost(error);
       }
@@ -43,6 +51,17 @@ export class Socket {
     const text = JSON.stringify(message);
     if (text !== this.#told.get(message.type)) this.send(message);
     this.#told.set(message.type, text);
+  }
+
+  /** Has the relay confirm all that has been sent. */
+  confirm() {
+    this.send({ type: "ping", id: ++this.#pings });
+    this.#awaitedSince = Math.min(this.#awaitedSince, performance.now());
+  }
+
+  /** Whether a confirmation is overdue. */
+  get stalled() {
+    return performance.now() - this.#awaitedSince > PONG_WITHIN_MS;
   }
 
   close() {

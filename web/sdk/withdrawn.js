@@ -9,6 +9,43 @@ const REACHES_TRACK_MS = 50;
 /** @type {WeakMap<RTCRtpReceiver, {frame?: number, replacedAt?: number}>} */
 const withdrawn = new WeakMap();
 
+/** @type {MediaStreamTrack | undefined} */
+let blank;
+
+/** What a video sender gets in place of no track. Firefox's would keep the last picture, and send it when it next starts. */
+export function blankTrack() {
+  if (!MAY_KEEP_PICTURES || !globalThis.document) return null;
+  if (!blank) {
+    const canvas = document.createElement("canvas");
+    canvas.getContext("2d")?.fillRect(0, 0, canvas.width, canvas.height);
+    blank = Object.assign(canvas.captureStream().getTracks()[0], { enabled: false });
+  }
+  return blank;
+}
+
+/** @typedef {{carries: string, ended: boolean}} Lease the time in which a receiver carries one encoding of one stay */
+/** @type {WeakMap<RTCRtpReceiver, Lease>} */
+const leases = new WeakMap();
+
+/**
+ * Notes what an offer has on a receiver's m-line. The relay uses m-lines again, so the same track may then be someone else's.
+ * @param {RTCRtpReceiver} receiver
+ * @param {string} carries "" for nothing
+ */
+export function lease(receiver, carries) {
+  const last = leases.get(receiver);
+  if (last ? last.carries === carries : !carries) return;
+  leases.set(receiver, { carries, ended: false });
+  if (!last) return;
+  last.ended = true;
+  withdraw(receiver);
+}
+
+/** @param {RTCRtpReceiver | undefined} receiver */
+export function leaseOf(receiver) {
+  return receiver && leases.get(receiver);
+}
+
 /**
  * The RTP timestamp of the latest frame, if there was one in the last 10 s.
  * @param {RTCRtpReceiver} receiver

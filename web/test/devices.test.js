@@ -8,10 +8,18 @@ class FakeTrack extends EventTarget {
   readyState = "live";
   contentHint = "";
 
-  /** @param {string} label */
-  constructor(label) {
+  /**
+   * @param {string} label
+   * @param {string} kind
+   */
+  constructor(label, kind) {
     super();
     this.label = label;
+    this.kind = kind;
+  }
+
+  getSettings() {
+    return {};
   }
 
   stop() {
@@ -19,15 +27,16 @@ class FakeTrack extends EventTarget {
   }
 }
 
-const ownTrack = () => /** @type {MediaStreamTrack} */ (/** @type {unknown} */ (new FakeTrack("own")));
+const ownTrack = (device = "screen") => /** @type {MediaStreamTrack} */ (/** @type {unknown} */ (new FakeTrack("own", device === "microphone" ? "audio" : "video")));
+const unplugged = new Set(["gone"]);
 
 /** @type {FakeTrack[]} */
 const opened = [];
 Object.defineProperty(globalThis, "navigator", { value: { mediaDevices: {
   /** @param {Record<string, {deviceId?: {exact: string}}>} constraints */
   async getUserMedia({ audio, video }) {
-    const track = new FakeTrack((audio ?? video).deviceId?.exact ?? "default");
-    if (track.label === "gone") throw new DOMException("", "OverconstrainedError");
+    const track = new FakeTrack((audio ?? video).deviceId?.exact ?? "default", audio ? "audio" : "video");
+    if (unplugged.has(track.label)) throw new DOMException("", "OverconstrainedError");
     opened.push(track);
     return { getTracks: () => [track] };
   },
@@ -39,6 +48,12 @@ for (const kind of /** @type {const} */ (["microphone", "camera"])) {
     "was muted": (device) => device.set(true).then(() => device.set(false)),
     "was muted while it opened": (device) => Promise.all([device.set(true), device.set(false)]),
     "was off at the join": async (device) => device.joining(),
+    "failed to open after the join": async (device) => {
+      const opening = device.set("gone");
+      device.joining();
+      await assert.rejects(opening);
+    },
+    "was set to null": (device) => device.set(true).then(() => device.set(null)),
     "was unplugged": async (device) => {
       await device.set(true);
       const track = /** @type {MediaStreamTrack} */ (device.track);
@@ -71,6 +86,51 @@ for (const kind of /** @type {const} */ (["microphone", "camera"])) {
     for (const source of [false, "gone", true]) await device.set(source);
     assert.equal(device.track?.label, "default");
   });
+
+  test(`the ${kind} that was chosen last is sent, whether or not the page waits for its calls`, async () => {
+    /** @type {[(string | boolean)[], string | undefined][]} */
+    const cases = [
+      [["second", true], "second"], [["second", false, true], "second"], [["second", "third"], "third"],
+      [["gone", true], "first"], [["second", "gone"], "first"], [["second", false], undefined], [[false, "second"], undefined],
+    ];
+    for (const [calls, label] of cases) {
+      opened.length = 0;
+      const device = new Device(kind, () => {});
+      await device.set("first");
+      await Promise.allSettled(calls.map((source) => device.set(source)));
+      assert.equal(device.track?.label, label, String(calls));
+      assert.deepEqual(opened.filter(({ readyState }) => readyState === "live"), device.track ? [device.track] : []);
+    }
+  });
+
+  test(`a ${kind} that has come back can be picked again`, async () => {
+    const device = new Device(kind, () => {});
+    device.joining();
+    unplugged.add("headset");
+    for (const source of ["headset", true]) await device.set(source);
+    assert.equal(device.track?.label, "default");
+    unplugged.delete("headset");
+    await device.set("headset");
+    assert.equal(device.track?.label, "headset");
+  });
+
+  test(`the ${kind} stays open under a track that the page may have made from it`, async () => {
+    const device = new Device(kind, () => {});
+    await device.set(true);
+    const raw = device.track;
+    await device.set(ownTrack(kind));
+    assert.equal(raw?.readyState, "live");
+    device.release();
+    assert.equal(raw?.readyState, "ended");
+  });
+
+  test(`what is no source of a ${kind} is refused, and switches nothing on`, async () => {
+    const device = new Device(kind, () => {});
+    for (const source of [undefined, 0, {}, ownTrack(kind === "camera" ? "microphone" : "camera")]) {
+      await assert.rejects(device.set(/** @type {any} */ (source)), { code: `${kind}_unsupported` });
+    }
+    assert.equal(device.track, null);
+  });
 }
 
 for (const kind of /** @type {const} */ (["microphone", "camera", "screen"])) {
@@ -78,7 +138,7 @@ for (const kind of /** @type {const} */ (["microphone", "camera", "screen"])) {
     /** @type {(string | undefined)[]} */
     const changes = [];
     const device = new Device(kind, (lost) => changes.push(lost?.code));
-    const track = ownTrack();
+    const track = ownTrack(kind);
     await device.set(track);
     track.stop();
     track.dispatchEvent(new Event("ended"));

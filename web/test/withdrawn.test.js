@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { breakSockets, meddleWithSockets } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -23,7 +24,7 @@ async function join({ urls, token, camera }) {
   const reader = newPen();
   const seen = new Set();
   function look() {
-    const video = lesson.people[0]?.video;
+    const video = lesson.people.find(({ id }) => id !== "bystander")?.video;
     if (!video?.srcObject || video.readyState < video.HAVE_CURRENT_DATA) return "nothing";
     reader.drawImage(video, 0, 0, 1, 1);
     const pixel = reader.getImageData(0, 0, 1, 1).data;
@@ -42,14 +43,16 @@ async function join({ urls, token, camera }) {
     /** @type {(source: "Camera" | "Screen", colour: Colour, afterMs: number) => Promise<void>} */
     send(source, colour, afterMs) {
       const pen = newPen();
-      const track = pen.canvas.captureStream(0).getTracks()[0];
+      const stream = pen.canvas.captureStream(0);
+      const [track] = stream.getTracks();
       setTimeout(() => setInterval(() => {
         Object.assign(pen, { fillStyle: colour }).fillRect(0, 0, 300, 150);
-        /** @type {CanvasCaptureMediaStreamTrack} */ (track).requestFrame();
+        /** @type {CanvasCaptureMediaStreamTrack} */ ("requestFrame" in stream ? stream : track).requestFrame(); // Firefox has it on the stream
       }, 100), afterMs);
       return lesson[`set${source}`](track);
     },
     stopTrack: () => lesson.devices.screen?.stop(),
+    leave: () => lesson.leave(),
     cameraOff: () => lesson.setCamera(false),
   };
   Object.assign(window, { remote });
@@ -67,20 +70,20 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
   const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   /** @type {(browser: Browser, member: Member) => Promise<Tab>} */
   async function enter(browser, { urls, token }) {
-    const tab = await Tab.open(browser, cluster.info.api);
+    const tab = await Tab.open(browser, cluster.info.api, undefined, [meddleWithSockets]);
     await tab.page.evaluate(join, { urls, token });
     return tab;
   }
   const { id, members } = await cluster.room({}, {});
   const [viewer, first] = [await enter(fox, members[0]), await enter(chrome, members[1])];
-  const shows = (/** @type {Colour | "nothing"} */ wanted) => until(wanted, () => call(viewer, "look"), (colour) => colour === wanted);
-  /** @type {(sender: Tab, source: string, colour: Colour) => Promise<void>} */
-  async function showsOnly(sender, source, colour) {
-    await call(viewer, "seen");
-    await call(sender, "send", source, colour, SLOW_START_MS);
-    await shows(colour);
+  const shows = (/** @type {Colour | "nothing"} */ wanted, watcher = viewer) => until(wanted, () => call(watcher, "look"), (colour) => colour === wanted);
+  /** @type {(sender: Tab, source: string, colour: Colour, watcher?: Tab, afterMs?: number) => Promise<void>} */
+  async function showsOnly(sender, source, colour, watcher = viewer, afterMs = SLOW_START_MS) {
+    await call(watcher, "seen");
+    await call(sender, "send", source, colour, afterMs);
+    await shows(colour, watcher);
     await sleep(50);
-    assert.deepEqual(await call(viewer, "seen"), [colour]);
+    assert.deepEqual(await call(watcher, "seen"), [colour]);
   }
 
   await t.test("a screen goes when the page stops its track, and does not come back with the next share", async () => {
@@ -98,17 +101,49 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
     await showsOnly(first, "Camera", "red");
   });
 
-  await t.test("a newcomer's element never shows the person who had the m-line", async () => {
-    await cluster.api("DELETE", `rooms/${id}/members/${members[1].id}`);
-    await until("them to leave", () => call(viewer, "alone"));
-    await cluster.api("PUT", `rooms/${id}/members/next`, { role: "student" });
-    const { urls, token } = await cluster.api("POST", `rooms/${id}/members/next/token`, {});
-    await call(viewer, "seen");
-    const next = await Tab.open(chrome, cluster.info.api);
-    await next.page.evaluate(join, { urls, token, camera: /** @type {Colour} */ ("lime") });
-    await shows("lime");
-    await sleep(50);
-    assert.deepEqual(await call(viewer, "seen"), ["lime"]);
-    await closeWithoutErrors([viewer, first, next]);
+  await t.test("a sender in Firefox does not begin with the last picture of its earlier camera or share", async () => {
+    for (const [source, off] of [["Camera", "cameraOff"], ["Screen", "stopTrack"]]) {
+      for (const colour of /** @type {const} */ (["red", "blue"])) {
+        await showsOnly(viewer, source, colour, first, 1500); // it repeats a frame once a second
+        await call(viewer, off);
+        await shows("nothing", first);
+      }
+    }
   });
+
+  const tabs = [viewer, first];
+  /** @type {(member: string, camera?: Colour) => Promise<Tab>} */
+  async function add(member, camera) {
+    await cluster.api("PUT", `rooms/${id}/members/${member}`, { role: "student" });
+    const { urls, token } = await cluster.api("POST", `rooms/${id}/members/${member}/token`, {});
+    const tab = await Tab.open(chrome, cluster.info.api);
+    tabs.push(tab);
+    await tab.page.evaluate(join, { urls, token, camera });
+    return tab;
+  }
+
+  await t.test("a newcomer's element never shows the person who had the m-line, even under the same id", async () => {
+    for (const [last, colour] of /** @type {const} */ ([[members[1].id, "lime"], ["next", "blue"]])) {
+      await cluster.api("DELETE", `rooms/${id}/members/${last}`);
+      await until("them to leave", () => call(viewer, "alone"));
+      await call(viewer, "seen");
+      await add("next", colour);
+      await shows(colour);
+      await sleep(50);
+      assert.deepEqual(await call(viewer, "seen"), [colour]);
+    }
+  });
+
+  await t.test("nor does an element show whoever got its m-line while the viewer's socket was dead", async () => {
+    await breakSockets(viewer, "deaf");
+    await call(tabs[tabs.length - 1], "leave");
+    // The relay seats members in the room's order.
+    await cluster.api("PUT", `rooms/${id}`, { members: [{ id: members[0].id, role: "tutor" }, { id: "bystander" }, { id: "next" }] });
+    await call(viewer, "seen");
+    const [back] = await Promise.all([add("next"), add("bystander", "red")]);
+    await call(back, "send", "Camera", "lime", 5000); // until then their new track has no frame
+    await shows("lime");
+    assert.ok(!(await call(viewer, "seen")).includes("red"));
+  });
+  await closeWithoutErrors(tabs);
 });

@@ -56,11 +56,12 @@ export class Tab {
    * @param {string} url
    * @param {number} [cores] what the page is told, so that its camera's codec is the same on any machine. It is VP8 by default, since
    *   AV1's encoder leaves wrong blocks in the flat patterns that tests read. Set CORES=8 to see everything else with AV1.
+   * @param {(() => void)[]} [scripts] run before the page's own, at each load
    */
-  static async open(browser, url, cores = Number(process.env.CORES ?? 2)) {
+  static async open(browser, url, cores = Number(process.env.CORES ?? 2), scripts = []) {
     const context = await browser.createBrowserContext();
     const tab = new Tab(await context.newPage());
-    await tab.page.evaluateOnNewDocument(recordConnections);
+    for (const script of [recordConnections, ...scripts]) await tab.page.evaluateOnNewDocument(script);
     await tab.page.evaluateOnNewDocument((value) => void Object.defineProperty(navigator, "hardwareConcurrency", { value }), cores);
     await tab.page.goto(url);
     return tab;
@@ -71,9 +72,10 @@ export class Tab {
    * @param {Browser} browser
    * @param {string} origin
    * @param {Pick<Member, "token" | "urls">} member
+   * @param {(() => void)[]} [scripts]
    */
-  static async join(browser, origin, { token, urls }) {
-    const tab = await Tab.open(browser, `${origin}/#${new URLSearchParams([["token", token], ...urls.map((url) => ["url", url])])}`);
+  static async join(browser, origin, { token, urls }, scripts) {
+    const tab = await Tab.open(browser, `${origin}/#${new URLSearchParams([["token", token], ...urls.map((url) => ["url", url])])}`, undefined, scripts);
     await tab.click("#join");
     return tab;
   }
