@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/brightbay/brightrelay/internal/room"
 )
@@ -37,12 +38,23 @@ func wrong(key, format string, args ...any) error {
 }
 
 func newPlan(ctx context.Context, s Settings) (*plan, error) {
+	for _, list := range []*[]string{&s.MediaAdvertise, &s.FastPath, &s.StoreMembers, &s.StoreEndpoints} {
+		*list = trimmed(*list)
+	}
 	p := &plan{Settings: s}
 	if err := cmp.Or(p.checkValues(), p.planHTTP()); err != nil {
 		return nil, err
 	}
 	p.PeerListen = cmp.Or(p.PeerListen, p.everywhere(defaultPeerPort))
 	return p, cmp.Or(p.planMedia(ctx), p.planStore())
+}
+
+// trimmed allows a space after each comma of a list.
+func trimmed(list []string) (entries []string) {
+	for _, entry := range list {
+		entries = append(entries, strings.TrimSpace(entry))
+	}
+	return entries
 }
 
 func (p *plan) checkValues() error {
@@ -80,7 +92,7 @@ func checkAdvertised(key, address string) error {
 		return nil
 	}
 	host, port, err := net.SplitHostPort(address)
-	if err != nil || !isPort(port) || isWildcard(host) {
+	if err != nil || !isPort(port) || isWildcard(host) || strings.ContainsFunc(host, unicode.IsSpace) {
 		return wrong(key, "%q is not a HOST:PORT that others can reach", address)
 	}
 	return nil
@@ -116,8 +128,8 @@ func (p *plan) everywhere(port string) string {
 
 func (p *plan) planMedia(ctx context.Context) error {
 	for _, text := range p.MediaAdvertise {
-		addr, err := netip.ParseAddrPort(strings.TrimSpace(text))
-		if ip, ipErr := netip.ParseAddr(strings.TrimSpace(text)); ipErr == nil {
+		addr, err := netip.ParseAddrPort(text)
+		if ip, ipErr := netip.ParseAddr(text); ipErr == nil {
 			addr, err = netip.AddrPortFrom(ip, 0), nil
 		}
 		if err != nil || addr.Addr().IsUnspecified() {
@@ -199,7 +211,7 @@ func (p *plan) planStore() error {
 	}
 	p.members = map[string]string{}
 	for _, entry := range p.StoreMembers {
-		name, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		name, address, _ := strings.Cut(entry, "=")
 		if room.ValidateID("", name) != nil || address == "" || p.members[name] != "" {
 			return wrong("store-members", "%q is not NAME=HOST:PORT with a name of its own", entry)
 		}

@@ -100,6 +100,7 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		{"--store-members", []string{"--store-members", "a=127.0.0.1:1,b=127.0.0.1:2"}},
 		{"--store-listen", []string{"--store-members", "b=127.0.0.1:1"}},
 		{"--store-ca", []string{"--store-listen", "", "--store-endpoints", "etcd.invalid:2379"}},
+		{"--store-members", []string{"--store-members", "a= 127.0.0.1:1"}},
 		{"--log-level", []string{"--log-level", "loud"}},
 		{`"capacty"`, []string{"--config", fileWith(t, "capacty: 5")}},
 		{"--capacity", []string{"--config", fileWith(t, "capacity: many")}},
@@ -115,6 +116,14 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), test.named) {
 			t.Errorf("%v: the error does not name %s: %v", test.args, test.named, err)
 		}
+	}
+}
+
+func TestAListMayHaveASpaceAfterEachComma(t *testing.T) {
+	p := must(newPlan(t.Context(), must(parse("--name", "a", "--url", "http://127.0.0.1:1", "--keys", t.TempDir(),
+		"--store-endpoints", "127.0.0.1:2, 127.0.0.1:3"))))
+	if !slices.Equal(p.StoreEndpoints, []string{"127.0.0.1:2", "127.0.0.1:3"}) {
+		t.Errorf("got %q", p.StoreEndpoints)
 	}
 }
 
