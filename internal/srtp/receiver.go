@@ -15,6 +15,8 @@ var (
 	ErrUnauthenticated = errors.New("srtp: authentication failed")
 	// ErrReplayed comes with the packet, which is authentic but seen or too old.
 	ErrReplayed = errors.New("srtp: packet was replayed")
+	// ErrRestarted shows that the sender's numbering has restarted, or jumped further than can be followed.
+	ErrRestarted = errors.New("srtp: numbering has restarted")
 )
 
 // maxRTCPSources bounds the replay state for RTCP, whose senders are not
@@ -27,6 +29,8 @@ type Receiver struct {
 	// sequence number's wrap. Browsers do not, so a client that stands for one leaves it
 	// off, and a relay sets it: journal/srtp-rollover.md.
 	TryNextRollover bool
+	// NoticeRestarts turns on ErrRestarted. It costs 2 KB for each stream that sends.
+	NoticeRestarts bool
 
 	rtp, rtcp   sessionKey
 	streams     []source
@@ -42,6 +46,7 @@ type source struct {
 	// returning marks one that took another's place: it may itself have been forgotten before.
 	returning bool
 	lastUsed  uint64
+	marks     *marks // nil unless restarts are noticed, and the stream has begun
 	window
 }
 
@@ -98,13 +103,26 @@ func (r *Receiver) OpenRTP(buffer, packet []byte) ([]byte, error) {
 	index := stream.nearestIndex(binary.BigEndian.Uint16(packet[2:]))
 	plain, err := r.rtp.aead.Open(buffer, r.rtp.nonceFor(stream.ssrc, index), sealed, header)
 	if err != nil && !stream.started && r.TryNextRollover {
-		index += 1 << 16
+		index += cycle
 		plain, err = r.rtp.aead.Open(buffer, r.rtp.nonceFor(stream.ssrc, index), sealed, header)
 	}
-	if err != nil {
+	switch {
+	case err != nil && stream.marks != nil:
+		return nil, r.openRenumbered(stream, buffer, header, sealed, index)
+	case err != nil:
 		return nil, ErrUnauthenticated
+	case stream.marks == nil && r.NoticeRestarts:
+		stream.marks = &marks{first: index}
 	}
-	return plain, r.accept(stream, index)
+	if err = r.accept(stream, index); stream.marks == nil {
+		return plain, err
+	}
+	if err == nil {
+		stream.marks.note(index, plain, size)
+	} else if stream.marks.contradict(index, plain, size) {
+		return nil, ErrRestarted
+	}
+	return plain, err
 }
 
 // OpenRTCP is OpenRTP for RTCP.
