@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"reflect"
 	"strings"
 	"time"
@@ -32,6 +33,18 @@ func within(prefix string, err error) error {
 		return &room.FieldError{Field: prefix + "." + e.Field, Problem: e.Problem}
 	}
 	return err
+}
+
+// RefuseUncleanPaths goes before any ServeMux. That would redirect the removal of the member ".." to the deletion of the room.
+func RefuseUncleanPaths(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		given := strings.TrimSuffix(r.URL.EscapedPath(), "/")
+		if strings.HasPrefix(given, "/v1/") && given != path.Clean(given) {
+			respond(w, http.StatusBadRequest, invalid("", `the path has an ID that is empty, "." or ".."`))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func validatePath(r *http.Request) error {
