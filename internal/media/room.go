@@ -28,6 +28,9 @@ type Room struct {
 
 	tickedAt, releaseAt time.Duration
 	burst               time.Duration // how much of its pace a downlink may send in this tick
+
+	advanced int64 // numbers, over all streams, since its viewers were last kept in step
+	stepDue  bool
 }
 
 // NewRoom returns an empty room.
@@ -50,6 +53,9 @@ func (r *Room) Tick(now time.Duration) {
 	for _, p := range r.peers {
 		p.tick(now)
 		keep = max(keep, p.down.backlog+unit.Upkeep)
+	}
+	if r.stepDue {
+		r.keepViewersInStep(now)
 	}
 	r.history.ForgetBefore(now - keep)
 	if now >= r.releaseAt {

@@ -20,19 +20,41 @@ const (
 	stuckFrom, stuckUntil = 700 * ms, 5 * time.Second
 )
 
-// keepInStep sends a stopped stream's newest packet, if the subscriber's SRTP would otherwise lose count.
+// stepEvery is how many numbers a room's streams may advance before its viewers are looked at out of turn.
+const stepEvery = 500
+
+// noteAdvance has the next tick look at the viewers only after a packet that is held, and so can be sent.
+func (r *Room) noteAdvance(numbers int64, held bool) {
+	r.advanced += numbers
+	r.stepDue = r.stepDue || held && r.advanced >= stepEvery
+}
+
+// keepViewersInStep is for streams that run too fast for the upkeep: in a burst, or over their rate, when few packets are held.
+func (r *Room) keepViewersInStep(now time.Duration) {
+	r.advanced, r.stepDue = 0, false
+	for _, p := range r.peers {
+		for _, c := range p.down.claims {
+			for _, sub := range c.subscriptions {
+				sub.keepInStep(now)
+			}
+		}
+	}
+}
+
+// keepInStep sends a stopped stream's odd packet, if the subscriber's SRTP would otherwise lose count.
 func (sub *subscription) keepInStep(now time.Duration) {
-	packets := &sub.stream.packets
-	newest := packets.End() - 1
-	if !sub.index.behind(newest) || newest < sub.repair.Next() || !packets.Has(newest) {
+	if sub.flowing || sub.role == withdrawn || !sub.stream.video && sub.role != idle {
 		return
 	}
-	if packets.Holds(packets.At(newest)) && sub.index.reach(newest) {
-		sub.skipTo(newest)
-		sub.down.sendFirst(now, sub, newest)
-		sub.repair.Spoil(newest, newest+1)
-		sub.brokenAt = newest
-		sub.watchRepairs()
+	packets := &sub.stream.packets
+	for seq := max(sub.repair.Next(), packets.First()); sub.index.behind(packets.End()-1) && seq < packets.End(); seq++ {
+		if sub.index.behind(seq) && packets.Holds(packets.At(seq)) && sub.index.reach(seq) {
+			sub.skipTo(seq)
+			sub.down.sendFirst(now, sub, seq)
+			sub.repair.Spoil(seq, seq+1)
+			sub.brokenAt = max(sub.brokenAt, seq)
+			sub.watchRepairs()
+		}
 	}
 }
 

@@ -95,6 +95,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		return
 	}
 	s.usesRequestID = s.usesRequestID || extensions.HasRequest
+	end := s.packets.End()
 	switch {
 	case wrapped:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codecOf(h.PayloadType).PayloadType, s.ssrc); ok {
@@ -104,12 +105,12 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		if !s.video {
 			u.estimator.OnBeside(size)
 		}
-		newest := s.packets.End()
-		if s.receive(now, bytes, h, keep, false); !s.video && s.packets.End() == newest {
-			return // A plain resend may repeat its first send time.
-		}
+		s.receive(now, bytes, h, keep, false)
 	}
-	if extensions.HasAbsSendTime {
+	advance := s.packets.End() - end
+	u.peer.room.noteAdvance(advance, keep)
+	// A plain resend may repeat its first send time.
+	if extensions.HasAbsSendTime && (s.video || wrapped || advance > 0) {
 		u.estimator.OnPacket(now, extensions.AbsSendTime, size)
 	}
 }

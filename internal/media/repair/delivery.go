@@ -37,6 +37,8 @@ type delivery struct {
 	suspected Copies
 	// overtaken says that later packets went first, so a NACK may have crossed this one.
 	overtaken bool
+	// asked says that a NACK for it has been neither answered nor counted as refused.
+	asked bool
 }
 
 // nextCopy is the bit that the next send takes.
@@ -45,7 +47,7 @@ func (d *delivery) nextCopy() Copies {
 }
 
 func (d *delivery) onSent(now time.Duration) {
-	d.state, d.sentAt, d.last = sent, now, d.nextCopy()
+	d.state, d.sentAt, d.last, d.asked = sent, now, d.nextCopy(), false
 	d.flying |= d.last
 }
 

@@ -23,7 +23,7 @@ func (t *Track) onCopiesLost(now time.Duration, seq int64, record *delivery, cop
 	}
 	record.state = lost
 	if now > t.link.budget.Deadline(t.born(seq)) {
-		t.giveUp(now, seq)
+		t.giveUp(now, seq, counter.RefusedLate)
 	} else {
 		t.hedge(now, seq, 1)
 	}
@@ -43,11 +43,13 @@ func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
 	t.flow.Doubt(now, risk*math.Exp(-float64(left)/l.odds.fading))
 }
 
-func (t *Track) giveUp(now time.Duration, seq int64) {
-	t.deliveries.At(seq).state = skipped
+func (t *Track) giveUp(now time.Duration, seq int64, why counter.Counter) {
+	t.settle(t.deliveries.At(seq), skipped, why)
 	t.link.refusals++
 	if t.stream.Video {
+		t.spoiledFor = why
 		t.flow.Break(now, seq)
+		t.spoiledFor = counter.RefusedUnsent
 	}
 }
 
@@ -88,8 +90,8 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 		}
 		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
 	}
-	l.counts[why]++
+	t.deliveries.At(seq).asked = true // A loss that only a report has shown is counted too.
 	t.starved = t.starved || video && why == counter.RefusedBudget
-	t.giveUp(now, seq)
+	t.giveUp(now, seq, why)
 	return true
 }

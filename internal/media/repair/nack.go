@@ -53,6 +53,7 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 			break
 		}
 		if t.believeNACK(now, seq, record) {
+			record.asked = !late
 			return counter.RefusedLate, late
 		}
 		reason = counter.RefusedDuplicate
@@ -70,6 +71,14 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 		reason = counter.RefusedLate
 	}
 	return reason, true
+}
+
+// settle ends a packet's repair. A NACK that still waits for it is counted as refused.
+func (t *Track) settle(record *delivery, as deliveryState, why counter.Counter) {
+	if record.asked {
+		t.link.counts[why]++
+	}
+	record.state, record.asked = as, false
 }
 
 // Disputed is the newest packet that no report has settled, and that a distrusted NACK missed after its last chance.

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -38,17 +39,18 @@ type Track struct {
 	settled    int64 // no delivery before this needs repair
 	done       int64 // nor can come to need it
 
-	link     *Link
-	stream   Stream
-	flow     Flow
-	disputed int64 // see Disputed
-	starved  bool  // a chain has broken for lack of tokens, since TakeStarved
-	opening  bool  // a newcomer's video, until a keyframe has arrived whole
+	link       *Link
+	stream     Stream
+	flow       Flow
+	spoiledFor counter.Counter // why Spoil refuses the NACKs that wait
+	disputed   int64           // see Disputed
+	starved    bool            // a chain has broken for lack of tokens, since TakeStarved
+	opening    bool            // a newcomer's video, until a keyframe has arrived whole
 }
 
 // NewTrack returns one that has forwarded nothing.
 func (l *Link) NewTrack(stream Stream, flow Flow) Track {
-	return Track{link: l, stream: stream, flow: flow, dueAt: unit.Never, opening: stream.Video}
+	return Track{link: l, stream: stream, flow: flow, dueAt: unit.Never, opening: stream.Video, spoiledFor: counter.RefusedUnsent}
 }
 
 // Upkeep forgets what the stream has.
@@ -101,7 +103,7 @@ func (t *Track) SkipTo(seq int64) {
 // Spoil spends nothing more on the packets from first up to end.
 func (t *Track) Spoil(first, end int64) {
 	for seq := max(first, t.deliveries.First()); seq < min(end, t.Next()); seq++ {
-		t.deliveries.At(seq).state = skipped
+		t.settle(t.deliveries.At(seq), skipped, t.spoiledFor)
 	}
 }
 
@@ -143,7 +145,7 @@ func (t *Track) TransportSeq(seq int64) uint16 { return t.deliveries.At(seq).tra
 // OnArrived takes word that some copy did.
 func (t *Track) OnArrived(seq int64) {
 	if record := t.delivery(seq); record != nil && record.last != 0 {
-		record.state = delivered
+		t.settle(record, delivered, counter.RefusedDelivered)
 	}
 }
 

@@ -1,0 +1,78 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+// publishTiny sends packets that cost next to nothing of the publisher's rate, and skips numbers before each.
+func (p *pair) publishTiny(count int, skip uint16) {
+	for range count {
+		p.seq += skip + 1
+		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq - 1, SSRC: videoSSRC})
+		p.publisher.ReceiveRTP(p.now, append(header, 0x10, 1))
+	}
+}
+
+func (p *pair) rest(d time.Duration) {
+	for end := p.now + d; p.now < end; {
+		p.now += TickInterval
+		p.room.Tick(p.now)
+	}
+}
+
+func TestAPublishersNumbersCostNoViewerItsConnection(t *testing.T) {
+	for name, run := range map[string]func(*pair){
+		"over its rate": func(p *pair) {
+			for range 12 * 25 {
+				for range 126 {
+					p.publish(false)
+				}
+				p.rest(40 * ms)
+			}
+		},
+		"a burst of skips while the flow has stopped": func(p *pair) {
+			p.publishTiny(1, maxGap+1)
+			p.publishTiny(340, 0)
+			p.publishTiny(640, 3)
+			p.rest(1200 * ms)
+			p.publishTiny(1, 7500)
+			p.publishTiny(4700, 3)
+		},
+	} {
+		p := newPair(t, DefaultBudget)
+		p.play(3 * time.Second)
+		run(p)
+		p.rest(1200 * ms)
+		p.play(2 * time.Second)
+		before := p.viewed.mediaBytes
+		p.publish(true)
+		if p.play(time.Second); p.viewed.desynced || p.published.desynced || p.viewed.mediaBytes-before < 100*payloadSize {
+			t.Errorf("%s: the viewer got %d bytes; desynced are it: %v, and the publisher: %v",
+				name, p.viewed.mediaBytes-before, p.viewed.desynced, p.published.desynced)
+		}
+	}
+}
+
+func (p *pair) refusals() (all uint64) {
+	for _, why := range []Counter{
+		counter.RefusedLate, counter.RefusedBudget, counter.RefusedBandwidth, counter.RefusedUnsent, counter.RefusedDuplicate,
+		counter.RefusedAwaited, counter.RefusedDelivered, counter.RefusedDistrusted,
+	} {
+		all += p.core.Counters[why]
+	}
+	return all
+}
+
+func TestEachNumberOfANACKOverTheBudgetIsCounted(t *testing.T) {
+	p := newPair(t, Budget{Ratio: 0.02, BurstBytes: 8000, MaxAge: 400 * ms})
+	p.play(3 * time.Second)
+	p.nack(run(p.sentAgo(200*ms), 30)...)
+	if p.play(time.Second); p.viewed.resends != 0 || p.core.Counters[counter.RefusedBudget] != 30 || p.refusals() != 30 {
+		t.Errorf("%d were resent and %d refused, %d for the budget", p.viewed.resends, p.refusals(), p.core.Counters[counter.RefusedBudget])
+	}
+}
