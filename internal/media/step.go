@@ -43,7 +43,7 @@ func (r *Room) keepViewersInStep(now time.Duration) {
 
 // keepInStep sends a stopped stream's odd packet, if the subscriber's SRTP would otherwise lose count.
 func (sub *subscription) keepInStep(now time.Duration) {
-	if sub.flowing || sub.role == withdrawn || !sub.stream.video && sub.role != idle {
+	if sub.flowing || sub.role == withdrawn || !sub.stream.video && !sub.stream.off && sub.role != idle {
 		return
 	}
 	packets := &sub.stream.packets
