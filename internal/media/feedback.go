@@ -84,9 +84,13 @@ func (sub *subscription) OnSuspected(now time.Duration, s *feedback.Send) bool {
 func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 	sub := d.subscriptionTo(nack.MediaSSRC())
 	if sub == nil {
+		for range nack.NACKed {
+			d.core.count(counter.RefusedUnsent)
+		}
 		d.core.count(counter.DroppedUnknownStream)
 		return
 	}
+	sub.index.onNACK()
 	newest := sub.stream.packets.End() - 1
 	for seq := range nack.NACKed {
 		if reason, refused := sub.repair.OnNACK(now, wire.Extend(newest, seq)); refused {
@@ -98,7 +102,7 @@ func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 
 func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
 	sub := d.subscriptionTo(ssrc)
-	if sub == nil || !sub.stream.video {
+	if sub == nil || !sub.listed || !sub.stream.video {
 		d.core.count(counter.DroppedUnknownStream)
 		return
 	}
@@ -106,9 +110,11 @@ func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
 }
 
 func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
-	for _, sub := range d.subscriptions {
-		if sub.stream.ssrc == ssrc {
-			return sub
+	for _, c := range d.claims {
+		for _, sub := range c.subscriptions {
+			if sub.stream.ssrc == ssrc {
+				return sub
+			}
 		}
 	}
 	return nil

@@ -18,16 +18,20 @@ const (
 	// unheardReports is how many reports in a row may miss every packet of a stream
 	// whose rollover count is in doubt: about two seconds.
 	unheardReports = 30
+	// unheardRequests is the same for a receiver that sends no reports, in requests for a keyframe.
+	unheardRequests = 3
 )
 
 // indexes are the SRTP indexes of one stream on one connection. Two packets under one
 // index give away the key, so they must last as long as both the stream and the connection.
 type indexes struct {
-	base          int64 // the number whose index is zero
-	lastSent      int64 // zero before the first
-	lastConfirmed int64 // the newest to arrive under the stream's own SSRC
-	unheard       int
-	rtx           uint64 // the next
+	base              int64 // the number whose index is zero
+	lastSent          int64 // zero before the first
+	lastConfirmed     int64 // the newest to arrive under the stream's own SSRC
+	unheard, requests int
+	// risky says that the first packet came just before the wrap, and that no NACK has shown one to be decrypted.
+	risky bool
+	rtx   uint64 // the next
 }
 
 func (x *indexes) started() bool { return x.lastSent != 0 }
@@ -35,7 +39,7 @@ func (x *indexes) started() bool { return x.lastSent != 0 }
 // startAt makes seq's rollover count zero, unless a packet has been sent.
 func (x *indexes) startAt(seq int64) {
 	if !x.started() {
-		x.base = seq &^ 0xffff
+		x.base, x.risky = seq&^0xffff, nearWrap(seq, true)
 	}
 }
 
@@ -77,6 +81,17 @@ func (x *indexes) lostAfterReport() bool {
 	}
 	x.unheard++
 	return x.unheard > unheardReports
+}
+
+func (x *indexes) onNACK() { x.risky = false }
+
+// lostAfterRequest is lostAfterReport for a request for a keyframe.
+func (x *indexes) lostAfterRequest() bool {
+	if !x.risky || x.lastConfirmed != 0 || x.lastSent-x.base < 1<<16 {
+		return false
+	}
+	x.requests++
+	return x.requests >= unheardRequests
 }
 
 func nearWrap(seq int64, video bool) bool {

@@ -17,7 +17,7 @@ func (sub *subscription) watchPicture(now time.Duration) {
 	if sub.awaitsClearWay(now) {
 		return
 	}
-	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || now-sub.stoppedAt > maxWrapWait {
+	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || !sub.mayWaitForWrap(now) {
 		sub.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }
@@ -36,7 +36,7 @@ func (sub *subscription) watchOpening(now time.Duration) {
 // onKeyframeRequest takes the subscriber's own word, unless a keyframe has just gone to it.
 // For a packet whose report was lost, that word and a NACK together are as good as a report.
 func (sub *subscription) onKeyframeRequest(now time.Duration) {
-	if sub.stuck(now) {
+	if sub.stuck(now) || sub.index.lostAfterRequest() {
 		sub.down.peer.desync()
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -75,4 +76,66 @@ func TestEachNumberOfANACKOverTheBudgetIsCounted(t *testing.T) {
 	if p.play(time.Second); p.viewed.resends != 0 || p.core.Counters[counter.RefusedBudget] != 30 || p.refusals() != 30 {
 		t.Errorf("%d were resent and %d refused, %d for the budget", p.viewed.resends, p.refusals(), p.core.Counters[counter.RefusedBudget])
 	}
+}
+
+func TestEachNumberOfANACKForAVideoThatIsOffOrGoneIsCounted(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	asked := run(p.sentAgo(200*ms), 30)
+	p.viewer.View(p.now, p.publisher, track.Camera, track.Off)
+	p.play(600 * ms)
+	if p.nack(asked...); p.core.Counters[counter.RefusedLate] != 30 {
+		t.Errorf("%d are counted as late", p.core.Counters[counter.RefusedLate])
+	}
+	p.publisher.Leave()
+	if p.nack(asked...); p.refusals() != 60 {
+		t.Errorf("%d are counted in all", p.refusals())
+	}
+}
+
+func TestOnePeersDroppedPacketsAgeNoOthers(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		p := newPair(t, DefaultBudget)
+		p.play(time.Second)
+		before, missing := p.now, p.seq
+		p.now += 300 * ms
+		map[bool]*Peer{true: p.publisher, false: p.viewer}[own].Overflowed(p.now)
+		p.seq++
+		p.publish(false)
+		packets := &p.publisher.up.videos[0].packets
+		if born := packets.At(packets.Place(missing)).Born(); (born == before) != own {
+			t.Errorf("the drop was its publisher's: %v, and its age runs from %v after the packet before", own, born-before)
+		}
+	}
+}
+
+func TestAViewerWhoMayHaveLostItsFirstPacketsAtTheWrapAndKeepsAskingIsToldToReconnect(t *testing.T) {
+	for _, decrypts := range []bool{false, true} {
+		p := newDarkPair(t, 65530)
+		for range 3 { // So slowly that the stream starts all the same.
+			p.publish(true)
+			p.rest(700 * ms)
+		}
+		if p.play(time.Second); decrypts {
+			p.nack(p.sentAgo(50 * ms))
+		}
+		for range 5 {
+			p.viewer.down.onKeyframeRequest(p.now, videoSSRC)
+			p.play(time.Second)
+		}
+		if p.viewed.desynced == decrypts || p.viewed.mediaBytes == 0 {
+			t.Errorf("it decrypts: %v, was sent %d bytes, and desynced is %v", decrypts, p.viewed.mediaBytes, p.viewed.desynced)
+		}
+	}
+}
+
+// newDarkPair is a pair whose camera has yet to send its first packet, two seconds into the lesson.
+func newDarkPair(t *testing.T, first uint16) *pair {
+	p := newPair(t, DefaultBudget)
+	p.publisher.Leave()
+	p.publisher = p.room.Join(p.now, PeerConfig{Tracks: plainTracks(videoSSRC - 1), Output: &p.published})
+	p.viewer.viewAll(p.now, p.publisher)
+	p.rest(2 * time.Second)
+	p.seq = first
+	return p
 }

@@ -91,3 +91,8 @@ func (sub *subscription) outOfStep() bool {
 func (sub *subscription) stuck(now time.Duration) bool {
 	return sub.role == chosen && sub.outOfStep() && now-sub.startedAt > stuckFrom && sub.plays(now)
 }
+
+// mayWaitForWrap reports whether a stream has been held back for under maxWrapWait.
+func (sub *subscription) mayWaitForWrap(now time.Duration) bool {
+	return now-max(sub.stoppedAt, sub.stream.beganAt) < maxWrapWait
+}

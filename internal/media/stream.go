@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
@@ -59,6 +60,9 @@ type stream struct {
 	staleRun int
 	skipped  int64 // numbers, less those earned back
 
+	droppedUntil time.Duration // when the relay last dropped packets of its publisher unseen
+	beganAt      time.Duration
+
 	gaps      repair.Gaps
 	reception reception
 	requests  keyframe.Policy
@@ -69,6 +73,7 @@ type stream struct {
 // still starts its number's age.
 func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, resent bool) {
 	core := s.up.core
+	s.beganAt = cmp.Or(s.beganAt, now)
 	seq := s.packets.Place(h.Seq)
 	switch ahead := seq - s.packets.End(); {
 	case ahead > maxSkipped-s.skipped:
@@ -170,7 +175,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		s.up.link.Up.Add(skipped, 1)
 	}
 	s.reception.expected += uint32(skipped) + 1
-	s.packets.Advance(now, seq, gap, s.up.core.overflowedAt, resent)
+	s.packets.Advance(now, seq, gap, max(s.up.core.overflowedAt, s.droppedUntil), resent)
 	s.up.advancedAt = max(s.up.advancedAt, s.packets.AdvancedAt())
 }
 
