@@ -7,7 +7,7 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
 
-.PHONY: build audit model test test-go test-product test-tools test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit model alerts test test-go test-product test-tools test-web browsers lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -60,6 +60,10 @@ audit: build
 model:
 	tools/model/check
 
+# Plays the example alerts in Prometheus's own engine.
+alerts:
+	promtool test rules deploy/alerts_test.yaml
+
 lint: lint-go lint-web
 
 lint-go: $(GOLANGCI_LINT)
@@ -82,7 +86,7 @@ dist/brightrelay-$(VERSION)-%.tar.gz: always
 	rm -rf $(@:.tar.gz=) && mkdir -p $(@:.tar.gz=)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
 		go build -buildvcs=auto -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/brightrelay ./cmd/brightrelay
-	cp -R README.md CHANGELOG.md docs deploy $(@:.tar.gz=)
+	git archive HEAD | tar -x -C $(@:.tar.gz=)
 	tar -C dist -czf $@ $(notdir $(@:.tar.gz=))
 	rm -rf $(@:.tar.gz=)
 

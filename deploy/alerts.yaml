@@ -9,7 +9,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. Its rooms have moved, so the cluster has less slack."
       - alert: StoreHasNoQuorum
-        expr: max(brightrelay_store_has_leader) == 0
+        # A dead member reports nothing. Only a cluster that has had embedded members can miss them all.
+        expr: >-
+          max(brightrelay_store_has_leader) == 0
+          or absent(brightrelay_store_has_leader) and on () count(last_over_time(brightrelay_store_has_leader[1d]))
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -32,7 +35,7 @@ groups:
         annotations:
           summary: The store refuses writes at its quota. Delete old rooms, or shorten --room-expiry.
       - alert: ClusterNearlyFull
-        expr: sum(brightrelay_reserved_streams) / sum(brightrelay_limit_streams) > 0.85
+        expr: sum(brightrelay_reserved_streams) / sum(brightrelay_limit_streams unless brightrelay_draining == 1) > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -1,0 +1,56 @@
+# Run with: promtool test rules deploy/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: all members of the store die, and a plain relay runs on
+    interval: 15s
+    input_series:
+      - {series: 'brightrelay_store_has_leader{instance="a"}', values: 1x4 stale}
+      - {series: 'brightrelay_store_has_leader{instance="b"}', values: 1x4 0x8 stale}
+      - {series: 'brightrelay_people{instance="c"}', values: 5x240}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: StoreHasNoQuorum, exp_alerts: []}
+      - eval_time: 3m
+        alertname: StoreHasNoQuorum
+        exp_alerts: &no_quorum
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Running calls go on, but nobody can join, no room can be changed, and none fails over.
+      - {eval_time: 1h, alertname: StoreHasNoQuorum, exp_alerts: *no_quorum}
+
+  - name: an external etcd has no members among the nodes
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_people{instance="c"}', values: 5x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: StoreHasNoQuorum, exp_alerts: []}
+
+  - name: a drained relay has no space to offer
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_reserved_streams{instance="a"}', values: 90x20}
+      - {series: 'brightrelay_reserved_streams{instance="b"}', values: 0x20}
+      - {series: 'brightrelay_limit_streams{instance="a"}', values: 100x20}
+      - {series: 'brightrelay_limit_streams{instance="b"}', values: 100x20}
+      - {series: 'brightrelay_draining{instance="a"}', values: 0x20}
+      - {series: 'brightrelay_draining{instance="b"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ClusterNearlyFull, exp_alerts: []}
+      - eval_time: 16m
+        alertname: ClusterNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: New rooms will soon be refused. Add relays.}
+
+  - name: changes wait for a relay
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_rooms_awaiting_relay{instance="a",relay="b"}', values: _x2 3x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RoomsWaitForARelay, exp_alerts: []}
+      - eval_time: 5m
+        alertname: RoomsWaitForARelay
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: b}
+            exp_annotations:
+              summary: "Changes to 3 rooms stay pending until b returns. If that machine is off for good, run: brightrelay relays forget b"
