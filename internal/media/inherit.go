@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -31,7 +32,7 @@ func (p *Peer) Downlink() (link Downlink, known bool) {
 		}
 	}
 	if d.allocator.Short() || len(link.Held) > 0 {
-		link.Bps = int(d.estimator.Estimate())
+		link.Bps = int(cmp.Or(d.estimator.Proven(d.sentAt), d.estimator.Estimate()))
 	}
 	return link, d.path.Reports() && !d.path.Outage()
 }

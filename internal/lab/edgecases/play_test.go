@@ -42,7 +42,7 @@ func play(t *testing.T, file string, tap func(sim.Packet) bool) {
 	playWith(t, file, sim.Options{Tap: tap})
 }
 
-func playWith(t *testing.T, file string, options sim.Options) {
+func playWith(t *testing.T, file string, options sim.Options) *report.Report {
 	t.Helper()
 	result := simulate(t, file, options)
 	if result.Report.Verdict != report.Pass {
@@ -51,6 +51,7 @@ func playWith(t *testing.T, file string, options sim.Options) {
 		_ = result.Report.Print(&text)
 		t.Error(text.String())
 	}
+	return result.Report
 }
 
 // video finds the sequence number and payload of a video packet, original or RTX.

@@ -22,14 +22,17 @@ expect: {class.late_tutor_frames: {max: 0.08}}
 
 func TestATakeoverDoesNotFloodASharedLink(t *testing.T) {
 	t.Parallel()
-	playWith(t, `
+	r := playWith(t, `
 duration: 10s
 warmup: 20s
 media: {adapts: true, client: sdk}
 shared: {campus: {down: 0.4x, up: 2x, queue: 300ms}}
 rooms: [{name: behind, count: 6, join_over: 5s, people: [{link: clean}, {count: 3, link: wifi2, via: campus}]}]
-expect: {campus.peak_load: {max: 1.6}, behind.late_audio: {max: 0.05}}
+expect: {campus.peak_load: {max: 1.3}, behind.late_audio: {max: 0.05}}
 `, sim.Options{Takeover: time.Second})
+	if worst := r.Total.ResumeMaxMS; worst == 0 || worst > 3000 {
+		t.Errorf("the worst resume took %v ms", worst)
+	}
 }
 
 func TestAVideoThatOnlyTheLastOwnerHadNoRoomForReturnsInTime(t *testing.T) {
@@ -52,5 +55,17 @@ warmup: 20s
 links: {slow: {down: 1900kbps}}
 rooms: [{name: class, count: 3, people: [{link: clean}, {count: 3, link: slow}]}]
 expect: {class.late_tutor_frames: {max: 0.1}, class.late_audio: {max: 0.005}}
+`, nil)
+}
+
+func TestViewersWhoseSharesFallAreNotSentMore(t *testing.T) {
+	t.Parallel()
+	play(t, `
+duration: 20s
+warmup: 20s
+media: {adapts: true, client: sdk}
+shared: {campus: {down: 0.4x, up: 2x, queue: 300ms}}
+rooms: [{name: behind, count: 6, join_over: 5s, people: [{link: clean}, {count: 3, link: wifi2, via: campus}]}]
+expect: {behind.late_frames: {max: 0.003}}
 `, nil)
 }

@@ -158,8 +158,15 @@ func (c *connection) SendRTCP(packet []byte) {
 	c.person.sendDown(datagram{data: c.person.lesson.hold(nil, packet), connection: c, port: c.port, rtcp: true})
 }
 
-// VideoPaused matters only to the resume promise, which needs a cluster.
-func (c *connection) VideoPaused(*media.Peer, track.Source, bool) {}
+// VideoPaused matters only to the time that a resume takes.
+func (c *connection) VideoPaused(from *media.Peer, video track.Source, paused bool) {
+	l := c.person.lesson
+	for _, publisher := range l.people {
+		if l.memberID(publisher.seat) == from.ID() {
+			c.person.standin.VideoPaused(l.now, publisher.standin, video, paused)
+		}
+	}
+}
 
 func (c *connection) NeedsChanged(needs track.Needs) {
 	c.signal(func() { c.person.standin.SetNeeds(needs) })

@@ -24,6 +24,7 @@ func (l *lesson) move() {
 			p.mirrored = mirrored{warm: true, uplinkBps: media.ThinUplink(c.peer.Stats().UplinkEstimateBps)}
 			p.mirrored.downlink, _ = c.peer.Downlink()
 			p.connectAt = l.now + takeoverGap
+			p.standin.Fault(l.now)
 		}
 	}
 	for _, p := range l.people {

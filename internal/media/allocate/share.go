@@ -62,12 +62,18 @@ type Vote struct {
 	stranded bool // it has no lower rung
 }
 
-// AppendVote appends the claim's, unless the source is not its top rung or it is better off on the low one.
+// AppendVote appends the claim's, unless the source is not its top rung or it has gone down and is better off there.
+// One that is still on the top rung must vote, or it would be sent more for having less room.
 func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
-	if on != c.view.Top || on.small || c.view.Low != nil && c.share < leastLarge {
+	switch {
+	case on != c.view.Top || on.small:
 		return votes
+	case c.view.Low == nil || c.share >= leastLarge:
+		return append(votes, Vote{share: c.share, stranded: c.view.Low == nil})
+	case c.rung == Top:
+		return append(votes, Vote{share: leastLarge})
 	}
-	return append(votes, Vote{share: c.share, stranded: c.view.Low == nil})
+	return votes
 }
 
 // Elect sets and returns the most that a source should send, given its viewers' votes, which it sorts.
