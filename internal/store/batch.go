@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 const (
@@ -106,7 +107,7 @@ func (s *Store) newBatch(known []room.Room) *batch {
 	for _, r := range known {
 		guess := batchRoom{id: r.ID}
 		if value, err := r.MarshalJSON(); r.Revision != 0 && err == nil {
-			put := putOp(roomPrefix+r.ID, value).GetRequestPut()
+			put := putOp(layout.Rooms+r.ID, value).GetRequestPut()
 			guess.current.record = &mvccpb.KeyValue{Key: put.Key, Value: put.Value, ModRevision: r.Revision}
 		} else {
 			b.readAt = 0
@@ -134,7 +135,7 @@ func (b *batch) read(ctx context.Context, s *Store) error {
 
 // swap makes the writes if the room is as it was planned from, and otherwise reads it.
 func (r batchRoom) swap(readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
-	swap := &pb.TxnRequest{Compare: unchanged(roomPrefix+r.id, r.current.record, readAt), Success: writes}
+	swap := &pb.TxnRequest{Compare: unchanged(layout.Rooms+r.id, r.current.record, readAt), Success: writes}
 	if !r.read { // a guess may be the record without its handover
 		swap.Compare = append(swap.Compare, noHandover(r.id))
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 const (
@@ -92,7 +93,7 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 
 // Delete removes a room's record if it exists and passes the test.
 func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error {
-	_, err := s.swap(ctx, []string{roomPrefix + id}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	_, err := s.swap(ctx, []string{layout.Rooms + id}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
 			return nil, nil
 		}
@@ -100,7 +101,7 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 		if err != nil || !test(r) {
 			return nil, err
 		}
-		return append(unassign(id, r.Relays(), nil), deleteOp(roomPrefix+id), deleteOp(handoverPrefix+id), fenceOp(roomPrefix+id)), nil
+		return append(unassign(id, r.Relays(), nil), deleteOp(layout.Rooms+id), deleteOp(layout.Handovers+id), fenceOp(layout.Rooms+id)), nil
 	})
 	return err
 }
@@ -130,7 +131,7 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 	stored.handOver(&before)
 	after := before.Clone()
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
-		return room.Room{}, []*pb.RequestOp{fenceOp(roomPrefix + id)}, err
+		return room.Room{}, []*pb.RequestOp{fenceOp(layout.Rooms + id)}, err
 	} else if err != nil {
 		return before, nil, err
 	}
@@ -151,9 +152,9 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 		}
 	}
 	relays := after.Relays()
-	writes := append(unassign(id, holders, relays), putOp(roomPrefix+id, value))
+	writes := append(unassign(id, holders, relays), putOp(layout.Rooms+id, value))
 	if stored.handover != nil {
-		writes = append(writes, deleteOp(handoverPrefix+id))
+		writes = append(writes, deleteOp(layout.Handovers+id))
 	}
 	for _, relay := range relays {
 		writes = append(writes, putOp(assignedTo(relay)+id, value))

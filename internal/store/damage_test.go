@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -22,17 +26,20 @@ func databaseIn(dir string) string {
 }
 
 // flipBit turns "relay" into "relax" wherever a member's database names it as an owner.
-// It writes in place, so a running member sees it.
 func flipBit(t *testing.T, dir string) (found bool) {
+	return flipIn(t, databaseIn(dir), `"owner":"relay`)
+}
+
+// flipIn flips the last bit of a text wherever a file has it. It writes in place, so a running member sees it.
+func flipIn(t *testing.T, path, field string) (found bool) {
 	t.Helper()
-	const field = `"owner":"relay`
-	data, err := os.ReadFile(databaseIn(dir))
+	data, err := os.ReadFile(path)
 	must(t, err)
-	file, err := os.OpenFile(databaseIn(dir), os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	must(t, err)
 	defer file.Close()
 	for at := bytes.LastIndex(data, []byte(field)); at >= 0; at = bytes.LastIndex(data[:at], []byte(field)) {
-		_, err := file.WriteAt([]byte{'y' ^ 1}, int64(at+len(field)-1))
+		_, err := file.WriteAt([]byte{field[len(field)-1] ^ 1}, int64(at+len(field)-1))
 		must(t, err)
 		found = true
 	}
@@ -183,4 +190,95 @@ func TestAStoreOfOneAnswersNothingFromABadRecordAndCanBeSalvaged(t *testing.T) {
 	}
 	c.Start(0)
 	eventually(t, "a refusal to start", func() bool { return len(c.Stores[0].Failed()) > 0 })
+}
+
+func logIn(t *testing.T, dir string) string {
+	paths, err := filepath.Glob(filepath.Join(dir, "store", "etcd", "member", "wal", "*.wal"))
+	must(t, err)
+	return paths[len(paths)-1]
+}
+
+func TestABadLogOfARunningMemberDoesNotKeepTheOthersOut(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	saved := put(t, c.Stores[0], "room", "relay", "")
+	stop(c, 1, 2)
+	if !flipIn(t, logIn(t, c.Dir(0)), `"owner":"relay`) {
+		t.Fatal("the record is not in the log")
+	}
+	c.Start(1)
+	c.Start(2)
+	c.AwaitReady()
+	holdsOnly(t, c.Stores[0], saved)
+}
+
+func TestABadListOfMembersOnOneDiskEndsNoNode(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	saved := put(t, c.Stores[0], "room", "relay", "")
+	c.Stop(2) // the first member stops last, so no log is longer than its own
+	c.Stop(1)
+	c.Stop(0)
+	if !flipIn(t, databaseIn(c.Dir(0)), "https://127") {
+		t.Fatal("the list is not on the disk")
+	}
+	startAll(c)
+	c.AwaitReady()
+	holdsOnly(t, c.Stores[0], saved)
+}
+
+func TestAWatchMissesNoEventWhoseKeyIsDamaged(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), &front{refuseWatches: make(chan struct{})}
+	first := put(t, c.Stores[0], "room", "relay", "")
+	m := watchRelay(t, external(t, f.serve(t, c)), "relay")
+	m.await(t, first)
+	put(t, c.Stores[0], "room", "other", "")
+	later := put(t, c.Stores[0], "later", "relay", "")
+	for i := range 10 { // bbolt may read a copy of a bucket that is smaller
+		put(t, c.Stores[0], fmt.Sprint("padding", i), "", "")
+	}
+	f.flush(t)
+	if !flipIn(t, databaseIn(c.Dir(0)), "t\x0a\x1fbrightrelay/assigned/relay") {
+		t.Fatal("the deletion is not on the disk")
+	}
+	close(f.refuseWatches)
+	m.await(t, later)
+}
+
+func TestAStoreOfOneThatWasKilledInItsFirstStartIsFoundedAgain(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	c.Stop(0)
+	walDir := filepath.Dir(logIn(t, c.Dir(0)))
+	must(t, os.RemoveAll(c.Dir(0)))
+	log, err := wal.Create(zap.NewNop(), walDir, []byte{0x08, 1, 0x10, 1})
+	must(t, err)
+	must(t, errors.Join(log.Close(), os.MkdirAll(filepath.Dir(databaseIn(c.Dir(0))), 0o700)))
+	must(t, backend.NewDefaultBackend(zap.NewNop(), databaseIn(c.Dir(0))).Close())
+	c.Start(0)
+	put(t, c.Stores[0], "room", "", "")
+}
+
+func TestAStoreOfOneThatHasLostItsLogIsNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	put(t, c.Stores[0], "room", "", "")
+	c.Stop(0)
+	must(t, os.RemoveAll(filepath.Dir(logIn(t, c.Dir(0)))))
+	c.Start(0)
+	eventually(t, "a refusal to start", func() bool { return len(c.Stores[0].Failed()) > 0 })
+	_, err := os.Stat(databaseIn(c.Dir(0)))
+	must(t, err)
+}
+
+func TestSalvageReadsTheCopyOfAStartThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	put(t, c.Stores[0], "room", "", "")
+	c.Stop(0)
+	must(t, os.Rename(filepath.Join(c.Dir(0), "store", "etcd"), filepath.Join(c.Dir(0), "store", "staged")))
+	if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || len(rooms) != 1 {
+		t.Errorf("got %v, %v", rooms, err)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // Sweep does at once what takes two sweep intervals.
@@ -19,7 +21,7 @@ func (s *Store) Sweep(ctx context.Context) (err error) {
 
 // Receipts counts those that are kept.
 func (s *Store) Receipts(ctx context.Context) (int, error) {
-	response, err := s.readPrefix(ctx, receiptPrefix)
+	response, err := s.readPrefix(ctx, layout.Receipts)
 	return len(response.GetKvs()), err
 }
 
@@ -33,7 +35,7 @@ func (s *Store) PreferOwnMember() { s.preferred.Store(int32(slices.Index(s.endpo
 func (s *Store) ProposeWithoutQuorum(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, _ = pb.NewKVClient(s.own.conn).Put(ctx, &pb.PutRequest{Key: []byte(sweepKey)})
+	_, _ = pb.NewKVClient(s.own.conn).Put(ctx, &pb.PutRequest{Key: []byte(layout.Sweep)})
 }
 
 // PreferEndpoint sends the next call to that one first.

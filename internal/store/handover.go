@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // A takeover that loses its compare-and-swap to a change must not wait for the disks again. So the same
@@ -25,7 +26,7 @@ func (s *Store) TakeOver(ctx context.Context, known []room.Room, promote Change,
 // storedRoom holds the values of roomKeys. Either may be nil.
 type storedRoom struct{ record, handover *mvccpb.KeyValue }
 
-func roomKeys(id string) []string { return []string{roomPrefix + id, handoverPrefix + id} }
+func roomKeys(id string) []string { return []string{layout.Rooms + id, layout.Handovers + id} }
 
 func storedRoomOf(values []*mvccpb.KeyValue) storedRoom { return storedRoom{values[0], values[1]} }
 
@@ -60,16 +61,16 @@ func (s storedRoom) room() (room.Room, error) {
 	return r, err
 }
 
-func noHandover(id string) *pb.Compare { return unwrittenSince(handoverPrefix+id, 0) }
+func noHandover(id string) *pb.Compare { return unwrittenSince(layout.Handovers+id, 0) }
 
 // handoverOp stores the handover between two records, unless the room is gone or has one already.
 func handoverOp(id string, from storedRoom, to room.Room) *pb.RequestOp {
 	before, _ := from.room()                              // it has just been planned from
 	value, _ := json.Marshal(room.HandoverOf(before, to)) // it has only plain fields
-	touch := putOp(roomPrefix+id, nil)
+	touch := putOp(layout.Rooms+id, nil)
 	touch.GetRequestPut().IgnoreValue = true
 	return txnOp(&pb.TxnRequest{
-		Compare: []*pb.Compare{modified(roomPrefix+id, pb.Compare_GREATER, 0), noHandover(id)},
-		Success: []*pb.RequestOp{touch, putOp(handoverPrefix+id, value)},
+		Compare: []*pb.Compare{modified(layout.Rooms+id, pb.Compare_GREATER, 0), noHandover(id)},
+		Success: []*pb.RequestOp{touch, putOp(layout.Handovers+id, value)},
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // Ready returns nil if the store answers, and this node's member, if any, is in the quorum.
@@ -21,7 +23,7 @@ func (s *Store) Ready(ctx context.Context) error {
 	// Any member may have answered that. Until this one does, the store cannot spare another.
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, &pb.RangeRequest{Key: []byte(sweepKey)}); err != nil {
+	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, &pb.RangeRequest{Key: []byte(layout.Sweep)}); err != nil {
 		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
 	}
 	return nil

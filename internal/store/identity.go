@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/member"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
@@ -160,9 +161,9 @@ func (s *Store) accept(said claim, floor, revision int64) {
 // The call goes through raft's log even if it writes nothing, so unlike a read it is never stale.
 func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	request := &pb.TxnRequest{
-		Compare: []*pb.Compare{unwrittenSince(member.LabelKey, 0)},
-		Success: []*pb.RequestOp{putOp(member.LabelKey, member.NewLabel()), getOp(member.LabelKey)},
-		Failure: []*pb.RequestOp{getOp(member.LabelKey)},
+		Compare: []*pb.Compare{unwrittenSince(layout.Label, 0)},
+		Success: []*pb.RequestOp{putOp(layout.Label, member.NewLabel()), getOp(layout.Label)},
+		Failure: []*pb.RequestOp{getOp(layout.Label)},
 	}
 	var refusal error
 	for {
@@ -187,13 +188,13 @@ func (e *endpoint) countMembers(ctx context.Context) int {
 
 // labelled returns a request that also reads the label, last, and writes to no other store.
 func (l label) labelled(request *pb.TxnRequest) *pb.TxnRequest {
-	read := getOp(member.LabelKey)
+	read := getOp(layout.Label)
 	read.GetRequestRange().Serializable = request.Success[0].GetRequestRange().GetSerializable()
 	with := &pb.TxnRequest{Success: append(slices.Clip(request.Success), read)}
 	if slices.ContainsFunc(request.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }) {
 		with.Failure = append(slices.Clip(request.Failure), read)
 		with.Compare = append(slices.Clip(request.Compare), &pb.Compare{
-			Key: []byte(member.LabelKey), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(l)},
+			Key: []byte(layout.Label), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(l)},
 		})
 	}
 	return with
@@ -216,7 +217,7 @@ func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
 	if err != nil {
 		return err
 	}
-	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(member.LabelKey), Serializable: true})
+	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Label), Serializable: true})
 	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == known {
 		return err
 	}

@@ -8,21 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
-	"github.com/brightbay/brightrelay/internal/store/member"
-)
-
-// The store's keys. A relay watches its own part of assignedPrefix, which holds
-// copies of its rooms, so its cost does not grow with the cluster.
-const (
-	keyPrefix      = "brightrelay/"
-	roomPrefix     = keyPrefix + "rooms/"     // + room
-	handoverPrefix = keyPrefix + "handovers/" // + room
-	assignedPrefix = keyPrefix + "assigned/"  // + relay + "/" + room
-	relayPrefix    = keyPrefix + "relays/"    // + relay
-	receiptPrefix  = keyPrefix + "receipts/"  // + revision + "/" + random
-	fencePrefix    = keyPrefix + "fences/"    // + hash
-	sweepKey       = member.SweepKey
-	epochKey       = keyPrefix + "epoch"
 )
 
 func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // transact returns only an answer of the known store that is no older than any before it.
@@ -36,7 +38,7 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor 
 	}
 	labelled := known.labelled(request)
 	if viaLog && len(labelled.Compare) == 0 { // with nothing to compare, this branch is never taken
-		labelled.Failure = []*pb.RequestOp{deleteOp(receiptPrefix)}
+		labelled.Failure = []*pb.RequestOp{deleteOp(layout.Receipts)}
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)
@@ -101,7 +103,9 @@ func (s *Store) probe(ctx context.Context) error {
 	return err
 }
 
-func probeRequest() *pb.TxnRequest { return &pb.TxnRequest{Success: []*pb.RequestOp{getOp(sweepKey)}} }
+func probeRequest() *pb.TxnRequest {
+	return &pb.TxnRequest{Success: []*pb.RequestOp{getOp(layout.Sweep)}}
+}
 
 // readOneMember makes a transaction's reads without the quorum. The answer may be out of date, but not by more than CallTimeout.
 func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // receiptLasts ends a receipt's use long before a sweep can drop it.
@@ -48,4 +50,4 @@ func (r *receipts) giveBack(used receipt, answered int64) {
 }
 
 // receiptsFrom sorts before the receipts that were made at the revision or later.
-func receiptsFrom(revision int64) string { return fmt.Sprintf("%s%016x", receiptPrefix, revision) }
+func receiptsFrom(revision int64) string { return fmt.Sprintf("%s%016x", layout.Receipts, revision) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/unknown"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 		return Relay{}, err
 	}
 	var relay Relay
-	key := relayPrefix + name
+	key := layout.Relays + name
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) (_ []*pb.RequestOp, err error) {
 		relay = Relay{Name: name}
 		var rest unknown.Fields
@@ -74,7 +75,7 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 
 // DeleteRelay removes a relay's entry, if it has one.
 func (s *Store) DeleteRelay(ctx context.Context, name string) error {
-	key := relayPrefix + name
+	key := layout.Relays + name
 	_, err := s.swap(ctx, []string{key}, func([]*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
 	})
@@ -83,12 +84,12 @@ func (s *Store) DeleteRelay(ctx context.Context, name string) error {
 
 // Relays returns the registry, by name.
 func (s *Store) Relays(ctx context.Context) ([]Relay, error) {
-	return readAll(ctx, s, relayPrefix, decodeRelay)
+	return readAll(ctx, s, layout.Relays, decodeRelay)
 }
 
 // WatchRelays is WatchAssigned for the registry.
 func (s *Store) WatchRelays(ctx context.Context, apply func(Batch[Relay])) {
-	watch(ctx, s, relayPrefix, decodeRelay, apply)
+	watch(ctx, s, layout.Relays, decodeRelay, apply)
 }
 
 func decodeRelay(kv *mvccpb.KeyValue) (Relay, error) {

@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 // Get returns a room, which may be Closed, or ErrNotFound.
 func (s *Store) Get(ctx context.Context, id string) (room.Room, error) {
-	response, err := s.read(ctx, &pb.RangeRequest{Key: []byte(roomPrefix + id)})
+	response, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Rooms + id)})
 	if err != nil {
 		return room.Room{}, err
 	}
@@ -36,9 +37,9 @@ type Page struct {
 // present if revision is zero, and otherwise that revision, or gives ErrCompacted.
 func (s *Store) List(ctx context.Context, after string, limit int, revision int64) (Page, error) {
 	page := Page{More: true, Revision: revision}
-	for last := roomPrefix + after; page.More && len(page.Rooms) == 0; {
+	for last := layout.Rooms + after; page.More && len(page.Rooms) == 0; {
 		response, err := s.read(ctx, &pb.RangeRequest{
-			Key: []byte(last + "\x00"), RangeEnd: prefixEnd(roomPrefix), Limit: int64(limit), Revision: page.Revision,
+			Key: []byte(last + "\x00"), RangeEnd: prefixEnd(layout.Rooms), Limit: int64(limit), Revision: page.Revision,
 		})
 		if err != nil {
 			return Page{}, err
@@ -50,7 +51,7 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 		}
 	}
 	if page.More { // the next page meets these again
-		last := roomPrefix + page.Rooms[len(page.Rooms)-1].ID
+		last := layout.Rooms + page.Rooms[len(page.Rooms)-1].ID
 		page.Unreadable = slices.DeleteFunc(page.Unreadable, func(key string) bool { return key > last })
 	}
 	return page, nil
@@ -59,7 +60,7 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 // Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
 // They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
 func Salvage(ctx context.Context, dir string) (rooms []room.Room, badKeys []string, err error) {
-	response, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(roomPrefix), RangeEnd: prefixEnd(roomPrefix)})
+	response, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(layout.Rooms), RangeEnd: prefixEnd(layout.Rooms)})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,7 +80,7 @@ func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batc
 	watch(ctx, s, assignedTo(relay), decodeRoom, apply)
 }
 
-func assignedTo(relay string) string { return assignedPrefix + relay + "/" }
+func assignedTo(relay string) string { return layout.Assigned + relay + "/" }
 
 func decodeRoom(kv *mvccpb.KeyValue) (room.Room, error) {
 	var r room.Room

@@ -3,14 +3,14 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // maxOps is what etcd allows in a transaction by default, less the receipt and the label.
@@ -198,7 +198,7 @@ func firstIn(answer *pb.ResponseOp) *mvccpb.KeyValue {
 func unchanged(key string, current *mvccpb.KeyValue, readAt int64) []*pb.Compare {
 	compares := []*pb.Compare{modified(key, pb.Compare_EQUAL, current.GetModRevision())}
 	if current == nil {
-		compares = append(compares, unwrittenSince(fenceOf(key), readAt))
+		compares = append(compares, unwrittenSince(layout.FenceOf(key), readAt))
 	}
 	return compares
 }
@@ -215,13 +215,5 @@ func (s *Store) giveUp() error {
 	return ErrUnavailable
 }
 
-// fenceOf names the key that stands in for another while that is missing. A missing
-// key has no revision, so a late write could not tell that it has come and gone.
-// Keys share fences, which bounds their number and costs only a rare retry.
-func fenceOf(key string) string {
-	const fences = 1 << 14 // part of the stored format
-	return fmt.Sprintf("%s%04x", fencePrefix, crc32.ChecksumIEEE([]byte(key))%fences)
-}
-
 // fenceOp voids every write in flight that found the key missing. Each deletion needs it.
-func fenceOp(key string) *pb.RequestOp { return putOp(fenceOf(key), nil) }
+func fenceOp(key string) *pb.RequestOp { return putOp(layout.FenceOf(key), nil) }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -35,11 +36,11 @@ func (s *Store) keepSweeping(ctx context.Context) {
 // receipts and history from before it. It returns the mark that is then in place.
 func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 	var mark int64
-	moved, err := s.swap(ctx, []string{sweepKey}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	moved, err := s.swap(ctx, []string{layout.Sweep}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if mark = current[0].GetModRevision(); mark != seen {
 			return nil, nil
 		}
-		return []*pb.RequestOp{putOp(sweepKey, nil)}, nil
+		return []*pb.RequestOp{putOp(layout.Sweep, nil)}, nil
 	})
 	if err != nil || moved == 0 {
 		return mark, err
@@ -57,13 +58,13 @@ func (s *Store) dropReceipts(ctx context.Context, before int64) error {
 	const step = 500
 	for more := true; more; {
 		old, err := s.read(ctx, &pb.RangeRequest{
-			Key: []byte(receiptPrefix), RangeEnd: []byte(receiptsFrom(before)), Limit: step, KeysOnly: true,
+			Key: []byte(layout.Receipts), RangeEnd: []byte(receiptsFrom(before)), Limit: step, KeysOnly: true,
 		})
 		if err != nil || len(old.Kvs) == 0 {
 			return err
 		}
 		end := string(old.Kvs[len(old.Kvs)-1].Key) + "\x00"
-		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(receiptPrefix, end)}}); err != nil {
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(layout.Receipts, end)}}); err != nil {
 			return err
 		}
 		more = old.More

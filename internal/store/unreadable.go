@@ -10,17 +10,18 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // RoomOf returns the ID in the key of a room's record.
-func RoomOf(key string) string { return strings.TrimPrefix(key, roomPrefix) }
+func RoomOf(key string) string { return strings.TrimPrefix(key, layout.Rooms) }
 
 // CloseUnreadable puts a closed room in place of a record that cannot be read, so that it can be
 // deleted like any other. Its relays may still carry it by their own copies, so one of those says
 // whom the deletion must wait for. If none can be read, it waits for all who hold one.
 // A record that can be read is left as it is.
 func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
-	key := roomPrefix + id
+	key := layout.Rooms + id
 	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
 			return nil, nil
@@ -42,7 +43,7 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 		}
 		closed.Close()
 		value, err := closed.MarshalJSON()
-		writes := []*pb.RequestOp{putOp(key, value), deleteOp(handoverPrefix + id)}
+		writes := []*pb.RequestOp{putOp(key, value), deleteOp(layout.Handovers + id)}
 		for _, held := range copies {
 			if slices.Contains(closed.Relays(), holderOf(held)) {
 				writes = append(writes, putOp(string(held.Key), value))
@@ -58,8 +59,8 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 // copiesOf asks each relay's part of the store, since the record cannot say who holds one.
 // It does not go by the registry, which leaves out relays that were forgotten.
 func (s *Store) copiesOf(ctx context.Context, id string) (copies []*mvccpb.KeyValue, _ error) {
-	for from := []byte(assignedPrefix); ; {
-		next, err := s.read(ctx, &pb.RangeRequest{Key: from, RangeEnd: prefixEnd(assignedPrefix), Limit: 1})
+	for from := []byte(layout.Assigned); ; {
+		next, err := s.read(ctx, &pb.RangeRequest{Key: from, RangeEnd: prefixEnd(layout.Assigned), Limit: 1})
 		if err != nil || len(next.Kvs) == 0 {
 			return copies, err
 		}
@@ -73,6 +74,6 @@ func (s *Store) copiesOf(ctx context.Context, id string) (copies []*mvccpb.KeyVa
 }
 
 func holderOf(held *mvccpb.KeyValue) string {
-	relay, _, _ := strings.Cut(strings.TrimPrefix(string(held.Key), assignedPrefix), "/")
+	relay, _, _ := strings.Cut(strings.TrimPrefix(string(held.Key), layout.Assigned), "/")
 	return relay
 }

@@ -17,10 +17,10 @@ import (
 )
 
 // A loop among the pages makes bbolt grow its stack or its heap without end. Checking a
-// sound file takes a few calls' depth, and some tens of bytes for each page.
+// sound file takes a few calls' depth, and some tens of bytes for each page and each key.
 const (
 	checkerStack = 1 << 20
-	checkerHeap  = 64 << 20 // plus a sixteenth of the file
+	checkerHeap  = 64 << 20 // plus a quarter of the file
 )
 
 // errNotChecked says nothing about the file.
@@ -58,7 +58,7 @@ func runChecker() {
 		fail(err)
 	}
 	debug.SetMaxStack(checkerStack)
-	heap := checkerHeap + file.Size()/16
+	heap := checkerHeap + file.Size()/4
 	debug.SetMemoryLimit(heap / 2) // so that garbage does not count
 	go func() {
 		var memory runtime.MemStats
@@ -67,12 +67,12 @@ func runChecker() {
 		}
 		fail(errors.New("its pages form a loop"))
 	}()
-	var db database
+	db := database{history: newHistory()}
 	if err := walkDatabase(path, db.note); err != nil {
 		fail(err)
 	}
-	if db.Applied > 0 && !db.hasTerm {
-		fail(errors.New("its last entry has no term"))
+	if err := db.finish(); err != nil {
+		fail(err)
 	}
 	_ = json.NewEncoder(os.Stdout).Encode(db)
 }

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // Window is gRPC's flow control window, on both sides. It fills a gigabit over 30 ms. Unless it is
@@ -61,17 +63,35 @@ func (m *server) newClientServer(etcd *running) *grpc.Server {
 	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
 		grpc.InTapHandle(m.refuseMisdirected),
 		grpc.ChainUnaryInterceptor(refuseOverQuota, refuseLost),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return handle(service, gaplessStream{stream, etcd, etcd.badScans.Load()})
+		}),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
 		grpc.StaticStreamWindowSize(Window), grpc.StaticConnWindowSize(Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }
 
+// gaplessStream cancels its watches once history could not be read, as if that were compacted.
+// A bad key hides an event from the watch that it is meant for.
+type gaplessStream struct {
+	grpc.ServerStream
+	etcd     *running
+	badScans uint64 // when it began
+}
+
+func (s gaplessStream) SendMsg(message any) error {
+	if response, ok := message.(*pb.WatchResponse); ok && s.etcd.badScans.Load() != s.badScans {
+		message = &pb.WatchResponse{Header: response.Header, WatchId: response.WatchId, Canceled: true, CompactRevision: s.etcd.KV().Rev() + 1}
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
 // readPage is etcd's Range, but with no Count. For that, etcd visits every key after
 // the page while writes wait, so that paging through the store would be quadratic.
 func readPage(ctx context.Context, etcd *etcdserver.EtcdServer, page *pb.RangeRequest) (*pb.RangeResponse, error) {
 	// After a linearizable read, this member holds all that was committed before the call.
-	if _, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(barrierKey)}); err != nil {
+	if _, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Barrier)}); err != nil {
 		return nil, err
 	}
 	response, _, err := txn.Range(ctx, etcd.Logger(), etcd.KV(), page, false)

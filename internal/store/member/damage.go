@@ -18,23 +18,32 @@ const (
 	readPath    = "/brightrelay/v1/read"
 )
 
-var errDamaged = errors.New("a record on the disk does not match its checksum")
+var errDamaged = errors.New("its disk is damaged: a record does not match its checksum, or a check has failed")
 
 // errRefused says that members wait for the longest log, which is this one's, and that its copy was bad.
-var errRefused = errors.New("there is no quorum, and a starting member found this one's database damaged")
+var errRefused = errors.New("there is no quorum, and a starting member found this one's disk damaged")
 
 // awaitDamage returns why the member should start again, and so replace its database.
 // While the quorum needs it, it goes on, and others answer for its bad records.
 func (m *server) awaitDamage(ctx context.Context, etcd *running) error {
 	for wait.Sleep(ctx, readPause) {
-		switch {
-		case etcd.refused.Swap(false) && etcd.Lead() == 0:
+		switch refused := etcd.refused.Swap(false); {
+		case refused && etcd.Lead() == 0 && m.isUnfitDonor(etcd):
 			return errRefused
 		case etcd.damaged.Load() && m.othersHaveQuorum(ctx):
 			return errDamaged
+		case etcd.damaged.Load() && refused:
+			m.handOver(etcd) // the others' quorum may need the member that only a sound leader can supply
+		case refused:
+			offer(etcd.recheck, struct{}{})
 		}
 	}
 	return ctx.Err()
+}
+
+// isUnfitDonor takes another's word unless the member's own check clears it. The copy may have been spoiled on the asker's disk.
+func (m *server) isUnfitDonor(etcd *running) bool {
+	return etcd.damaged.Load() || m.checkRunning(etcd) != nil
 }
 
 // othersHaveQuorum needs a read from each of a quorum. One read would not do,
@@ -53,7 +62,7 @@ func (m *server) serveRead(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// reportBadCopy has a donor with no leader start again, so that it checks its own disk. Until then it would be chosen each time.
+// reportBadCopy has a donor check its own disk. One with no leader would otherwise be chosen each time.
 func (m *server) reportBadCopy(ctx context.Context, donor string) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -62,8 +71,10 @@ func (m *server) reportBadCopy(ctx context.Context, donor string) {
 	}
 }
 
-func (m *server) serveRefusal(http.ResponseWriter, *http.Request) {
-	if etcd := m.etcd.Load(); etcd != nil && etcd.Lead() == 0 {
+func (m *server) serveRefusal(http.ResponseWriter, *http.Request) { m.noteRefusal() }
+
+func (m *server) noteRefusal() {
+	if etcd := m.etcd.Load(); etcd != nil {
 		etcd.refused.Store(true)
 	}
 }

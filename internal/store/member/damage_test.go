@@ -1,17 +1,26 @@
 package member
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 func TestADamagedMemberDoesNotCountOnAnotherThatIsDamaged(t *testing.T) {
@@ -89,4 +98,68 @@ func eventually(t *testing.T, what string, holds func() bool) {
 			t.Fatalf("waited a minute for %s", what)
 		}
 	}
+}
+
+// spoilDatabase flips a bit in a text that a running member has stored.
+func spoilDatabase(m *server, text string) {
+	m.etcd.Load().KV().Commit()
+	flipLast(datadir.ToBackendFileName(dataDir(m.config.Dir)), text)
+}
+
+// spoilRecord flips a bit in the key of a record that nothing reads.
+func spoilRecord(t *testing.T, m *server) {
+	const key = layout.Rooms + "unread"
+	eventually(t, "a write", func() bool { _, err := m.etcd.Load().Put(t.Context(), putOf(key)); return err == nil })
+	spoilDatabase(m, key)
+}
+
+func TestARunningMemberFindsDamageThatNoCallReads(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*testing.T, *server){
+		"a record":           spoilRecord,
+		"its log":            func(_ *testing.T, m *server) { flipLast(firstLogIn(dataDir(m.config.Dir)), "peerURLs") },
+		"a member's address": func(_ *testing.T, m *server) { spoilDatabase(m, "https://127") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startThree(t)[0]
+			etcd := m.etcd.Load()
+			if err := m.checkRunning(etcd); err != nil {
+				t.Fatal(err)
+			}
+			spoil(t, m)
+			offer(etcd.recheck, struct{}{}) // as its timer does
+			eventually(t, "the finding", etcd.damaged.Load)
+		})
+	}
+}
+
+func TestALeadersDamagedDatabaseIsNotTaken(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	sender, receiver := members[0], members[1]
+	etcd := sender.etcd.Load()
+	send := func(index uint64) (taken bool) {
+		message := must(proto.Marshal(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(uint64(etcd.MemberID())), To: new(uint64(receiver.etcd.Load().MemberID())),
+			Term: new(uint64(1)), Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index}}, // raft ignores that term
+		}))
+		body := bytes.NewBuffer(append(binary.BigEndian.AppendUint64(nil, uint64(len(message))), message...))
+		snapshot := etcd.Backend().Snapshot()
+		must(snapshot.WriteTo(body))
+		must(0, snapshot.Close())
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+sender.config.Members[receiver.config.Name]+snapshotPath, body))
+		request.Header.Set(clusterHeader, etcd.Cluster().ID().String())
+		answer, err := sender.peers.Do(request)
+		defer must(answer, err).Body.Close()
+		_, err = os.Stat(snapshotFile(dataDir(receiver.config.Dir), index))
+		return answer.StatusCode == http.StatusNoContent || err == nil
+	}
+	if !send(1000) {
+		t.Fatal("a sound one is refused")
+	}
+	if spoilRecord(t, sender); send(2000) {
+		t.Error("it was taken")
+	}
+	eventually(t, "the sender's finding", etcd.damaged.Load)
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // database is what recovery needs to know of etcd's bbolt file.
@@ -22,15 +25,20 @@ type database struct {
 	Members []membership.Member
 	Store   identity
 	Bad     badRecordsError
-	hasTerm bool // which etcd writes with Applied
+
+	// The rest is only for the check.
+	hasTerm   bool // which etcd writes with Applied
+	voters    []uint64
+	compacted int64
+	history   *history
 }
 
-// badRecordsError lists the keys of records that do not match their checksums. etcd can
+// badRecordsError lists the keys of records that do not match their checksums, and of deletions that cannot be true. etcd can
 // run on such a file, but a bad key brings back the record before it.
 type badRecordsError []string
 
 func (e badRecordsError) Error() string {
-	return fmt.Sprintf("%d record(s) do not match their checksums, the first under %.100q", len(e), e[0])
+	return fmt.Sprintf("%d record(s) are damaged, the first under %.100q", len(e), e[0])
 }
 
 // note checks one record. Only our own values have checksums, so the rest goes by form.
@@ -46,6 +54,16 @@ func (db *database) note(bucket, key, value []byte) error {
 		return err
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaTermKeyName):
 		db.hasTerm = true
+	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConfStateName):
+		var state struct{ Voters []uint64 }
+		err := json.Unmarshal(value, &state)
+		db.voters = state.Voters
+		return err
+	case bytes.Equal(bucket, schema.Meta.Name()) && (bytes.Equal(key, schema.ScheduledCompactKeyName) || bytes.Equal(key, schema.FinishedCompactKeyName)):
+		if !isRevision(value) {
+			return fmt.Errorf("%s is garbled", key)
+		}
+		db.compacted = max(db.compacted, mvcc.BytesToRev(value).Main)
 	case bytes.Equal(bucket, schema.Members.Name()):
 		db.Members = append(db.Members, membership.Member{})
 		return json.Unmarshal(value, &db.Members[len(db.Members)-1])
@@ -53,26 +71,62 @@ func (db *database) note(bucket, key, value []byte) error {
 	return nil
 }
 
-// checkRevision relies on the store's keys being text.
-func (db *database) checkRevision(revision, record []byte) error {
-	if !isRevision(revision) {
-		return fmt.Errorf("%.32x is no revision", revision)
+// finish checks the parts against each other, once all are noted. A wrong count can hide any record of a small bucket.
+func (db *database) finish() error {
+	db.Bad = append(db.Bad, db.history.falseDeletions(db.compacted)...)
+	isMissing := func(id uint64) bool {
+		return !slices.ContainsFunc(db.Members, func(m membership.Member) bool { return uint64(m.ID) == id })
 	}
-	var kv mvccpb.KeyValue
+	switch last := db.history.revision; {
+	case last > 0 && db.Applied == 0:
+		return errors.New("it has records, and no last entry")
+	case db.Applied > 0 && !db.hasTerm:
+		return errors.New("its last entry has no term")
+	case db.compacted > last:
+		return fmt.Errorf("it is compacted to revision %d, and ends at %d", db.compacted, last)
+	case last > 0 && slices.ContainsFunc(db.voters, isMissing):
+		return errors.New("it lacks a member")
+	}
+	return nil
+}
+
+// parseRecord relies on the store's keys being text. It returns what it could read with an error too.
+func parseRecord(revision, record []byte) (*mvccpb.KeyValue, error) {
+	if !isRevision(revision) {
+		return nil, fmt.Errorf("%.32x is no revision", revision)
+	}
+	kv := &mvccpb.KeyValue{}
 	// A bad tag makes a field unknown, or hides another by repeating it.
-	sound := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, &kv) == nil && proto.Size(&kv) == len(record) && isText(kv.Key)
+	sound := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, kv) == nil && proto.Size(kv) == len(record) && isText(kv.Key)
 	if number := mvcc.BytesToRev(revision).Main; !mvcc.IsTombstone(revision) {
-		sound = sound && kv.ModRevision == number && kv.Version > 0
+		sound = sound && kv.ModRevision == number && kv.Version > 0 && kv.Lease == 0
 	}
 	if !sound {
-		return fmt.Errorf("revision %.32x is garbled", revision)
+		return kv, fmt.Errorf("revision %.32x is garbled", revision)
 	}
+	return kv, nil
+}
+
+// isSound asks for a matching checksum, or for a record of a kind that has none.
+func isSound(revision []byte, kv *mvccpb.KeyValue) bool {
+	if len(kv.Value) == 0 {
+		return mvcc.IsTombstone(revision) || layout.IsMark(string(kv.Key))
+	}
+	return checksum.Holds(kv.Key, kv.Value)
+}
+
+func (db *database) checkRevision(revision, record []byte) error {
+	kv, err := parseRecord(revision, record)
+	if err != nil {
+		return err
+	}
+	db.history.note(mvcc.BytesToRev(revision).Main, string(kv.Key), mvcc.IsTombstone(revision))
 	switch {
-	case !checksum.Holds(kv.Key, kv.Value):
+	case !isSound(revision, kv):
 		db.Bad = append(db.Bad, string(kv.Key))
-	case string(kv.Key) == LabelKey:
+	case string(kv.Key) == layout.Label:
 		db.Store.Label = ParseLabel(kv.Value)
-	case string(kv.Key) == SweepKey:
+	case string(kv.Key) == layout.Sweep:
 		db.Store.FirstSweep = kv.CreateRevision
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 func must[T any](value T, err error) T {
@@ -40,7 +41,7 @@ func usedDatabase(ctx context.Context, dir string) []byte {
 	for i := range 150 {
 		key := fmt.Appendf(nil, "rooms/%d", i%40)
 		must(etcd.Put(ctx, &pb.PutRequest{Key: key, Value: checksum.Add(key, fmt.Appendf(nil, `{"name":%q}`, strings.Repeat("ü", i*i%700)))}))
-		must(etcd.Put(ctx, &pb.PutRequest{Key: fmt.Appendf(nil, "receipts/%d", i)}))
+		must(etcd.Put(ctx, &pb.PutRequest{Key: fmt.Appendf(nil, "%s%d", layout.Receipts, i)}))
 		if i%7 == 0 {
 			must(etcd.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}))
 		}

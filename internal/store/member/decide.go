@@ -68,11 +68,19 @@ func found(self string, present []string, answers map[string]status) (decision, 
 // compareDisks picks the most complete disk of the store that a quorum of the disks belongs to.
 func compareDisks(self string, present []string, answers map[string]status, quorum int) (decision, error) {
 	var d decision
-	var blank int
+	var blank, fitting int
+	for _, s := range answers {
+		if !s.isBlank() && !s.Misfit {
+			fitting++
+		}
+	}
 	for _, name := range present {
 		disk := answers[name].diskState
 		if disk.isBlank() {
 			blank++
+			continue
+		}
+		if disk.Misfit && fitting >= quorum { // its list of members is damaged, or of another store
 			continue
 		}
 		var covered int
@@ -96,5 +104,25 @@ func compareDisks(self string, present []string, answers map[string]status, quor
 				"or empty it to go on with the earlier store", name)
 		}
 	}
+	if !isBorneOut(d.donor, answers, quorum) {
+		return decision{}, fmt.Errorf("the disk of %s has changes that the others lack, and nothing shows that they are of one store: "+
+			"empty that disk if it is from before a rebuild, or else restore from it", d.donor)
+	}
 	return d, nil
+}
+
+// isBorneOut keeps the disk of another store from winning where no disk has a label. It must share a mark with enough
+// others, or they must hold what it has committed. If neither, it is as likely a stranger as that another disk is old.
+func isBorneOut(donor string, answers map[string]status, quorum int) bool {
+	disk := answers[donor]
+	if disk.Store.Label.ID != "" {
+		return true
+	}
+	absent, witnesses := 2*quorum-1-len(answers), 0
+	for _, other := range answers {
+		if !other.isBlank() && (other.Unused || other.Store.sharesMark(disk.Store) || other.Last.compare(disk.Committed) >= 0) {
+			witnesses++
+		}
+	}
+	return witnesses+absent >= quorum
 }

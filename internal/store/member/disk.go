@@ -79,7 +79,11 @@ func (l *raftLog) diskState() diskState {
 	if n := len(l.entries); n > 0 {
 		last = position{l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()}
 	}
-	return diskState{Last: last, Term: max(l.state.GetTerm(), last.Term)}
+	committed := position{l.start.GetTerm(), l.start.GetIndex()}
+	if i := slices.IndexFunc(l.entries, func(e *raftpb.Entry) bool { return e.GetIndex() == l.state.GetCommit() }); i >= 0 {
+		committed = position{l.entries[i].GetTerm(), l.entries[i].GetIndex()}
+	}
+	return diskState{Last: last, Committed: committed, Term: max(l.state.GetTerm(), last.Term)}
 }
 
 // stoppedDisk is the state of a member that is not running.
@@ -89,20 +93,20 @@ type stoppedDisk struct {
 	db   database
 }
 
-// readStopped returns the disk with a badRecordsError too.
+// readStopped returns the disk with a badRecordsError or errLogCut too.
 func readStopped(dir string) (d stoppedDisk, err error) {
 	if d.log, err = readLog(dir, anyIndex); err != nil {
 		return d, err
 	}
 	// A member that stopped while installing its leader's snapshot has it under this name.
-	d.path = filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", d.log.start.GetIndex()))
+	d.path = snapshotFile(dir, d.log.start.GetIndex())
 	if _, err := os.Stat(d.path); err != nil {
 		d.path = datadir.ToBackendFileName(dir)
 	}
 	if d.db, err = readDatabase(d.path); err != nil && !errors.As(err, new(badRecordsError)) {
 		return d, err
 	}
-	return d, cmp.Or(d.log.covers(d.db), err)
+	return d, cmp.Or(d.log.covers(d.db), errors.Join(err, checkLogEnd(dir)))
 }
 
 // covers checks that replaying the log continues where the database ends.
@@ -142,7 +146,11 @@ func checkSpace(dir string) error {
 func (m *server) inspectDisk() (diskState, error) {
 	dir := dataDir(m.config.Dir)
 	if _, err := os.Stat(datadir.ToWALDir(dir)); errors.Is(err, fs.ErrNotExist) {
-		return diskState{}, nil
+		db, err := readDatabase(datadir.ToBackendFileName(dir)) // a first start makes that before the log, and may be cut short
+		if errors.Is(err, errNotChecked) {
+			return diskState{}, err
+		}
+		return diskState{Damaged: db.Applied > 0}, nil
 	}
 	disk, err := readStopped(dir)
 	if errors.Is(err, errNotChecked) {
@@ -152,6 +160,8 @@ func (m *server) inspectDisk() (diskState, error) {
 		return diskState{Damaged: true}, nil
 	}
 	state := disk.log.diskState()
-	state.Store, state.members = disk.log.storeOf(disk.db.Store), len(disk.log.members(disk.db))
+	members := disk.log.members(disk.db)
+	state.Store, state.members, state.Misfit = disk.log.storeOf(disk.db.Store), len(members), !m.areConfigured(members)
+	state.Unused = disk.log.start.GetIndex() == 0 && state.Store.FirstCall == 0 && state.Store.Label.ID == ""
 	return state, nil
 }

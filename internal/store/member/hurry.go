@@ -34,9 +34,9 @@ const (
 // Suspect says that another member's node seems dead. Call it for as long as that holds. It does not wait.
 func (m *Member) Suspect(name string) { offer(m.suspects, name) }
 
-func offer(suspects chan<- string, name string) {
+func offer[T any](to chan<- T, value T) {
 	select {
-	case suspects <- name:
+	case to <- value:
 	default:
 	}
 }

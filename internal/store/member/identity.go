@@ -10,13 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
-
-// LabelKey holds a store's Label. It is written once, before a node makes any other call.
-const LabelKey = "brightrelay/identity"
-
-// SweepKey is first written in a store's first minutes, and never deleted.
-const SweepKey = "brightrelay/sweep"
 
 // Label tells a store from every other, even one at the same addresses with the same keys.
 type Label struct {
@@ -51,6 +47,11 @@ type identity struct {
 
 func (i identity) sharesRaft(other identity) bool {
 	return mayEqual(i.Cluster, other.Cluster)
+}
+
+// sharesMark reports whether two disks show that they are of one store.
+func (i identity) sharesMark(other identity) bool {
+	return i.FirstCall != 0 && i.FirstCall == other.FirstCall || i.FirstSweep != 0 && i.FirstSweep == other.FirstSweep
 }
 
 // mayEqual takes zero for unknown.
@@ -100,7 +101,7 @@ func (l *raftLog) storeOf(store identity) identity {
 		if store.FirstCall == 0 && l.start.GetIndex() == 0 && entry.GetIndex() <= l.state.GetCommit() {
 			store.FirstCall = request.GetHeader().GetID()
 		}
-		if put := request.Txn.Success[0].GetRequestPut(); bytes.Equal(put.GetKey(), []byte(LabelKey)) {
+		if put := request.Txn.Success[0].GetRequestPut(); bytes.Equal(put.GetKey(), []byte(layout.Label)) {
 			if store.Label = ParseLabel(put.Value); entry.GetIndex() > l.state.GetCommit() {
 				store.Label.Given = time.Time{} // it may have lost to another, so it holds up no start
 			}
@@ -112,7 +113,7 @@ func (l *raftLog) storeOf(store identity) identity {
 // store goes by what etcd has applied.
 func (r *running) store() identity {
 	store := identity{Cluster: uint64(r.Cluster().ID())}
-	if found, err := r.KV().Range(context.Background(), []byte(LabelKey), nil, mvcc.RangeOptions{}); err == nil && len(found.KVs) > 0 {
+	if found, err := r.KV().Range(context.Background(), []byte(layout.Label), nil, mvcc.RangeOptions{}); err == nil && len(found.KVs) > 0 {
 		store.Label = ParseLabel(found.KVs[0].Value)
 	}
 	return store

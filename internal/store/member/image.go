@@ -16,13 +16,14 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // An image is a member's whole state: its log's metadata, snapshot and hard state,
 // the number of entries, the entries, and then the database to the end.
 const (
-	imagePath  = "/brightrelay/v1/image"
-	barrierKey = "brightrelay/barrier"
+	imagePath = "/brightrelay/v1/image"
 	// barrierTimeout allows for slow disks. A write sent to a dead leader is never answered.
 	barrierTimeout = 2 * time.Second
 	// stallTimeout ends a transfer in which the other side has been paused or cut off.
@@ -73,14 +74,15 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 	if live {
 		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 		defer cancel()
-		if _, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
+		if _, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(layout.Barrier)}); err != nil {
 			return image{}, fmt.Errorf("no quorum: %w", err)
 		}
 	}
 	applied := etcd.AppliedIndex()
 	snapshot := etcd.Backend().Snapshot()
-	log, err := readLog(dir, applied)
+	log, err := m.readRunningLog(etcd, applied)
 	if err != nil {
+		m.noteRefusal()
 		return image{}, errors.Join(err, snapshot.Close())
 	}
 	return image{log, snapshot}, nil

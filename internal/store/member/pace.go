@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -62,7 +63,7 @@ func (r *running) read(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	began := time.Now()
-	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(barrierKey)})
+	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Barrier)})
 	if err == nil {
 		r.caughtUp.Store(&began)
 	}

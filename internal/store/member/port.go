@@ -16,6 +16,7 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)
+	mux.HandleFunc("POST "+snapshotPath, m.serveSnapshot)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		m.noteCaller(r)
 		if etcd := m.etcd.Load(); etcd != nil {

@@ -52,7 +52,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		}
 	}
 	logged := time.Now()
-	var failedDonor string
+	var failedDonor, misfitDonor string
 	for {
 		answers, absences := m.survey(ctx, failedDonor)
 		if errors.Is(absences, errNotChecked) || errors.Is(absences, errMisconfigured) {
@@ -61,9 +61,11 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		d, err := decide(m.config.Name, m.names(), answers)
 		if err == nil && d.donor != "" {
 			err = m.stage(ctx, d)
-			failedDonor = ""
-			if errors.Is(err, errBadCopy) {
-				failedDonor = d.donor
+			// A running member's list may be damaged, so it takes two of them to show that this one's is wrong.
+			if d.live && errors.Is(err, errMisconfigured) && (misfitDonor == "" || misfitDonor == d.donor) {
+				misfitDonor, err = d.donor, fmt.Errorf("%w of %s: %s", errBadCopy, d.donor, err.Error())
+			}
+			if failedDonor = d.donor; errors.Is(err, errBadCopy) {
 				m.reportBadCopy(ctx, d.donor)
 			}
 		}
@@ -122,6 +124,10 @@ func (m *server) startAlone() error {
 		return refusalError("the disk is damaged: try backup --from-disk, then empty the disk and restore")
 	case disk.members > 1:
 		return fmt.Errorf("%w: it had %d", errMisconfigured, disk.members)
+	case disk.Committed.Index == 0 && disk.Last.Index <= 1: // a first start was cut short, and etcd would wait for members that it never added
+		if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
+			return err
+		}
 	}
 	return m.startEtcd()
 }
@@ -140,7 +146,7 @@ func (m *server) startFrom(d decision, store identity) error {
 	if err := m.setAsideIfLater(store); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(m.stagingDir(), m.stagedDir()), syncDirs(m.config.Dir)); err != nil {
+	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), syncDirs(m.config.Dir)); err != nil {
 		return err
 	}
 	if err := m.finishReplacing(); err != nil {
@@ -177,17 +183,17 @@ func (m *server) awaitOtherStore(ctx context.Context, etcd *running) error {
 
 // A new state is built in stagingDir, and counts once it is renamed to stagedDir.
 func (m *server) stagingDir() string { return filepath.Join(m.config.Dir, "staging") }
-func (m *server) stagedDir() string  { return filepath.Join(m.config.Dir, "staged") }
+func stagedDir(dir string) string    { return filepath.Join(dir, "staged") }
 
 // finishReplacing moves a staged state into place. It is safe to interrupt.
 func (m *server) finishReplacing() error {
-	if _, err := os.Stat(m.stagedDir()); err != nil {
+	if _, err := os.Stat(stagedDir(m.config.Dir)); err != nil {
 		return nil //nolint:nilerr // nothing is staged
 	}
 	if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(m.stagedDir(), dataDir(m.config.Dir)), syncDirs(m.config.Dir))
+	return errors.Join(os.Rename(stagedDir(m.config.Dir), dataDir(m.config.Dir)), syncDirs(m.config.Dir))
 }
 
 // stage builds this member's next directory from the donor's state.
@@ -262,24 +268,23 @@ func (m *server) ownID(log *raftLog, db database) (uint64, error) {
 	}
 	var found []string
 	var id uint64
-	matches := len(members) == len(m.config.Members)
 	for _, member := range members {
 		found = append(found, fmt.Sprintf("%s=%s", member.Name, member.PeerURLs))
-		matches = matches && m.isConfigured(member)
 		if member.Name == m.config.Name {
 			id = uint64(member.ID)
 		}
 	}
-	if !matches {
+	if !m.areConfigured(members) {
 		return 0, fmt.Errorf("%w: %v", errMisconfigured, found)
 	}
 	return id, nil
 }
 
-func (m *server) isConfigured(member membership.Member) bool {
-	return slices.Equal(member.PeerURLs, []string{"https://" + m.config.Members[member.Name]})
+func (m *server) areConfigured(members []membership.Member) bool {
+	return len(members) == len(m.config.Members) && !slices.ContainsFunc(members, func(member membership.Member) bool {
+		return !slices.Equal(member.PeerURLs, []string{"https://" + m.config.Members[member.Name]})
+	})
 }
-
 func syncDirs(dirs ...string) error {
 	for _, dir := range dirs {
 		file, err := os.Open(dir)

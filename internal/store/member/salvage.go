@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -16,23 +17,30 @@ import (
 // changing the disk. It counts the whole log as committed: a follower learns only
 // afterwards that a write was acknowledged. It names every record that fails its checksum, old ones too.
 func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.RangeResponse, badKeys []string, _ error) {
-	if _, err := os.Stat(dataDir(dir)); err != nil {
+	source := stagedDir(dir) // a start that was cut short leaves its checked copy there
+	if _, err := os.Stat(source); err != nil {
+		source = dataDir(dir)
+	}
+	if _, err := os.Stat(source); err != nil {
 		return nil, nil, fmt.Errorf("%s holds no store: %w", dir, err)
 	}
-	lock, err := lockDir(dir)
-	if err != nil {
+	switch lock, err := lockDir(dir); {
+	case err == nil:
+		defer lock.Close()
+	case !errors.Is(err, syscall.EROFS): // no member can run on that
 		return nil, nil, err
 	}
-	defer lock.Close()
 	scratch, err := os.MkdirTemp("", "brightrelay-salvage")
 	if err != nil {
 		return nil, nil, err
 	}
 	defer os.RemoveAll(scratch)
 	var bad badRecordsError
-	disk, err := readStopped(dataDir(dir))
-	if err != nil && !errors.As(err, &bad) {
+	disk, err := readStopped(source)
+	if isCut := errors.Is(err, errLogCut); !errors.As(err, &bad) && !isCut && err != nil {
 		return nil, nil, err
+	} else if isCut {
+		bad = append(bad, fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index))
 	}
 	if err := copyCommitted(disk, dataDir(scratch)); err != nil {
 		return nil, nil, err

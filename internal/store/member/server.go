@@ -43,10 +43,11 @@ type server struct {
 // running is a started etcd.
 type running struct {
 	*etcdserver.EtcdServer
+	*guard
 	raft     http.Handler
+	recheck  chan struct{}             // asks for a check of the disk now
 	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
-	damaged  atomic.Bool               // it has read a bad record
-	refused  atomic.Bool               // a starting member could not use its copy
+	refused  atomic.Bool               // another member could not use its copy, or its log
 }
 
 // newServer answers its peers from now on, and clients once it has caught up.
@@ -93,6 +94,7 @@ func (m *server) run(ctx context.Context) error {
 	go func() { unfit <- m.awaitDamage(ctx, etcd) }()
 	go func() { unfit <- m.awaitOtherStore(ctx, etcd) }()
 	go m.keepPace(ctx, etcd)
+	go m.keepChecking(ctx, etcd)
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:
@@ -126,8 +128,12 @@ func (m *server) startEtcd() error {
 	if err != nil {
 		return err
 	}
+	guard := &guard{}
+	if err := guard.stand(etcd); err != nil {
+		return err
+	}
 	etcd.Start()
-	m.etcd.Store(&running{EtcdServer: etcd, raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
+	m.etcd.Store(&running{EtcdServer: etcd, guard: guard, recheck: make(chan struct{}, 1), raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
 	return nil
 }
 

@@ -35,6 +35,12 @@ type diskState struct {
 	Last    position `json:"last"`
 	Term    uint64   `json:"term"` // the highest in which the member took part
 	Damaged bool     `json:"damaged,omitempty"`
+	// Committed is on a quorum of its store's disks.
+	Committed position `json:"committed,omitzero"`
+	// Unused says that its log is whole, and holds no call.
+	Unused bool `json:"unused,omitempty"`
+	// Misfit says that it lists other members than are configured.
+	Misfit  bool `json:"misfit,omitempty"`
 	members int
 }
 
@@ -87,6 +93,8 @@ func (m *server) survey(ctx context.Context, lastResort string) (answers map[str
 		if answers[a.name] = a.status; a.status.Serving && a.name != lastResort {
 			delete(answers, lastResort)
 			break
+		} else if a.status.Serving {
+			time.AfterFunc(readTimeout, cancel) // a dead member is not worth the whole wait
 		}
 	}
 	if otherRosters >= quorumOf(len(m.config.Members)) {
@@ -112,6 +120,7 @@ func (m *server) askStatus(ctx context.Context, name string) (status, error) {
 func (m *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	s, err := m.status()
 	if err != nil {
+		m.noteRefusal() // the asker may be waiting for this member's answer, to compare disks
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -130,7 +139,7 @@ func (m *server) status() (status, error) {
 	if etcd.Lead() != 0 {
 		return status{Running: true, Serving: true, diskState: diskState{Store: store}}, nil
 	}
-	log, err := readLog(dataDir(m.config.Dir), anyIndex)
+	log, err := m.readRunningLog(etcd, anyIndex)
 	if err != nil {
 		return status{}, err
 	}

@@ -94,6 +94,8 @@ func TestDecisions(t *testing.T) {
 	running := func(s status) status { s.Running = true; return s }
 	swept := func(revision int64) identity { return identity{Cluster: 1, FirstSweep: revision} }
 	called := func(id uint64) identity { return identity{Cluster: 1, FirstCall: id} }
+	committed := func(s status) status { s.Committed = s.Last; return s }
+	unused := func(s status) status { s.Unused = true; return s }
 	proposed, own, others := identity{Cluster: 1, Label: Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
 	for name, c := range map[string]struct {
 		answers map[string]status
@@ -111,6 +113,10 @@ func TestDecisions(t *testing.T) {
 		"an earlier store that a release rebuilt":  {map[string]status{"a": short(current), "b": short(current), "c": long(unlabelled)}, own},
 		"no disk has a label":                      {map[string]status{"a": short(swept(7)), "b": short(swept(7)), "c": long(swept(8))}, own},
 		"no disk has been swept":                   {map[string]status{"a": short(called(7)), "b": short(called(7)), "c": long(called(8))}, own},
+		"no mark is on all disks":                  {map[string]status{"a": short(called(7)), "b": short(called(7)), "c": committed(long(unlabelled))}, nil},
+		"a mark bears out the best disk":           {map[string]status{"a": short(swept(7)), "b": {}, "c": committed(long(swept(7)))}, others},
+		"another holds its changes":                {map[string]status{"a": short(called(7)), "b": long(unlabelled), "c": committed(long(unlabelled))}, &decision{donor: "b", term: 9}},
+		"the other disk holds no call":             {map[string]status{"a": unused(short(unlabelled)), "b": {}, "c": committed(long(called(7)))}, others},
 		"two such disks":                           {map[string]status{"a": short(current), "b": long(unlabelled), "c": long(unlabelled)}, nil},
 		"two disks of an earlier store":            {map[string]status{"a": long(current), "b": short(earlier), "c": short(earlier)}, nil},
 		"an earlier disk and an empty one":         {map[string]status{"a": short(current), "b": {}, "c": long(earlier)}, nil},

@@ -1,0 +1,51 @@
+// Package layout names the store's keys, for those who write them and for the check of a disk.
+package layout
+
+import (
+	"fmt"
+	"hash/crc32"
+	"strings"
+)
+
+// A relay watches its own part of Assigned, which holds copies of its rooms, so its cost does not grow with the cluster.
+const (
+	root      = "brightrelay/"
+	Rooms     = root + "rooms/"     // + room
+	Handovers = root + "handovers/" // + room
+	Assigned  = root + "assigned/"  // + relay + "/" + room
+	Relays    = root + "relays/"    // + relay
+	Receipts  = root + "receipts/"  // + revision + "/" + random
+	fences    = root + "fences/"    // + hash
+	Epoch     = root + "epoch"
+	// Label is written once, before a node makes any other call.
+	Label = root + "identity"
+	// Sweep is first written in a store's first minutes, and never deleted.
+	Sweep = root + "sweep"
+	// Barrier is written for each member that copies a running one.
+	Barrier = root + "barrier"
+)
+
+// FenceOf names the key that stands in for another while that is missing. A missing
+// key has no revision, so a late write could not tell that it has come and gone.
+// Keys share fences, which bounds their number and costs only a rare retry.
+func FenceOf(key string) string {
+	const count = 1 << 14 // part of the stored format
+	return fmt.Sprintf("%s%04x", fences, crc32.ChecksumIEEE([]byte(key))%count)
+}
+
+// IsMark reports whether a key is written with no value, and so with no checksum.
+func IsMark(key string) bool {
+	return key == Sweep || key == Barrier || strings.HasPrefix(key, Receipts) || strings.HasPrefix(key, fences)
+}
+
+// WrittenWithDeletionOf returns a key that is put or deleted by every transaction that deletes the given one, or "".
+// A disk that shows otherwise counts as damaged, so every release must keep to this.
+func WrittenWithDeletionOf(key string) string {
+	switch {
+	case strings.HasPrefix(key, Rooms), strings.HasPrefix(key, Relays):
+		return FenceOf(key)
+	case strings.HasPrefix(key, Assigned), strings.HasPrefix(key, Handovers):
+		return Rooms + key[strings.LastIndexByte(key, '/')+1:]
+	}
+	return ""
+}

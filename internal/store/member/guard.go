@@ -1,0 +1,158 @@
+package member
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+)
+
+// guard checks each record on its way from the database to etcd.
+//
+// Checking only answers is too late. Every member applies every write, and one that compares with a damaged
+// record would decide otherwise than the rest, and hold wrong records with good sums from then on. Writes compare
+// only revisions and the label. The guard knows both without the record, so a damaged member stays in step.
+type guard struct {
+	// damaged says that the disk should be replaced.
+	damaged atomic.Bool
+	// badScans counts the reads of history that met a bad record. A watch may have missed its event.
+	badScans atomic.Uint64
+	label    atomic.Pointer[storedRecord]
+	// deletions maps the revision of each to a checksum, which the record itself lacks.
+	deletions sync.Map
+}
+
+type storedRecord struct{ revision, record []byte }
+
+// stand puts the guard in place, before etcd starts. It builds etcd's index once more.
+func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
+	kv := guardedKV{etcd.KV(), g}
+	// etcd opens a new database for each of raft's snapshots, and has no hook for that but this field's Restore.
+	field := reflect.ValueOf(etcd).Elem().FieldByName("kv")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(kv))
+	return kv.Restore(etcd.Backend())
+}
+
+// read returns a range of the database in which all that a write may compare is true.
+func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (revisions, records [][]byte) {
+	revisions, records = from.UnsafeRange(bucket, key, end, limit)
+	if bucket.ID() != schema.Key.ID() {
+		return revisions, records
+	}
+	var mended [][]byte
+	for i, revision := range revisions {
+		kv, err := parseRecord(revision, records[i])
+		if err == nil && isSound(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
+			if string(kv.Key) == layout.Label && g.label.Load() == nil {
+				g.label.Store(&storedRecord{bytes.Clone(revision), bytes.Clone(records[i])})
+			}
+			continue
+		}
+		if mended == nil {
+			mended = slices.Clone(records)
+		}
+		if label := g.label.Load(); label != nil && bytes.Equal(label.revision, revision) {
+			mended[i] = label.record
+		} else if err != nil {
+			mended[i] = standIn(revision, kv.GetKey())
+		}
+	}
+	if mended == nil {
+		return revisions, records
+	}
+	g.damaged.Store(true)
+	if _, compacts := from.(backend.BatchTx); end != nil && !compacts {
+		g.badScans.Add(1)
+	}
+	return revisions, mended
+}
+
+// isAsFirstSeen passes any record but a deletion that has changed. Each is first seen when it is written, or just after its file was checked.
+func (g *guard) isAsFirstSeen(revision, record []byte) bool {
+	if !mvcc.IsTombstone(revision) {
+		return true
+	}
+	sum := crc32.ChecksumIEEE(record)
+	first, _ := g.deletions.LoadOrStore(string(revision), sum)
+	return first == sum
+}
+
+// standIn takes the place of a garbled record. It has the true revision, and fails its checksum.
+func standIn(revision, key []byte) []byte {
+	number := mvcc.BytesToRev(revision).Main // if that is garbled too, the member crashes, and checks its disk
+	record, _ := proto.Marshal(&mvccpb.KeyValue{Key: key, Value: []byte("damaged"), CreateRevision: number, ModRevision: number, Version: 1})
+	return record
+}
+
+type guardedKV struct {
+	mvcc.WatchableKV
+	guard *guard
+}
+
+// Restore fails on a bad record, since an index that was built on it could hold the record before.
+func (kv guardedKV) Restore(database backend.Backend) error {
+	kv.guard.deletions.Clear()
+	before := kv.guard.badScans.Load()
+	err := kv.WatchableKV.Restore(guardedBackend{database, kv.guard})
+	if kv.guard.badScans.Load() != before {
+		return errors.Join(err, errDamaged)
+	}
+	return err
+}
+
+type guardedBackend struct {
+	backend.Backend
+	guard *guard
+}
+
+func (b guardedBackend) ReadTx() backend.ReadTx { return guardedRead{b.Backend.ReadTx(), b.guard} }
+
+func (b guardedBackend) ConcurrentReadTx() backend.ReadTx {
+	return guardedRead{b.Backend.ConcurrentReadTx(), b.guard}
+}
+
+func (b guardedBackend) BatchTx() backend.BatchTx { return guardedBatch{b.Backend.BatchTx(), b.guard} }
+
+type guardedRead struct {
+	backend.ReadTx
+	guard *guard
+}
+
+func (tx guardedRead) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	return tx.guard.read(tx.ReadTx, bucket, key, end, limit)
+}
+
+type guardedBatch struct {
+	backend.BatchTx
+	guard *guard
+}
+
+func (tx guardedBatch) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	return tx.guard.read(tx.BatchTx, bucket, key, end, limit)
+}
+
+func (tx guardedBatch) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
+	if bucket.ID() == schema.Key.ID() {
+		tx.guard.isAsFirstSeen(key, value)
+	}
+	tx.BatchTx.UnsafeSeqPut(bucket, key, value)
+}
+
+func (tx guardedBatch) UnsafeDelete(bucket backend.Bucket, key []byte) {
+	if bucket.ID() == schema.Key.ID() && mvcc.IsTombstone(key) {
+		tx.guard.deletions.Delete(string(key))
+	}
+	tx.BatchTx.UnsafeDelete(bucket, key)
+}

@@ -1,0 +1,102 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// recheckEvery is the least time between a running member's checks of its own disk.
+	recheckEvery = time.Minute
+	// recheckRest is how many times as long as a check took the member rests after it.
+	recheckRest = 100
+	// spareSpace is left for the log and the database to grow in during a check.
+	spareSpace = 256 << 20
+)
+
+// keepChecking finds damage that no call reads, before a second disk can fail. It also checks when another member has doubts.
+func (m *server) keepChecking(ctx context.Context, etcd *running) {
+	for rest := recheckEvery/2 + rand.N(recheckEvery/2); !etcd.damaged.Load(); { // members that start together do not check together
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rest):
+		case <-etcd.recheck:
+		}
+		began := time.Now()
+		if err := m.checkRunning(etcd); errors.Is(err, errNotChecked) {
+			m.log.Warn("store member could not check its disk", "error", err)
+		} else if err != nil {
+			m.log.Error("the store's disk is damaged", "dir", m.config.Dir, "error", err)
+			etcd.damaged.Store(true)
+		}
+		m.log.Debug("store member has checked its disk", "took", time.Since(began).String())
+		rest = max(recheckEvery, recheckRest*time.Since(began))
+	}
+}
+
+// checkRunning makes the checks of a start. The checker needs a copy, since the file changes under it.
+func (m *server) checkRunning(etcd *running) error {
+	if _, err := m.readRunningLog(etcd, anyIndex); err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(m.config.Dir, &disk); err != nil || int64(disk.Bavail)*int64(disk.Bsize) < etcd.Backend().Size()+spareSpace { //nolint:unconvert // the types differ by system
+		return fmt.Errorf("%w: there is no space for a copy", errNotChecked)
+	}
+	file, err := m.scratchFile()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotChecked, err)
+	}
+	defer os.Remove(file.Name())
+	snapshot := etcd.Backend().Snapshot()
+	_, err = snapshot.WriteTo(file)
+	if err = errors.Join(err, snapshot.Close(), file.Close()); errors.Is(err, unix.EIO) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errNotChecked, err)
+	}
+	return m.checkCopy(file.Name())
+}
+
+// checkCopy is for the database of a running member of this store.
+func (m *server) checkCopy(path string) error {
+	db, err := readDatabase(path)
+	if err == nil && db.Applied > uint64(len(m.config.Members)) && len(m.config.Members) > 1 && !m.areConfigured(db.Members) {
+		err = errors.New("it lists other members")
+	}
+	if err != nil && !errors.Is(err, errNotChecked) {
+		return fmt.Errorf("%w: %w", errBadCopy, err)
+	}
+	return err
+}
+
+// readRunningLog fails only for a log that is bad twice, since etcd may add to it or drop a file during a read.
+func (m *server) readRunningLog(etcd *running, upTo uint64) (log *raftLog, err error) {
+	for range 2 {
+		applied := etcd.AppliedIndex()
+		if log, err = readLog(dataDir(m.config.Dir), upTo); err != nil {
+			continue
+		}
+		last := log.diskState().Last.Index
+		if last >= applied {
+			return log, nil
+		}
+		err = fmt.Errorf("the log ends at entry %d, but %d has been applied", last, applied)
+	}
+	return nil, err
+}
+
+// scratchFile lies where the member's next start removes it.
+func (m *server) scratchFile() (*os.File, error) {
+	if err := os.MkdirAll(m.stagingDir(), 0o700); err != nil {
+		return nil, err
+	}
+	return os.CreateTemp(m.stagingDir(), "copy")
+}
