@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/brightbay/brightrelay/internal/api"
 )
@@ -26,8 +27,7 @@ type relaysList struct{}
 
 func (relaysList) Run(parent *relaysCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.RelayList, error) {
-		relays, err := c.Relays(ctx)
-		return api.RelayList{Relays: relays}, err
+		return c.RelayList(ctx)
 	}, printRelays)
 }
 
@@ -63,11 +63,18 @@ func printRelays(w io.Writer, list api.RelayList) {
 			state = "down"
 		} else if r.Draining {
 			state = "draining"
+		} else if slices.Contains(list.StoreMembersOut, r.Name) {
+			state = "out of the store"
 		}
 		if r.StoreLeader {
 			state += ", store leader"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%d/%d\t%s\n",
 			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL)
+	}
+	for _, name := range list.StoreMembersOut {
+		if !slices.ContainsFunc(list.Relays, func(r api.Relay) bool { return r.Name == name }) {
+			fmt.Fprintf(w, "%s\tmissing store member\t-\t-\t-\t-\t-\t-\t-\n", name)
+		}
 	}
 }

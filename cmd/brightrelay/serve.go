@@ -4,6 +4,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/brightbay/brightrelay/internal/logqueue"
+	"github.com/brightbay/brightrelay/internal/names"
 	"github.com/brightbay/brightrelay/internal/node"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
@@ -20,6 +21,7 @@ func (c *serveCommand) Run(program *kong.Context) error {
 		log.Flush()
 		exit(status)
 	}
+	names.Remember()
 	shard.TuneRuntime(c.Shards)
 	return node.Run(untilSignal(), c.Settings)
 }

@@ -108,8 +108,13 @@ func (c *Client) Stats(ctx context.Context, roomID string) (LessonStats, error) 
 
 // Relays lists the cluster's nodes.
 func (c *Client) Relays(ctx context.Context) ([]Relay, error) {
-	list, err := request[RelayList](ctx, c, http.MethodGet, "/v1/relays", nil)
+	list, err := c.RelayList(ctx)
 	return list.Relays, err
+}
+
+// RelayList is Relays with the state of the store's members.
+func (c *Client) RelayList(ctx context.Context) (RelayList, error) {
+	return request[RelayList](ctx, c, http.MethodGet, "/v1/relays", nil)
 }
 
 // Drain starts moving a relay's rooms away, or with false lets it take rooms again.

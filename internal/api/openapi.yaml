@@ -273,6 +273,10 @@ components:
       required: [relays]
       properties:
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        store_members_out:
+          description: The store's members that are not in its quorum, forgotten ones too. Absent if there are none.
+          type: array
+          items: {type: string}
     LessonStats:
       type: object
       additionalProperties: false

@@ -9,10 +9,11 @@ import (
 )
 
 func (s *server) listRelays(r *http.Request) (any, error) {
-	leader := make(chan string, 1)
+	leader, out := make(chan string, 1), make(chan []string, 1)
+	go func() { out <- s.Store.MembersOut(r.Context()) }()
 	go func() { leader <- s.Store.Leader(r.Context()) }()
 	relays, err := s.Cluster.Relays(r.Context())
-	list, name := RelayList{Relays: append([]Relay{}, relays...)}, <-leader
+	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out}, <-leader
 	for i := range list.Relays {
 		list.Relays[i].StoreLeader = list.Relays[i].Name == name
 	}

@@ -88,6 +88,8 @@ type Relay struct {
 // RelayList holds every relay, by name.
 type RelayList struct {
 	Relays []Relay `json:"relays"`
+	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
+	StoreMembersOut []string `json:"store_members_out,omitempty"`
 }
 
 // LessonStats shows how each person's link has been doing.

@@ -24,6 +24,9 @@ const (
 	maxQueueWait = CallTimeout / 2
 )
 
+// refusable, in a context, marks the writes that an overloaded store refuses, so that it keeps up with takeovers and reads.
+type refusable struct{}
+
 // Change edits a room in place. It runs again, on a fresh copy, whenever another
 // write got in first. An error abandons the write and is returned as it is.
 type Change func(*room.Room) error
@@ -51,7 +54,7 @@ func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room
 
 func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Room, error) {
 	id := known.ID
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, refusable{}, true), CallTimeout)
 	defer cancel()
 	queued, stopQueueing := context.WithTimeout(ctx, maxQueueWait)
 	defer stopQueueing()

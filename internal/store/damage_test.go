@@ -282,3 +282,38 @@ func TestSalvageReadsTheCopyOfAStartThatWasCutShort(t *testing.T) {
 		t.Errorf("got %v, %v", rooms, err)
 	}
 }
+
+func TestSalvageLosesOnlyWhatABitHasHit(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	for _, id := range []string{"first", "second", "third"} {
+		put(t, c.Stores[0], id, "", "")
+	}
+	c.Stop(0)
+	early, err := os.ReadFile(databaseIn(c.Dir(0)))
+	must(t, err)
+	c.Start(0)
+	for _, id := range []string{"fourth", "fifth"} {
+		put(t, c.Stores[0], id, "", "")
+	}
+	c.Stop(0)
+	must(t, os.WriteFile(databaseIn(c.Dir(0)), early, 0o600)) // as after a kill, the last two are only in the log
+	log := func(dir string) string { return logIn(t, dir) }
+	for name, damage := range map[string]struct {
+		file              func(dir string) string
+		text, left, named string
+	}{
+		"an entry that the database has":   {log, `"id":"second`, "[fifth first fourth second third]", "the log"},
+		"an entry that the database lacks": {log, `"id":"fifth`, "[first fourth second third]", "the log"},
+		"the form of a record":             {databaseIn, "brightrelay/rooms/second\x10", "[fifth first fourth third]", "rooms/second"},
+	} {
+		dir := t.TempDir()
+		if must(t, os.CopyFS(dir, os.DirFS(c.Dir(0)))); !flipIn(t, damage.file(dir), damage.text) {
+			t.Fatal(name, "is not on the disk")
+		}
+		rooms, bad, err := store.Salvage(t.Context(), dir)
+		if err != nil || fmt.Sprint(idsOf(rooms)) != damage.left || !strings.Contains(fmt.Sprint(bad), damage.named) {
+			t.Errorf("a bit in %s leaves %v, and names %v; %v", name, idsOf(rooms), bad, err)
+		}
+	}
+}

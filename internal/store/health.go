@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,12 +23,33 @@ func (s *Store) Ready(ctx context.Context) error {
 		return err
 	}
 	// Any member may have answered that. Until this one does, the store cannot spare another.
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	if _, err := pb.NewKVClient(s.own.conn).Range(ctx, &pb.RangeRequest{Key: []byte(layout.Sweep)}); err != nil {
+	if err := s.own.readWithin(ctx, CallTimeout); err != nil {
 		return fmt.Errorf("this node's member of the store is out of the quorum: %w", err)
 	}
 	return nil
+}
+
+func (e *endpoint) readWithin(ctx context.Context, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := pb.NewKVClient(e.conn).Range(ctx, &pb.RangeRequest{Key: []byte(layout.Sweep)})
+	return err
+}
+
+// MembersOut names the embedded members that cannot read through the quorum now. With one of three out, the store can spare no other.
+func (s *Store) MembersOut(ctx context.Context) []string {
+	const within = 500 * time.Millisecond // a list of relays waits this long for a dead member
+	out := make([]string, len(s.endpoints))
+	var asking sync.WaitGroup
+	for i, e := range s.endpoints {
+		asking.Go(func() {
+			if e.name != "" && e.readWithin(ctx, within) != nil {
+				out[i] = e.name
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(out, func(name string) bool { return name == "" })
 }
 
 // Probe shows that a quorum answers this node, and returns how long ago it did. Any

@@ -25,6 +25,8 @@ const (
 	suspicionLasts = 100 * time.Millisecond
 )
 
+var errOverloaded = fmt.Errorf("%w: it has more changes than it can take", ErrUnavailable)
+
 // hedgeDelay follows how long answers take. Copies help when one member is slow.
 // When all are, copies would multiply their load and keep them so.
 func (s *Store) hedgeDelay() time.Duration {
@@ -111,6 +113,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		}()
 	}
 	var lastRefusal error
+	refusers, isOverloaded := map[int]bool{}, false
 	var none T
 	if s.replaced.Load() {
 		return none, ErrUnavailable
@@ -127,6 +130,14 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			}
 			lastRefusal = a.err
 			plan.refused(time.Now(), a.endpoint)
+			if errors.Is(rpctypes.Error(a.err), rpctypes.ErrTooManyRequests) {
+				plan.notBefore[a.endpoint], isOverloaded = time.Now().Add(CallTimeout), true
+			}
+			// Each further copy would add to the load.
+			if refusers[a.endpoint] = true; isOverloaded && len(refusers) == len(s.endpoints) {
+				s.counters.unavailable.Add(1)
+				return none, errOverloaded
+			}
 		case <-time.After(time.Until(plan.when())):
 			s.counters.hedges.Add(1)
 			send()

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 // transact returns only an answer of the known store that is no older than any before it.
@@ -39,6 +41,9 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor 
 	labelled := known.labelled(request)
 	if viaLog && len(labelled.Compare) == 0 { // with nothing to compare, this branch is never taken
 		labelled.Failure = []*pb.RequestOp{deleteOp(layout.Receipts)}
+	}
+	if len(labelled.Compare) > 0 && ctx.Value(refusable{}) != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, member.RefusableHeader, "1")
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)

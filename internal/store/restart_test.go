@@ -171,3 +171,18 @@ func TestANewStoreThatCrashesBeforeItsFirstCommitStartsAgain(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, saved)
 	}
 }
+
+func TestAMemberThatIsOutOfTheQuorumShowsAsOut(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	s := c.Stores[0]
+	areOut := func(want string) func() bool {
+		return func() bool { return fmt.Sprint(s.MembersOut(t.Context())) == want }
+	}
+	eventually(t, "all to be in", areOut("[]"))
+	eventually(t, "the member's word", func() bool { return s.Stats().CaughtUp })
+	c.Stop(2)
+	eventually(t, "one to be out", areOut("[n2]"))
+	c.Stop(1)
+	eventually(t, "the last one's word", func() bool { return !s.Stats().CaughtUp })
+}

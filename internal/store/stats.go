@@ -33,7 +33,7 @@ func (s *Store) Stats() Stats {
 	}
 	if s.member != nil {
 		state := s.member.State()
-		stats.Embedded, stats.CaughtUp = true, state.Waiting == ""
+		stats.Embedded, stats.CaughtUp = true, state.Waiting == "" && !state.Lagging
 		stats.Leading, stats.HasLeader = state.Leading, state.HasLeader
 		stats.Bytes, stats.QuotaBytes = state.Bytes, s.quotaBytes
 		stats.Restarts, stats.PID = state.Restarts, state.PID

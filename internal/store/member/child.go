@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/collector"
+	"github.com/brightbay/brightrelay/internal/names"
 )
 
 // A child is this same program, started under the name of its role.
@@ -91,6 +92,7 @@ func runMember() {
 
 // serveParent leaves etcd running. Its files are always fit for a crash.
 func serveParent() error {
+	names.Remember()
 	var o orders
 	input := json.NewDecoder(os.Stdin)
 	if err := input.Decode(&o); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 
@@ -25,10 +26,11 @@ type database struct {
 	Members []membership.Member
 	Store   identity
 	Bad     badRecordsError
+	Garbled [][]byte // the revisions of those of them that etcd cannot read
+	Term    uint64   // of the last entry
+	Voters  []uint64
 
 	// The rest is only for the check.
-	hasTerm   bool // which etcd writes with Applied
-	voters    []uint64
 	compacted int64
 	history   *history
 }
@@ -53,11 +55,12 @@ func (db *database) note(bucket, key, value []byte) error {
 		_, err := binary.Decode(value, binary.BigEndian, &db.Applied)
 		return err
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaTermKeyName):
-		db.hasTerm = true
+		_, err := binary.Decode(value, binary.BigEndian, &db.Term)
+		return err
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConfStateName):
 		var state struct{ Voters []uint64 }
 		err := json.Unmarshal(value, &state)
-		db.voters = state.Voters
+		db.Voters = state.Voters
 		return err
 	case bytes.Equal(bucket, schema.Meta.Name()) && (bytes.Equal(key, schema.ScheduledCompactKeyName) || bytes.Equal(key, schema.FinishedCompactKeyName)):
 		if !isRevision(value) {
@@ -80,17 +83,20 @@ func (db *database) finish() error {
 	switch last := db.history.revision; {
 	case last > 0 && db.Applied == 0:
 		return errors.New("it has records, and no last entry")
-	case db.Applied > 0 && !db.hasTerm:
+	case db.Applied > 0 && db.Term == 0:
 		return errors.New("its last entry has no term")
 	case db.compacted > last:
 		return fmt.Errorf("it is compacted to revision %d, and ends at %d", db.compacted, last)
-	case last > 0 && slices.ContainsFunc(db.voters, isMissing):
+	case last > 0 && slices.ContainsFunc(db.Voters, isMissing):
 		return errors.New("it lacks a member")
 	}
 	return nil
 }
 
-// parseRecord relies on the store's keys being text. It returns what it could read with an error too.
+// keyLike finds the key in a garbled record.
+var keyLike = regexp.MustCompile(`brightrelay/[!-~]+`)
+
+// parseRecord relies on the store's keys being text.
 func parseRecord(revision, record []byte) (*mvccpb.KeyValue, error) {
 	if !isRevision(revision) {
 		return nil, fmt.Errorf("%.32x is no revision", revision)
@@ -102,7 +108,7 @@ func parseRecord(revision, record []byte) (*mvccpb.KeyValue, error) {
 		sound = sound && kv.ModRevision == number && kv.Version > 0 && kv.Lease == 0
 	}
 	if !sound {
-		return kv, fmt.Errorf("revision %.32x is garbled", revision)
+		return nil, fmt.Errorf("revision %.32x is garbled", revision)
 	}
 	return kv, nil
 }
@@ -117,12 +123,15 @@ func isSound(revision []byte, kv *mvccpb.KeyValue) bool {
 
 func (db *database) checkRevision(revision, record []byte) error {
 	kv, err := parseRecord(revision, record)
-	if err != nil {
+	if !isRevision(revision) {
 		return err
+	} else if err != nil {
+		db.Garbled = append(db.Garbled, bytes.Clone(revision))
+		kv = &mvccpb.KeyValue{Key: keyLike.Find(record)}
 	}
 	db.history.note(mvcc.BytesToRev(revision).Main, string(kv.Key), mvcc.IsTombstone(revision))
 	switch {
-	case !isSound(revision, kv):
+	case err != nil, !isSound(revision, kv):
 		db.Bad = append(db.Bad, string(kv.Key))
 	case string(kv.Key) == layout.Label:
 		db.Store.Label = ParseLabel(kv.Value)

@@ -93,7 +93,7 @@ type stoppedDisk struct {
 	db   database
 }
 
-// readStopped returns the disk with a badRecordsError or errLogCut too.
+// readStopped returns the disk with a badRecordsError too.
 func readStopped(dir string) (d stoppedDisk, err error) {
 	if d.log, err = readLog(dir, anyIndex); err != nil {
 		return d, err
@@ -106,7 +106,7 @@ func readStopped(dir string) (d stoppedDisk, err error) {
 	if d.db, err = readDatabase(d.path); err != nil && !errors.As(err, new(badRecordsError)) {
 		return d, err
 	}
-	return d, cmp.Or(d.log.covers(d.db), errors.Join(err, checkLogEnd(dir)))
+	return d, cmp.Or(d.log.covers(d.db), checkLogEnd(dir), err)
 }
 
 // covers checks that replaying the log continues where the database ends.
@@ -145,6 +145,9 @@ func checkSpace(dir string) error {
 // inspectDisk counts a disk that cannot be read as one with nothing on it.
 func (m *server) inspectDisk() (diskState, error) {
 	dir := dataDir(m.config.Dir)
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return diskState{}, nil
+	}
 	if _, err := os.Stat(datadir.ToWALDir(dir)); errors.Is(err, fs.ErrNotExist) {
 		db, err := readDatabase(datadir.ToBackendFileName(dir)) // a first start makes that before the log, and may be cut short
 		if errors.Is(err, errNotChecked) {

@@ -66,7 +66,7 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 		if label := g.label.Load(); label != nil && bytes.Equal(label.revision, revision) {
 			mended[i] = label.record
 		} else if err != nil {
-			mended[i] = standIn(revision, kv.GetKey())
+			mended[i] = standIn(revision, records[i])
 		}
 	}
 	if mended == nil {
@@ -90,9 +90,9 @@ func (g *guard) isAsFirstSeen(revision, record []byte) bool {
 }
 
 // standIn takes the place of a garbled record. It has the true revision, and fails its checksum.
-func standIn(revision, key []byte) []byte {
+func standIn(revision, garbled []byte) []byte {
 	number := mvcc.BytesToRev(revision).Main // if that is garbled too, the member crashes, and checks its disk
-	record, _ := proto.Marshal(&mvccpb.KeyValue{Key: key, Value: []byte("damaged"), CreateRevision: number, ModRevision: number, Version: 1})
+	record, _ := proto.Marshal(&mvccpb.KeyValue{Key: keyLike.Find(garbled), Value: []byte("damaged"), CreateRevision: number, ModRevision: number, Version: 1})
 	return record
 }
 

@@ -27,6 +27,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/brightbay/brightrelay/internal/logqueue"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -56,6 +57,7 @@ type Config struct {
 type State struct {
 	Waiting            string // why it is not ready; empty once it has caught up
 	Leading, HasLeader bool
+	Lagging            bool  // its own reads through the quorum keep failing
 	Bytes              int64 // in use, which falls when history is compacted
 	Reached            progress
 	Restarts           uint64
@@ -138,7 +140,7 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	defer runtime.UnlockOSThread()
 	child := command(ctx, memberRole)
 	child.ExtraFiles = []*os.File{m.socket, m.lock.File} // so the directory stays locked until both have ended
-	child.Stderr = os.Stderr                             // for the trace of a crash
+	child.Stderr = logqueue.Stderr()                     // for the trace of a crash
 	input, inputErr := child.StdinPipe()
 	output, outputErr := child.StdoutPipe()
 	child.Cancel, child.WaitDelay = func() error { return input.Close() }, stopWithin
@@ -158,6 +160,8 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	go func() {
 		for wait.Sleep(watching, reportInterval) {
 			if missed.Add(1) > maxMissedReports {
+				// One that hangs on its disk outlasts the signal.
+				m.update(func(s *State) { s.Waiting, s.Leading, s.HasLeader = "it hangs", false, false })
 				m.log.Error("store member hangs, and is killed")
 				_ = child.Process.Kill()
 				return

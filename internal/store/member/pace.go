@@ -15,6 +15,8 @@ const (
 	// readPause and readTimeout pace the reads by which a member sees that it keeps up.
 	readPause   = 250 * time.Millisecond
 	readTimeout = time.Second
+	// laggingAfter is longer than an election.
+	laggingAfter = 3 * time.Second
 	// stuckReads fail in a row with nothing committed before the streams are blamed. An election or a slow sync is over sooner.
 	stuckReads = 2
 	// A leader is slow if slowReads of its last 8 reads took over slowRead. One stall does not count.
@@ -71,9 +73,11 @@ func (r *running) read(ctx context.Context) error {
 }
 
 // behind reports whether several of the member's own reads are overdue.
-func (r *running) behind() bool {
+func (r *running) behind() bool { return r.lagsBy(readTimeout) }
+
+func (r *running) lagsBy(limit time.Duration) bool {
 	at := r.caughtUp.Load()
-	return at == nil || time.Since(*at) > readTimeout
+	return at == nil || time.Since(*at) > limit
 }
 
 // pace follows how long a member's reads take.

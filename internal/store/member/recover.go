@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/durable"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -146,7 +147,7 @@ func (m *server) startFrom(d decision, store identity) error {
 	if err := m.setAsideIfLater(store); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), syncDirs(m.config.Dir)); err != nil {
+	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), durable.SyncDirs(m.config.Dir)); err != nil {
 		return err
 	}
 	if err := m.finishReplacing(); err != nil {
@@ -193,7 +194,7 @@ func (m *server) finishReplacing() error {
 	if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(stagedDir(m.config.Dir), dataDir(m.config.Dir)), syncDirs(m.config.Dir))
+	return errors.Join(os.Rename(stagedDir(m.config.Dir), dataDir(m.config.Dir)), durable.SyncDirs(m.config.Dir))
 }
 
 // stage builds this member's next directory from the donor's state.
@@ -235,7 +236,7 @@ func (m *server) stage(ctx context.Context, d decision) (err error) {
 	if err := log.write(dir); err != nil {
 		return err
 	}
-	return syncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
+	return durable.SyncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
 }
 
 func (m *server) download(ctx context.Context, d decision, database string) (*raftLog, error) {
@@ -284,16 +285,4 @@ func (m *server) areConfigured(members []membership.Member) bool {
 	return len(members) == len(m.config.Members) && !slices.ContainsFunc(members, func(member membership.Member) bool {
 		return !slices.Equal(member.PeerURLs, []string{"https://" + m.config.Members[member.Name]})
 	})
-}
-func syncDirs(dirs ...string) error {
-	for _, dir := range dirs {
-		file, err := os.Open(dir)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

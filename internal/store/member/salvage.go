@@ -35,12 +35,9 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 		return nil, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	var bad badRecordsError
-	disk, err := readStopped(source)
-	if isCut := errors.Is(err, errLogCut); !errors.As(err, &bad) && !isCut && err != nil {
+	disk, bad, err := readSalvageable(source)
+	if err != nil {
 		return nil, nil, err
-	} else if isCut {
-		bad = append(bad, fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index))
 	}
 	if err := copyCommitted(disk, dataDir(scratch)); err != nil {
 		return nil, nil, err
@@ -68,6 +65,22 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 	}
 }
 
+// readSalvageable needs only the database's pages to be whole.
+func readSalvageable(dir string) (_ stoppedDisk, badKeys []string, _ error) {
+	disk, err := readStopped(dir)
+	if err == nil || errors.As(err, new(badRecordsError)) {
+		return disk, disk.db.Bad, nil
+	}
+	disk.path = datadir.ToBackendFileName(dir)
+	if disk.db, err = readDatabase(disk.path); err != nil && !errors.As(err, new(badRecordsError)) {
+		return disk, nil, err
+	}
+	if disk.log, err = scavengeLog(dir, disk.db); err != nil {
+		return disk, nil, err
+	}
+	return disk, append(disk.db.Bad, fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index)), nil
+}
+
 func copyCommitted(disk stoppedDisk, to string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
 		return err
@@ -84,5 +97,5 @@ func copyCommitted(disk stoppedDisk, to string) error {
 	_, err = original.WriteTo(file)
 	state := disk.log.diskState()
 	disk.log.state.Term, disk.log.state.Commit = &state.Term, &state.Last.Index
-	return errors.Join(err, file.Close(), disk.log.write(to))
+	return errors.Join(err, file.Close(), mendGarbled(file.Name(), disk.db.Garbled), disk.log.write(to))
 }

@@ -141,6 +141,7 @@ func (m *server) state() *State {
 	state := &State{Waiting: *m.waiting.Load()}
 	if etcd := m.etcd.Load(); etcd != nil {
 		state.Leading, state.HasLeader = etcd.leads(), etcd.Lead() != 0
+		state.Lagging = etcd.lagsBy(laggingAfter)
 		state.Bytes, state.Reached = etcd.Backend().SizeInUse(), progress{etcd.store(), etcd.AppliedIndex()}
 	}
 	return state

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/brightbay/brightrelay/internal/durable"
 )
 
 const (
@@ -73,7 +75,7 @@ func (m *server) receiveSnapshot(body io.Reader) (*raftpb.Message, error) {
 		return message, err
 	}
 	target := snapshotFile(dataDir(m.config.Dir), message.GetSnapshot().GetMetadata().GetIndex())
-	return message, errors.Join(os.Rename(file.Name(), target), syncDirs(filepath.Dir(target)))
+	return message, errors.Join(os.Rename(file.Name(), target), durable.SyncDirs(filepath.Dir(target)))
 }
 
 // patientBody fails when the sender stalls, so that a cut leaves no half copy on the disk.

@@ -1,11 +1,13 @@
 package member
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 
@@ -21,6 +23,7 @@ import (
 const (
 	frameAlign = 8
 	sectorSize = 512
+	typeTag    = 1 << 3 // a record's first byte
 )
 
 // errLogCut says that the log holds more than can be read of it.
@@ -37,15 +40,38 @@ func checkLogEnd(dir string) error {
 		if err != nil {
 			return err
 		}
-		data, err := os.ReadFile(path)
+		data, err := readWritten(path)
 		if err != nil {
 			return err
 		}
-		if isLast := i == len(paths)-1; !isLast && !isClean || hasWholeNext(data, end, sum) || hasLaterWrite(data[end/frameAlign*frameAlign:]) {
+		if isLast := i == len(paths)-1; !isLast && !isClean || hasWholeNext(data, end, sum) || hasLaterWrite(data[min(end/frameAlign*frameAlign, len(data)):]) {
 			return fmt.Errorf("%w: %s, at byte %d", errLogCut, path, end)
 		}
 	}
 	return err
+}
+
+// readWritten leaves out most of the zeros at a file's end, which is allocated far ahead.
+// After a bad sector, it returns what came before with the error.
+func readWritten(path string) (data []byte, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	const blockSize = 64 << 10
+	block, zeros := make([]byte, blockSize), make([]byte, blockSize)
+	for at := 0; ; at += blockSize {
+		n, err := file.ReadAt(block, int64(at))
+		if !bytes.Equal(block[:n], zeros[:n]) || len(data) == at && at > 0 && !bytes.Equal(data[at-blockSize:], zeros) { // a record may end in zeros
+			data = append(append(data, make([]byte, at-len(data))...), block[:n]...)
+		}
+		if errors.Is(err, io.EOF) {
+			return data, nil
+		} else if err != nil {
+			return data, err
+		}
+	}
 }
 
 // readToEnd returns where etcd stops reading a file, and the checksum so far.
@@ -84,14 +110,7 @@ func hasWholeNext(data []byte, end int, sum uint32) bool {
 // One write is some entries and then a state, so that is a run of an entry, a state and any record.
 func hasLaterWrite(data []byte) bool {
 	var before, last *walpb.Record
-	for at := 0; at+frameAlign < len(data); at += frameAlign {
-		if binary.LittleEndian.Uint64(data[at:]) == 0 {
-			continue
-		}
-		record := recordAt(data[at+frameAlign:])
-		if record == nil {
-			continue
-		}
+	for record := range recordsIn(data) {
 		if last == nil || !follows(record, last.GetCrc()) {
 			last = nil
 		} else if last.GetType() == wal.StateType && before.GetType() == wal.EntryType {
@@ -102,12 +121,28 @@ func hasLaterWrite(data []byte) bool {
 	return false
 }
 
+// recordsIn goes by the form of each record, and not by the lengths. Only its checksum shows that one is true.
+func recordsIn(data []byte) iter.Seq[*walpb.Record] {
+	return func(yield func(*walpb.Record) bool) {
+		for at := frameAlign; at < len(data); at += frameAlign {
+			if record := recordAt(data[at:]); record != nil && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
 // recordAt reads a record by its own fields, which are a type, a checksum and the data. It returns nil if there is none.
 func recordAt(data []byte) *walpb.Record {
+	if len(data) == 0 || data[0] != typeTag {
+		return nil
+	}
 	var size int
 	for want := range protowire.Number(3) {
 		number, _, n := protowire.ConsumeField(data[size:])
-		if n < 0 || number != want+1 {
+		if want == 2 && number != 3 { // the sum that begins a file has no data
+			break
+		} else if n < 0 || number != want+1 {
 			return nil
 		}
 		size += n

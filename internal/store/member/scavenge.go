@@ -1,0 +1,71 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"path/filepath"
+
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// scavengeLog makes a log for a database from what is whole in a damaged one. It ends before the first entry that is missing.
+func scavengeLog(dir string, db database) (*raftLog, error) {
+	log := &raftLog{metadata: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+	if db.Applied > 0 && len(db.Voters) > 0 {
+		log.metadata = &pb.Metadata{NodeID: &db.Voters[0], ClusterID: new(uint64(1))} // any member of any cluster will do for reading
+		log.start = &walpb.Snapshot{Index: &db.Applied, Term: &db.Term, ConfState: &raftpb.ConfState{Voters: db.Voters}}
+	}
+	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+	for _, path := range paths {
+		data, readErr := readWritten(path)
+		var stated, computed uint32 // the sum so far; they differ after a bad record
+		for record := range recordsIn(data) {
+			next := crc32.Update(stated, castagnoli, record.Data)
+			if follows(record, stated) || follows(record, computed) {
+				log.add(record)
+			}
+			stated, computed = record.GetCrc(), next
+		}
+		err = cmp.Or(err, readErr)
+	}
+	if log.metadata.NodeID == nil {
+		return nil, errors.Join(errors.New("the database is empty, and the log's first record is damaged"), err)
+	}
+	return log, nil
+}
+
+// add takes an entry only if it continues the log, or replaces its end.
+func (l *raftLog) add(record *walpb.Record) {
+	entry := &raftpb.Entry{}
+	switch {
+	case record.GetType() == wal.MetadataType && l.metadata.NodeID == nil:
+		_ = proto.Unmarshal(record.Data, l.metadata) // it has passed its checksum
+	case record.GetType() == wal.EntryType && proto.Unmarshal(record.Data, entry) == nil && entry.GetIndex() > l.start.GetIndex():
+		if at := entry.GetIndex() - l.start.GetIndex() - 1; at <= uint64(len(l.entries)) {
+			l.entries = append(l.entries[:at], entry)
+		}
+	}
+}
+
+// mendGarbled puts stand-ins in a copy of a database, for the records that etcd could not start on.
+func mendGarbled(path string, revisions [][]byte) error {
+	db, err := bolt.Open(path, 0o600, &bolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.Update(func(tx *bolt.Tx) (err error) {
+		records := tx.Bucket(schema.Key.Name())
+		for _, revision := range revisions {
+			err = errors.Join(err, records.Put(revision, standIn(revision, records.Get(revision))))
+		}
+		return err
+	}), db.Close())
+}
