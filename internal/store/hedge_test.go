@@ -251,6 +251,19 @@ func TestAPausedMemberStopsNoCallOrWatch(t *testing.T) {
 	}
 }
 
+func TestAWatchFindsTheOnlyMemberThatServesIt(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	refusing := func() string { return (&front{refuseWatches: make(chan struct{})}).serve(t, c) }
+	for position := range 3 {
+		s := external(t, slices.Insert([]string{refusing(), refusing()}, position, (&front{}).serve(t, c))...)
+		name := string(rune('a' + position))
+		m := watchRelay(t, s, name)
+		m.await(t)
+		m.await(t, put(t, s, name, name, ""))
+	}
+}
+
 func TestSweepingDropsHistoryAndABrokenWatchStartsOver(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)

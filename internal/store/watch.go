@@ -68,10 +68,17 @@ func (w *watcher[T]) follow(ctx context.Context) {
 	defer cancel()
 	responses := make(chan *pb.WatchResponse)
 	endpoints, first := w.store.endpoints, int(w.store.preferred.Load())
-	for i := range len(endpoints)/2 + 1 {
+	// A stream that fails goes on to a member that has none, since this node may reach only that one.
+	unwatched := make(chan *endpoint, len(endpoints))
+	for i := range endpoints {
+		unwatched <- endpoints[(first+i)%len(endpoints)]
+	}
+	for range len(endpoints)/2 + 1 {
 		streams.Go(func() {
 			for ; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
-				_ = w.stream(ctx, endpoints[(first+i)%len(endpoints)], responses) // any failure is retried
+				e := <-unwatched
+				_ = w.stream(ctx, e, responses)
+				unwatched <- e
 			}
 		})
 	}
