@@ -74,7 +74,7 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	entry := store.Relay{Name: relay}
 	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
 		entry = entries[i]
-	} else if len(rooms) == 0 {
+	} else if len(rooms) == 0 && !c.hasUnreadableEntry(ctx, relay) {
 		return api.ErrNoRelay
 	}
 	if !c.hasJoined() {
@@ -92,6 +92,12 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 		return store.ErrUnavailable
 	}
 	return c.config.Store.DeleteRelay(ctx, relay)
+}
+
+// hasUnreadableEntry writes nothing.
+func (c *Cluster) hasUnreadableEntry(ctx context.Context, relay string) bool {
+	_, err := c.config.Store.UpdateRelay(ctx, relay, func(*store.Relay) error { return api.ErrNoRelay })
+	return errors.Is(err, store.ErrUnreadable)
 }
 
 // expectSilence listens for a relay in every way that this node can, and says how it was heard.

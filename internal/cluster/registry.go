@@ -58,6 +58,9 @@ func (c *Cluster) register(ctx context.Context) error {
 		*entry = c.config.Self
 		return nil
 	})
+	if errors.Is(err, store.ErrUnreadable) { // nothing of the old entry is kept, so the next try may start from none
+		return errors.Join(err, c.config.Store.DeleteRelay(ctx, c.name))
+	}
 	return err
 }
 
