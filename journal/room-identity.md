@@ -53,6 +53,6 @@ and the command would have told the operator that nobody needs a new token. So t
 
 ## What is left
 
-A rebuilt store has no evidence about the old one's relays. Making a restore wait for the relays that a backup names was considered and not built.
-A backup does not know the lessons that began after it, so that would not be safe either, and it would block a recovery onto new machines.
+A rebuilt store has only the backup's evidence about the old one's relays. [A restore waits for those that it names](bugs/relay-left-out-of-a-rebuild.md).
+A backup does not know the lessons that began after it.
 A relay of the old store stops as soon as it reaches the new one.

@@ -76,6 +76,13 @@ func (s *server) restore(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	relays, err := s.Store.Relays(ctx)
+	if err != nil {
+		return nil, err
+	}
+	registered := func(name string) bool {
+		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
+	}
 	run := r.URL.Query().Get("run")
 	call := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: callOf(r).noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
@@ -84,6 +91,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
 		if record.Revision == 0 || record.Closed {
 			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
+			record.AwaitCarriers(saved[record.ID], registered)
 			record.NoteCall(call, s.Clock.Now())
 		}
 		kept[record.ID] = !record.ChangedBy(call.ID)

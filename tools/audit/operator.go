@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -191,7 +192,9 @@ func (s *school) holdAll() (release func()) {
 
 // rebuild backs everything up, has replace start an empty store, and restores into that. No change is made meanwhile,
 // so none may be lost. Every lesson ends, and begins again with new tokens.
-func (s *school) rebuild(replace func() error, random *rand.Rand) error {
+//
+// A restore may wait for a relay that is left running. It has then stored every room, and is judged as if it were acknowledged.
+func (s *school) rebuild(replace func() error, leavesRelay bool, random *rand.Rand) error {
 	defer s.holdAll()()
 	file := fmt.Sprint(s.backup, ".", s.api.recorder.Now().Milliseconds())
 	s.api.steady.Lock()
@@ -205,7 +208,9 @@ func (s *school) rebuild(replace func() error, random *rand.Rand) error {
 	err := replace()
 	restored := record.Write{Began: s.api.recorder.Now()}
 	if err == nil {
-		restored.Acked = s.command("restore", file)
+		restored.Acked = s.commandUntil(func(output string) bool {
+			return leavesRelay && strings.Contains(output, "need new tokens") && strings.Contains(output, "relays forget")
+		}, "restore", file)
 	}
 	for _, l := range s.lessons {
 		s.api.note(wiped, l.room, nil, l.held())
@@ -221,6 +226,11 @@ func (s *school) rebuild(replace func() error, random *rand.Rand) error {
 
 // command repeats a `brightrelay` command at nodes that are ready, and returns when it succeeded.
 func (s *school) command(args ...string) record.Time {
+	return s.commandUntil(func(string) bool { return false }, args...)
+}
+
+// commandUntil also takes a failure for a success if its output will do.
+func (s *school) commandUntil(willDo func(output string) bool, args ...string) record.Time {
 	for turn := rand.N(len(s.api.urls)); s.ctx.Err() == nil; sleep(s.ctx, repeatPause) {
 		turn++
 		url := s.api.urls[turn%len(s.api.urls)]
@@ -228,7 +238,7 @@ func (s *school) command(args ...string) record.Time {
 			continue
 		}
 		output, err := exec.CommandContext(s.ctx, s.binary, append(args, "--url", url, "--keys", s.api.keys, "--wait", time.Second.String())...).CombinedOutput()
-		if err == nil {
+		if err == nil || willDo(string(output)) {
 			return s.api.recorder.Now()
 		}
 		s.trace(args[0], string(output))

@@ -36,7 +36,7 @@ func (p *player) strike(step script.Step) (err error) {
 		p.side(step, nodes)
 		return nil
 	case "rebuild":
-		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, fork(p.random))
+		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, len(nodes) > 0, fork(p.random))
 	case "heal":
 		p.releaseCareless(true)
 		defer p.faults.cured(word, nil)
