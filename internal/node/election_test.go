@@ -2,35 +2,66 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
-// Raft alone waits 750 ms at least. The quickest of several tries counts, since a busy machine only adds time.
+// Raft alone waits 750 ms at least. Every try counts, unless plain writes just before or after it were slow too.
 func TestTheStoreElectsALeaderAsSoonAsTheNodesFindTheOldOneDead(t *testing.T) {
 	t.Parallel()
+	const needEarly, allowLate = 6, 1
 	c := harnesstest.Start(t, 3, "--shards", "1")
 	makeRoom(t, c.Nodes[0].API(), "maths", "ann")
-	eventually(t, "beat Raft's timeout", func(ctx context.Context) error {
-		if err := c.AwaitReady(ctx); err != nil {
-			return err
+	var early, late, unjudged []time.Duration
+	for began := time.Now(); len(early) < needEarly; {
+		switch took, fair := timeElection(t, c); {
+		case took < 100*time.Millisecond: // it had just lost the lead
+			unjudged = append(unjudged, took)
+		case took < 700*time.Millisecond:
+			early = append(early, took)
+		case fair:
+			late = append(late, took)
+		default:
+			unjudged = append(unjudged, took)
 		}
-		time.Sleep(time.Second) // for the nodes to trust each other as witnesses
-		leader, err := c.StoreLeader(ctx)
-		if err != nil {
-			return err
+		if len(late) > allowLate {
+			t.Fatalf("the store answered after %v, and after %v", late, early)
 		}
-		defer leader.Pause()()
-		began := time.Now()
-		if _, err := c.Nodes[leader.Peers()[0]].API().Room(ctx, "maths"); err != nil {
-			return err
+		if time.Since(began) > patience {
+			t.Skipf("the machine was too slow to judge: early %v, late %v, and unjudged %v", early, late, unjudged)
 		}
-		if took := time.Since(began); took > 700*time.Millisecond || took < 100*time.Millisecond {
-			return fmt.Errorf("the store answered after %v", took)
+	}
+}
+
+func timeElection(t *testing.T, c *harness.Cluster) (took time.Duration, fair bool) {
+	var leader *harness.Node
+	eventually(t, "find the leader", func(ctx context.Context) (err error) {
+		if err = c.AwaitReady(ctx); err == nil {
+			leader, err = c.StoreLeader(ctx)
 		}
-		return nil
+		return err
 	})
+	other := c.Nodes[leader.Peers()[0]].API()
+	time.Sleep(500 * time.Millisecond)
+	fair = writesPromptly(t, other, time.Second) // meanwhile the nodes come to trust each other as witnesses
+	defer leader.Pause()()
+	began := time.Now()
+	eventually(t, "read", func(ctx context.Context) error { _, err := other.Room(ctx, "maths"); return err })
+	took = time.Since(began)
+	return took, writesPromptly(t, other, 300*time.Millisecond) && fair
+}
+
+// writesPromptly reports whether the processors and the disks keep up with one write after another.
+func writesPromptly(t *testing.T, client *api.Client, lasts time.Duration) bool {
+	prompt := true
+	for began := time.Now(); time.Since(began) < lasts; time.Sleep(10 * time.Millisecond) {
+		sent := time.Now()
+		err := client.RemoveMember(t.Context(), "maths", "nobody")
+		prompt = prompt && err == nil && time.Since(sent) < 30*time.Millisecond
+	}
+	return prompt
 }
