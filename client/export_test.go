@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"net/netip"
 
 	"github.com/brightbay/brightrelay/internal/clienthooks"
@@ -29,4 +30,28 @@ func (n filteredNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 		path = n.filter(path)
 	}
 	return path, err
+}
+
+// JoinThrough is Join with each of its connections for signalling wrapped.
+func JoinThrough(ctx context.Context, config Config, wrap func(net.Conn) net.Conn) (*Client, error) {
+	network := &systemNetwork{}
+	c, err := New(config, wrappedNetwork{network, wrap})
+	if err != nil {
+		return nil, err
+	}
+	network.client = c
+	return c.start(ctx)
+}
+
+type wrappedNetwork struct {
+	Network
+	wrap func(net.Conn) net.Conn
+}
+
+func (n wrappedNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := n.Network.DialContext(ctx, network, address)
+	if err == nil {
+		conn = n.wrap(conn)
+	}
+	return conn, err
 }
