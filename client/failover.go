@@ -68,6 +68,8 @@ func (c *Client) do(action failover.Action) {
 		c.epoch++ // unless a relay has said which
 	case failover.SendSwitched:
 		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeSwitched, Epoch: action.Epoch})
+	case failover.SendSearching:
+		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeSearching})
 	case failover.SendReopen:
 		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeReopen, Relay: action.Relay})
 	case failover.Flowing:

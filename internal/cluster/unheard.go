@@ -30,7 +30,10 @@ type stamp struct {
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
-	unheard := c.config.Hub.Unheard(c.keepsUp(c.name))
+	unheard, faint := c.config.Hub.Unheard(c.keepsUp(c.name))
+	for standby, share := range ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string { return p.Faint(now, faint) }) {
+		go c.tellOnce(tell{addressee: addressee{standby}, Faint: share, From: c.name})
+	}
 	shares := ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string {
 		return p.Unheard(now, unheard)
 	})

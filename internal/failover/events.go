@@ -69,6 +69,8 @@ const (
 	SendSwitched ActionKind = "switched"
 	// SendReopen sends that message: URL, Relay.
 	SendReopen ActionKind = "reopen"
+	// SendSearching sends that message: URL.
+	SendSearching ActionKind = "searching"
 	// Flowing says that the owner's packets are arriving.
 	Flowing ActionKind = "flowing"
 	// Interrupted says that they no longer are.

@@ -24,6 +24,7 @@ type socket struct {
 	switched uint64 // the last epoch that it has reported
 
 	answered           bool
+	searching          bool // it has reported the present search
 	dialledAt, spokeAt time.Duration
 }
 
@@ -187,7 +188,14 @@ func (m *Machine) arrangeSockets() {
 	if first.ID != "" && m.socketWith(first.ID) == nil && (c != nil && c.up || m.unreached()) {
 		m.dial(first.URL)
 	}
-	if m.lost() {
+	lost := m.lost()
+	// The second standby learns of a search by its dial. The first has a socket already.
+	if s := m.socketWith(first.ID); s != nil && s.searching != lost {
+		if s.searching = lost; lost {
+			m.do(Action{Kind: SendSearching, URL: s.url})
+		}
+	}
+	if lost {
 		m.search()
 		return
 	}

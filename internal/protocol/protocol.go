@@ -40,14 +40,15 @@ const (
 
 // Messages from a client, with their fields.
 const (
-	TypeAnswer   Type = "answer"   // ID, SDP, Standbys
-	TypeState    Type = "state"    // State
-	TypeView     Type = "view"     // Views
-	TypeSwitched Type = "switched" // Epoch
-	TypePing     Type = "ping"     // ID
-	TypeComplain Type = "complain" // Epoch, ID
-	TypeReopen   Type = "reopen"   // Relay
-	TypeLeave    Type = "leave"
+	TypeAnswer    Type = "answer"   // ID, SDP, Standbys
+	TypeState     Type = "state"    // State
+	TypeView      Type = "view"     // Views
+	TypeSwitched  Type = "switched" // Epoch
+	TypePing      Type = "ping"     // ID
+	TypeComplain  Type = "complain" // Epoch, ID
+	TypeSearching Type = "searching"
+	TypeReopen    Type = "reopen" // Relay
+	TypeLeave     Type = "leave"
 )
 
 // Message is one WebSocket text message, in either direction.

@@ -26,13 +26,18 @@ type Contact struct {
 	// SinceMove is the time since its address last changed.
 	SinceMove time.Duration
 	Replies   uint64
+	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
+	Tunnelled bool
 }
 
 // Contact describes the session's path, and says whether it has carried media.
 func (s *Session) Contact() (Contact, bool) {
 	fedBack, replied := time.Duration(s.fedBack.Load()), time.Duration(s.replied.Load())
 	now := udp.Now()
-	return Contact{SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()), Replies: s.replies.Load()}, fedBack != 0
+	return Contact{
+		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
+		Replies: s.replies.Load(), Tunnelled: s.tunnelled.Load(),
+	}, fedBack != 0
 }
 
 // Probe sends a connected client an ICE check, without waiting.

@@ -51,7 +51,7 @@ type Session struct {
 
 	heard, fedBack, replied, moved atomic.Int64  // times
 	replies                        atomic.Uint64 // to probes
-	ended                          atomic.Bool
+	ended, tunnelled               atomic.Bool
 
 	config   SessionConfig
 	ice      transport.Credentials

@@ -47,6 +47,7 @@ func (s *Session) noteAddress() {
 	if s.leg, s.legAt = s.shard.engine.tunnels.Leg(to), to; s.leg != nil && !slices.Contains(s.legs, s.leg) {
 		s.legs = append(s.legs, s.leg)
 	}
+	s.tunnelled.Store(s.leg != nil)
 }
 
 // voidResends keeps resends that wait in TURN from leaving under a budget that has changed.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
@@ -156,6 +157,60 @@ func TestCopiesOfTheOwnersWordCountOnce(t *testing.T) {
 			if hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}, true); l.unheardAt.Equal(time.Now()) != step.counts {
 				t.Errorf("%+v", step)
 			}
+		}
+	})
+}
+
+func TestAClientsOwnOutageIsNoComplaintThoughTheStandbyHearsItsEndFirst(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		tunnelled bool
+		// The standby is answered from back on, and the owner reports until ownerBack. Both count from its first report.
+		back, ownerBack, provenBy time.Duration
+	}{
+		"it has to dial the owner again":      {false, 5750 * ms, 9000 * ms, 0},
+		"and the owner is cut meanwhile":      {false, 5750 * ms, time.Minute, 12 * time.Second},
+		"TURN repeats to the owner later":     {true, 720 * ms, 1450 * ms, 0},
+		"after a short outage too":            {true, 280 * ms, 520 * ms, 0},
+		"the owner is cut":                    {false, 200 * ms, time.Minute, 480 * ms},
+		"the owner is cut from one with TURN": {true, 200 * ms, time.Minute, 1100 * ms},
+	} {
+		var d doubt
+		var provenAt time.Duration
+		began, contact := time.Now(), shard.Contact{Tunnelled: test.tunnelled, SinceAny: time.Hour}
+		for at := time.Duration(0); at < test.ownerBack && provenAt == 0; at += UnheardEvery {
+			if at >= test.back {
+				if contact.SinceAny, contact.Replies = 0, contact.Replies+1; test.tunnelled {
+					contact.Replies = uint64(at / UnheardEvery) // it has held the earlier probes
+				}
+			}
+			if d.proves(began.Add(at), contact) {
+				provenAt = at
+			}
+		}
+		if provenAt > test.provenBy || provenAt == 0 && test.provenBy > 0 {
+			t.Errorf("%s: proven after %v", name, provenAt)
+		}
+	}
+}
+
+type searches struct{ complaints }
+
+func (*searches) Searched(string) {}
+
+func TestAClientsWordThatItIsSearchingStandsForAWhileAndIsNoComplaint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heard, k := &searches{}, &socket{}
+		l := &lesson{hub: &Hub{config: Config{Relay: "standby"}, Directory: heard}, record: room.Room{Owner: "owner", Standby: "standby", Epoch: 1}}
+		s := &session{lesson: l, socket: k}
+		s.handle(k, protocol.Message{Type: protocol.TypeSearching})
+		for _, want := range []bool{true, false} {
+			time.Sleep(dialLasts * 2 / 3)
+			l.mu.Lock()
+			if l.stands(s.search.complaint) != want || heard.count > 0 {
+				t.Errorf("want it to stand = %v, and no complaint; got %d", want, heard.count)
+			}
+			l.mu.Unlock()
 		}
 	})
 }

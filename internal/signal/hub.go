@@ -43,6 +43,8 @@ type Directory interface {
 	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
 	// Complained says that a room's Presence has a complaint.
 	Complained(roomID string)
+	// Searched says that it has a member who is searching.
+	Searched(roomID string)
 	// Left has a client's word stored, once the delay has passed. It does not wait.
 	Left(d room.Departure, delay time.Duration)
 	// Mirror passes a Mirror to a standby's Hub.Host.

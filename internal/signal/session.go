@@ -48,9 +48,10 @@ type session struct {
 	ended        bool
 	identity     string // of its room
 	switched     uint64
-	searched     complaint // when its socket at this second standby was last new
+	search       search
 	doubt        doubt
-	probing      bool  // between the spells of its doubt
+	probing      bool // between the spells of its doubt
+	clearness    clearness
 	doubtForAll  doubt // of a spell in which the owner hears nobody in the room
 
 	sampled   media.PeerStats
@@ -118,6 +119,8 @@ func (s *session) handle(from *socket, m protocol.Message) {
 		s.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
 		l.complain(s.claims.Member, m.Epoch)
+	case protocol.TypeSearching:
+		l.noteSearch(s, from)
 	case protocol.TypeSwitched:
 		l.switched(s, m.Epoch)
 	case protocol.TypeLeave:

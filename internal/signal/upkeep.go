@@ -57,7 +57,7 @@ func (l *lesson) forgetSince(old room.Room) {
 	}
 	if l.record.Tenure() != old.Tenure() {
 		for _, s := range l.sessions {
-			s.doubt, s.doubtForAll = doubt{}, doubt{} // they are evidence against another owner
+			s.doubt, s.doubtForAll, s.clearness = doubt{}, doubt{}, clearness{} // they are evidence against another owner
 		}
 	}
 	for _, was := range old.Members {

@@ -1,6 +1,6 @@
 # The last relay of three took over after 5 to 10 s, or never
 
-**State:** fixed, for relays that fail at least a second apart.
+**State:** fixed. [Two that fail at once](two-relays-at-once.md) are another bug.
 
 **Found by:** model-run outside tests of ownership and of resuming.
 

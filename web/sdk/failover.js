@@ -24,6 +24,7 @@
  *   | {kind: "use", relay: string, epoch: number}
  *   | {kind: "switched", url: string, epoch: number}
  *   | {kind: "reopen", url: string, relay: string}
+ *   | {kind: "searching", url: string}
  *   | {kind: "flowing" | "interrupted" | "end"}} Action
  */
 
@@ -35,6 +36,7 @@
  * @property {number} epoch of the last route that it brought
  * @property {number} switched the last epoch that it has reported
  * @property {boolean} answered
+ * @property {boolean} searching it has reported the present search
  * @property {number} dialledAt
  * @property {number} spokeAt
  */
@@ -570,7 +572,13 @@ export class Failover {
     const [owner, first] = [this.#owner, this.#firstStandby];
     if (owner.id && !this.#socketWith(owner.id)) this.#dial(owner.url);
     if (first.id && !this.#socketWith(first.id) && (this.#connectionWith(first.id)?.up || this.#unreached())) this.#dial(first.url);
-    if (this.#lost()) return this.#search();
+    const [lost, standby] = [this.#lost(), this.#socketWith(first.id)];
+    // The second standby learns of a search by its dial. The first has a socket already.
+    if (standby && standby.searching !== lost) {
+      standby.searching = lost;
+      if (lost) this.#do({ kind: "searching", url: standby.url });
+    }
+    if (lost) return this.#search();
     for (const socket of this.#sockets) {
       if (socket.relay && socket.relay !== owner.id && socket.relay !== first.id) this.#hangUp(socket);
     }
@@ -613,7 +621,7 @@ export class Failover {
     this.#nodes = [...without(this.#nodes, node), node];
     // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
     const connection = this.#connectionWith(this.#relayAt(url) || this.#owner.id)?.id ?? "";
-    this.#sockets = [...this.#sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, dialledAt: this.#now, spokeAt: 0 }];
+    this.#sockets = [...this.#sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, searching: false, dialledAt: this.#now, spokeAt: 0 }];
     this.#do({ kind: "dial", url, connection, unreached: this.#unreached() && url !== this.#owner.url ? this.#owner.id : "" });
     return true;
   }

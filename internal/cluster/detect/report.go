@@ -9,6 +9,8 @@ type Report struct {
 	// Storeless is how long it has gone without an answer from the store.
 	Storeless time.Duration `json:"storeless,omitempty"`
 	Draining  bool          `json:"draining,omitempty"`
+	// Stopping says that it will exit soon, whether or not its rooms have gone.
+	Stopping bool `json:"stopping,omitempty"`
 	// Starved says that something else keeps it from running often enough to carry its calls.
 	// A relay that is only short of CPU for its own load is not: it sheds video in place.
 	Starved bool `json:"starved,omitempty"`

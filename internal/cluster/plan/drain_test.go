@@ -306,3 +306,57 @@ func TestEveningOutWaitsForALastingDifferenceAndASettledStandby(t *testing.T) {
 		t.Errorf("took %d as a new standby, and %d as a settled one", soon, later)
 	}
 }
+
+func TestAStoppingRelaysLastRoomsAreTakenPastTheStandbysCapacity(t *testing.T) {
+	for stopping, want := range map[bool]int{false: 0, true: 2} {
+		f := newFixture(3)
+		f.health.Capacity = 6
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Draining, r.Stopping = true, stopping })
+		if fit, rest := f.takeFor(7*time.Second, nil), f.takeFor(3*time.Second, nil); fit != 3 || rest != want {
+			t.Errorf("stopping = %v: took %d, and then %d", stopping, fit, rest)
+		}
+	}
+}
+
+func TestADrainThatItsRelayHasNotHeardOfMovesItsRooms(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	relays := slices.Clone(f.Relays())
+	relays[f.ring.index["n1"]].Draining = true
+	if f.SetRelays(relays); f.takeFor(time.Second, nil) != 1 {
+		t.Error("the room stays")
+	}
+}
+
+func TestASecondDrainWaitsForClientsAfresh(t *testing.T) {
+	f, cold := newFixture(3), map[string]room.Presence{"0": {}}
+	f.standBy(1)
+	for range 2 {
+		if f.report("n1", draining); f.takeFor(2*time.Second, cold) > 0 {
+			t.Fatal("it takes a room whose clients are not connected")
+		}
+		f.report("n1", func(r *detect.Report) { r.Draining = false })
+		f.takeFor(10*time.Second, cold)
+	}
+}
+
+func TestEveningOutTakesOnlyRoomsWhoseClientsAnswerAProbe(t *testing.T) {
+	f, presence := newFixture(3), map[string]room.Presence{}
+	f.standBy(30)
+	f.run(time.Minute)
+	f.report("n1", func(r *detect.Report) { r.Reserved = 60 })
+	for _, id := range f.Rooms(func(*room.Room) bool { return true }) {
+		presence[id] = room.Presence{Ready: f.room(id).Clients, Unproven: true}
+	}
+	if f.takeFor(10*time.Second, presence) > 0 {
+		t.Fatal("it takes rooms though no client reaches it")
+	}
+	asked := f.ToProve()
+	if len(asked) == 0 {
+		t.Fatal("it probes nobody")
+	}
+	if delete(presence, asked[len(asked)-1]); f.takeFor(time.Second, presence) != 1 {
+		t.Error("want just the room that has answered taken")
+	}
+}

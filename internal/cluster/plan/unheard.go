@@ -1,0 +1,50 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+)
+
+// KeepsUp reports whether a relay's short silences are its clients' paths'. A shortage of CPU makes them too, and is met in place.
+func (p *Planner) KeepsUp(now time.Duration, name string) bool {
+	r, isAlive := p.reportOf(now, name)
+	return isAlive && !r.Saturated && !r.Starved
+}
+
+// Unheard takes the members with whom this relay has lost touch, by room. It returns what to tell each standby.
+func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[string]map[string][]string {
+	byStandby, silent := map[string]map[string][]string{}, 0
+	for id, members := range unheard {
+		silent += len(members)
+		h := p.rooms.held[id]
+		if h == nil {
+			continue
+		}
+		h.unheardAt = now
+		for _, standby := range h.Standbys() { // both, since they may change places before the first has its proof
+			share(byStandby, standby, id, members)
+		}
+	}
+	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
+	return byStandby
+}
+
+// Faint is Unheard for the members who answer few of this relay's probes. Only first standbys are told.
+func (p *Planner) Faint(now time.Duration, faint map[string][]string) map[string]map[string][]string {
+	byStandby := map[string]map[string][]string{}
+	for id, members := range faint {
+		if h := p.rooms.held[id]; h != nil && p.Peers.Verdict(now, h.Standby) == detect.Alive {
+			h.unheardAt = now
+			share(byStandby, h.Standby, id, members)
+		}
+	}
+	return byStandby
+}
+
+func share(byStandby map[string]map[string][]string, standby, id string, members []string) {
+	if byStandby[standby] == nil {
+		byStandby[standby] = map[string][]string{}
+	}
+	byStandby[standby][id] = members
+}
