@@ -90,6 +90,11 @@ func TestADiskFromBeforeARebuildYields(t *testing.T) {
 	startAll(c)
 	c.AwaitReady()
 	holdsOnly(t, c.Stores[2], saved)
+	c.Stop(2) // a wrong date may be all that made it the earlier one
+	bringBack(t, filepath.Join(c.Dir(2), "store", "etcd"), filepath.Join(c.Dir(2), "store", "earlier"))
+	if rooms, _, err := store.Salvage(t.Context(), c.Dir(2)); err != nil || fmt.Sprint(idsOf(rooms)) != "[earlier]" {
+		t.Errorf("the disk that was set aside holds %v, %v", rooms, err)
+	}
 }
 
 func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {

@@ -52,7 +52,8 @@ func (db *database) note(bucket, key, value []byte) error {
 	case !isText(bucket) || !isText(key):
 		return fmt.Errorf("a garbled name, %.32x/%.32x", bucket, key)
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
-		_, err := binary.Decode(value, binary.BigEndian, &db.Applied)
+		var err error
+		db.Applied, err = unseal(value)
 		return err
 	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaTermKeyName):
 		_, err := binary.Decode(value, binary.BigEndian, &db.Term)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,9 +38,9 @@ type storedRecord struct{ revision, record []byte }
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	kv := guardedKV{etcd.KV(), g}
-	// etcd opens a new database for each of raft's snapshots, and has no hook for that but this field's Restore.
-	field := reflect.ValueOf(etcd).Elem().FieldByName("kv")
-	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(kv))
+	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
+	*private[mvcc.WatchableKV](etcd, "kv") = kv
+	sealIndex(etcd)
 	return kv.Restore(etcd.Backend())
 }
 

@@ -83,7 +83,7 @@ func TestACompactionThatWasCutShortIsNoDamage(t *testing.T) {
 func TestDamageThatNoChecksumCoversIsFound(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	etcd := startBare(dir, unguarded)
+	etcd := startBare(dir, new(guard).stand)
 	for _, keys := range lessons {
 		write(t.Context(), etcd, keys...)
 	}
@@ -101,6 +101,7 @@ func TestDamageThatNoChecksumCoversIsFound(t *testing.T) {
 		"the sweep's key":         {layout.Sweep, len(layout.Sweep) - 1, []int{0}},
 		"the compaction's number": {"scheduledCompactRev", len("scheduledCompactRev") + 6, []int{0}},
 		"a member's ID":           {`"voters":[`, len(`"voters":[`) + 3, []int{0}},
+		"the last entry's number": {"consistent_index", len("consistent_index") + 7, []int{0}},
 		"etcd's own count":        {"confState", metaCount, []int{0, 2}},
 	} {
 		path := filepath.Join(t.TempDir(), "db")

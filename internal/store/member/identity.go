@@ -17,13 +17,15 @@ import (
 // Label tells a store from every other, even one at the same addresses with the same keys.
 type Label struct {
 	ID string `json:"id"`
-	// Given is by one node's clock, so it never chooses a store. It only stops a later one from being overwritten.
+	// Given is by the members' clocks, so it never chooses a store. It only stops a later one from being overwritten.
 	Given time.Time `json:"given,omitzero"`
 }
 
 // NewLabel returns the record for a store that has none.
-func NewLabel() []byte {
-	record, _ := json.Marshal(Label{rand.Text(), time.Now().UTC()}) // it fails only after the year 9999
+func NewLabel() []byte { return labelAt(time.Now()) }
+
+func labelAt(now time.Time) []byte {
+	record, _ := json.Marshal(Label{rand.Text(), now.UTC()}) // it fails only after the year 9999
 	return record
 }
 

@@ -12,6 +12,7 @@ import (
 func (m *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
+	mux.HandleFunc("GET "+clockPath, m.serveClock)
 	mux.HandleFunc("GET "+readPath, m.serveRead)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)

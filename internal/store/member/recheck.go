@@ -36,7 +36,6 @@ func (m *server) keepChecking(ctx context.Context, etcd *running) {
 			m.log.Error("the store's disk is damaged", "dir", m.config.Dir, "error", err)
 			etcd.damaged.Store(true)
 		}
-		m.log.Debug("store member has checked its disk", "took", time.Since(began).String())
 		rest = max(recheckEvery, recheckRest*time.Since(began))
 	}
 }

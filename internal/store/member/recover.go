@@ -144,7 +144,7 @@ func (m *server) startFrom(d decision, store identity) error {
 		return m.startEtcd()
 	}
 	m.log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
-	if err := m.setAsideIfLater(store); err != nil {
+	if err := m.setAsideIfForeign(store); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), durable.SyncDirs(m.config.Dir)); err != nil {
@@ -156,14 +156,17 @@ func (m *server) startFrom(d decision, store identity) error {
 	return m.startEtcd()
 }
 
-// setAsideIfLater keeps a disk that yields to an earlier store, since it may be the last of its own.
-func (m *server) setAsideIfLater(than identity) error {
+// setAsideIfForeign keeps a disk that yields to another store, since it may be the last of its own, and dates can be wrong.
+func (m *server) setAsideIfForeign(to identity) error {
 	disk, err := m.stopped()
-	if err != nil || !disk.Store.isLaterThan(than) {
+	if err != nil || disk.Store.Label.ID == "" || disk.Store.mayPrecede(to) {
 		return err
 	}
-	aside := filepath.Join(m.config.Dir, "later")
-	m.log.Warn("this disk is of a later store than the one that runs, and is set aside", "dir", aside)
+	aside := filepath.Join(m.config.Dir, "earlier")
+	if disk.Store.isLaterThan(to) {
+		aside = filepath.Join(m.config.Dir, "later")
+	}
+	m.log.Warn("this disk is of another store than the one that runs, and is set aside", "dir", aside)
 	return errors.Join(os.RemoveAll(aside), os.Rename(dataDir(m.config.Dir), aside))
 }
 

@@ -26,6 +26,7 @@ type server struct {
 	config  orders
 	keys    *pki.Keys
 	log     *slog.Logger
+	clock   func() time.Time
 	peers   *http.Client
 	port    *http.Server
 	door    *door
@@ -57,7 +58,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 		return nil, err
 	}
 	m := &server{
-		config: o, keys: keys, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
+		config: o, keys: keys, clock: time.Now, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
 		callers: make(chan string, 1),
 		peers:   &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
 	}
