@@ -4,6 +4,8 @@ package connlimit
 
 import (
 	"container/list"
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -24,16 +26,16 @@ func Descriptors() int {
 }
 
 // Listener holds a bounded number of connections. When it is full, a newcomer takes the
-// place of the one that has been idle longest, and is refused only if none is idle.
-// A connection is idle until its first byte, and from Idle until its next.
+// place of the oldest one that is not kept, and is refused only if all are. Anybody can
+// send bytes, so a connection is kept only from Keep, when it has shown a credential, until Release.
 type Listener struct {
 	net.Listener
 	limit            int
 	evicted, refused atomic.Uint64
 
-	mu   sync.Mutex
-	open int
-	idle list.List // of *conn, the oldest first
+	mu    sync.Mutex
+	open  int
+	loose list.List // of each *conn that is not kept, the oldest first
 }
 
 // Stats is what a Listener holds, and what it has closed for lack of space.
@@ -82,22 +84,57 @@ func (l *Listener) Accept() (net.Conn, error) {
 func (l *Listener) admit(c *conn) (surplus *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.place.Store(l.idle.PushBack(c))
+	c.place = l.loose.PushBack(c)
 	if l.open++; l.open > l.limit {
-		return l.idle.Front().Value.(*conn)
+		return l.loose.Front().Value.(*conn)
 	}
 	return nil
 }
 
-// Idle says that a connection of a Listener, or TLS over one, may be closed until it next receives.
-func Idle(accepted net.Conn) {
+// Keep spares a connection of a Listener, or TLS over one. It does nothing for any other.
+func Keep(accepted net.Conn) {
 	if c, ok := unwrap(accepted); ok {
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
-		if !c.closed && c.place.Load() == nil {
-			c.place.Store(c.listener.idle.PushBack(c))
+		c.unlist()
+	}
+}
+
+// Release undoes Keep. The connection then counts as new, and once more at its next byte, which may begin a request.
+func Release(accepted net.Conn) {
+	if c, ok := unwrap(accepted); ok {
+		c.listener.mu.Lock()
+		defer c.listener.mu.Unlock()
+		if c.unlist(); !c.closed {
+			c.place = c.listener.loose.PushBack(c)
+			c.resting.Store(true)
 		}
 	}
+}
+
+type connKey struct{}
+
+// WithConn is an http.Server's ConnContext, for Conn.
+func WithConn(ctx context.Context, accepted net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, accepted)
+}
+
+// Conn returns the connection of a request's context, or nil.
+func Conn(ctx context.Context) net.Conn {
+	accepted, _ := ctx.Value(connKey{}).(net.Conn)
+	return accepted
+}
+
+// KeepMembers is the ConnContext of a server that demands a client's certificate. It keeps each connection whose handshake succeeds.
+func KeepMembers(ctx context.Context, accepted net.Conn) context.Context {
+	if secure, ok := accepted.(*tls.Conn); ok {
+		go func() {
+			if secure.HandshakeContext(ctx) == nil { // the server's own call shares it, and sets its deadline
+				Keep(secure)
+			}
+		}()
+	}
+	return WithConn(ctx, accepted)
 }
 
 // Reset ends such a connection without waiting for what it has yet to send, and tells the other end at once.
@@ -121,16 +158,19 @@ func unwrap(accepted net.Conn) (*conn, bool) {
 type conn struct {
 	net.Conn
 	listener *Listener
-	// The listener's lock guards changes to these.
-	place  atomic.Pointer[list.Element] // among the idle, or nil
+	resting  atomic.Bool // from Release until its next byte
+	// The listener's lock guards these.
+	place  *list.Element // among the loose, or nil
 	closed bool
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 && c.place.Load() != nil {
+	if n > 0 && c.resting.Swap(false) {
 		c.listener.mu.Lock()
-		c.leaveIdle()
+		if c.place != nil {
+			c.listener.loose.MoveToBack(c.place)
+		}
 		c.listener.mu.Unlock()
 	}
 	return n, err
@@ -141,7 +181,7 @@ func (c *conn) Close() error {
 	if !c.closed {
 		c.closed = true
 		c.listener.open--
-		c.leaveIdle()
+		c.unlist()
 	}
 	c.listener.mu.Unlock()
 	return c.Conn.Close()
@@ -155,8 +195,9 @@ func (c *conn) SyscallConn() (syscall.RawConn, error) {
 	return nil, errors.ErrUnsupported
 }
 
-func (c *conn) leaveIdle() {
-	if place := c.place.Swap(nil); place != nil {
-		c.listener.idle.Remove(place)
+func (c *conn) unlist() {
+	if c.place != nil {
+		c.listener.loose.Remove(c.place)
+		c.place = nil
 	}
 }

@@ -158,8 +158,8 @@ func (s sink) store(stats store.Stats) {
 func (s sink) port(name string, stats connlimit.Stats) {
 	s.gauge("connections", "Open TCP connections.", float64(stats.Open), "port", name)
 	s.gauge("connections_limit", "A port's share of the limit on open files.", float64(stats.Limit), "port", name)
-	s.counter("connections_evicted_total", "Idle connections closed to make space for new ones.", stats.Evicted, "port", name)
-	s.counter("connections_refused_total", "New connections closed because a port was full of busy ones.", stats.Refused, "port", name)
+	s.counter("connections_evicted_total", "Connections that were idle or had shown no credential, closed to make space for new ones.", stats.Evicted, "port", name)
+	s.counter("connections_refused_total", "New connections closed because a port was full of those that had shown a credential.", stats.Refused, "port", name)
 }
 
 func (s sink) turn(stats turn.Stats) {

@@ -22,6 +22,8 @@ const (
 	tlsWaitsFor = 4 * time.Second
 	// spareConnections stay open to the API, and to refuse joins, when the WebSockets are at their limit.
 	spareConnections = 4000
+	// turnConnections allows TCP and TLS to a full relay's 4,500 people, and as many on standby.
+	turnConnections = 18_000
 )
 
 // shares are how many connections each port may hold.
@@ -33,7 +35,7 @@ func shareOut(descriptors, maxWebSockets, turnPorts int) (s shares) {
 	s.peers, s.metrics, s.http = descriptors/20, max(1, descriptors/100), descriptors*84/100
 	if turnPorts > 0 {
 		const each = 2 // a TURN connection also has a UDP socket
-		s.turn = descriptors * 30 / 100 / each / turnPorts
+		s.turn = min(descriptors*30/100/each, turnConnections) / turnPorts
 		s.http -= s.turn * each * turnPorts
 	}
 	s.webSockets = min(maxWebSockets, s.http*9/10)

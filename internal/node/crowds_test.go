@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -8,6 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
@@ -25,8 +29,19 @@ func TestThePortsTogetherLeaveDescriptorsForTheRest(t *testing.T) {
 	}
 }
 
-func TestIdleConnectionsOnEveryPortHarmNoCallAndBarNoJoin(t *testing.T) {
+func TestStrangersOnEveryPortHarmNoCallAndBarNoJoin(t *testing.T) {
 	t.Parallel()
+	for name, says := range map[string]string{
+		"idle":     "",
+		"one byte": "G",
+		"refused, and slow to close": "GET " + protocol.Path + " HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n" +
+			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) { testStrangers(t, says) })
+	}
+}
+
+func testStrangers(t *testing.T, says string) {
 	const descriptors = 400
 	limited := filepath.Join(t.TempDir(), "limited")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d && exec %q \"$@\"\n", descriptors, harnesstest.Binary(t))
@@ -46,6 +61,8 @@ func TestIdleConnectionsOnEveryPortHarmNoCallAndBarNoJoin(t *testing.T) {
 		for range descriptors * 11 / 10 {
 			conn := must(net.Dial("tcp", address))
 			defer conn.Close()
+			_, _ = conn.Write([]byte(says))
+			time.Sleep(time.Millisecond) // for the node to read it
 		}
 	}
 
@@ -55,7 +72,40 @@ func TestIdleConnectionsOnEveryPortHarmNoCallAndBarNoJoin(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	enter(t, n.URL, joinAs(tokens["bob"]))
+	dial(t, n.URL, joinAs(tokens["bob"])).expect(protocol.TypeWelcome)
 	ann.send(protocol.Message{Type: protocol.TypePing, ID: 1})
 	ann.expect(protocol.TypePong)
+}
+
+func TestARemovalVoidsTURNCredentials(t *testing.T) {
+	t.Parallel()
+	address := freeAddress(t)
+	n := newSite(t).start("first", "--turn-listen", address)
+	var welcome protocol.Message
+	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+	eventually(t, "join", func(context.Context) error {
+		if welcome = dial(t, n.url, join).next(protocol.TypeWelcome); welcome.Error != nil {
+			return welcome.Error
+		}
+		return nil
+	})
+	allocate := func() error {
+		conn := must(net.Dial("tcp", address))
+		defer conn.Close()
+		client := must(pion.NewClient(&pion.ClientConfig{
+			TURNServerAddr: address, Conn: pion.NewSTUNConn(conn), RTO: time.Second,
+			Username: welcome.ICEServers[0].Username, Password: welcome.ICEServers[0].Credential,
+		}))
+		defer client.Close()
+		_ = client.Listen()
+		_, err := client.Allocate()
+		return err
+	}
+	if err := allocate(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "remove", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
+	if allocate() == nil {
+		t.Error("a removed member got an allocation")
+	}
 }

@@ -24,6 +24,8 @@ const (
 	// under the 15 s after which a first call that was sent into a cut must be void.
 	requestWithin = 14 * time.Second
 	idleFor       = time.Minute
+	// answerWithin covers a page's largest file on a bad link, and frees the buffers of one who never reads.
+	answerWithin = time.Minute
 	// maxHeaderBytes has room for a token and a browser's cookies.
 	maxHeaderBytes = 32 << 10
 	readyWithin    = time.Second
@@ -63,15 +65,27 @@ func (n *node) serveHTTP(sockets *sockets) {
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
-	n.serve(listener, api.NoteAnswers(mux))
+	n.serve(listener, api.NoteAnswers(n.favourAPIKey(mux)))
+}
+
+// favourAPIKey lets a request with the key keep its connection, for as long as its answer takes.
+func (n *node) favourAPIKey(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if api.Authorize(r, n.keys.APIKeys) == nil {
+			connlimit.Keep(connlimit.Conn(r.Context()))
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (n *node) serve(listener net.Listener, handler http.Handler) {
 	server := &http.Server{
 		Handler: handler, ReadTimeout: requestWithin, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
+		WriteTimeout: answerWithin, ConnContext: connlimit.WithConn,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				connlimit.Idle(conn)
+				connlimit.Release(conn)
 			}
 		},
 		// These are about strangers' connections, which could flood the log.

@@ -115,7 +115,7 @@ func (n *node) start() (err error) {
 		return err
 	}
 	n.hub = signal.NewHub(signal.Config{
-		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers,
+		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
 	})
 	n.startCluster(sockets)
@@ -206,9 +206,15 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 	return nil
 }
 
-func (n *node) iceServers(user string) []protocol.ICEServer {
+func (n *node) iceServers(session string) []protocol.ICEServer {
 	if n.turn == nil {
 		return nil
 	}
-	return []protocol.ICEServer{n.turn.Credentials(user)}
+	return []protocol.ICEServer{n.turn.Credentials(session)}
+}
+
+func (n *node) revokeTURN(session string) {
+	if n.turn != nil {
+		n.turn.Revoke(session)
+	}
 }

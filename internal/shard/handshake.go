@@ -57,7 +57,7 @@ func (s *Session) startHandshake() {
 		Peer:     s.answer.Fingerprint,
 		Relay:    true,
 		Workers:  s.shard.engine.workers,
-		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram, 0) }) },
+		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram) }) },
 		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
 	})
 }
@@ -89,3 +89,6 @@ func (s *Session) freeHandshake() {
 
 // HandshakesStalled is how long handshakes have waited with none beginning.
 func (e *Engine) HandshakesStalled() time.Duration { return e.workers.Stalled() }
+
+// Crowded reports whether joins are waiting for the processors, or have next to none.
+func (e *Engine) Crowded() bool { return e.workers.Stalled() > 0 || e.spare() < e.cores/8 }

@@ -7,7 +7,15 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-func (s *Session) send(datagram []byte, expires time.Duration) {
+// send is for all but RTP, which has limits.
+func (s *Session) send(datagram []byte) {
+	if s.dropClosedLeg(); s.leg != nil {
+		datagram = s.leg.Address(datagram)
+	}
+	s.sendOnPath(datagram, 0)
+}
+
+func (s *Session) sendOnPath(datagram []byte, expires time.Duration) {
 	if to := s.path.Current(); to.IsValid() {
 		s.shard.send(datagram, s.local, to, expires)
 		return
@@ -31,17 +39,17 @@ type output struct{ *Session }
 
 func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
 	packet := o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index)
-	if o.leg != nil {
+	if o.dropClosedLeg(); o.leg != nil {
 		if packet = o.stamp(packet, expires); packet == nil {
 			return
 		}
 	}
-	o.send(packet, expires)
+	o.sendOnPath(packet, expires)
 }
 
 func (o output) SendRTCP(packet []byte) {
 	if sealed := o.sender.SealRTCP(o.shard.outbox.Buffer(), packet); len(sealed) > 0 {
-		o.send(sealed, 0)
+		o.send(sealed)
 	} else {
 		o.Desynced() // the key is spent
 	}

@@ -44,7 +44,7 @@ func (s *Session) Contact() (Contact, bool) {
 func (s *Session) Probe() {
 	s.shard.commands.Post(func() {
 		if s.phase == connected {
-			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)), 0)
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
 		}
 	})
 }

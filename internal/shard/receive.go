@@ -55,7 +55,7 @@ func (s *shard) receive() {
 
 func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	s.count(PacketsIn)
-	entered := s.unstamp(p)
+	entered, viaTURN := s.unstamp(p)
 	s.stats.Counters[BytesIn] += uint64(len(p.Data))
 	switch kind := transport.Classify(p.Data); {
 	case now-entered > maxWait:
@@ -65,6 +65,8 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		s.count(DroppedOversized)
 	case kind == transport.Unknown:
 		s.count(DroppedMalformed)
+	case kind == transport.STUN && viaTURN && s.engine.tunnels.Leg(p.From) == nil:
+		s.count(DroppedUnknownSender) // its allocation has ended, so it must prove no address
 	case kind == transport.STUN:
 		s.handleCheck(p)
 	default:
@@ -136,6 +138,9 @@ func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
 
 // claim gives an address to a session, unless another is still using it.
 func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) bool {
+	if holder := s.byAddr[addr]; holder != nil {
+		holder.dropClosedLeg()
+	}
 	if holder := s.byAddr[addr]; holder != nil && holder != session {
 		holder.room.deliver()
 		hold := addrHold

@@ -11,17 +11,20 @@ import (
 
 // For a client on TURN, a shard's socket is not the node's edge. These carry its limits the rest of the way.
 
+// maxLegs is twice the allocations that a session may have at once.
+const maxLegs = 32
+
 // Tunnels is for the node's TURN service.
 func (e *Engine) Tunnels() *tunnel.Hub { return e.tunnels }
 
 // unstamp returns when a packet reached the node, and takes off TURN's stamp if it has one.
-func (s *shard) unstamp(p *udp.Packet) time.Duration {
+func (s *shard) unstamp(p *udp.Packet) (entered time.Duration, viaTURN bool) {
 	packet, arrival, ok := s.engine.tunnels.Arrival(p.Data)
 	if !ok {
-		return p.Arrival
+		return p.Arrival, false
 	}
 	p.Data = packet
-	return min(arrival, p.Arrival)
+	return min(arrival, p.Arrival), true
 }
 
 // stamp returns an RTP packet as it goes to TURN, or nil if it must not.
@@ -45,9 +48,24 @@ func (s *Session) noteAddress() {
 		return
 	}
 	if s.leg, s.legAt = s.shard.engine.tunnels.Leg(to), to; s.leg != nil && !slices.Contains(s.legs, s.leg) {
-		s.legs = append(s.legs, s.leg)
+		if s.legs = append(s.legs, s.leg); len(s.legs) > maxLegs {
+			s.legs[0].Cut()
+			s.legs = slices.Delete(s.legs, 0, 1)
+		}
 	}
 	s.tunnelled.Store(s.leg != nil)
+}
+
+// dropClosedLeg withdraws the address of an allocation that has ended, since its port may go to anybody.
+func (s *Session) dropClosedLeg() {
+	if s.leg == nil || !s.leg.Closed() {
+		return
+	}
+	if s.shard.byAddr[s.legAt] == s {
+		delete(s.shard.byAddr, s.legAt)
+	}
+	s.path.Forget(s.legAt)
+	s.leg, s.legAt = nil, netip.AddrPort{}
 }
 
 // voidResends keeps resends that wait in TURN from leaving under a budget that has changed.

@@ -67,3 +67,32 @@ func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
 		t.Error("what waits in TURN outlives the session")
 	}
 }
+
+func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	b.conn = r.socket()
+	leg := r.engine.Tunnels().Open(b.conn.Addr(), func() {})
+	r.clients = []*client{a}
+	arrived := func() (media int) {
+		b.send(r.engine.Tunnels().StampArrival(b.check(), udp.Now()))
+		b.speak()
+		a.speak()
+		for _, p := range b.conn.Receive(r.inbox) {
+			if transport.Classify(p.Data) == transport.RTP {
+				media++
+			}
+		}
+		return media
+	}
+	r.until("a packet for TURN", func() bool { return arrived() > 0 })
+	leg.Close()
+	r.until("the first packet that is withheld", func() bool { arrived(); return r.counted(SendsWithoutConsent) > 0 })
+	arrived()
+	r.until("more of them", func() bool {
+		if arrived() > 0 {
+			t.Fatal("the port's next holder is sent the session's media")
+		}
+		return r.counted(SendsWithoutConsent) > 20
+	})
+}

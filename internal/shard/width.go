@@ -36,8 +36,8 @@ func (s *Session) Narrow() (narrow bool) {
 		narrow = w.smallReplies >= provingSmallReplies
 		for range min(1+w.smallReplies, probesPerRound) { // one is usually enough, and a thin link feels more
 			// The large one goes first, so that a queue which is nearly full does not favour the small.
-			s.send(transport.NewLargeProbe(s.ice, s.answer.ICE, s.probeID(largeProbe), videoDatagram), 0)
-			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(smallProbe)), 0)
+			s.send(transport.NewLargeProbe(s.ice, s.answer.ICE, s.probeID(largeProbe), videoDatagram))
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(smallProbe)))
 		}
 	})
 	return narrow

@@ -1,12 +1,15 @@
 package signal
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
@@ -22,6 +25,32 @@ type pacer interface {
 type door struct {
 	newLessons, running, leaving pacer
 	parties                      singleflight.Group // by room
+
+	mu    sync.Mutex
+	dials map[dialler]int // that are waiting, or being admitted
+}
+
+// dialler is whom a token stands for.
+type dialler struct{ room, member, incarnation string }
+
+// enter counts a member's dial until leave, unless they have as many under way as they may make at once.
+func (d *door) enter(who dialler) (leave func(), ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.dials[who] >= joinBurst {
+		return nil, false
+	}
+	if d.dials == nil {
+		d.dials = map[dialler]int{}
+	}
+	d.dials[who]++
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.dials[who]--; d.dials[who] == 0 {
+			delete(d.dials, who)
+		}
+	}, true
 }
 
 // pass runs admit once a dial may go on, or returns false if its client has gone. The members of a lesson
@@ -64,14 +93,26 @@ func (d *door) leave() { _ = d.leaving.Wait(context.Background()) }
 // ServeHTTP serves protocol.Path.
 func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	join, refusal := protocol.ParseJoin(r)
-	var roomID string // all bad tokens share a place
+	conn, admitted := connlimit.Conn(r.Context()), false
+	var roomID string // all who will be refused share a place
 	if claims, err := h.config.Tokens.Verify(join.Token, h.config.Clock.Now()); err == nil {
-		roomID = claims.Room
+		if leave, ok := h.door.enter(dialler{claims.Room, claims.Member, claims.Incarnation}); ok {
+			defer leave()
+			roomID = claims.Room
+			connlimit.Keep(conn)
+		} else {
+			refusal = cmp.Or(refusal, protocol.NewError(protocol.CodeUnavailable, "this member has too many joins under way"))
+		}
 	}
 	h.mu.Lock()
 	isHere := h.lessons[roomID] != nil
 	h.mu.Unlock()
-	if !h.door.pass(r.Context(), roomID, isHere, func() { h.accept(w, r, join, refusal) }) {
+	if !h.door.pass(r.Context(), roomID, isHere, func() { admitted = h.accept(w, r, join, refusal) }) {
 		h.count("gave_up_waiting")
+	}
+	if admitted {
+		connlimit.Keep(conn) // its token may have been judged by a clock that has since settled
+	} else {
+		connlimit.Release(conn)
 	}
 }

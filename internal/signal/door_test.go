@@ -63,3 +63,18 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		}
 	})
 }
+
+func TestOneMembersDialsCannotFillTheDoor(t *testing.T) {
+	var d door
+	ann := dialler{"maths", "ann", "1"}
+	var leave func()
+	for range joinBurst {
+		leave, _ = d.enter(ann)
+	}
+	_, more := d.enter(ann)
+	_, successor := d.enter(dialler{"maths", "ann", "2"})
+	leave()
+	if _, again := d.enter(ann); more || !successor || !again {
+		t.Errorf("one too many got in: %v; the id's next holder: %v; one after another had left: %v", more, successor, again)
+	}
+}

@@ -27,8 +27,9 @@ type Config struct {
 	Engine *shard.Engine
 	Tokens *token.Keyring
 	Clock  *wallclock.Clock
-	// ICEServers, unless nil, returns the TURN servers for one member.
-	ICEServers func(user string) []protocol.ICEServer
+	// ICEServers, unless nil, returns the TURN servers for one session. RevokeTURN is then called at its end, and must not wait.
+	ICEServers func(session string) []protocol.ICEServer
+	RevokeTURN func(session string)
 	// ObserveLink takes each periodic sample of a link.
 	ObserveLink    func(media.PeerStats)
 	MaxConnections int
@@ -62,7 +63,7 @@ type Hub struct {
 	door   door
 	turns  turns
 
-	connections atomic.Int64 // open WebSockets
+	connections atomic.Int64 // open WebSockets that have not been refused
 	sessions    atomic.Int64
 	mirrors     atomic.Uint64 // sent so far
 	closed      atomic.Bool
@@ -83,7 +84,7 @@ func NewHub(config Config) *Hub {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
 	return &Hub{
-		config: config, run: rand.Uint64(), turns: make(turns, turnsPerCore*shard.Cores()),
+		config: config, run: rand.Uint64(), turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
 		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
 		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
 	}

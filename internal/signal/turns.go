@@ -11,24 +11,49 @@ const (
 	turnsPerCore = 128
 	// turnWithin leaves time for the store before a client gives up on its welcome.
 	turnWithin = 2 * time.Second
-	// turnLasts keeps a client that never connects from holding others up. It is
-	// longer than a client waits for its media, so few turns end that way.
+	// turnLasts is longer than a client waits for its media, so few turns end that way in a crowd.
 	turnLasts = 3 * time.Second
+	// reviewTurnEvery frees turns faster than the door lets joins in.
+	reviewTurnEvery = 250 * time.Millisecond
 )
 
 // turns bounds the joins that are under way, from admission until the media is
 // connected, and lets the others wait in order. If a crowd shared the processors
 // evenly, each would give up half done and start again, and nobody would get in.
-type turns chan struct{}
+type turns struct {
+	taken chan struct{}
+	// crowded reports whether joins are waiting for the processors.
+	crowded func() bool
+}
 
-// take waits for a turn. Its done may be called any number of times.
-func (t turns) take() (done func(), ok bool) {
+// turn is one join's.
+type turn struct {
+	// end may be called any number of times.
+	end     func()
+	crowded func() bool
+	until   time.Time
+}
+
+// take waits for a turn.
+func (t turns) take() (turn, bool) {
 	select {
-	case t <- struct{}{}:
+	case t.taken <- struct{}{}:
 	case <-time.After(turnWithin):
-		return nil, false
+		return turn{}, false
 	}
-	done = sync.OnceFunc(func() { <-t })
-	time.AfterFunc(turnLasts, done)
-	return done, true
+	end := sync.OnceFunc(func() { <-t.taken })
+	time.AfterFunc(turnLasts, end)
+	return turn{end: end, crowded: t.crowded, until: time.Now().Add(turnLasts)}, true
+}
+
+// awaitClient says that the join is admitted. From then on it keeps its turn only while the relay may be
+// what it waits for, so that clients who are slow, or never connect, hold up nobody.
+func (t turn) awaitClient() {
+	time.AfterFunc(reviewTurnEvery, func() {
+		if t.crowded() && time.Now().Before(t.until) {
+			t.awaitClient()
+		} else {
+			t.end()
+		}
+	})
 }

@@ -8,13 +8,13 @@ import (
 
 func TestAJoinWaitsForATurnAndIsRefusedIfNoneComes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		one, began := make(turns, 1), time.Now()
-		done, _ := one.take()
-		time.AfterFunc(time.Second, done)
+		one, began := turns{taken: make(chan struct{}, 1)}, time.Now()
+		first, _ := one.take()
+		time.AfterFunc(time.Second, first.end)
 		if _, ok := one.take(); !ok || time.Since(began) != time.Second {
 			t.Fatalf("the second join's turn came after %v: %v", time.Since(began), ok)
 		}
-		done() // again, which must not end the second's turn
+		first.end() // again, which must not end the second's turn
 		if _, ok := one.take(); ok {
 			t.Error("a third join got in beside the second")
 		}
@@ -22,4 +22,18 @@ func TestAJoinWaitsForATurnAndIsRefusedIfNoneComes(t *testing.T) {
 			t.Errorf("a join that never finished held its turn until %v", time.Since(began))
 		}
 	})
+}
+
+func TestAJoinThatWaitsForItsClientKeepsItsTurnOnlyInACrowd(t *testing.T) {
+	for _, crowdFor := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			one := turns{make(chan struct{}, 1), func() bool { return time.Since(began) <= crowdFor }}
+			idle, _ := one.take()
+			idle.awaitClient()
+			if _, ok := one.take(); !ok || time.Since(began) != crowdFor+reviewTurnEvery {
+				t.Errorf("with a crowd for %v, the next turn came after %v: %v", crowdFor, time.Since(began), ok)
+			}
+		})
+	}
 }

@@ -9,12 +9,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // Hub is one node's tunnels. Without one, nothing is stamped.
 type Hub struct {
-	key  uint64   // ends each stamp, so that nobody outside the process can make one
-	legs sync.Map // by the address of the allocation's socket
+	key    uint64 // ends each stamp, so that nobody outside the process can make one
+	opened atomic.Uint32
+	legs   sync.Map // by the address of the allocation's socket
 }
 
 // NewHub returns a Hub with no legs.
@@ -52,8 +55,10 @@ type Leg struct {
 	// Cut ends the connection, and discards all that waits for it, in the kernel too. It may be called again.
 	Cut func()
 
-	hub  *Hub
-	addr netip.AddrPort
+	hub    *Hub
+	addr   netip.AddrPort
+	id     uint32 // since a later leg may have the same address
+	closed atomic.Bool
 	// A resend leaves only under the terms that it was paid for on.
 	terms  atomic.Uint32
 	unsent atomic.Int64 // bytes of first sends that never left, and still have their tokens
@@ -65,6 +70,7 @@ type Leg struct {
 func (h *Hub) Open(addr netip.AddrPort, cut func()) *Leg {
 	leg := &Leg{Cut: cut, hub: h, addr: addr}
 	if h != nil {
+		leg.id = h.opened.Add(1)
 		h.legs.Store(addr, leg)
 	}
 	return leg
@@ -72,10 +78,14 @@ func (h *Hub) Open(addr netip.AddrPort, cut func()) *Leg {
 
 // Close withdraws the leg.
 func (l *Leg) Close() {
+	l.closed.Store(true)
 	if l.hub != nil {
 		l.hub.legs.CompareAndDelete(l.addr, l)
 	}
 }
+
+// Closed reports whether the leg's address may be someone else's.
+func (l *Leg) Closed() bool { return l.closed.Load() }
 
 // Leg returns the leg at an address, or nil.
 func (h *Hub) Leg(addr netip.AddrPort) *Leg {
@@ -93,22 +103,30 @@ type Limits struct {
 	Resend bool
 }
 
-// limitsSize is SendBy, GoneBy, Resend, the terms, and the bytes of earlier first sends.
-const limitsSize = 8 + 8 + 1 + 4 + 4
+// limitsSize is SendBy, GoneBy, the terms, the bytes of earlier first sends, the leg's id, and Resend.
+const limitsSize = 8 + 8 + 4 + 4 + 4 + 1
+
+// Address marks a packet that has no limits as this leg's.
+func (l *Leg) Address(packet []byte) []byte { return l.appendStamp(packet, Limits{}) }
 
 // Stamp appends a packet's limits. It also returns the bytes of first sends that have been lost in the node since
 // the last call. They earn no tokens, so a resend must then not be sent. Only the session's shard may call it.
 func (l *Leg) Stamp(packet []byte, limits Limits) (stamped []byte, unsent int) {
-	terms := l.terms.Load() // first: a loss that is found later then voids this packet too
-	stamped = order.AppendUint64(order.AppendUint64(packet, uint64(limits.SendBy)), uint64(limits.GoneBy))
-	stamped = order.AppendUint32(order.AppendUint32(stamped, terms), l.stamped)
-	if limits.Resend {
-		stamped = append(stamped, 1)
-	} else {
-		stamped = append(stamped, 0)
+	stamped = l.appendStamp(packet, limits) // first: a loss that is found later then voids this packet too
+	if !limits.Resend {
 		l.stamped += uint32(len(packet))
 	}
-	return order.AppendUint64(stamped, l.hub.key), int(l.unsent.Swap(0))
+	return stamped, int(l.unsent.Swap(0))
+}
+
+func (l *Leg) appendStamp(packet []byte, limits Limits) []byte {
+	stamped := order.AppendUint64(order.AppendUint64(packet, uint64(limits.SendBy)), uint64(limits.GoneBy))
+	stamped = order.AppendUint32(order.AppendUint32(order.AppendUint32(stamped, l.terms.Load()), l.stamped), l.id)
+	var resend byte
+	if limits.Resend {
+		resend = 1
+	}
+	return order.AppendUint64(append(stamped, resend), l.hub.key)
 }
 
 // VoidResends stops the resends that have been stamped so far, as when the budget has changed.
@@ -117,15 +135,21 @@ func (l *Leg) VoidResends() { l.terms.Add(1) }
 // Parcel is a packet on its way out.
 type Parcel struct {
 	Packet []byte
-	Limits // zero if it had no stamp
-	terms  uint32
+	Limits // zero for all but RTP
+	// Stray says that it is not for this leg, and must not leave.
+	Stray bool
+	terms uint32
 }
 
 // Unpack undoes Stamp. Only the allocation's reader may call it, and then Sent if the packet leaves.
 func (l *Leg) Unpack(stamped []byte) Parcel {
 	packet, stamp := l.hub.split(stamped, limitsSize)
 	if stamp == nil {
-		return Parcel{Packet: packet}
+		// Only checks and their replies go to an address that is no session's path.
+		return Parcel{Packet: packet, Stray: l.hub != nil && transport.Classify(packet) != transport.STUN}
+	}
+	if order.Uint32(stamp[24:]) != l.id {
+		return Parcel{Stray: true}
 	}
 	// This finds the packets that a full socket dropped, as well as those that were too late.
 	if lost := int32(order.Uint32(stamp[20:]) - l.accounted); lost > 0 {
@@ -133,7 +157,7 @@ func (l *Leg) Unpack(stamped []byte) Parcel {
 		l.unsent.Add(int64(lost))
 		l.VoidResends()
 	}
-	limits := Limits{SendBy: time.Duration(order.Uint64(stamp)), GoneBy: time.Duration(order.Uint64(stamp[8:])), Resend: stamp[24] == 1}
+	limits := Limits{SendBy: time.Duration(order.Uint64(stamp)), GoneBy: time.Duration(order.Uint64(stamp[8:])), Resend: stamp[28] == 1}
 	return Parcel{Packet: packet, Limits: limits, terms: order.Uint32(stamp[16:])}
 }
 

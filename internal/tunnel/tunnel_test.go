@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,5 +41,23 @@ func TestAFirstSendThatNeverLeavesPaysForNoResend(t *testing.T) {
 	}
 	if !leg.Void(leg.Unpack(stamp(50, true))) {
 		t.Error("the last first send was never seen, and a resend after it may leave")
+	}
+}
+
+func TestALegTakesNothingThatWasMeantForTheLastAtItsAddress(t *testing.T) {
+	hub, rtp := NewHub(), append([]byte{0x80, 96}, make([]byte, 100)...)
+	earlier := hub.Open(netip.AddrPort{}, nil)
+	earlier.Stamp(rtp, Limits{SendBy: 1})
+	media, _ := earlier.Stamp(slices.Clone(rtp), Limits{SendBy: 1})
+	earlier.Close()
+	later := hub.Open(netip.AddrPort{}, nil)
+	for _, foreign := range [][]byte{media, earlier.Address([]byte("a report")), rtp} {
+		if !later.Unpack(foreign).Stray {
+			t.Errorf("%x may leave", foreign)
+		}
+	}
+	own := later.Unpack(later.Address([]byte("a report")))
+	if _, unsent := later.Stamp(rtp, Limits{SendBy: 1}); own.Stray || string(own.Packet) != "a report" || unsent != 0 {
+		t.Errorf("its own packet is %+v, and it owes for %d bytes", own, unsent)
 	}
 }

@@ -8,20 +8,31 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
-// acceptRetry is the pause after a failed accept, as when descriptors run out.
-const acceptRetry = 100 * time.Millisecond
+const (
+	// acceptRetry is the pause after a failed accept, as when descriptors run out.
+	acceptRetry = 100 * time.Millisecond
+	// A browser makes a few signed requests for an allocation, and then one every few minutes.
+	requestsPerSecond, requestBurst = 20, 200
+	// maxUnallocatedBytes is several times a TLS handshake and the requests for an allocation.
+	maxUnallocatedBytes = 64 << 10
+)
 
-// connections bounds the clients' TCP connections, and closes those that hold no
-// allocation. pion does neither.
+var errOverLimit = errors.New("too many bytes without an allocation")
+
+// connections bounds what each of the clients' TCP connections may ask for, and closes those
+// that hold no allocation. pion does neither.
 type connections struct {
-	limit   int
-	grace   time.Duration
-	refused atomic.Uint64
-	stalled atomic.Uint64 // and so cut
-	pulse   pulse
+	maxChannels int
+	grace       time.Duration
+	refused     atomic.Uint64 // cut for passing a limit
+	stalled     atomic.Uint64 // and so cut
+	pulse       pulse
 
 	mu   sync.Mutex
 	open map[route]*connection
@@ -35,8 +46,13 @@ type connection struct {
 	owner  *connections
 	closer *time.Timer
 
+	allocated, overLimit atomic.Bool
+	channels             atomic.Int64
+	requests             *rate.Limiter
+
 	// These belong to the goroutine that reads the connection.
 	arrival, emptyAt time.Duration
+	unallocatedBytes int
 	// And these to the one that reads the allocation's socket.
 	blockedSince time.Duration
 	drained      drain
@@ -45,11 +61,11 @@ type connection struct {
 	flight  flight
 }
 
-func newConnections(limit int, grace time.Duration) *connections {
-	return &connections{limit: limit, grace: grace, open: map[route]*connection{}}
+func newConnections(grace time.Duration, maxChannels int) *connections {
+	return &connections{maxChannels: maxChannels, grace: grace, open: map[route]*connection{}}
 }
 
-// admit returns nil past the limit, and for what is no socket.
+// admit returns nil for what is no socket.
 func (c *connections) admit(accepted net.Conn) *connection {
 	var raw syscall.RawConn
 	if socket, ok := accepted.(syscall.Conn); ok {
@@ -57,11 +73,11 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) >= c.limit || raw == nil {
+	if raw == nil {
 		c.refused.Add(1)
 		return nil
 	}
-	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now()}
+	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
 	c.open[conn.route()] = conn
@@ -73,6 +89,8 @@ func (c *connections) keep(from, to net.Addr) *connection {
 	conn := c.find(from, to)
 	if conn != nil {
 		conn.closer.Stop()
+		conn.allocated.Store(true)
+		connlimit.Keep(conn.Conn)
 	}
 	return conn
 }
@@ -81,7 +99,40 @@ func (c *connections) keep(from, to net.Addr) *connection {
 func (c *connections) expire(from, to net.Addr) {
 	if conn := c.find(from, to); conn != nil {
 		conn.closer.Reset(c.grace)
+		conn.allocated.Store(false)
+		connlimit.Release(conn.Conn)
 	}
+}
+
+func (c *connections) countRequest(from, to net.Addr) {
+	if conn := c.find(from, to); conn != nil && !conn.requests.Allow() {
+		conn.refuse()
+	}
+}
+
+func (c *connections) countChannels(from, to net.Addr, change int64) {
+	if conn := c.find(from, to); conn != nil && conn.channels.Add(change) > int64(c.maxChannels) {
+		conn.refuse()
+	}
+}
+
+// refuse ends a connection that has passed a limit.
+func (c *connection) refuse() {
+	if !c.overLimit.Swap(true) {
+		c.owner.refused.Add(1)
+		c.cut()
+	}
+}
+
+func (c *connection) Read(b []byte) (int, error) {
+	n, err := c.readDated(b)
+	if !c.allocated.Load() {
+		if c.unallocatedBytes += n; c.unallocatedBytes > maxUnallocatedBytes {
+			c.refuse()
+			return 0, errOverLimit
+		}
+	}
+	return n, err
 }
 
 func (c *connections) find(from, to net.Addr) *connection {

@@ -26,6 +26,7 @@ var (
 type mediaPorts struct {
 	ports         []MediaPort
 	tunnels       *tunnel.Hub
+	passes        *passes
 	sockets       sync.Map // by the very net.Addr that pion was given
 	refused, late atomic.Uint64
 }
@@ -55,7 +56,11 @@ func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net
 		return nil, nil, err
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // the shards warn if the system allows less
-	socket := &relaySocket{PacketConn: conn, ports: ports, all: m}
+	socket := &relaySocket{PacketConn: conn, ports: ports, all: m, user: config.UserID}
+	if err := m.passes.hold(socket); err != nil {
+		_ = conn.Close()
+		return nil, nil, err
+	}
 	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), socket.cut)
 	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
 	socket.relayed = net.UDPAddrFromAddrPort(relayed)
@@ -65,8 +70,11 @@ func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net
 
 // attach gives an allocation's socket its client. Until then it forwards nothing.
 func (m *mediaPorts) attach(relayed net.Addr, client *connection) {
-	if socket, ok := m.sockets.Load(relayed); ok {
-		socket.(*relaySocket).client.Store(client)
+	if found, ok := m.sockets.Load(relayed); ok {
+		socket := found.(*relaySocket)
+		if socket.client.Store(client); !m.passes.admits(socket.user) {
+			socket.cut() // it was revoked while there was nothing to cut
+		}
 	}
 }
 
@@ -85,6 +93,7 @@ type relaySocket struct {
 	// and a client has no permission for a reply that bears the other's address.
 	ports   []MediaPort
 	all     *mediaPorts
+	user    string
 	relayed net.Addr
 	leg     *tunnel.Leg
 	client  atomic.Pointer[connection]
@@ -111,12 +120,12 @@ func (r *relaySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		}
 		client := r.client.Load()
 		port := slices.IndexFunc(r.ports, func(port MediaPort) bool { return port.Local == addrPort(from) })
-		if port < 0 || client == nil {
+		parcel := r.leg.Unpack(buffer[:n])
+		if port < 0 || client == nil || parcel.Stray {
 			r.all.refused.Add(1)
 			continue
 		}
 		client.writing.Store(0)
-		parcel := r.leg.Unpack(buffer[:n])
 		if !client.clear(parcel) || r.leg.Void(parcel) {
 			r.all.late.Add(1)
 			continue
@@ -135,6 +144,7 @@ func (r *relaySocket) cut() {
 
 func (r *relaySocket) Close() error {
 	r.leg.Close()
+	r.all.passes.release(r)
 	r.all.sockets.Delete(r.relayed)
 	return r.PacketConn.Close()
 }

@@ -34,8 +34,8 @@ func ready(fd uintptr, events int16) bool {
 	return n != 0
 }
 
-// Read keeps `arrival` at the earliest time at which the bytes that it returns can have reached the kernel.
-func (c *connection) Read(b []byte) (int, error) {
+// readDated keeps `arrival` at the earliest time at which the bytes that it returns can have reached the kernel.
+func (c *connection) readDated(b []byte) (int, error) {
 	if began := udp.Now(); c.awaitBytes() {
 		c.emptyAt = max(began, c.owner.pulse.awakeUntil())
 	}

@@ -14,8 +14,8 @@ func (c *connection) awaitAllSent(time.Duration) bool { return true }
 func (c *connection) sendsAtOnce(int) bool            { return true }
 func (c *connection) unacknowledged() uint64          { return 0 }
 
-// Read dates bytes by when they were read.
-func (c *connection) Read(b []byte) (int, error) {
+// readDated dates bytes by when they were read.
+func (c *connection) readDated(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.emptyAt = c.owner.pulse.awakeUntil()
 	c.arrival = c.emptyAt

@@ -7,23 +7,14 @@ package turn
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"strconv"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pion/logging"
-	"github.com/pion/stun/v4"
 	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -31,15 +22,11 @@ import (
 )
 
 const (
-	realm = "brightrelay"
-	// credentialLife covers a slow join. Every new session gets new credentials.
-	credentialLife = 2 * time.Minute
-	// maxConnections allows TCP and TLS to a full relay's 4,500 people, and as many on standby.
-	maxConnections = 18_000
-	// maxAllocationsPerUser allows TCP and TLS on a few interfaces, across a reconnect.
-	maxAllocationsPerUser = 16
 	// allocateWithin is how long a connection may stay without an allocation.
 	allocateWithin = 15 * time.Second
+	// spareChannels are allowed beyond one for each media port. pion closes an allocation's channels
+	// in quadratic time, under a lock that every client's packets need.
+	spareChannels = 16
 )
 
 // MediaPort is one of the node's media sockets.
@@ -54,6 +41,7 @@ type MediaPort struct {
 // Config describes a node's TURN service. It needs at least one listener.
 type Config struct {
 	// TCP and TLS are plain TCP listeners whose connections are syscall.Conns, or nil. The Server closes them.
+	// It tells a connlimit.Listener to keep each connection that has an allocation.
 	TCP, TLS net.Listener
 	// TCPAddress and TLSAddress are the listeners' advertised host:port.
 	TCPAddress, TLSAddress string
@@ -76,14 +64,10 @@ type Stats struct {
 type Server struct {
 	pion   *pion.Server
 	urls   []string
-	secret string // never leaves the process: only this node checks what it issued
+	passes *passes
 	conns  *connections
 	ports  *mediaPorts
 	stop   context.CancelFunc
-
-	mu                 sync.Mutex
-	allocations        map[string]int // by user
-	refusedAllocations atomic.Uint64
 }
 
 // Start serves TURN on the configured listeners until Close.
@@ -94,12 +78,8 @@ func Start(config Config) (*Server, error) {
 	if config.TLS != nil && config.TLSConfig == nil {
 		return nil, errors.New("turn: the TLS listener needs a certificate")
 	}
-	s := &Server{
-		secret:      rand.Text(),
-		conns:       newConnections(maxConnections, allocateWithin),
-		ports:       &mediaPorts{ports: config.Media, tunnels: config.Tunnels},
-		allocations: map[string]int{},
-	}
+	s := &Server{passes: newPasses(), conns: newConnections(allocateWithin, len(config.Media)+spareChannels)}
+	s.ports = &mediaPorts{ports: config.Media, tunnels: config.Tunnels, passes: s.passes}
 	var listeners []pion.ListenerConfig
 	add := func(listener net.Listener, url string) {
 		s.urls = append(s.urls, url+"?transport=tcp")
@@ -121,21 +101,12 @@ func Start(config Config) (*Server, error) {
 		Realm:           realm,
 		ListenerConfigs: listeners,
 		LoggerFactory:   silent,
-		AuthHandler:     s.authenticate,
-		QuotaHandler:    s.withinQuota,
+		AuthHandler:     s.passes.authenticate,
+		QuotaHandler:    func(user, _ string, _ net.Addr) bool { return s.passes.hasPlace(user) },
 		// Browsers name no family, and pion would go by how they came. A client that
 		// came over IPv6 could then not reach media ports that have only IPv4.
 		StrictAddressFamily: len(s.ports.family(true)) > 0,
-		EventHandler: pion.EventHandler{
-			OnAllocationCreated: func(from, to net.Addr, _, user, _ string, relayed net.Addr, _ int) {
-				s.ports.attach(relayed, s.conns.keep(from, to))
-				s.count(user, 1)
-			},
-			OnAllocationDeleted: func(from, to net.Addr, _, user, _ string) {
-				s.conns.expire(from, to)
-				s.count(user, -1)
-			},
-		},
+		EventHandler:        s.events(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("turn: %w", err)
@@ -146,60 +117,37 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
-// Credentials lets one member open allocations for the next two minutes. The
-// user is any string that is the same for all of a member's sessions.
-func (s *Server) Credentials(user string) protocol.ICEServer {
-	return s.credentialsUntil(user, time.Now().Add(credentialLife))
-}
-
-func (s *Server) credentialsUntil(user string, expiry time.Time) protocol.ICEServer {
-	// Plain TURN sends the user name in the clear, so it is a pseudonym.
-	username := fmt.Sprintf("%d:%s", expiry.Unix(), s.sign("user "+user))
-	return protocol.ICEServer{URLs: s.urls, Username: username, Credential: s.sign(username)}
-}
-
-func (s *Server) sign(text string) string {
-	mac := hmac.New(sha256.New, []byte(s.secret))
-	mac.Write([]byte(text))
-	return hex.EncodeToString(mac.Sum(nil)[:16])
-}
-
-// authenticate applies the expiry to new allocations only. A browser renews its
-// allocation with the first credentials for as long as the lesson lasts.
-func (s *Server) authenticate(request *pion.RequestAttributes) (user string, key []byte, ok bool) {
-	until, user, _ := strings.Cut(request.Username, ":")
-	expiry, err := strconv.ParseInt(until, 10, 64)
-	if err != nil || request.Method == stun.MethodAllocate && time.Now().Unix() > expiry {
-		s.refusedAllocations.Add(1)
-		return "", nil, false
-	}
-	return user, pion.GenerateAuthKey(request.Username, realm, s.sign(request.Username)), true
-}
-
-func (s *Server) withinQuota(user, _ string, _ net.Addr) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.allocations[user] >= maxAllocationsPerUser {
-		s.refusedAllocations.Add(1)
-		return false
-	}
-	return true
-}
-
-func (s *Server) count(user string, change int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.allocations[user] += change; s.allocations[user] <= 0 {
-		delete(s.allocations, user)
+func (s *Server) events() pion.EventHandler {
+	return pion.EventHandler{
+		OnAuth: func(from, to net.Addr, _, _, _, _ string, _ bool) { s.conns.countRequest(from, to) },
+		OnAllocationCreated: func(from, to net.Addr, _, _, _ string, relayed net.Addr, _ int) {
+			s.ports.attach(relayed, s.conns.keep(from, to))
+		},
+		OnAllocationDeleted: func(from, to net.Addr, _, _, _ string) { s.conns.expire(from, to) },
+		OnChannelCreated:    func(from, to net.Addr, _, _, _ string, _, _ net.Addr, _ uint16) { s.conns.countChannels(from, to, 1) },
+		OnChannelDeleted:    func(from, to net.Addr, _, _, _ string, _, _ net.Addr, _ uint16) { s.conns.countChannels(from, to, -1) },
 	}
 }
+
+// Credentials lets a session open allocations for the next two minutes, and keep them until Revoke, which must follow.
+func (s *Server) Credentials(session string) protocol.ICEServer {
+	return s.credentialsUntil(session, time.Now().Add(credentialLife))
+}
+
+func (s *Server) credentialsUntil(session string, expiry time.Time) protocol.ICEServer {
+	username, password := s.passes.issue(session, expiry)
+	return protocol.ICEServer{URLs: s.urls, Username: username, Credential: password}
+}
+
+// Revoke voids a session's credentials, and cuts the connections of its allocations. It does not wait.
+func (s *Server) Revoke(session string) { s.passes.revoke(session) }
 
 // Stats is for the node's metrics.
 func (s *Server) Stats() Stats {
 	return Stats{
 		Allocations:        s.pion.AllocationCount(),
 		RefusedConnections: s.conns.refused.Load(),
-		RefusedAllocations: s.refusedAllocations.Load(),
+		RefusedAllocations: s.passes.refused.Load(),
 		RefusedPackets:     s.ports.refused.Load(),
 		LatePackets:        s.ports.late.Load(),
 		StalledConnections: s.conns.stalled.Load(),

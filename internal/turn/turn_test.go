@@ -152,13 +152,15 @@ func TestRepliesReachTheClientOfANodeThatListsIPv6First(t *testing.T) {
 }
 
 func TestAllocationHasTheFamilyAndPortAskedForOrFails(t *testing.T) {
-	ports := start(t).ports
-	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{Network: "udp6"}); err == nil {
+	f := start(t)
+	f.Credentials("ada")
+	ports, user := f.ports, f.passes.user("ada")
+	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{UserID: user, Network: "udp6"}); err == nil {
 		t.Errorf("asked for IPv6, and got %v", addr)
 		_ = conn.Close()
 	}
 	taken := int(addrPort(listenUDP(t).LocalAddr()).Port())
-	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{Network: "udp4", RequestedPort: taken}); err == nil {
+	if conn, addr, err := ports.AllocatePacketConn(pion.AllocateListenerConfig{UserID: user, Network: "udp4", RequestedPort: taken}); err == nil {
 		t.Errorf("asked for port %d, and got %v", taken, addr)
 		_ = conn.Close()
 	}
@@ -213,7 +215,7 @@ func TestAnAllocationOutlivesItsCredentials(t *testing.T) {
 	f := start(t)
 	expired := f.credentialsUntil("ada", time.Now().Add(-time.Hour))
 	for _, method := range []stun.Method{stun.MethodRefresh, stun.MethodCreatePermission, stun.MethodChannelBind} {
-		if _, _, ok := f.authenticate(&pion.RequestAttributes{Username: expired.Username, Method: method}); !ok {
+		if _, _, ok := f.passes.authenticate(&pion.RequestAttributes{Username: expired.Username, Method: method}); !ok {
 			t.Errorf("%v is refused in mid-lesson", method)
 		}
 	}
@@ -236,17 +238,12 @@ func TestOneUsersQuotaLeavesOthersAlone(t *testing.T) {
 	must(f.client(t, f.Credentials("bob"), false).Allocate())
 }
 
-func TestClosesConnectionsThatAreIdleOrPastTheLimit(t *testing.T) {
-	for name, conns := range map[string]*connections{
-		"idle":           newConnections(1, time.Millisecond),
-		"past the limit": newConnections(0, time.Hour),
-	} {
-		listener := conns.watch(listenTCP(t))
-		go func() { _, _ = listener.Accept() }()
-		conn := closeAtEnd(t, must(net.Dial("tcp4", listener.Addr().String())))
-		_ = conn.SetDeadline(time.Now().Add(patience))
-		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-			t.Errorf("%s: read gave %v, want the connection closed", name, err)
-		}
+func TestClosesConnectionsThatAreIdle(t *testing.T) {
+	listener := newConnections(time.Millisecond, 0).watch(listenTCP(t))
+	go func() { _, _ = listener.Accept() }()
+	conn := closeAtEnd(t, must(net.Dial("tcp4", listener.Addr().String())))
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("read gave %v, want the connection closed", err)
 	}
 }

@@ -26,16 +26,13 @@ type streams struct {
 	readers map[net.Conn]string // the peer's ID
 }
 
-type connKey struct{}
-
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
-}
+// withConn lets serve find a request's connection, and keeps strangers from displacing it.
+var withConn = connlimit.KeepMembers
 
 // serve passes a request on to etcd, and lists it meanwhile if it is for a stream.
 func (s *streams) serve(raft http.Handler, w http.ResponseWriter, r *http.Request) {
 	if strings.HasPrefix(r.URL.Path, streamPrefix) {
-		conn := r.Context().Value(connKey{}).(net.Conn)
+		conn := connlimit.Conn(r.Context())
 		s.mu.Lock()
 		s.readers[conn] = path.Base(r.URL.Path)
 		s.mu.Unlock()
