@@ -82,13 +82,13 @@ func (e *Endpoint) sendPlain(o *outgoing, n int64) {
 
 func (e *Endpoint) header(o *outgoing, n int64, sendTime time.Duration) []byte {
 	p := o.packet(n)
-	header := wire.AppendAbsSendTime(wire.AppendRTPHeader(e.scratch[:0], wire.RTP{
+	header := wire.AppendRTPHeader(e.scratch[:0], wire.RTP{
 		Marker: p.marker, PayloadType: o.codec.PayloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.SSRC,
-	}), sendTime)
-	if !o.video() {
-		header = wire.AppendAudioLevel(header, p.level)
+	})
+	if o.video() {
+		return wire.AppendAbsSendTime(header, sendTime)
 	}
-	return header
+	return wire.AppendAudioLevel(header, p.level)
 }
 
 func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {

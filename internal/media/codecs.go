@@ -14,13 +14,22 @@ func (s *stream) codecOf(payloadType uint8) *codec.Codec {
 	return s.codec
 }
 
-// decodes is false for a packet whose codec the subscriber lacks. The publisher's answer
+// wasOffered is false for a format that the subscriber lacks. The publisher's answer
 // that ends such packets may overtake the last of them.
+func (sub *subscription) wasOffered(payloadType uint8) bool {
+	config := &sub.down.peer.config
+	if sub.stream.video {
+		return config.PlaysAV1 || payloadType != codec.AV1.PayloadType
+	}
+	return !config.LacksRED || payloadType != sub.stream.codec.REDPayloadType
+}
+
+// decodes is wasOffered for a number, unless that is not held.
 func (sub *subscription) decodes(seq int64) bool {
-	s := sub.stream
-	if sub.down.peer.config.PlaysAV1 || !s.packets.Has(seq) {
+	packets := &sub.stream.packets
+	if !packets.Has(seq) {
 		return true
 	}
-	bytes := s.packets.Bytes(s.packets.At(seq))
-	return bytes == nil || s.codecOf(wire.PayloadType(bytes)) == s.codec
+	bytes := packets.Bytes(packets.At(seq))
+	return bytes == nil || sub.wasOffered(wire.PayloadType(bytes))
 }

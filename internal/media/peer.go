@@ -59,6 +59,8 @@ type PeerConfig struct {
 	ReportsOnRequest bool
 	// PlaysAV1 is set if it accepted that codec, which a video may have in place of its track's own.
 	PlaysAV1 bool
+	// LacksRED is set if it is offered no redundant audio.
+	LacksRED bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
 	CompoundRTCP bool
 }

@@ -155,7 +155,7 @@ func (sub *subscription) start(now time.Duration) bool {
 		return false
 	case s.video && sub.hasKeyframe(now):
 		from = s.keyframes.Newest()
-	case s.video || from <= sub.brokenAt || !sub.mayStartAt(now, from):
+	case s.video || from <= sub.brokenAt || !sub.mayStartAt(now, from) || !sub.decodes(from):
 		return false
 	}
 	if sub.beforeWrap(from) && now-sub.stoppedAt < maxWrapWait {

@@ -30,14 +30,17 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	if d.numbers(sub) {
 		d.enter(now, feedback.Send{Stream: sub.onPath, Seq: uint16(seq), Kind: feedback.First, Copy: uint8(repair.FirstCopy), Flags: flags}, size)
 	}
-	if now-d.peer.sendingSince <= LongestHold && !sub.stale(now, p) {
+	offered := sub.wasOffered(wire.PayloadType(header))
+	if offered && now-d.peer.sendingSince <= LongestHold && !sub.stale(now, p) {
 		d.transmit(now, header, payload, sub.index.of(seq), 0)
 	} else { // To the subscriber, it is lost on the way.
 		d.core.count(counter.DroppedQueued)
 		d.peer.Unsent(size)
 	}
 	d.gather.left(p.Size())
-	sub.repair.OnSentFirst(now, seq, transportSeq)
+	if sub.repair.OnSentFirst(now, seq, transportSeq); !offered {
+		sub.repair.Spoil(seq, seq+1)
+	}
 }
 
 // resend sends a further copy if the bucket can pay for it and keep its reserve.
@@ -74,7 +77,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
-	d.transmit(now, header, payload, index, d.peer.room.budget.Expiry(p.Born()))
+	d.transmit(now, header, payload, index, d.peer.room.budget.Expiry(p.AgedFrom()))
 	d.gather.left(p.Size() + 2)
 	sub.repair.OnSent(now, seq)
 }

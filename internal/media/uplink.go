@@ -112,6 +112,8 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	// A plain resend may repeat its first send time.
 	if extensions.HasAbsSendTime && (s.video || wrapped || advance > 0) {
 		u.estimator.OnPacket(now, extensions.AbsSendTime, size)
+	} else if !s.video {
+		u.estimator.OnUntimed(now, size)
 	}
 }
 

@@ -115,6 +115,7 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 		if err := p.room.claim(p, p.config.Layout.Tracks(answer.Sent, p.last.Publish)); err != nil {
 			return nil, err
 		}
+		answer.LacksRED = !p.config.Features.TakesRED()
 		p.first, first = answer, answer
 	case !continues(p.first, answer):
 		return nil, ErrAnswerChanged

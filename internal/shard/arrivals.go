@@ -1,9 +1,8 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -18,7 +17,7 @@ type arrival struct {
 	session *Session
 	packet  *udp.Packet
 	kind    transport.Kind
-	entered time.Duration
+	entered tunnel.Arrival
 }
 
 // deliver gives a room the media that waits for it, in the order of arrival. Anything else

@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/srtp"
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -58,7 +59,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	entered, viaTURN := s.unstamp(p)
 	s.stats.Counters[BytesIn] += uint64(len(p.Data))
 	switch kind := transport.Classify(p.Data); {
-	case now-entered > maxWait:
+	case now-entered.At > maxWait:
 		s.count(DroppedStale)
 		s.core.Overflowed(p.Arrival)
 	case len(p.Data) > udp.MaxDatagram:
@@ -164,7 +165,7 @@ func (s *Session) handleDTLS(p *udp.Packet) {
 }
 
 // handleMedia counts a packet's age from when it entered the node.
-func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered time.Duration) {
+func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel.Arrival) {
 	if s.receiver == nil {
 		s.shard.count(DroppedInactive)
 		return
@@ -189,7 +190,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered time.D
 		s.shard.count(DroppedOversized)
 		s.shard.core.Overflowed(p.Arrival)
 	case kind == transport.RTP:
-		s.peer.ReceiveRTP(entered, packet)
+		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {

@@ -176,7 +176,7 @@ func (s *Session) join() {
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
-		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1,
+		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
 	})
 	peer.SetOff(udp.Now(), s.off)
 	s.peer, s.sender = peer, srtp.NewSender(s.keys.Send)

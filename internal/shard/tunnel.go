@@ -18,13 +18,13 @@ const maxLegs = 32
 func (e *Engine) Tunnels() *tunnel.Hub { return e.tunnels }
 
 // unstamp returns when a packet reached the node, and takes off TURN's stamp if it has one.
-func (s *shard) unstamp(p *udp.Packet) (entered time.Duration, viaTURN bool) {
+func (s *shard) unstamp(p *udp.Packet) (entered tunnel.Arrival, viaTURN bool) {
 	packet, arrival, ok := s.engine.tunnels.Arrival(p.Data)
 	if !ok {
-		return p.Arrival, false
+		return tunnel.Arrival{At: p.Arrival}, false
 	}
 	p.Data = packet
-	return min(arrival, p.Arrival), true
+	return tunnel.Arrival{At: min(arrival.At, p.Arrival), Held: arrival.Held}, true
 }
 
 // stamp returns an RTP packet as it goes to TURN, or nil if it must not.

@@ -14,7 +14,9 @@ import (
 func TestAPacketsAgeRunsFromWhenItReachedTURN(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))
-	speak := func(ago time.Duration) { a.send(r.engine.Tunnels().StampArrival(a.audio(speech), udp.Now()-ago)) }
+	speak := func(ago time.Duration) {
+		a.send(r.engine.Tunnels().StampArrival(a.audio(speech), tunnel.Arrival{At: udp.Now() - ago}))
+	}
 	r.until("the drops", func() bool { speak(2 * maxWait); return r.counted(DroppedStale) > 5 })
 	if b.audioReceived > 0 {
 		t.Errorf("%d old packets were forwarded", b.audioReceived)
@@ -38,7 +40,7 @@ func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
 		b.send(b.check())
 		b.speak()
 		sentAt = udp.Now()
-		a.send(r.engine.Tunnels().StampArrival(a.audio(speech), sentAt-age))
+		a.send(r.engine.Tunnels().StampArrival(a.audio(speech), tunnel.Arrival{At: sentAt - age}))
 		for _, p := range b.conn.Receive(r.inbox) {
 			if transport.Classify(p.Data) == transport.RTP {
 				first = leg.Unpack(bytes.Clone(p.Data))
@@ -75,7 +77,7 @@ func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
 	leg := r.engine.Tunnels().Open(b.conn.Addr(), func() {})
 	r.clients = []*client{a}
 	arrived := func() (media int) {
-		b.send(r.engine.Tunnels().StampArrival(b.check(), udp.Now()))
+		b.send(r.engine.Tunnels().StampArrival(b.check(), tunnel.Arrival{At: udp.Now()}))
 		b.speak()
 		a.speak()
 		for _, p := range b.conn.Receive(r.inbox) {

@@ -134,3 +134,12 @@ func FuzzSDP(f *testing.F) {
 		}
 	})
 }
+
+// Audio has no RTX, so a resend has its first SRTP index, and must have its first bytes.
+func TestPublishedAudioHasNoExtensionThatAResendWouldChange(t *testing.T) {
+	sections := strings.Split(sampleOffer.Marshal(), "m=")
+	audio, video := sections[1], sections[2]
+	if strings.Count(audio, "a=extmap:") != 1 || !strings.Contains(audio, audioLevelURI) || !strings.Contains(video, absSendTimeURI) {
+		t.Errorf("the offer has\n%s%s", audio, video)
+	}
+}

@@ -79,6 +79,9 @@ type Answer struct {
 	AV1              bool // accepted where the client receives
 	UnreportedAudio  bool // transport-wide numbers on audio
 	CompoundRTCP     bool // reduced-size RTCP
+
+	// LacksRED is for the caller of ParseAnswer to set, who knows what later offers may have.
+	LacksRED bool
 }
 
 const (
@@ -204,6 +207,10 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	}
 	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind(c), strings.Trim(fmt.Sprintf("%d", formats), "[]"))
 	w.section(l, direction)
+	// Audio is resent under its first SRTP index, and Chromium would stamp a new send time. With GCM, that gives away the key that signs.
+	if c.Video || l == downlink {
+		w.line("a=extmap:%d %s", l.extensionID, l.extensionURI)
+	}
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
 	}
@@ -244,7 +251,6 @@ func (w *sdpWriter) section(l leg, direction string) {
 		// Like the password, it is random and lasts as long as the connection.
 		w.line("a=tls-id:%.16x", sha256.Sum256([]byte(w.ice.Password)))
 	}
-	w.line("a=extmap:%d %s", l.extensionID, l.extensionURI)
 	w.mid++
 }
 

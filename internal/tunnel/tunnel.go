@@ -23,21 +23,29 @@ type Hub struct {
 // NewHub returns a Hub with no legs.
 func NewHub() *Hub { return &Hub{key: rand.Uint64()} }
 
-// StampArrival appends the time at which a client's packet reached the node.
-func (h *Hub) StampArrival(packet []byte, arrival time.Duration) []byte {
+// Arrival says when a client's packet reached the node.
+type Arrival struct {
+	// At is when TCP could deliver it.
+	At time.Duration
+	// Held is the longest that it may have waited in the kernel before that, behind a lost segment.
+	Held time.Duration
+}
+
+// StampArrival appends a packet's Arrival.
+func (h *Hub) StampArrival(packet []byte, arrival Arrival) []byte {
 	if h == nil {
 		return packet
 	}
-	return order.AppendUint64(order.AppendUint64(packet, uint64(arrival)), h.key)
+	return order.AppendUint64(order.AppendUint64(order.AppendUint64(packet, uint64(arrival.At)), uint64(arrival.Held)), h.key)
 }
 
 // Arrival undoes StampArrival, if the packet has a stamp.
-func (h *Hub) Arrival(stamped []byte) (packet []byte, arrival time.Duration, ok bool) {
-	packet, stamp := h.split(stamped, 8)
+func (h *Hub) Arrival(stamped []byte) (packet []byte, arrival Arrival, ok bool) {
+	packet, stamp := h.split(stamped, 8+8)
 	if stamp == nil {
-		return packet, 0, false
+		return packet, arrival, false
 	}
-	return packet, time.Duration(order.Uint64(stamp)), true
+	return packet, Arrival{At: time.Duration(order.Uint64(stamp)), Held: time.Duration(order.Uint64(stamp[8:]))}, true
 }
 
 var order = binary.LittleEndian

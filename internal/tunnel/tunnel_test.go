@@ -8,11 +8,11 @@ import (
 )
 
 func TestOnlyTheNodesOwnStampIsRead(t *testing.T) {
-	hub := NewHub()
-	if packet, at, ok := hub.Arrival(hub.StampArrival([]byte("media"), time.Hour)); string(packet) != "media" || at != time.Hour || !ok {
+	hub, arrival := NewHub(), Arrival{At: time.Hour, Held: time.Second}
+	if packet, at, ok := hub.Arrival(hub.StampArrival([]byte("media"), arrival)); string(packet) != "media" || at != arrival || !ok {
 		t.Errorf("got %q at %v", packet, at)
 	}
-	for _, other := range [][]byte{nil, []byte("short"), NewHub().StampArrival([]byte("media"), time.Hour)} {
+	for _, other := range [][]byte{nil, []byte("short"), NewHub().StampArrival([]byte("media"), arrival)} {
 		if packet, _, ok := hub.Arrival(other); ok || len(packet) != len(other) {
 			t.Errorf("%q was taken for stamped", other)
 		}

@@ -53,3 +53,25 @@ func (p *pulse) awakeUntil() time.Duration {
 	}
 	return now
 }
+
+// order dates the bytes that came behind a lost segment. They wake no reader, so they may
+// have come at any time since the stream was last known to be in order.
+type order struct {
+	segments uint32        // that had come out of order, at the last read
+	broken   bool          // some of them may not have been read yet
+	keptAt   time.Duration // the last time at which none was waiting
+}
+
+// earliest returns when the bytes of a read can first have come. It takes the time before the read, and the kernel's count after it.
+func (o *order) earliest(began time.Duration, segments uint32, holdsNothing func() bool) time.Duration {
+	if !o.broken && segments == o.segments {
+		o.keptAt = began
+		return began
+	}
+	earliest := o.keptAt
+	// One read may end at a second hole, behind which segments wait that have been counted already.
+	if o.segments, o.broken = segments, !holdsNothing(); !o.broken {
+		o.keptAt = began
+	}
+	return earliest
+}

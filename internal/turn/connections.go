@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/connlimit"
+	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -51,7 +52,9 @@ type connection struct {
 	requests             *rate.Limiter
 
 	// These belong to the goroutine that reads the connection.
-	arrival, emptyAt time.Duration
+	arrival          tunnel.Arrival
+	emptyAt          time.Duration
+	order            order
 	unallocatedBytes int
 	// And these to the one that reads the allocation's socket.
 	blockedSince time.Duration
@@ -78,6 +81,7 @@ func (c *connections) admit(accepted net.Conn) *connection {
 		return nil
 	}
 	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	conn.order.keptAt = conn.emptyAt
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
 	c.open[conn.route()] = conn

@@ -71,7 +71,7 @@ func (s *stalled) arrival(t *testing.T) time.Duration {
 		t.Fatalf("no stamped packet: %v", err)
 	}
 	s.allocation = from
-	return at
+	return at.At
 }
 
 func (s *stalled) send(packet []byte, wait, lifetime time.Duration, resend bool) {

@@ -34,18 +34,38 @@ func ready(fd uintptr, events int16) bool {
 	return n != 0
 }
 
-// readDated keeps `arrival` at the earliest time at which the bytes that it returns can have reached the kernel.
+// readDated keeps `arrival` at the earliest that is possible for the bytes that it returns.
 func (c *connection) readDated(b []byte) (int, error) {
 	if began := udp.Now(); c.awaitBytes() {
 		c.emptyAt = max(began, c.owner.pulse.awakeUntil())
 	}
-	c.arrival = c.emptyAt
+	c.arrival.At = c.emptyAt
 	began := udp.Now()
 	n, err := c.Conn.Read(b)
 	if n < len(b) {
 		c.emptyAt = began
 	}
+	c.arrival.Held = max(0, c.arrival.At-c.order.earliest(began, c.outOfOrder(), c.holdsNothing))
 	return n, err
+}
+
+// outOfOrder counts the segments that have ever come ahead of a missing one.
+func (c *connection) outOfOrder() (segments uint32) {
+	c.control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			segments = info.Rcv_ooopack
+		}
+	})
+	return segments
+}
+
+// holdsNothing reports whether the kernel has no received bytes, in order or out of it.
+func (c *connection) holdsNothing() (empty bool) {
+	c.control(func(fd int) {
+		memory, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO) // its first field
+		empty = err == nil && memory == 0
+	})
+	return empty
 }
 
 // awaitBytes returns once there is something to read, and reports whether it had to wait.

@@ -18,6 +18,6 @@ func (c *connection) unacknowledged() uint64          { return 0 }
 func (c *connection) readDated(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.emptyAt = c.owner.pulse.awakeUntil()
-	c.arrival = c.emptyAt
+	c.arrival.At = c.emptyAt
 	return n, err
 }

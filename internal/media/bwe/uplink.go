@@ -32,6 +32,8 @@ const (
 	standingSpan = 100 * ms
 	// provingQueue shows that the rate which trains of packets have measured is a limit.
 	provingQueue = 25 * ms
+	// queueHolds is how long a queue is believed with no video to show it: a few frames of the slowest camera.
+	queueHolds = 300 * ms
 	// returnTime is how soon the estimate is back at that rate once a queue has gone.
 	returnTime = 500 * ms
 	// creep is its growth a second above that rate, which jitter can make too low. On a link
@@ -51,6 +53,9 @@ type Uplink struct {
 	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
 	received meter.Rate
 	beside   meter.Rate // audio and feedback
+
+	untimed int           // bytes since the last packet with a send time
+	timedAt time.Duration // its arrival
 }
 
 // NewUplink returns one that has found no limit.
@@ -112,25 +117,36 @@ func (u *Uplink) ForVideo(loss float64) unit.Rate {
 // OnBeside takes the size on the link of any audio or RTCP packet.
 func (u *Uplink) OnBeside(size int) { u.beside.Add(size) }
 
+// OnUntimed takes the size on the link of an audio packet, which has no send time.
+func (u *Uplink) OnUntimed(now time.Duration, size int) {
+	if now-u.timedAt > longestOnWire { // No video is near enough to be measured with it.
+		u.untimed = 0
+	}
+	u.untimed += size
+	u.received.Add(size)
+}
+
 // OnPacket takes a packet's arrival, its abs-send-time and its size on the link.
 func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	// The send time wraps every 64 s, so only the arrival can place it after a mute.
 	sent := wire.ExtendAbsSendTime(now+u.lead, absSendTime)
 	u.lead = sent - now
-	u.delay.add(sent, now, size, true)
+	carried := size + u.untimed // since the last
+	u.untimed, u.timedAt = 0, now
+	u.delay.add(sent, now, carried, true)
 	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
 	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
 	if u.delay.last > uplinkQueue {
 		u.fullAt = now
 	}
 	u.received.Add(size)
-	u.trains.add(sent, now, u.delay.last, size)
+	u.trains.add(sent, now, u.delay.last, carried)
 }
 
 // Upkeep judges the queue.
 func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	u.beside.Roll()
-	if u.received.Roll(); u.received.Rate() == 0 { // What was last seen of a muted publisher's link no longer holds.
+	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
 	u.link = u.trains.rate(now)

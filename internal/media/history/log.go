@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/window"
@@ -27,11 +28,17 @@ type Packet struct {
 	position   position
 	size       uint16
 	headerSize uint16
+	heldMillis uint16
 	state      State
 }
 
 // Born is when the packet's age began: at its arrival, or at the arrival that showed it to be missing.
 func (p *Packet) Born() time.Duration { return p.born }
+
+// AgedFrom is Born for the age limit, which also counts the time that the kernel held the packet back.
+func (p *Packet) AgedFrom() time.Duration {
+	return p.born - time.Duration(p.heldMillis)*time.Millisecond
+}
 
 // Size is zero until the packet is held.
 func (p *Packet) Size() int { return int(p.size) }
@@ -94,6 +101,13 @@ func (l *Log) Advance(now time.Duration, seq int64, skipped State, droppedUntil 
 	}
 	l.packets.Push(Packet{born: now})
 	l.advancedAt = now
+}
+
+// Backdate says that the kernel may have held back the numbers from one on.
+func (l *Log) Backdate(from int64, held time.Duration) {
+	for seq := max(from, l.First()); seq < l.End(); seq++ {
+		l.At(seq).heldMillis = uint16(min(held.Milliseconds()+1, math.MaxUint16))
+	}
 }
 
 // Hold copies in the packet of a known number that is not yet Held.

@@ -68,7 +68,7 @@ type debt struct {
 // giveUpIfHopeless takes a packet that the subscriber lacks, and reports whether it will never be sent.
 func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool {
 	l, p, video := t.link, t.stream.Packets.At(seq), t.stream.Video
-	left, tokens := l.budget.Deadline(p.Born())-now, l.bucket.Bytes()
+	left, tokens := l.budget.Deadline(p.AgedFrom())-now, l.bucket.Bytes()
 	var why counter.Counter
 	switch {
 	case t.deliveries.At(seq).state == queued:

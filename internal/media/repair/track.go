@@ -191,7 +191,7 @@ func (t *Track) flying(seq int64, which Copies) *delivery {
 	return nil
 }
 
-func (t *Track) born(seq int64) time.Duration { return t.stream.Packets.At(seq).Born() }
+func (t *Track) born(seq int64) time.Duration { return t.stream.Packets.At(seq).AgedFrom() }
 
 // reported says whether the subscriber's feedback covers the stream.
 func (t *Track) reported() bool { return t.stream.Numbered && t.link.path.Reports() }
