@@ -61,7 +61,8 @@ type Client struct {
 	people      []Person
 	paused      []pausedVideo
 	views       []protocol.View // all that are not Large; a sent message may share them
-	made        uint64          // endpoints so far
+	said        said
+	made        uint64 // endpoints so far
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine
@@ -182,9 +183,7 @@ func (c *Client) SetTrackState(state TrackState) {
 			old = *c.state
 		}
 		c.state = &state
-		for _, s := range c.sockets {
-			c.sendState(s)
-		}
+		c.sayWishes()
 		for _, video := range []Source{Camera, Screen} {
 			if !sends(old, video) && sends(state, video) {
 				c.wantKeyframes(video)

@@ -47,6 +47,7 @@ type connection struct {
 	relayICE transport.Credentials
 
 	flows                          []*Flow
+	hadChoice                      bool // of several flows
 	lastHeard, lastCheck, checkDue time.Duration
 	lastRead                       time.Duration // lastHeard, when the machine was last told
 
@@ -59,6 +60,7 @@ type connection struct {
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
 	packet   Packet
+	gates    map[uint32]*gate // by SSRC, for the videos that are off or have just been
 }
 
 type heldDatagram struct {
@@ -67,7 +69,7 @@ type heldDatagram struct {
 }
 
 func newConnection(client *Client, relay, id string) *connection {
-	c := &connection{client: client, relay: relay, id: id, lastHeard: client.now}
+	c := &connection{client: client, relay: relay, id: id, gates: map[uint32]*gate{}, lastHeard: client.now}
 	c.local.ICE, c.local.ReportsOnRequest = transport.NewCredentials(), c.client.conduct.ReportsOnRequest
 	return c
 }
@@ -242,7 +244,11 @@ func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packe
 		Member: member, Video: p.Stream.Track.Video(), Stream: p.Stream, SSRC: p.SSRC, Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker,
 		Payload: p.Payload, RTP: p.Bytes, Arrival: now, MissedAt: p.MissedAt, Resent: p.Resent,
 	}
-	client.config.OnPacket(&c.packet)
+	if g := c.gates[p.SSRC]; g == nil {
+		client.config.OnPacket(&c.packet)
+	} else if g.pass(&c.packet, client.config.OnPacket) {
+		delete(c.gates, p.SSRC)
+	}
 }
 
 func (c *connection) tick(now time.Duration) (next time.Duration) {

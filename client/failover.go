@@ -138,6 +138,7 @@ func (c *Client) goLive() {
 // tick gives the machine a reading of the owner's connection, and runs its timers.
 func (c *Client) tick() {
 	c.ticked = c.now
+	c.sayWishes()
 	if media := c.live; media != nil {
 		reading := failover.Event{Kind: failover.Quiet, Relay: media.relay}
 		if media.lastHeard > media.lastRead {

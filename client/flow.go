@@ -41,7 +41,9 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 		if transport.IsReply(datagram, c.relayICE) {
 			c.choose(f)
 			c.lastHeard = max(c.lastHeard, arrival)
-			c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
+			if c.secured() || !c.hadChoice { // or else the relay may yet lack the nomination
+				c.checkDue = max(c.checkDue, c.lastCheck+consentCheck)
+			}
 		} else if reply := transport.AnswerProbe(datagram, c.local.ICE); reply != nil {
 			f.path.Send(reply)
 		}
@@ -91,11 +93,15 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 	if len(c.flows) == 0 {
 		return failures
 	}
+	c.hadChoice = len(c.flows) > 1
 	return nil
 }
 
-// choose keeps the first flow that works.
+// choose keeps the first flow that works, and nominates it. Until then, the relay may have taken another.
 func (c *connection) choose(chosen *Flow) {
+	if len(c.flows) > 1 && chosen != nil {
+		defer c.sendCheck(c.client.now)
+	}
 	c.flows = slices.DeleteFunc(c.flows, func(f *Flow) bool {
 		if f != chosen {
 			f.close()
@@ -125,6 +131,10 @@ func (c *connection) keepAlive(now time.Duration) {
 }
 
 func (c *connection) sendCheck(now time.Duration) {
-	c.send(transport.NewCheck(c.local.ICE, c.relayICE))
+	check := transport.NewCheck
+	if len(c.flows) > 1 {
+		check = transport.NewTrialCheck
+	}
+	c.send(check(c.local.ICE, c.relayICE))
 	c.lastCheck = now
 }

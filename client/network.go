@@ -35,8 +35,18 @@ type systemNetwork struct {
 // receiveBuffer holds the keyframes of a full room while the reader is descheduled.
 const receiveBuffer = 2 << 20
 
+// Open does not connect its socket. That would tie it to one of the machine's addresses, which a change of network takes away.
 func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
-	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(relay))
+	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(relay)) // only to hear if there is none
+	if err != nil {
+		return nil, err
+	}
+	_ = route.Close()
+	family := "udp6"
+	if relay = netip.AddrPortFrom(relay.Addr().Unmap(), relay.Port()); relay.Addr().Is4() {
+		family = "udp4"
+	}
+	conn, err := net.ListenUDP(family, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +55,7 @@ func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 		buffer := make([]byte, udp.MaxDatagram)
 		for {
 			// Other errors are ICMP's, and say nothing of the next datagram.
-			if size, err := conn.Read(buffer); err == nil {
+			if size, from, err := conn.ReadFromUDPAddrPort(buffer); err == nil && from == relay {
 				arrival, datagram := Now(), bytes.Clone(buffer[:size])
 				n.client.mail.Post(func() { flow.Receive(arrival, datagram) })
 			} else if errors.Is(err, net.ErrClosed) {
@@ -53,10 +63,13 @@ func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 			}
 		}
 	}()
-	return systemPath{conn}, nil
+	return systemPath{conn, relay}, nil
 }
 
-type systemPath struct{ conn *net.UDPConn }
+type systemPath struct {
+	conn  *net.UDPConn
+	relay netip.AddrPort
+}
 
-func (p systemPath) Send(datagram []byte) { _, _ = p.conn.Write(datagram) } // UDP may lose
+func (p systemPath) Send(datagram []byte) { _, _ = p.conn.WriteToUDPAddrPort(datagram, p.relay) } // UDP may lose
 func (p systemPath) Close()               { _ = p.conn.Close() }

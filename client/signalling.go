@@ -59,7 +59,7 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.relay = m.Relay
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		c.sendState(s)
-		if len(c.views) > 0 {
+		if len(c.said.views) > 0 {
 			c.sendViews(s)
 		}
 		if s == c.ownerSocket() {
@@ -139,17 +139,6 @@ func (c *Client) negotiate(media *connection, offer protocol.StandbySDP) string 
 		c.sendState(s) // that relay took the last one in another sense
 	}
 	return sdp
-}
-
-func (c *Client) sendState(s *socket) {
-	if c.state == nil || s.relay == "" {
-		return
-	}
-	state := *c.state
-	if media := c.connectionWith(s.relay); media != nil && media.plain {
-		state = c.plainState(state)
-	}
-	s.send(protocol.Message{Type: protocol.TypeState, State: &state})
 }
 
 func (c *Client) showPeople() {

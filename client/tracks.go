@@ -161,21 +161,28 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 	}
 	c.mail.Post(func() {
 		for _, view := range views {
-			c.views = slices.DeleteFunc(slices.Clone(c.views), func(v protocol.View) bool { return v.Member == member && v.Track == view.Track })
-			if size != Large || cover {
-				c.views = append(c.views, view)
-			}
+			c.views = withView(c.views, view)
 		}
 		// A room has far fewer tracks than this, so the oldest views are of people long gone.
 		c.views = c.views[max(0, len(c.views)-protocol.MaxViews):]
-		for _, s := range c.sockets {
-			c.sendViews(s)
-		}
+		c.sayWishes()
 		for _, media := range c.connections {
 			media.subscribe()
 		}
 	})
 	return nil
+}
+
+// withView leaves a list as it is unless the view changes it. Large needs no entry.
+func withView(views []protocol.View, view protocol.View) []protocol.View {
+	if slices.Contains(views, view) {
+		return views
+	}
+	views = slices.DeleteFunc(slices.Clone(views), func(v protocol.View) bool { return v.Member == view.Member && v.Track == view.Track })
+	if view.Size != Large || view.Cover {
+		views = append(views, view)
+	}
+	return views
 }
 
 func (c *Client) adaptive() bool { return c.conduct.OnNeeds != nil }
@@ -194,12 +201,6 @@ func (c *Client) sizeOf(member string, source Source) Size {
 	return size
 }
 
-func (c *Client) sendViews(s *socket) {
-	if s.relay != "" {
-		s.send(protocol.Message{Type: protocol.TypeView, Views: c.views})
-	}
-}
-
 // subscribe admits the offered tracks. SRTP follows even those that are not
 // shown, by the few packets that the relay still sends of them.
 func (c *connection) subscribe() {
@@ -210,7 +211,13 @@ func (c *connection) subscribe() {
 		for _, ssrc := range track.SSRCs([]track.Track{t.Track}) {
 			c.receiver.Expect(ssrc)
 		}
-		c.endpoint.View(t.Track, c.client.sizeOf(t.member, t.Source), func(now time.Duration, p *endpoint.Packet) { c.deliver(now, t.member, p) })
+		size := c.client.sizeOf(t.member, t.Source)
+		for _, view := range t.Views(size) {
+			if view.Size == Off && t.Source.Video() {
+				c.gates[view.SSRC] = new(gate)
+			}
+		}
+		c.endpoint.View(t.Track, size, func(now time.Duration, p *endpoint.Packet) { c.deliver(now, t.member, p) })
 	}
 }
 
@@ -220,6 +227,7 @@ func (c *connection) unsubscribe(t track.Track) {
 	}
 	for _, ssrc := range track.SSRCs([]track.Track{t}) {
 		c.receiver.Forget(ssrc)
+		delete(c.gates, ssrc)
 	}
 	c.endpoint.Forget(t)
 }

@@ -35,11 +35,19 @@ const (
 // NewCheck builds a client's connectivity check, which also nominates its path
 // and renews consent. Send one every few seconds.
 func NewCheck(client, relay Credentials) []byte {
+	return newCheck(client, relay, stun.RawAttribute{Type: stun.AttrUseCandidate})
+}
+
+// NewTrialCheck is NewCheck without the nomination, for a client that is still trying several paths.
+func NewTrialCheck(client, relay Credentials) []byte { return newCheck(client, relay) }
+
+func newCheck(client, relay Credentials, more ...stun.Setter) []byte {
 	tiebreaker := sha256.Sum256([]byte(client.Ufrag)) // random, and the same in each check
-	return signed(relay.Password, stun.BindingRequest, stun.TransactionID, username(relay, client),
+	return signed(relay.Password, append([]stun.Setter{
+		stun.BindingRequest, stun.TransactionID, username(relay, client),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: tiebreaker[:8]},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
-		stun.RawAttribute{Type: stun.AttrUseCandidate})
+	}, more...)...)
 }
 
 // signed builds a message. It takes only headers and raw attributes, which cannot fail, whatever a peer has put in them.

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// sayPerView keeps even the longest list of views under half of the bytes that a relay takes.
+const sayPerView = 2 * time.Millisecond
+
+// said is the state and the views that the relays were last told, and when they may be told again.
+// A program may set either as often as it likes, but a relay ends a session that says too much.
+type said struct {
+	state            *TrackState
+	views            []protocol.View
+	stateAt, viewsAt time.Duration
+}
+
+// sayWishes tells the relays what has changed, at once unless they have just been told.
+func (c *Client) sayWishes() {
+	said := &c.said
+	if c.state != nil && (said.state == nil || *said.state != *c.state) && c.now >= said.stateAt {
+		said.state, said.stateAt = c.state, c.now+tickEvery
+		for _, s := range c.sockets {
+			c.sendState(s)
+		}
+	}
+	if !slices.Equal(said.views, c.views) && c.now >= said.viewsAt {
+		said.views, said.viewsAt = c.views, c.now+max(tickEvery, time.Duration(len(c.views))*sayPerView)
+		for _, s := range c.sockets {
+			c.sendViews(s)
+		}
+	}
+}
+
+// sendState and sendViews give every socket the same, so that a change that is taken back leaves none behind.
+func (c *Client) sendState(s *socket) {
+	if c.said.state == nil || s.relay == "" {
+		return
+	}
+	state := *c.said.state
+	if media := c.connectionWith(s.relay); media != nil && media.plain {
+		state = c.plainState(state)
+	}
+	s.send(protocol.Message{Type: protocol.TypeState, State: &state})
+}
+
+func (c *Client) sendViews(s *socket) {
+	if s.relay != "" {
+		s.send(protocol.Message{Type: protocol.TypeView, Views: c.said.views})
+	}
+}

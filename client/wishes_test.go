@@ -1,0 +1,82 @@
+package client
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// listenTo gives a socket a real WebSocket. The function that it returns gives all that has been said on it.
+func listenTo(t *testing.T, s *socket) (said func() []protocol.Message) {
+	heard := make(chan []protocol.Message, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var all []protocol.Message
+		defer func() { heard <- all }()
+		conn, err := websocket.Accept(w, r, nil)
+		for err == nil {
+			var m protocol.Message
+			if err = wsjson.Read(r.Context(), conn, &m); err == nil {
+				all = append(all, m)
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	conn, _, err := websocket.Dial(t.Context(), strings.Replace(server.URL, "http", "ws", 1), nil) //nolint:bodyclose // the connection owns it
+	if err != nil {
+		t.Fatal(err)
+	}
+	out := protocol.NewOutbox(conn, 1<<20)
+	s.out.Store(out)
+	return func() []protocol.Message { out.Close(0); return <-heard }
+}
+
+func TestViewsAndStatesThatAreSetOftenAreSaidSeldomAndEndRight(t *testing.T) {
+	c, s := seated(t)
+	said, began := listenTo(t, s), c.now
+	const span = 500 * time.Millisecond
+	for i := range span / time.Millisecond {
+		_ = c.SetView("ann", Microphone, []Size{Large, Off}[i%2])
+		c.SetTrackState(TrackState{AudioMuted: i%2 == 1})
+		c.Poll(began + i*time.Millisecond)
+	}
+	for i := range time.Duration(4) {
+		_ = c.SetView("ann", Microphone, Off) // no change
+		c.Poll(began + span + i*tickEvery)
+	}
+	var last protocol.Message
+	all := said()
+	for _, m := range all {
+		if m.Type == protocol.TypeView {
+			last.Views = m.Views
+		} else if m.Type == protocol.TypeState {
+			last.State = m.State
+		}
+	}
+	if len(all) > 2*int(span/tickEvery+2) || len(last.Views) != 1 || last.State == nil || !last.State.AudioMuted {
+		t.Errorf("%d messages, which end with %+v and %+v", len(all), last.Views, last.State)
+	}
+}
+
+func TestAVideoThatWasOffStartsAtAKeyframeWhoseFirstPacketMayComeLate(t *testing.T) {
+	var g gate
+	var got []uint16
+	const keyframe = 2
+	for _, seq := range []uint16{65530, 65531, 3, keyframe, 65532, 4} {
+		payload := []byte{0x10, 1}
+		if seq == keyframe {
+			payload[1] = 0
+		}
+		g.pass(&Packet{Seq: seq, Payload: payload}, func(p *Packet) { got = append(got, p.Seq) })
+	}
+	if want := []uint16{2, 3, 4}; !slices.Equal(got, want) {
+		t.Errorf("delivered %v, want %v", got, want)
+	}
+}
