@@ -1,23 +1,30 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/pki"
 )
 
-// rereadCertificateAfter lets a renewed certificate take effect without a restart.
-const rereadCertificateAfter = time.Minute
+// rereadCertificateAfter lets a renewed certificate take effect without a restart. It is short, since a chain
+// that is read between two of its certificates cannot be told from a whole one.
+const rereadCertificateAfter = time.Second
 
 func (n *node) publicTLS() (*tls.Config, error) {
 	certFile := cmp.Or(n.TLSCert, n.keys.Path(pki.ServerCertFile))
 	keyFile := cmp.Or(n.TLSKey, n.keys.Path(pki.ServerKeyFile))
-	current, err := tls.LoadX509KeyPair(certFile, keyFile)
+	current, err := loadChain(certFile, keyFile)
 	if errors.Is(err, fs.ErrNotExist) && n.TLSCert == "" {
 		return nil, wrong("tls-cert", "is needed, since `brightrelay keys` made %s without --host", n.Keys)
 	}
@@ -29,20 +36,40 @@ func (n *node) publicTLS() (*tls.Config, error) {
 		n.log.Warn("clients will refuse the certificate", "error", err)
 	}
 	var mu sync.Mutex
-	read := time.Now()
+	read, warnings := time.Now(), rate.Sometimes{Interval: time.Minute}
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if time.Since(read) > rereadCertificateAfter {
 			read = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err == nil {
+			if renewed, err := loadChain(certFile, keyFile); err == nil {
 				current = renewed
 			} else {
-				n.log.Warn("keeping the old certificate", "error", err)
+				warnings.Do(func() { n.log.Warn("keeping the old certificate", "error", err) })
 			}
 		}
 		return new(current), nil
 	}}, nil
+}
+
+// loadChain refuses a file that ends within a certificate, where crypto/tls would serve those before it.
+func loadChain(certFile, keyFile string) (tls.Certificate, error) {
+	chain, err := os.ReadFile(certFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := os.ReadFile(keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	rest := chain
+	for block := new(pem.Block); block != nil; {
+		block, rest = pem.Decode(rest)
+	}
+	if bytes.HasPrefix(rest, []byte("-")) || bytes.Contains(rest, []byte("\n-")) {
+		return tls.Certificate{}, fmt.Errorf("%s is cut short: its last certificate has no end", certFile)
+	}
+	return tls.X509KeyPair(chain, key)
 }
 
 func (n *node) externalStoreTLS() (*tls.Config, error) {

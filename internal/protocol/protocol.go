@@ -3,10 +3,6 @@
 package protocol
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
-
 	"github.com/coder/websocket"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -51,7 +47,7 @@ const (
 	TypeLeave     Type = "leave"
 )
 
-// Message is one WebSocket text message, in either direction.
+// Message is one WebSocket text message, in either direction. decode.go lists the fields that each type is read for.
 type Message struct {
 	Type       Type          `json:"type"`
 	ID         uint64        `json:"id,omitempty"`
@@ -187,24 +183,4 @@ type OtherLink struct {
 	NoCopies bool `json:"no_copies,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
-}
-
-// Decode parses a message, and checks that it has the object that its type
-// needs. Unknown types and fields pass, so that either side may be the newer.
-func Decode(data []byte) (Message, error) {
-	var m Message
-	if err := json.Unmarshal(data, &m); err != nil {
-		return Message{}, fmt.Errorf("not a JSON message: %w", err)
-	}
-	if m.Type == "" {
-		return Message{}, errors.New(`the message has no "type"`)
-	}
-	if m.Type == TypeRoute && m.Route == nil || m.Type == TypeState && m.State == nil ||
-		m.Type == TypeQuality && m.Quality == nil || m.Type == TypeError && m.Error == nil {
-		return Message{}, fmt.Errorf("a %[1]s message needs the field %[1]q", m.Type)
-	}
-	if err := checkViews(m.Views); err != nil {
-		return Message{}, err
-	}
-	return m, nil
 }

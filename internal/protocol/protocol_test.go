@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -100,4 +102,39 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%s does not decode again: %v", encoded, err)
 		}
 	})
+}
+
+func TestOnlyTheFieldsOfAMessagesOwnTypeAreRead(t *testing.T) {
+	for text, want := range map[string]Message{
+		`{"type":"chat","id":"m-17"}`:                     {Type: "chat"},
+		`{"type":"ice_state","state":"on","views":[{}]}`:  {Type: "ice_state"},
+		`{"type":"ping","id":1,"room":41,"ID":"x"}`:       {Type: TypePing, ID: 1},
+		`{"type":"ping","Type":"leave"}`:                  {Type: TypePing},
+		`{"type":"state"}`:                                {Type: TypeState, State: &State{}},
+		`{"type":"state","state":null}`:                   {Type: TypeState, State: &State{}},
+		`{"type":"error","error":"a client's own error"}`: {Type: TypeError},
+	} {
+		if got, err := DecodeFromClient([]byte(text)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: %+v, %v", text, got, err)
+		}
+	}
+	if _, err := DecodeFromClient([]byte(`{"type":"answer","standbys":[` + strings.Repeat("{},", MaxViews) + `{}]}`)); err == nil {
+		t.Error("a client's list has no bound")
+	}
+}
+
+func TestEveryFieldIsReadForSomeType(t *testing.T) {
+	var m Message
+	read := map[string]any{"type": nil}
+	for _, m.Type = range []Type{
+		TypeRoute, TypeWelcome, TypeOffer, TypeRoster, TypePaused, TypeQuality, TypeNeeds, TypeToken, TypeError, TypeState, TypeView, TypeSwitched,
+	} {
+		maps.Copy(read, m.fields(false))
+	}
+	for field := range reflect.TypeOf(m).Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if _, ok := read[name]; !ok {
+			t.Errorf("no type is read for %q", name)
+		}
+	}
 }

@@ -95,3 +95,31 @@ func (s *Session) takeAnswer(p *udp.Packet, id transport.CheckID) {
 		s.noteHeard()
 	}
 }
+
+// race is what shows that a bystander's copies of a client's packets arrive before the packets themselves.
+type race struct {
+	// left is the address that the path last left on the word of one packet.
+	left   netip.AddrPort
+	leftAt time.Duration
+	seen   bool // so one packet is no longer enough
+}
+
+// takeNewest is for a packet that no recording can be, though it may be such a copy.
+func (s *Session) takeNewest(p *udp.Packet) {
+	if current := s.path.Current(); current.IsValid() && p.From != current {
+		if s.race.seen {
+			s.challengeAt(p)
+			return
+		}
+		s.race.left, s.race.leftAt = current, p.Arrival
+	}
+	s.follow(p)
+}
+
+// takeCopy is for an authentic packet that has come before. From the address just left, it shows that the client is still there.
+func (s *Session) takeCopy(p *udp.Packet) {
+	if p.From == s.race.left && p.Arrival-s.race.leftAt < lostAfter {
+		s.race = race{seen: true}
+		s.follow(p)
+	}
+}

@@ -143,3 +143,25 @@ func TestATakeoverStartsTheHandshakesThatWaitedAsAStandbys(t *testing.T) {
 		}
 	})
 }
+
+func TestABystanderWhoWinsRacesDoesNotKeepTheMedia(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(a, b)
+	bystander, replayed := r.socket(), r.counted(DroppedReplayed)
+	for race := range uint64(10) {
+		packet := bytes.Clone(b.audio(speech))
+		b.sendFrom(bystander, b.check())
+		b.sendFrom(bystander, packet)
+		b.send(packet)
+		r.until("both copies", func() bool { return r.counted(DroppedReplayed) > replayed+race })
+		if b.address() != b.conn.Addr() {
+			t.Fatalf("the media goes to the winner of race %d", race)
+		}
+	}
+	if changes := r.counted(AddressChanges); changes > 2 {
+		t.Errorf("%d changes of address, where only the first race may cause one and its undoing", changes)
+	}
+	b.conn = r.socket()
+	r.until("a true move", func() bool { b.speak(); b.answerProbes(); return b.address() == b.conn.Addr() })
+}

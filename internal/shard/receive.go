@@ -172,11 +172,13 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 	}
 	packet, err := s.unprotect(p, kind)
 	if err != nil {
-		s.shard.count(dropReason(err))
+		if s.shard.count(dropReason(err)); errors.Is(err, srtp.ErrReplayed) {
+			s.takeCopy(p)
+		}
 		return
 	}
 	if s.receiver.Newest() {
-		s.follow(p)
+		s.takeNewest(p)
 	}
 	if kind == transport.RTCP {
 		s.noteReporter(p.Data)

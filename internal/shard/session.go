@@ -39,6 +39,7 @@ type Session struct {
 	keys               transport.Keys
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge
+	race               race
 	width              width
 	strayProbed        time.Duration
 	views              []track.View

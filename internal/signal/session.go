@@ -139,9 +139,10 @@ func (s *session) onEvent(event shard.Event) {
 	switch event.Kind {
 	case shard.Connected:
 		s.connected = true
+		delete(l.misfits, s.claims.Member)
 		s.endTurn()
 	case shard.Failed:
-		l.end(s, protocol.NewError(protocol.CodeReconnect, event.Err.Error()))
+		l.mediaFailed(s, event.Err)
 	case shard.VideoPaused:
 		s.paused = append(s.paused, video)
 		s.send(video.message(protocol.TypePaused))

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/wire"
@@ -82,4 +83,21 @@ func TestRecordingOfAForgottenRTCPSenderIsNeverNewest(t *testing.T) {
 			t.Error("a recording passed for new")
 		}
 	}
+}
+
+func TestRecordingOfAForgottenRTCPSenderIsAReplay(t *testing.T) {
+	sender, receiver := NewSender(key), NewReceiver(key)
+	report := func(from uint32) []byte {
+		packet := sender.SealRTCP(nil, wire.AppendPLI(nil, from, ssrc))
+		must(receiver.OpenRTCP(nil, packet))
+		return packet
+	}
+	recording := report(1)
+	for other := range uint32(maxRTCPSources) {
+		report(100 + other)
+	}
+	if _, err := receiver.OpenRTCP(nil, recording); !errors.Is(err, ErrReplayed) {
+		t.Errorf("got %v", err)
+	}
+	report(1)
 }

@@ -23,6 +23,9 @@ var (
 // signalled. Some clients use a new SSRC for each stream that they report on.
 const maxRTCPSources = 64
 
+// maxForgotten is far more streams than come and go in a lesson.
+const maxForgotten = 4096
+
 // Receiver checks and decrypts one direction of a connection.
 type Receiver struct {
 	// TryNextRollover accepts a stream whose first packets were lost across the
@@ -36,6 +39,7 @@ type Receiver struct {
 	streams     []source
 	dormant     []source // streams that are not expected now
 	rtcpSources []source
+	forgotten   map[uint32]uint64 // the highest index of each sender that has lost its place there
 	rtcpClock   uint64
 	newest      bool
 	associated  rtcpAssociated
@@ -142,6 +146,10 @@ func (r *Receiver) OpenRTCP(buffer, packet []byte) ([]byte, error) {
 	if err != nil {
 		return nil, ErrUnauthenticated
 	}
+	if highest, known := r.forgotten[ssrc]; known && index <= highest {
+		r.newest = false
+		return plain, ErrReplayed
+	}
 	return plain, r.accept(r.rtcpSource(ssrc), index)
 }
 
@@ -166,6 +174,12 @@ func (r *Receiver) rtcpSource(ssrc uint32) *source {
 			if r.rtcpSources[i].lastUsed < s.lastUsed {
 				s = &r.rtcpSources[i]
 			}
+		}
+		if s.started && len(r.forgotten) < maxForgotten {
+			if r.forgotten == nil {
+				r.forgotten = map[uint32]uint64{}
+			}
+			r.forgotten[s.ssrc] = s.highest
 		}
 		*s = source{ssrc: ssrc, returning: s.started}
 	}

@@ -8,6 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/pion/dtls/v4"
 	"github.com/pion/dtls/v4/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v4/pkg/protocol"
+	"github.com/pion/dtls/v4/pkg/protocol/alert"
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/deadline"
 
@@ -36,6 +40,11 @@ const (
 
 // ErrFingerprint says that the peer's certificate is not the one in its SDP.
 var ErrFingerprint = errors.New("the DTLS certificate does not match the signalled fingerprint")
+
+// ErrMisfit marks a handshake that failed on its terms, and not for loss or because a side gave up.
+var ErrMisfit = errors.New("the peer must be the DTLS server, in version 1.2 or 1.3, with the certificate that it signalled and SRTP's AEAD_AES_128_GCM")
+
+var errBothClients = errors.New("the peer sent a ClientHello, though the offer has a=setup:active")
 
 // Keys are a connection's SRTP keys, as one side uses them.
 type Keys struct{ Send, Receive srtp.MasterKey }
@@ -72,6 +81,7 @@ func StartHandshake(config HandshakeConfig) *Handshake {
 	}}
 	if config.Relay {
 		run.link.copies = relayCopies
+		run.link.onHello = func() { run.finish(Keys{}, errBothClients); cancel() }
 	}
 	// The end is reported from outside, so that it does not depend on what a peer has made of pion's state.
 	context.AfterFunc(ctx, func() { run.finish(Keys{}, ctx.Err()) })
@@ -182,10 +192,19 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 
 // finish reports the first outcome.
 func (r *handshakeRun) finish(keys Keys, err error) {
+	if err != nil && r.Relay && !gaveUp(err) {
+		err = fmt.Errorf("%w; %w", err, ErrMisfit)
+	}
 	if err != nil {
 		err = fmt.Errorf("DTLS handshake: %w", err)
 	}
 	r.finished.Do(func() { r.Done(keys, err) })
+}
+
+func gaveUp(err error) bool {
+	ends := []error{context.Canceled, context.DeadlineExceeded, net.ErrClosed, io.EOF, dtls.ErrConnClosed}
+	// pion's error for an alert has no type that others can name.
+	return slices.ContainsFunc(ends, func(end error) bool { return errors.Is(err, end) }) || strings.Contains(err.Error(), alert.CloseNotify.String())
 }
 
 // keys exports the SRTP keys as RFC 5764, section 4.2, lays them out.

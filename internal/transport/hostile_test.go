@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pion/dtls/v4"
 	"github.com/pion/dtls/v4/pkg/protocol"
+	"github.com/pion/transport/v5/deadline"
 )
 
 // These play a client that does not keep to the protocol. A synctest bubble fails if a goroutine is left in it.
@@ -184,5 +187,43 @@ func TestICECredentialsAreBounded(t *testing.T) {
 				t.Errorf("%d characters in place of %q: %v", size, find, err)
 			}
 		}
+	}
+}
+
+func TestAHandshakeThatCanNeverWorkNamesItsCause(t *testing.T) {
+	gcm, other := dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM), dtls.WithSRTPProtectionProfiles(dtls.SRTP_AES128_CM_HMAC_SHA1_80)
+	noSRTP := dtls.WithInsecureSkipVerify(true)
+	for name, test := range map[string]struct {
+		option   dtls.Option
+		isClient bool
+		want     string // or it is no misfit
+	}{
+		"no GCM":      {other, false, "AEAD_AES_128_GCM"},
+		"no SRTP":     {noSRTP, false, "AEAD_AES_128_GCM"},
+		"also active": {gcm, true, "a=setup:active"},
+		"gives up":    {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			relay, peer, inbound := newSide(t), newSide(t).identity, make(chan []byte, 1000)
+			h := StartHandshake(HandshakeConfig{
+				Identity: relay.identity, Peer: peer.Fingerprint, Relay: true, Workers: NewWorkers(1),
+				Send: func(datagram []byte) { inbound <- datagram }, Done: func(keys Keys, err error) { relay.done <- outcome{keys, err} },
+			})
+			defer h.Close()
+			socket := &link{ctx: t.Context(), inbound: inbound, send: func(d []byte) { h.Receive(d) }, copies: 1, workers: NewWorkers(1), readBy: deadline.New()}
+			shake := func(conn *dtls.Conn, _ error) { _, _ = conn.HandshakeContext(t.Context()), conn.Close() }
+			switch {
+			case test.option == nil:
+				h.Receive([]byte{21, 254, 253, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 1, 0}) // close_notify
+			case test.isClient:
+				go shake(dtls.Client(socket, nowhere, test.option))
+			default:
+				go shake(dtls.Server(socket, nowhere, dtls.WithCertificates(peer.certificate), test.option))
+			}
+			err := (<-relay.done).err
+			if err == nil || errors.Is(err, ErrMisfit) != (test.want != "") || !strings.Contains(err.Error(), test.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
 	}
 }

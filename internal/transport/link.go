@@ -3,11 +3,14 @@ package transport
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"net"
 	"os"
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/dtls/v4/pkg/protocol"
+	"github.com/pion/dtls/v4/pkg/protocol/handshake"
 	"github.com/pion/transport/v5/deadline"
 )
 
@@ -19,6 +22,7 @@ type link struct {
 	ctx      context.Context
 	inbound  <-chan []byte
 	send     func(datagram []byte)
+	onHello  func() // if not nil, it is told of a ClientHello
 	copies   int
 	workers  *Workers
 	readBy   *deadline.Deadline
@@ -37,6 +41,9 @@ func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	l.endStep()
 	select {
 	case datagram := <-l.inbound:
+		if l.onHello != nil && isClientHello(datagram) {
+			l.onHello()
+		}
 		giveBack, err := l.workers.lend(l.ctx)
 		if err != nil {
 			return 0, nil, net.ErrClosed
@@ -48,6 +55,12 @@ func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	case <-l.ctx.Done():
 		return 0, nil, net.ErrClosed
 	}
+}
+
+func isClientHello(datagram []byte) bool {
+	const epochAt, messageAt = 3, 13
+	return len(datagram) > messageAt && protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake &&
+		binary.BigEndian.Uint16(datagram[epochAt:]) == 0 && handshake.Type(datagram[messageAt]) == handshake.TypeClientHello
 }
 
 // WriteTo sends nothing once the handshake has ended. A close_notify would end the peer's media too.

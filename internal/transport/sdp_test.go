@@ -143,3 +143,11 @@ func TestPublishedAudioHasNoExtensionThatAResendWouldChange(t *testing.T) {
 		t.Errorf("the offer has\n%s%s", audio, video)
 	}
 }
+
+func TestEachMLineSaysWhoStartsDTLS(t *testing.T) {
+	for _, section := range strings.Split(sampleOffer.Marshal(), "m=") {
+		if !strings.Contains(section, "a=setup:active\r\n") {
+			t.Errorf("no a=setup in %s", section)
+		}
+	}
+}

@@ -240,6 +240,9 @@ func (w *sdpWriter) format(l leg, c *codec.Codec) {
 
 func (w *sdpWriter) section(l leg, direction string) {
 	w.line("c=IN IP4 0.0.0.0\r\na=mid:%d\r\na=%s\r\na=rtcp-mux\r\na=rtcp-rsize", w.mid, direction)
+	if w.setup == "active" { // some clients look only here, and would take it for the default
+		w.line("a=setup:active")
+	}
 	if l == downlink {
 		w.line("a=rtcp-xr:rcvr-rtt=all")
 	}

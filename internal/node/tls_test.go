@@ -1,0 +1,31 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+func TestAChainThatIsCutShortIsNotTaken(t *testing.T) {
+	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys"), "127.0.0.1"))
+	leaf, authority := must(os.ReadFile(keys.Path(pki.ServerCertFile))), must(os.ReadFile(keys.Path(pki.CAFile)))
+	load := func(second []byte) error {
+		file := filepath.Join(t.TempDir(), "chain")
+		if err := os.WriteFile(file, slices.Concat(leaf, second), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := loadChain(file, keys.Path(pki.ServerKeyFile))
+		return err
+	}
+	for _, written := range []int{1, 20, len(authority) / 2, len(authority) - 3} {
+		if load(authority[:written]) == nil {
+			t.Errorf("taken with %d of the second certificate's %d bytes", written, len(authority))
+		}
+	}
+	if err := load(append(authority, "\r\nRenewed in May\n"...)); err != nil {
+		t.Error(err)
+	}
+}
