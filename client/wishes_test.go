@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -42,22 +43,20 @@ func TestViewsAndStatesThatAreSetOftenAreSaidSeldomAndEndRight(t *testing.T) {
 	c, s := seated(t)
 	said, began := listenTo(t, s), c.now
 	const span = 500 * time.Millisecond
-	for i := range span / time.Millisecond {
+	for i := range int(span / time.Millisecond) {
 		_ = c.SetView("ann", Microphone, []Size{Large, Off}[i%2])
 		c.SetTrackState(TrackState{AudioMuted: i%2 == 1})
-		c.Poll(began + i*time.Millisecond)
+		c.Poll(began + time.Duration(i)*time.Millisecond)
 	}
-	for i := range time.Duration(4) {
+	for i := range 4 {
 		_ = c.SetView("ann", Microphone, Off) // no change
-		c.Poll(began + span + i*tickEvery)
+		c.Poll(began + span + time.Duration(i)*tickEvery)
 	}
 	var last protocol.Message
 	all := said()
 	for _, m := range all {
-		if m.Type == protocol.TypeView {
+		if last.State = cmp.Or(m.State, last.State); m.Type == protocol.TypeView {
 			last.Views = m.Views
-		} else if m.Type == protocol.TypeState {
-			last.State = m.State
 		}
 	}
 	if len(all) > 2*int(span/tickEvery+2) || len(last.Views) != 1 || last.State == nil || !last.State.AudioMuted {

@@ -172,7 +172,7 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 		cancel()
 	})
 	defer timeout.Stop()
-	defer conn.Close() //nolint:errcheck // the link sends nothing by then
+	defer conn.Close() // the link sends nothing by then
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		r.finish(Keys{}, err)

@@ -145,7 +145,7 @@ func TestPublishedAudioHasNoExtensionThatAResendWouldChange(t *testing.T) {
 }
 
 func TestEachMLineSaysWhoStartsDTLS(t *testing.T) {
-	for _, section := range strings.Split(sampleOffer.Marshal(), "m=") {
+	for section := range strings.SplitSeq(sampleOffer.Marshal(), "m=") {
 		if !strings.Contains(section, "a=setup:active\r\n") {
 			t.Errorf("no a=setup in %s", section)
 		}
