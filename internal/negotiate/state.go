@@ -54,9 +54,10 @@ func (p *Party) Describe(said protocol.State) (protocol.State, protocol.TrackSta
 	camera := protocol.TrackStatus{ID: track.Camera, Source: track.Camera, Sending: !said.VideoMuted}
 	if p.publishes(track.Screen) {
 		said.VideoMuted = !said.Screen && (said.VideoMuted || !p.publishes(track.Camera))
-	} else if said.Screen {
+	} else if said.VideoMuted = said.VideoMuted || !p.publishes(track.Camera); said.Screen {
 		camera.Source = track.Screen
 	}
+	said.AudioMuted = said.AudioMuted || !p.publishes(track.Microphone)
 	return said, protocol.NewTrackStatuses(slices.DeleteFunc([]protocol.TrackStatus{
 		{ID: track.Microphone, Source: track.Microphone, Sending: !said.AudioMuted},
 		camera,

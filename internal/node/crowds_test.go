@@ -109,3 +109,23 @@ func TestARemovalVoidsTURNCredentials(t *testing.T) {
 		t.Error("a removed member got an allocation")
 	}
 }
+
+func TestAFloodOfWebSocketPingsIsSlowed(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	ann := enter(t, n.url, joinAs(makeRoom(t, n.api, "maths", "ann")["ann"]))
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = ann.conn.Read(t.Context())
+		}
+	}()
+	began := time.Now()
+	for range 200 {
+		if err := ann.conn.Ping(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := time.Since(began); took < 900*time.Millisecond {
+		t.Errorf("200 pings were answered in %v", took)
+	}
+}

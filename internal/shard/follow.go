@@ -65,9 +65,15 @@ func senderOf(packet []byte, kind transport.Kind) uint32 {
 // noteReporter learns the SSRC of an authentic RTCP packet. Firefox reports under some that it never signals.
 func (s *Session) noteReporter(packet []byte) {
 	if ssrc := senderOf(packet, transport.RTCP); len(s.ssrcs) < maxSSRCs && !slices.Contains(s.ssrcs, ssrc) {
-		if s.ssrcs = append(s.ssrcs, ssrc); s.shard.bySSRC[ssrc] == nil {
-			s.shard.bySSRC[ssrc] = s
-		}
+		s.ssrcs = append(s.ssrcs, ssrc)
+		s.claimSSRC(ssrc)
+	}
+}
+
+// claimSSRC takes none from a member of another room. A session without it is followed by its checks.
+func (s *Session) claimSSRC(ssrc uint32) {
+	if s.shard.bySSRC[ssrc] == nil {
+		s.shard.bySSRC[ssrc] = s
 	}
 }
 

@@ -165,3 +165,12 @@ func TestABystanderWhoWinsRacesDoesNotKeepTheMedia(t *testing.T) {
 	b.conn = r.socket()
 	r.until("a true move", func() bool { b.speak(); b.answerProbes(); return b.address() == b.conn.Addr() })
 }
+
+func TestAnotherRoomsSSRCsKeepNobodyFromBeingFollowed(t *testing.T) {
+	r := newRig(t, 1)
+	_, b := r.pair(r.room(false))
+	r.lastSSRC -= 6
+	r.pair(r.room(false))
+	b.conn = r.socket()
+	r.until("the new address", func() bool { b.speak(); b.answerProbes(); return b.address() == b.conn.Addr() })
+}

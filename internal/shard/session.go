@@ -164,7 +164,7 @@ func (s *Session) listen() {
 	s.receiver.TryNextRollover = true
 	for _, ssrc := range s.ssrcs {
 		s.receiver.Expect(ssrc)
-		s.shard.bySSRC[ssrc] = s
+		s.claimSSRC(ssrc)
 	}
 }
 

@@ -142,8 +142,10 @@ func (d *description) checkLines(offer *Offer) error {
 func (d *description) checkTransport() error {
 	first := d.MediaDescriptions[0]
 	bundled := slices.ContainsFunc(d.shared("group"), func(group string) bool { return strings.HasPrefix(group, "BUNDLE ") })
+	// Some clients say it for the session, and copy the offer's lines into each m-line.
+	sessions, _ := d.Attribute("setup")
 	switch setup := d.attribute("setup"); {
-	case setup != "passive" && setup != "": // the default in an answer
+	case setup != "passive" && setup != "" && sessions != "passive": // the default in an answer
 		return errors.New("need a=setup:passive, because the relay starts DTLS")
 	case d.shared("ice-lite") != nil:
 		return errors.New("need full ICE, because the relay is lite")

@@ -37,12 +37,13 @@ func TestOfferSurvivesWritingAndReading(t *testing.T) {
 
 func TestAnswersAsClientsWriteThem(t *testing.T) {
 	for name, edit := range map[string]*strings.Replacer{
-		"unchanged":        strings.NewReplacer(),
-		"bare line feeds":  strings.NewReplacer("\r\n", "\n"),
-		"other case":       strings.NewReplacer("sha-256 01:EF", "SHA-256 01:ef"),
-		"default role":     strings.NewReplacer("a=setup:passive\r\n", ""),
-		"weak hash first":  strings.NewReplacer("a=fingerprint:", "a=fingerprint:sha-1 99:99\r\na=fingerprint:"),
-		"RTX listed first": strings.NewReplacer("ssrc:22", "ssrc:23", "ssrc:23", "ssrc:22"),
+		"unchanged":           strings.NewReplacer(),
+		"bare line feeds":     strings.NewReplacer("\r\n", "\n"),
+		"other case":          strings.NewReplacer("sha-256 01:EF", "SHA-256 01:ef"),
+		"default role":        strings.NewReplacer("a=setup:passive\r\n", ""),
+		"offer's role copied": strings.NewReplacer("a=rtcp-mux\r\n", "a=rtcp-mux\r\na=setup:active\r\n"),
+		"weak hash first":     strings.NewReplacer("a=fingerprint:", "a=fingerprint:sha-1 99:99\r\na=fingerprint:"),
+		"RTX listed first":    strings.NewReplacer("ssrc:22", "ssrc:23", "ssrc:23", "ssrc:22"),
 	} {
 		if got, err := ParseAnswer(edit.Replace(sampleAnswer.Marshal(sampleOffer)), sampleOffer); err != nil || !reflect.DeepEqual(got, sampleAnswer) {
 			t.Errorf("%s: %+v, %v", name, got, err)

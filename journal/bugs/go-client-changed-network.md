@@ -4,7 +4,7 @@
 
 **Found by.** journal/lost-paths.md.
 
-**How it showed.** Media stopped until the client gave the connection up.
+**How it showed.** Media stopped for 4,270 ms when the address of a client in a network namespace was replaced. With the fix it stops for 595 ms (one run each).
 
 **Cause.** Its UDP sockets were connected, and so bound to the address that had gone.
 

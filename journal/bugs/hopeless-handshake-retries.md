@@ -14,4 +14,4 @@
 
 **Cost.** 16 bytes for each m-line, before compression. A client that only stays silent is still told to reconnect, since its network may come back.
 
-**What failed.** Making the first failure final was rejected: an alert is not signed at that stage, so one forged datagram would end a stay.
+**What failed.** The new line broke a tester's client, which says `passive` for the session and copies the offer's unknown lines into each m-line. So `passive` at either level is taken. Making the first failure final was rejected: an alert is not signed at that stage, so one forged datagram would end a stay.
