@@ -91,9 +91,9 @@ func TestARosterKeepsThePlainMeaningOfState(t *testing.T) {
 		tracks     string
 	}{
 		{track.Plain, state{Screen: true}, state{Screen: true}, "microphone:microphone:true camera:screen:true "},
-		{"camera,screen", state{VideoMuted: true, Screen: true}, state{Screen: true}, "camera:camera:false screen:screen:true "},
-		{"camera,screen", state{VideoMuted: true}, state{VideoMuted: true}, "camera:camera:false screen:screen:false "},
-		{"screen", state{}, state{VideoMuted: true}, "screen:screen:false "},
+		{"camera,screen", state{VideoMuted: true, Screen: true}, state{AudioMuted: true, Screen: true}, "camera:camera:false screen:screen:true "},
+		{"camera,screen", state{VideoMuted: true}, state{AudioMuted: true, VideoMuted: true}, "camera:camera:false screen:screen:false "},
+		{"screen", state{}, state{AudioMuted: true, VideoMuted: true}, "screen:screen:false "},
 	} {
 		got, statuses := (&rig{T: t}).enter("ann", c.layout).Describe(c.said)
 		tracks := ""

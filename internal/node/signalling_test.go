@@ -106,7 +106,7 @@ func TestAClientPastALimitIsRefusedAndOthersGoOn(t *testing.T) {
 	n := newSite(t).start("first")
 	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
 	bystander := enter(t, n.url, joinAs(tokens["ann"]))
-	for _, text := range []string{`hello`, `{"type":"state"}`, `{"type":"answer","id":9}`, `{"type":"answer","id":1,"sdp":"v=0"}`} {
+	for _, text := range []string{`hello`, `{"type":"state","state":"muted"}`, `{"type":"answer","id":9}`, `{"type":"answer","id":1,"sdp":"v=0"}`} {
 		s := enter(t, n.url, joinAs(tokens["bob"]))
 		_ = s.conn.Write(t.Context(), websocket.MessageText, []byte(text))
 		s.expectEnd(protocol.CodeBadMessage)
