@@ -39,6 +39,8 @@ type front struct {
 	staleOnceAt atomic.Int64
 	// wokenAt, unless zero, is the revision at which reads are answered until a call goes through the log, as by etcd 3.4 after a pause.
 	wokenAt atomic.Int64
+	// lastDrop is the last request that deleted receipts.
+	lastDrop atomic.Pointer[pb.TxnRequest]
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -55,6 +57,9 @@ func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespons
 		if err := f.beforeWrite(request); err != nil {
 			return nil, err
 		}
+	}
+	if len(request.Success[0].GetRequestDeleteRange().GetRangeEnd()) > 0 {
+		f.lastDrop.Store(request)
 	}
 	read := request.Success[0].GetRequestRange()
 	if read.GetSerializable() {

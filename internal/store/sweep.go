@@ -64,7 +64,8 @@ func (s *Store) dropReceipts(ctx context.Context, before int64) error {
 			return err
 		}
 		end := string(old.Kvs[len(old.Kvs)-1].Key) + "\x00"
-		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(layout.Receipts, end)}}); err != nil {
+		// The put makes a revision on every member, also on one where a damaged key leaves nothing to delete.
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(layout.Receipts, end), putOp(layout.Barrier, nil)}}); err != nil {
 			return err
 		}
 		more = old.More

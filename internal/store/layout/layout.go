@@ -21,7 +21,7 @@ const (
 	Label = root + "identity"
 	// Sweep is first written in a store's first minutes, and never deleted.
 	Sweep = root + "sweep"
-	// Barrier is written for each member that copies a running one.
+	// Barrier is written where only the write itself matters.
 	Barrier = root + "barrier"
 )
 
