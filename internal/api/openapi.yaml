@@ -319,6 +319,8 @@ components:
         refusals: {type: integer}
         keyframe_requests: {type: integer}
         paused_streams: {type: integer}
+        silent_ms: {type: integer, description: "The time in which nothing came from them, though something should have."}
+        sends_video: {type: boolean}
     BackupPage:
       type: object
       additionalProperties: false

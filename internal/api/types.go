@@ -126,6 +126,9 @@ type Sample struct {
 	Refusals          int       `json:"refusals"`
 	KeyframeRequests  int       `json:"keyframe_requests"`
 	PausedStreams     int       `json:"paused_streams"`
+	// SilentMS is the time in which nothing came from them, though something should have.
+	SilentMS   int  `json:"silent_ms"`
+	SendsVideo bool `json:"sends_video"`
 }
 
 // BackupPage is part of a backup, in the stored form. All pages of one backup are

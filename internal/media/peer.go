@@ -77,6 +77,7 @@ type Peer struct {
 	up      uplink
 	reports reports
 
+	hearing       hearing
 	feedbackLimit meter.Allowance
 	tenure        budget.Tenure
 	sendingSince  time.Duration
@@ -132,6 +133,7 @@ func (p *Peer) Leave() {
 // The packet is copied, and may be overwritten.
 func (p *Peer) ReceiveRTP(arrival time.Duration, packet []byte) {
 	if p.room != nil {
+		p.hearing.heardAt = arrival
 		p.tenure.Heard(arrival)
 		p.up.receive(arrival, packet)
 	}
@@ -148,6 +150,7 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 	}
 	p.down.path.Heard(arrival)
 	p.up.estimator.OnBeside(wire.LinkSize(len(compound)))
+	p.hearing.heardAt = arrival
 	p.tenure.Heard(arrival)
 	for len(compound) > 0 {
 		packet, rest, ok := wire.NextRTCP(compound)
@@ -204,6 +207,7 @@ func (p *Peer) tick(now time.Duration) {
 func (p *Peer) upkeep(now time.Duration) {
 	p.upkeepAt = max(p.upkeepAt+unit.Upkeep, now)
 	p.obeyVideoLimit(now)
+	p.watchHearing(now)
 	p.up.upkeep(now)
 	p.down.upkeep(now)
 	p.sendReports(now)

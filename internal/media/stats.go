@@ -21,6 +21,9 @@ type PeerStats struct {
 	Resends, Refusals uint64
 	KeyframeRequests  uint64 // made on this subscriber's behalf
 	PausedStreams     int
+	// Silent is the time in which nothing came from the peer, though something should have.
+	Silent     time.Duration
+	SendsVideo bool
 	// Short says that the link is too small for what the peer views. Otherwise its estimate may be far below its capacity.
 	Short bool
 	// SmallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one instant.
@@ -40,5 +43,6 @@ func (p *Peer) Stats() PeerStats {
 	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
 	stats.PausedStreams = d.allocator.Count(allocate.Paused)
 	stats.Short = d.allocator.Short() || stats.PausedStreams+d.allocator.Count(allocate.Low) > 0
+	stats.Silent, stats.SendsVideo = p.hearing.silent, p.up.sendsVideo()
 	return stats
 }

@@ -36,11 +36,17 @@ func (h *history) add(sample api.Sample) {
 func merge(a, b api.Sample) api.Sample {
 	duration := a.DurationMS + b.DurationMS
 	mean := func(ofA, ofB int) int { return (ofA*a.DurationMS + ofB*b.DurationMS) / max(duration, 1) }
+	uplinkBps := min(a.UplinkEstimateBps, b.UplinkEstimateBps)
+	if a.SendsVideo && !b.SendsVideo { // A low estimate harms nobody while the camera is off.
+		uplinkBps = a.UplinkEstimateBps
+	} else if b.SendsVideo && !a.SendsVideo {
+		uplinkBps = b.UplinkEstimateBps
+	}
 	return api.Sample{
 		Time:              b.Time,
 		DurationMS:        duration,
 		EstimateBps:       min(a.EstimateBps, b.EstimateBps),
-		UplinkEstimateBps: min(a.UplinkEstimateBps, b.UplinkEstimateBps),
+		UplinkEstimateBps: uplinkBps,
 		MediaBps:          mean(a.MediaBps, b.MediaBps),
 		ResentBps:         mean(a.ResentBps, b.ResentBps),
 		Loss:              max(a.Loss, b.Loss),
@@ -53,5 +59,7 @@ func merge(a, b api.Sample) api.Sample {
 		Refusals:          a.Refusals + b.Refusals,
 		KeyframeRequests:  a.KeyframeRequests + b.KeyframeRequests,
 		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
+		SilentMS:          a.SilentMS + b.SilentMS,
+		SendsVideo:        a.SendsVideo || b.SendsVideo,
 	}
 }

@@ -33,3 +33,12 @@ func TestAnHoursHistoryStaysSmallAndStillShowsAnEarlyFreeze(t *testing.T) {
 		t.Errorf("the freeze at 5 minutes is at sample %d", i)
 	}
 }
+
+func TestAMergedSampleKeepsSilenceAndTheUplinkEstimateOfItsVideo(t *testing.T) {
+	video, none := api.Sample{UplinkEstimateBps: 2000, SendsVideo: true, SilentMS: 700}, api.Sample{UplinkEstimateBps: 100, SilentMS: 800}
+	for _, got := range []api.Sample{merge(video, none), merge(none, video)} {
+		if got != (api.Sample{UplinkEstimateBps: 2000, SendsVideo: true, SilentMS: 1500}) {
+			t.Errorf("%+v", got)
+		}
+	}
+}

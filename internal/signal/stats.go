@@ -62,6 +62,8 @@ func (l *lesson) sample(s *session) {
 		Refusals:         int(stats.Refusals - last.Refusals),
 		KeyframeRequests: int(stats.KeyframeRequests - last.KeyframeRequests),
 		PausedStreams:    stats.PausedStreams,
+		SilentMS:         int((stats.Silent - last.Silent).Milliseconds()),
+		SendsVideo:       stats.SendsVideo,
 	})
 	s.sampled, s.sampledAt = stats, now
 	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
