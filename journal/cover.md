@@ -62,7 +62,7 @@ they differed by 124 to 155 ms for good, in two of eight connections. Chromium t
 | **The relay believes the reports as far as the arrivals allow** | Chosen. It takes the lower quartile of 15 pairs, and allows a large frame 30 ms to encode. With the held-up frame, the offset settled within 25 ms in every connection. |
 
 What is left is the time until the next report. After a stall of the sender, we saw the error go from 388 to 18 ms within a second, while the viewer still had the old offset.
-The browser test measures the true error, waits until it is under a frame, and lets the picture step back only between encodings, and by no more than that error.
+The viewer bridges that time [by the frames' own transits](bugs/cover-steps-back.md).
 
 ## Firefox
 

@@ -2,7 +2,7 @@ import { timeOf } from "./diagnosis.js";
 import { element } from "./dom.js";
 
 /** @import { Incident, Sample } from "./diagnosis.js" */
-/** @typedef {Exclude<keyof Sample, "time">} Field */
+/** @typedef {Exclude<keyof Sample, "time" | "sends_video">} Field */
 /**
  * @typedef {object} Chart
  * @property {string} title

@@ -2,9 +2,11 @@
 // token or invite, any number of url, and overlay.
 
 import { Lesson, LessonError } from "../sdk/index.js";
+import { baseURL } from "../sdk/protocol.js";
 import { setUpControls } from "./controls.js";
 import { find } from "./dom.js";
 import { ending } from "./messages.js";
+import { load, save } from "./saved.js";
 import { Grid, Tile } from "./tiles.js";
 
 /** A warm failover is over before anyone could read why the picture hitched. */
@@ -50,8 +52,24 @@ async function acceptInvite() {
   return response.json();
 }
 
+/**
+ * A link may have been cut short, or have taken in the end of a sentence. A page on https can reach no node on http.
+ * @param {string} url
+ */
+function isUsable(url) {
+  try {
+    return baseURL(url).startsWith("wss:") || location.protocol !== "https:";
+  } catch {
+    return false;
+  }
+}
+
+/** The link's own token may have expired since it was renewed. */
 function linkedMember() {
-  return { token: link.get("token"), urls: link.has("url") ? link.getAll("url") : [new URL(".", location.href).href] };
+  const renewed = load("token", { of: "", token: "" });
+  const urls = link.getAll("url").map((url) => url.replace(/[\s.,;:!?)>'"]+$/, "")).filter(isUsable);
+  const token = (renewed.of === link.get("token") && renewed.token) || link.get("token");
+  return { token, urls: urls.length > 0 ? urls : [new URL(".", location.href).href] };
 }
 
 async function join() {
@@ -70,6 +88,7 @@ async function join() {
 lesson.on("joined", (person) => grid.add(new Tile(person)));
 lesson.on("left", (person) => grid.remove(person));
 lesson.on("changed", (person) => (person.self && !grid.tiles.has(person) ? myTile.update() : grid.update(person)));
+lesson.on("token", (token) => save("token", { of: link.get("token"), token }));
 lesson.on("soundblocked", () => (sound.hidden = false));
 lesson.on("ended", ({ code }) => showEnding(code));
 lesson.on("quality", ({ level }) => (poorLink = level === "poor"));

@@ -6,7 +6,7 @@ import { percent, rate } from "./dom.js";
  * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number,
  *   resent_bps: number, loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number,
  *   pacer_delay_ms: number, token_bytes: number, resends: number, refusals: number, keyframe_requests: number,
- *   paused_streams: number}} Sample
+ *   paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
  */
 /** @typedef {{id: string, name: string, role: string, connected: boolean, samples: Sample[] | null}} PersonStats */
 /** @typedef {{cause: string, from: number, to: number, text: string}} Incident */
@@ -22,6 +22,9 @@ const SLOW_UPLINK_BPS = 750_000;
 /** More than the 2 s that go unsampled when a connection ends, and than one healthy sample within an incident. */
 const NOTICEABLE_GAP_MS = 3000;
 
+/** A longer sample has been merged from several, and has the worst of each level, which may have been minutes apart. */
+const LONGEST_WHOLE_MS = 3500;
+
 /** @param {Sample} sample */
 export const timeOf = (sample) => Date.parse(sample.time);
 
@@ -29,13 +32,23 @@ export const timeOf = (sample) => Date.parse(sample.time);
  * A sample covers 2 s at first, and minutes once the relay has merged it with others.
  * @param {Sample} sample
  */
-const startOf = (sample) => timeOf(sample) - sample.duration_ms;
+export const startOf = (sample) => timeOf(sample) - sample.duration_ms;
 
 /**
  * @param {Sample} a
  * @param {Sample} b
  */
 const overlap = (a, b) => startOf(a) <= timeOf(b) && startOf(b) <= timeOf(a);
+
+/**
+ * A connection outlasts its client by many seconds.
+ * @param {PersonStats} person
+ */
+export function presence({ connected, samples }) {
+  const last = samples?.at(-1);
+  if (!connected) return "not connected";
+  return last && last.silent_ms > 0.9 * last.duration_ms ? "not heard" : "connected";
+}
 
 /**
  * The person's incidents, the newest first.
@@ -48,6 +61,7 @@ export function diagnose(person, everyone, maxAgeMs) {
   const incidents = [];
   const others = everyone.filter((other) => other !== person);
   const joins = everyone.flatMap(({ samples }) => samples?.slice(0, 1) ?? []);
+  const silences = (person.samples ?? []).filter(({ silent_ms }) => silent_ms > 0);
   let previous = Infinity;
   for (const sample of person.samples ?? []) {
     const [from, to] = [startOf(sample), timeOf(sample)];
@@ -55,7 +69,10 @@ export function diagnose(person, everyone, maxAgeMs) {
       incidents.unshift({ cause: "away", from: previous, to: from, text: "Not connected." });
     }
     previous = to;
-    for (const found of [receiving(sample, others, joins, maxAgeMs), sending(sample)]) {
+    // What waited for a link that was down looks like a queue, and lowers its estimates, also in the next sample.
+    const upset = silences.some((one) => one === sample || Math.abs(from - timeOf(one)) < NOTICEABLE_GAP_MS / 3);
+    const own = upset ? [] : [receiving(sample, others, joins, maxAgeMs), sending(sample)];
+    for (const found of [...silent(sample, others), ...own]) {
       if (!found) continue;
       const [cause, text] = found;
       const open = incidents.find((incident) => incident.cause === cause && from - incident.to <= NOTICEABLE_GAP_MS);
@@ -64,6 +81,20 @@ export function diagnose(person, everyone, maxAgeMs) {
     }
   }
   return incidents;
+}
+
+/**
+ * Who was not heard during a sample.
+ * @param {Sample} sample
+ * @param {PersonStats[]} others
+ * @returns {[string, string][]}
+ */
+function silent(sample, others) {
+  if (sample.silent_ms > 0) return [["silent", "Nothing came from them: their link was down, or their device had stopped."]];
+  const middle = timeOf(sample) - sample.duration_ms / 2;
+  const during = (/** @type {Sample} */ theirs) => overlap(theirs, sample) && (sample.duration_ms > theirs.duration_ms * 1.5 || (startOf(theirs) <= middle && middle <= timeOf(theirs)));
+  return others.filter(({ samples }) => samples?.some((theirs) => theirs.silent_ms > 0 && during(theirs)))
+    .map(({ id, name }) => [`silent ${id}`, `Nothing came from ${name || id}, whose picture and sound stopped. It was not this link.`]);
 }
 
 /**
@@ -83,6 +114,18 @@ function receiving(sample, others, joins, maxAgeMs) {
     return undefined; // every join asks for keyframes
   }
 
+  const found = freeze(sample, others, maxAgeMs);
+  if (!found || sample.duration_ms <= LONGEST_WHOLE_MS) return found;
+  return ["merged", "A keyframe was needed, and there was loss. These figures are merged, so they cannot tell if one caused the other."];
+}
+
+/**
+ * @param {Sample} sample in which a keyframe was asked for
+ * @param {PersonStats[]} others
+ * @param {number} maxAgeMs
+ * @returns {[string, string] | undefined}
+ */
+function freeze(sample, others, maxAgeMs) {
   const froze = "The picture froze until a keyframe:";
   if (sample.refusals > 0 && sample.token_bytes < EMPTY_BUCKET_BYTES) {
     return ["budget", `${froze} ${percent(sample.loss)} loss used up the repair budget. A higher ratio or burst would help.`];
@@ -105,6 +148,6 @@ function receiving(sample, others, joins, maxAgeMs) {
  * @returns {[string, string] | undefined}
  */
 function sending(sample) {
-  if (sample.uplink_estimate_bps === 0 || sample.uplink_estimate_bps >= SLOW_UPLINK_BPS) return undefined;
+  if (!sample.sends_video || sample.uplink_estimate_bps === 0 || sample.uplink_estimate_bps >= SLOW_UPLINK_BPS) return undefined;
   return ["uplink", `They could send only ${rate(sample.uplink_estimate_bps)}, so others saw them blurred or jerky.`];
 }

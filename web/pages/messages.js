@@ -22,7 +22,7 @@ const ENDINGS = {
   no_link: { title: "You need a lesson link", advice: "Open the link that your tutor sent you." },
   room_full: { title: "This lesson is full", advice: "It has room for eight people. Try again when someone has left.", retry: true },
   full: { title: "All classrooms are busy", advice: "Try again in a minute.", retry: true },
-  unreachable: { title: "We can't reach your lesson", advice: "Check your internet connection, then try again.", retry: true },
+  unreachable: { title: "We can't reach your lesson", advice: "Check your internet connection, and that you have the whole link. Then try again.", retry: true },
 };
 
 /** @param {string} code such as camera_denied */

@@ -1,7 +1,7 @@
 // The operator's page. The API key stays in memory, and the fragment names the lesson on show.
 
 import { clock, drawChart } from "./chart.js";
-import { diagnose, timeOf } from "./diagnosis.js";
+import { diagnose, presence, startOf, timeOf } from "./diagnosis.js";
 import { element, find, percent, rate } from "./dom.js";
 
 /** @import { Chart, Span } from "./chart.js" */
@@ -14,6 +14,8 @@ import { element, find, percent, rate } from "./dom.js";
  */
 
 const REFRESH_MS = 2000;
+/** Figures that are older than this, and a refresh, are not on show. */
+const ANSWER_WITHIN_MS = 4000;
 const ROOMS_PER_PAGE = 25;
 const INCIDENTS_SHOWN = 6;
 /** As in the example alert. */
@@ -45,14 +47,29 @@ let timer;
 
 /** @param {string} path */
 async function get(path) {
-  const response = await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` } });
-  if (response.status === 401) {
+  const unanswered = () => Promise.reject(new Error("This node does not answer. Try another node's page."));
+  // No key has a character that a header cannot carry.
+  const response = /^[ -~]+$/.test(key)
+    && (await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` }, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) }).catch(unanswered));
+  if (!response || response.status === 401) {
     key = "";
     throw new Error("That API key was not accepted.");
   }
-  const body = await response.json();
+  const body = await response.json().catch(unanswered);
   if (!response.ok) throw new Error(body.message);
   return body;
+}
+
+/**
+ * For a failed refresh: takes away the figures that it would have replaced.
+ * @param {string[]} selectors
+ */
+function clearing(...selectors) {
+  const mine = latestRefresh;
+  return (/** @type {Error} */ error) => {
+    if (mine === latestRefresh) for (const selector of selectors) find(selector, HTMLElement).replaceChildren();
+    throw error;
+  };
 }
 
 /**
@@ -95,18 +112,19 @@ function roomRow(room) {
 }
 
 /** Each table fills by itself: the relays are worth seeing when the store is down. */
-function showCluster() {
-  return Promise.all([
+async function showCluster() {
+  const results = await Promise.allSettled([
     get("relays").then(({ relays }) => {
       const headings = ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams", "Reserved"];
       fillTable("#relays", headings, (relays ?? []).map(relayRow));
-    }),
+    }).catch(clearing("#relays")),
     get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
       fillTable("#rooms", ["Room", "Members", "Relay", "Standby"], (page.rooms ?? []).map(roomRow));
       next = page.next ?? "";
       Object.assign(find("#more", HTMLElement), { hidden: !next && !after, textContent: next ? "Next page" : "First page" });
-    }),
+    }).catch(clearing("#rooms")),
   ]);
+  for (const result of results) if (result.status === "rejected") throw result.reason;
 }
 
 /** @param {Incident} incident */
@@ -118,18 +136,22 @@ function incidentItem({ from, to, text }) {
  * @param {PersonStats} person
  * @param {Incident[]} incidents
  * @param {Span} span
+ * @param {boolean} moved the room has been on another relay
  */
-function personSection(person, incidents, span) {
+function personSection(person, incidents, span, moved) {
   const samples = person.samples ?? [];
-  const state = person.connected ? "connected" : "not connected";
   const section = element("article", {},
-    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, `${person.role}, ${state}`)),
+    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, `${person.role}, ${presence(person)}`)),
   );
   if (samples.length === 0) return section;
   const items = incidents.slice(0, INCIDENTS_SHOWN).map(incidentItem);
   if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, `…and ${incidents.length - INCIDENTS_SHOWN} earlier.`));
+  const period = `From ${clock(startOf(samples[0]))} to ${clock(timeOf(samples[samples.length - 1]))}`;
+  // What froze them before the room moved, or in the move, only the last relay saw.
+  const nothing = element("p", { className: moved ? "" : "up" },
+    `${period}, this relay saw nothing that would freeze this person's picture.${moved ? " The room has moved, so it may have frozen before that." : ""}`);
   section.append(
-    items.length > 0 ? element("ul", {}, ...items) : element("p", { className: "up" }, "The relay saw nothing that would freeze this person's picture."),
+    items.length > 0 ? element("ul", {}, ...items) : nothing,
     element("div", { className: "charts" }, ...CHARTS.map((chart) => drawChart(chart, samples, incidents, span))),
   );
   return section;
@@ -150,7 +172,7 @@ async function showLesson(id) {
   const times = people.flatMap((person) => (person.samples ?? []).map(timeOf));
   const span = { from: Math.min(...times), to: Math.max(...times) };
   find("#people", HTMLElement).replaceChildren(
-    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span)),
+    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span, room.epoch > 1)),
   );
 }
 
@@ -163,7 +185,7 @@ async function refresh() {
   find("#cluster", HTMLElement).hidden = Boolean(room);
   find("#lesson", HTMLElement).hidden = !room;
   find("#lesson-title", HTMLElement).textContent = room;
-  const problem = await (room ? showLesson(room) : showCluster()).then(() => "", (error) => error.message);
+  const problem = await (room ? showLesson(room).catch(clearing("#lesson-facts", "#people")) : showCluster()).then(() => "", (error) => error.message);
   if (mine !== latestRefresh) return;
   Object.assign(find("#problem", HTMLElement), { hidden: !problem, textContent: problem });
   find("#sign-in", HTMLElement).hidden = Boolean(key);
@@ -185,7 +207,6 @@ find("#more", HTMLElement).addEventListener("click", () => {
   refresh();
 });
 addEventListener("hashchange", () => {
-  find("#people", HTMLElement).replaceChildren();
-  find("#lesson-facts", HTMLElement).textContent = "";
+  for (const selector of ["#lesson-facts", "#people", "#relays", "#rooms"]) find(selector, HTMLElement).replaceChildren();
   if (key) refresh();
 });

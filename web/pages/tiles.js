@@ -6,10 +6,16 @@ import { find } from "./dom.js";
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
 
+/** Longer than a failover, and for a screen than Chromium takes to repeat a still one. */
+const STALLED_AFTER_MS = { camera: 3000, screen: 6000 };
+const LOOK_EVERY_MS = 500;
+
 /** One person's picture and name. */
 export class Tile {
   root = find(".tile", HTMLElement, document.importNode(find("#tile", HTMLTemplateElement).content, true));
   #track;
+  #video;
+  #frameAt = performance.now();
   /** @type {Record<"microphone" | "camera", Choice> | undefined} only our own tile has any */
   #choices;
 
@@ -20,7 +26,13 @@ export class Tile {
   constructor(person, track) {
     this.person = person;
     this.#track = track;
-    this.root.prepend(track?.element ?? person.video);
+    this.#video = track?.element ?? person.video;
+    this.root.prepend(this.#video);
+    const presented = () => {
+      this.#frameAt = performance.now();
+      if (this.root.isConnected) this.#video.requestVideoFrameCallback(presented);
+    };
+    if (!person.self) this.#video.requestVideoFrameCallback?.(presented);
     this.update();
   }
 
@@ -34,6 +46,14 @@ export class Tile {
     this.#choices = choices;
     for (const choice of Object.values(choices)) choice.addEventListener("change", () => this.update());
     this.update();
+  }
+
+  /** Says when the picture is an old one. A hidden tab is shown no frames, so it cannot tell. */
+  watch() {
+    const [{ source, sending, paused }, now] = [this.track, performance.now()];
+    if (this.person.self || !sending || paused || document.hidden || !this.#video.requestVideoFrameCallback) this.#frameAt = now;
+    const stalled = now - this.#frameAt > STALLED_AFTER_MS[source === "screen" ? "screen" : "camera"];
+    Object.assign(find(".stalled", HTMLElement, this.root), { hidden: !stalled, textContent: `No new picture for ${Math.floor((now - this.#frameAt) / 1000)} s` });
   }
 
   update() {
@@ -54,7 +74,7 @@ export class Tile {
   }
 }
 
-/** Lays out the tiles. A shared screen, or a tile that was tapped, is shown large. */
+/** Lays out the tiles. The latest screen to be shared, or a tile that was tapped since, is shown large. */
 export class Grid {
   /** @type {Map<Person, Tile>} */
   tiles = new Map();
@@ -62,12 +82,15 @@ export class Grid {
   #cameras = new Map();
   /** @type {Tile | undefined} */
   #pinned;
+  /** @type {Tile[]} those of the others that show a screen */
+  #screens = [];
   #root;
 
   /** @param {HTMLElement} root */
   constructor(root) {
     this.#root = root;
     new ResizeObserver(() => this.#layOut()).observe(root);
+    setInterval(() => this.#all.forEach((tile) => tile.watch()), LOOK_EVERY_MS);
   }
 
   /** @param {Tile} tile */
@@ -95,10 +118,14 @@ export class Grid {
     this.#layOut();
   }
 
+  get #all() {
+    return [...this.tiles.values(), ...this.#cameras.values()];
+  }
+
   /** @param {Tile} tile */
   #place(tile) {
     tile.root.addEventListener("click", () => {
-      this.#pinned = this.#pinned === tile ? undefined : tile;
+      this.#pinned = this.#pinned === tile || this.#all.length === 1 ? undefined : tile;
       this.#layOut();
     });
     if (tile.person.role === "tutor") this.#root.prepend(tile.root);
@@ -118,8 +145,12 @@ export class Grid {
   }
 
   #layOut() {
-    const tiles = [...this.tiles.values(), ...this.#cameras.values()];
-    const large = this.#pinned ?? tiles.find(({ person, track }) => track.source === "screen" && !person.self);
+    const tiles = this.#all;
+    const screens = tiles.filter(({ person, track }) => track.source === "screen" && !person.self);
+    const begun = screens.filter((tile) => !this.#screens.includes(tile));
+    if (begun.length > 0) this.#pinned = undefined;
+    this.#screens = [...begun, ...this.#screens.filter((tile) => screens.includes(tile))];
+    const large = this.#pinned ?? this.#screens[0];
     for (const tile of tiles) tile.root.classList.toggle("large", tile === large && tiles.length > 1);
 
     const { width, height } = this.#root.getBoundingClientRect();

@@ -26,16 +26,16 @@ export class CanvasCover {
   constructor([large, small]) {
     const merge = merger({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
     this.#players = [
-      play(large, (video, rtp) => {
-        if (!merge.large(rtp)) return;
+      play(large, (video, rtp, receivedAt) => {
+        if (!merge.large(rtp, receivedAt)) return;
         const { videoWidth: width, videoHeight: height } = video;
         if (width !== this.#canvas.width || height !== this.#canvas.height) Object.assign(this.#canvas, { width, height });
         this.#draw(video);
         this.showing = true;
       }),
-      play(small, (video, rtp) => {
+      play(small, (video, rtp, receivedAt) => {
         const { offset } = this;
-        if (offset !== undefined) createImageBitmap(video).then((picture) => merge.small(rtp - offset, () => this.#draw(picture)), () => {});
+        if (offset !== undefined) createImageBitmap(video).then((picture) => merge.small(rtp - offset, () => this.#draw(picture), receivedAt), () => {});
       }),
     ];
   }
@@ -58,14 +58,14 @@ export class CanvasCover {
 
 /**
  * @param {RTCRtpReceiver} receiver
- * @param {(video: HTMLVideoElement, rtpTimestamp: number) => void} onFrame
+ * @param {(video: HTMLVideoElement, rtpTimestamp: number, receivedAt?: number) => void} onFrame
  */
 function play({ track }, onFrame) {
   const player = new Player("video");
   const video = player.element;
-  video.requestVideoFrameCallback(function presented(_, { rtpTimestamp }) {
+  video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
     video.requestVideoFrameCallback(presented);
-    if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp);
+    if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp, receiveTime);
   });
   player.set(track);
   return player;

@@ -2,6 +2,7 @@ import { PageTimes } from "./buffer.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
+import { announceEnd } from "./still.js";
 import { lease } from "./withdrawn.js";
 import { redStripper } from "./worker.js";
 
@@ -48,6 +49,7 @@ export class Connection {
    */
   constructor({ relay, id }, config, report) {
     this.relay = relay;
+    this.hasTurn = Boolean(config.iceServers?.length);
     this.id = id;
     this.#report = (kind, cause) => void (this.#closed || report(kind, cause));
     this.#peer = new RTCPeerConnection({ ...config, bundlePolicy: "max-bundle" });
@@ -128,6 +130,7 @@ export class Connection {
 
   close() {
     this.#closed = true;
+    for (const { receiver } of this.#peer.getTransceivers()) announceEnd(receiver.track);
     this.#peer.close();
     this.#publisher.close();
     for (const resolve of this.#waiting) resolve(undefined);

@@ -1,3 +1,4 @@
+import { announceEnd } from "./still.js";
 import { worker } from "./worker.js";
 
 /**
@@ -38,6 +39,7 @@ export class Cover {
   }
 
   close() {
+    announceEnd(this.track);
     this.#port.postMessage("end");
     this.#port.close();
     this.track.stop();

@@ -39,6 +39,7 @@ import { startWorker } from "./worker.js";
  * @typedef {object} OwnEvents
  * @property {LessonState} state
  * @property {Quality} quality every 2 s
+ * @property {string} token a renewed one, with which to join again
  * @property {LessonError} deviceerror a device that was in use stopped
  * @property {LessonError} ended the lesson is over for you, and not because you left
  */
@@ -111,6 +112,7 @@ export class Lesson extends Emitter {
     const relays = new Relays({ urls, token, forceTurn }, {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
+      token: (renewed) => this.emit("token", renewed),
       refused: ({ code, message }) => this.#end(new LessonError(code, message)),
     });
     this.#relays = relays;

@@ -1,7 +1,12 @@
+import { ENDING, Repeater } from "./still.js";
 import { latestFrame } from "./withdrawn.js";
+import { IS_CHROMIUM } from "./worker.js";
 
 /** @import { TrackSource } from "./protocol.js" */
 /** @import { Lease } from "./withdrawn.js" */
+
+/** An element takes frames only a moment after it is given their track. */
+const OFFER_FRAME_EVERY_MS = 15;
 
 /**
  * Keeps a media element playing one track after another.
@@ -20,6 +25,12 @@ export class Player {
   #onBlocked;
   /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
   #awaited;
+  #attached = new AbortController();
+  #held = false;
+  /** @type {Repeater | undefined} what the element plays in place of `track` */
+  #repeater;
+  /** @type {Repeater | undefined} the next, until it has a frame */
+  #coming;
 
   /**
    * @param {Kind} kind
@@ -42,16 +53,50 @@ export class Player {
     this.#awaited = undefined;
     if (track === this.track) return;
     this.track = track;
-    const attach = () => {
+    this.#coming?.stop();
+    this.#coming = undefined;
+    /** @param {MediaStreamTrack | null} played */
+    const attach = (played) => {
       if (track !== this.track) return;
-      [this.shows, this.lease] = [source, lease];
-      this.element.srcObject = track && new MediaStream([track]);
-      this.play();
+      this.#attach(played);
+      [this.shows, this.lease, this.#repeater, this.#coming] = [source, lease, this.#coming, undefined];
     };
-    // The old relay's last picture stays until the new relay sends.
-    const keepPicture = track?.kind === "video" && track.muted && this.element.srcObject;
-    if (keepPicture) track.addEventListener("unmute", attach, { once: true });
-    else attach();
+    // The last picture stays until the new track has one.
+    if (track?.kind !== "video" || !this.element.srcObject) attach(track);
+    else if (source === "screen" && IS_CHROMIUM) this.#coming = this.#catchFirstFrame(track, attach);
+    else if (track.muted) track.addEventListener("unmute", () => attach(track), { once: true });
+    else attach(track);
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  #attach(track) {
+    this.#attached.abort();
+    this.#attached = new AbortController();
+    this.#held = false;
+    this.element.srcObject = track && new MediaStream([track]);
+    this.#repeater?.stop();
+    if (track?.kind === "video") track.addEventListener(ENDING, () => this.#hold(), { signal: this.#attached.signal });
+    this.play();
+  }
+
+  /** Chromium turns black when a track ends, unless the element is paused. */
+  #hold() {
+    this.#held = true;
+    this.element.pause();
+  }
+
+  /**
+   * Chromium keeps no frame for an element that comes late, and a still screen's first may be its only one.
+   * @param {MediaStreamTrack} track
+   * @param {(played: MediaStreamTrack) => void} attach
+   */
+  #catchFirstFrame(track, attach) {
+    /** @type {Repeater} */
+    const repeater = new Repeater(track, {
+      onFrame: () => this.#coming === repeater && attach(repeater.track),
+      repeatMs: () => (this.element.readyState < HTMLMediaElement.HAVE_CURRENT_DATA ? OFFER_FRAME_EVERY_MS : undefined),
+    });
+    return repeater;
   }
 
   /**
@@ -67,7 +112,7 @@ export class Player {
 
   play() {
     const stream = /** @type {MediaStream | null} */ (this.element.srcObject);
-    if (!stream?.active) return;
+    if (!stream?.active || this.#held) return;
     this.element.play().catch((error) => {
       if (error.name === "NotAllowedError") this.#onBlocked?.(); // any other is a newer track cutting in
     });

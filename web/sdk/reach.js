@@ -51,6 +51,11 @@ export class Reach {
     if (this.#turnAlone === "chosen") this.#turnAlone = "failed";
   }
 
+  /** Whether a connection that was made without TURN would be made with it now. */
+  get usesTurn() {
+    return this.#wantsTurn && this.#turnOffered;
+  }
+
   /** Takes the relay's word that UDP cannot carry video, and says whether to connect again. */
   narrow() {
     if (this.#turnAlone || !this.#turnOffered) return false;

@@ -24,6 +24,7 @@ const LONGEST_ANSWER_MS = 10_000;
  * @typedef {object} RelayHooks
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
+ * @property {(token: string) => void} token
  * @property {(failure: Failure) => void} refused the stay is over
  */
 /** @typedef {{error?: Failure, ice_servers?: RTCIceServer[]}} InHand the message, or the part of one, that caused an event */
@@ -160,7 +161,11 @@ export class Relays {
       this.#demand.moved();
       this.#connections.get(action.relay)?.publish(this.#output);
     }
+    const usedTurn = this.#reach.usesTurn;
     for (const action of actions) this.#do(action, inHand);
+    if (usedTurn || !this.#reach.usesTurn) return;
+    // The standbys' connections would find no path either, and a takeover would wait for them to time out.
+    for (const { relay, up, hasTurn } of [...this.#connections.values()]) if (!up && !hasTurn) this.#step({ kind: "failed", relay });
   }
 
   /**
@@ -193,6 +198,9 @@ export class Relays {
         break;
       case "reopen":
         this.#sockets.get(action.url)?.send({ type: "reopen", relay: action.relay });
+        break;
+      case "searching":
+        this.#sockets.get(action.url)?.send({ type: "searching" });
         break;
       case "flowing":
       case "interrupted":
@@ -279,7 +287,7 @@ export class Relays {
    * @param {Message} message
    */
   #take(socket, message) {
-    if (message.type === "token") this.#token = message.token;
+    if (message.type === "token") this.#hooks.token((this.#token = message.token));
     if (message.type === "welcome") socket.relay = message.relay;
     const connection = this.#connections.get(socket.relay ?? "");
     if (!connection) return;

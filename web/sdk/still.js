@@ -10,6 +10,14 @@ const REPEAT_MS = 250;
 /** Chromium's, which the DOM's types lack. @type {Record<string, any>} */
 const { MediaStreamTrackProcessor, MediaStreamTrackGenerator, CanvasCaptureMediaStreamTrack } = globalThis;
 
+/** The SDK's own event on a track, just before the SDK ends it. */
+export const ENDING = "brightrelay-ending";
+
+/** @param {MediaStreamTrack} track */
+export function announceEnd(track) {
+  track.dispatchEvent(new Event(ENDING));
+}
+
 /** Gives the tracks to publish in place of those that may stand still. */
 export class StillTracks {
   /** @type {{camera?: Repeater, screen?: Repeater}} */
@@ -45,7 +53,7 @@ function mayStandStill(track, source) {
 }
 
 /** Passes a track's frames on, and repeats the last while no other comes. */
-class Repeater {
+export class Repeater {
   /** @type {MediaStreamTrack & {writable: WritableStream<VideoFrame>}} */
   track = new MediaStreamTrackGenerator({ kind: "video" });
   #writer = this.track.writable.getWriter();
@@ -55,9 +63,16 @@ class Repeater {
   #last;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
+  #onFrame;
+  #repeatMs;
 
-  /** @param {MediaStreamTrack} original */
-  constructor(original) {
+  /**
+   * @param {MediaStreamTrack} original
+   * @param {{onFrame?: () => unknown, repeatMs?: () => number | undefined}} [options] with no time, a frame is not repeated
+   */
+  constructor(original, { onFrame = () => {}, repeatMs = () => REPEAT_MS } = {}) {
+    this.#onFrame = onFrame;
+    this.#repeatMs = repeatMs;
     this.original = original;
     this.track.contentHint = original.contentHint;
     this.#reader = new MediaStreamTrackProcessor({ track: original }).readable.getReader();
@@ -72,10 +87,12 @@ class Repeater {
     for (let frame; (frame = (await this.#reader.read()).value); ) {
       this.#last?.close();
       this.#last = frame;
+      this.#onFrame();
       this.#send(frame);
     }
     clearTimeout(this.#timer);
     this.#last?.close();
+    announceEnd(this.track);
     this.track.stop();
   }
 
@@ -86,6 +103,7 @@ class Repeater {
     // The encoder drops a frame that is no newer than the last. A write fails only once the track has stopped.
     this.#writer.write(new VideoFrame(frame, { timestamp: Math.round(performance.now() * 1000) })).catch(() => {});
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#send(frame), REPEAT_MS);
+    const repeatMs = this.#repeatMs();
+    if (repeatMs) this.#timer = setTimeout(() => this.#send(frame), repeatMs);
   }
 }

@@ -16,6 +16,8 @@ export class Tile {
   #placed = false;
   #small = false;
   #box = { width: 0, height: 0 };
+  /** What its box has shown under its present style: the width at which it followed its picture, and the last box that did not. */
+  #learnt = { style: "", followsAt: Infinity, styledBox: "" };
   /** When it was hidden, and when it was scrolled away. */
   #hiddenAt = Infinity;
   #awayAt = Infinity;
@@ -39,8 +41,8 @@ export class Tile {
       }, { rootMargin: MARGIN }),
     ];
     for (const observer of this.#observers) observer.observe(element);
-    // A new picture that leaves the box as it was shows that the page has sized it. Layout must come first.
-    element.addEventListener("resize", () => requestAnimationFrame(() => setTimeout(() => this.#small || this.#measure())));
+    // A new picture that leaves the box as it was shows that the page has sized it.
+    element.addEventListener("resize", () => this.#measureAfterLayout());
   }
 
   /**
@@ -50,6 +52,7 @@ export class Tile {
   size() {
     const [element, now] = [this.#element, performance.now()];
     if (!(this.#placed ||= element.isConnected)) return undefined;
+    if (this.#style !== this.#learnt.style) this.#restyled();
     if (element.ownerDocument !== document || document.pictureInPictureElement === element) return "large";
     if (element.isConnected && (element.checkVisibility?.({ visibilityProperty: true }) ?? true)) this.#hiddenAt = Infinity;
     // A page may hide the element until it has a picture, so the grace starts only then.
@@ -68,12 +71,31 @@ export class Tile {
     for (const observer of this.#observers) observer.disconnect();
   }
 
+  get #style() {
+    return ["style", "class", "width", "height"].map((name) => this.#element.getAttribute(name)).join();
+  }
+
+  /** A new style may leave the box as it was, and no observer tells of that. */
+  #restyled() {
+    this.#learnt = { style: this.#style, followsAt: Infinity, styledBox: "" };
+    this.#measureAfterLayout();
+  }
+
+  #measureAfterLayout() {
+    requestAnimationFrame(() => setTimeout(() => this.#measure()));
+  }
+
   #measure() {
     const [{ width, height }, { videoWidth, videoHeight }] = [this.#box, this.#element];
     if (width === 0 || height === 0) return;
     // An element that takes its size from its picture would stay small once it had a small one.
-    const unsized = Math.round(width) === (videoWidth || DEFAULT.width) && Math.round(height) === (videoHeight || DEFAULT.height);
+    const [learnt, box] = [this.#learnt, `${Math.round(width)} ${Math.round(height)}`];
+    const unsized = box === `${videoWidth || DEFAULT.width} ${videoHeight || DEFAULT.height}` && box !== learnt.styledBox;
+    if (videoWidth && unsized) learnt.followsAt = Math.min(learnt.followsAt, Math.round(width));
+    else if (videoWidth) learnt.styledBox = box;
+    // One with only a `max-width` would shrink to the small picture, and so ask for the large one again, without end.
+    const shrinks = Math.round(width) > learnt.followsAt;
     const [long, short] = [Math.max(width, height), Math.min(width, height)].map((side) => side * devicePixelRatio);
-    this.#small = !unsized && long <= SMALL_TILE.long && short <= SMALL_TILE.short;
+    this.#small = !unsized && !shrinks && long <= SMALL_TILE.long && short <= SMALL_TILE.short;
   }
 }

@@ -77,12 +77,13 @@ function serve(makeCopier, newest, makeMerger) {
     const now = () => performance.now();
     const timestamp = () => Math.round(1000 * now());
     const merge = makeMerger({ now, wait: (then, ms) => void setTimeout(then, ms) });
-    /** @param {VideoFrame} frame @returns {number} */
-    const rtpTimestamp = (frame) => Reflect.get(frame, "metadata").call(frame).rtpTimestamp;
+    /** @param {VideoFrame} frame @returns {{rtpTimestamp: number, receiveTime?: number}} */
+    const metadata = (frame) => Reflect.get(frame, "metadata").call(frame);
 
     /** @param {VideoFrame} frame */
     function takeLarge(frame) {
-      if (!merge.large(rtpTimestamp(frame))) return;
+      const { rtpTimestamp, receiveTime } = metadata(frame);
+      if (!merge.large(rtpTimestamp, receiveTime)) return;
       write(new VideoFrame(frame, { timestamp: timestamp() }));
       if (!side) port.postMessage("showing");
       side = Math.max(frame.displayWidth, frame.displayHeight);
@@ -95,7 +96,8 @@ function serve(makeCopier, newest, makeMerger) {
     async function takeSmall(frame) {
       const { format, colorSpace, visibleRect } = frame;
       if (!format || !visibleRect || offset === undefined) return;
-      const rtp = rtpTimestamp(frame) - offset;
+      const { rtpTimestamp, receiveTime } = metadata(frame);
+      const rtp = rtpTimestamp - offset;
       const { width, height } = visibleRect;
       const init = { format, colorSpace, codedWidth: width, codedHeight: height };
       const pixels = new Uint8Array(frame.allocationSize());
@@ -104,7 +106,7 @@ function serve(makeCopier, newest, makeMerger) {
         const scale = (side ?? 0) / Math.max(width, height);
         const [displayWidth, displayHeight] = [Math.round(scale * width), Math.round(scale * height)];
         write(new VideoFrame(pixels, { ...init, layout, displayWidth, displayHeight, timestamp: timestamp() }));
-      });
+      }, receiveTime);
     }
 
     const ending = new AbortController();

@@ -136,8 +136,9 @@ test("the encoding that the relay sends is played, whichever was asked for", () 
  * @param {(captured: number) => number} arrival of a large frame
  * @param {number} error in the offset, in milliseconds
  * @param {number} jump in the timestamps, from 1 s on
+ * @param {number} [bufferMs] what a large frame waits after it is received. With it, the merger is told when frames were.
  */
-function merge(arrival, error = 0, jump = 0) {
+function merge(arrival, error = 0, jump = 0, bufferMs = NaN) {
   const start = 2 ** 32 - 90 * 2100; // the timestamps wrap in the stall
   /** @type {{at: number, then: () => void}[]} */
   const events = [];
@@ -147,8 +148,8 @@ function merge(arrival, error = 0, jump = 0) {
   const { large, small } = merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
   for (let n = 0; n < 150; n++) {
     const [captured, rtp] = [(n * 100) / 3, start + n * 3000 + (n < 30 ? 0 : jump)];
-    events.push({ at: arrival(captured), then: () => large(rtp >>> 0) && shown.push({ at: now, captured, small: false }) });
-    if (n % 2) events.push({ at: captured + 40, then: () => small(rtp - 90 * error, () => shown.push({ at: now, captured, small: true })) });
+    events.push({ at: arrival(captured), then: () => large(rtp >>> 0, now - bufferMs) && shown.push({ at: now, captured, small: false }) });
+    if (n % 2) events.push({ at: captured + 40, then: () => small(rtp - 90 * error, () => shown.push({ at: now, captured, small: true }), bufferMs ? now : NaN) });
   }
   for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 5000; next.then()) now = next.at;
   return shown;
@@ -159,6 +160,24 @@ test("a cover plays on, and covers again, when its sender comes back with anothe
     const shown = merge((captured) => (captured > 3000 && captured < 3700 ? Infinity : captured + 250), 0, jump);
     assert.ok(shown.slice(1).every(({ at, captured }, i) => at - shown[i].at < 200 && captured > shown[i].captured), `a jump of ${jump}`);
     assert.deepEqual([shown.some(({ small }) => small), shown.at(-1)?.captured], [true, 14_200 / 3], `a jump of ${jump}`);
+  }
+});
+
+test("a cover goes on with the small encoding alone, however late the last large frames were", () => {
+  const shown = merge((captured) => (captured < 1000 ? captured + 1500 : Infinity)).filter(({ at }) => at > 3700);
+  assert.ok(shown.length > 15 && shown.every(({ at, captured }) => at - captured < 300), JSON.stringify(shown));
+});
+
+test("the picture does not step back, however far out the offset is", () => {
+  for (const error of [-400, -250, -130, -60, 60, 130, 250, 400]) {
+    for (const stallMs of [200, 330, 700, 1500]) {
+      for (const late of [2250 + stallMs, Infinity]) {
+        const shown = merge((captured) => (captured > 2000 && captured < 2000 + stallMs ? late : captured + 250), error, 0, 200);
+        const what = `a stall of ${stallMs} ms until ${late}, with the offset ${error} ms out`;
+        assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], what);
+        assert.deepEqual([stallMs < 700 || shown.some(({ small }) => small), shown.at(-1)?.small], [true, false], what);
+      }
+    }
   }
 });
 

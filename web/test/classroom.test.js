@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
@@ -13,13 +12,7 @@ test("the pages", async (t) => {
   const browser = await browserFor(t, chromium());
   const { api, link, api_key } = cluster.info;
 
-  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async (t) => {
-    // Eight tabs' connections with two standbys are too much for a small machine.
-    const withStandbys = availableParallelism() >= 8;
-    const { owner } = (await cluster.api("GET", "rooms")).rooms[0] ?? {};
-    const spare = withStandbys ? [] : cluster.info.nodes.filter(({ id }) => id !== (owner || cluster.info.nodes[0].id));
-    for (const { id } of spare) await cluster.api("PUT", `relays/${id}/drain`);
-    t.after(() => Promise.all(spare.map(({ id }) => cluster.api("DELETE", `relays/${id}/drain`))));
+  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async () => {
     /** Eight cameras are too much for a small machine, so each tab enters muted. */
     const toggleDevices = async (/** @type {Tab} */ tab) => {
       for (const device of ["#camera", "#microphone"]) await tab.click(device);
@@ -36,7 +29,7 @@ test("the pages", async (t) => {
     const tabs = [];
     for (let i = 0; i < 8; i++) tabs.push(await enter());
     for (const tab of tabs) await until("eight tiles", () => tiles(tab), (count) => count === 8);
-    if (withStandbys) await Promise.all(tabs.map((tab) => tab.isWarm()));
+    await Promise.all(tabs.map((tab) => tab.isWarm()));
     const ninth = await enter();
     await ninth.shows("This lesson is full");
     await toggleDevices(tabs[0]);
@@ -103,7 +96,7 @@ test("the pages", async (t) => {
     const strict = await browserFor(t, chromium({ allowDevices: false }));
     const { members } = await cluster.room({}, {});
     const tabs = [await Tab.join(browser, api, members[0]), await Tab.join(strict, api, members[1])];
-    await tabs[1].shows(/blocking the camera/);
+    for (const device of ["camera", "microphone"]) await tabs[1].shows(`blocking the ${device}`);
     await tabs[1].plays(1);
     await tabs[0].shows("Camera off");
     await closeWithoutErrors(tabs);

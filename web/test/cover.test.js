@@ -11,7 +11,6 @@ import { Tab } from "./lib/tab.js";
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
-/** @typedef {{captured: number, ms: number}} OffsetError */
 
 /**
  * Runs in a page, and joins. Its camera draws the time as 24 bars.
@@ -53,15 +52,11 @@ async function join({ urls, token, camera = false, policy }) {
   while (!policy && !helper.worker && !helper.redStripper) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
-  let offset = 0;
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...args) {
       super(...args);
-      this.addEventListener("message", ({ data }) => {
-        const told = JSON.parse(data).quality?.others?.m0?.small_offset;
-        if (told) [alignedBy, offset] = [lesson.relay, told];
-      });
+      this.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
     }
   };
   /** @type {Shown[]} */
@@ -81,21 +76,7 @@ async function join({ urls, token, camera = false, policy }) {
       frame.close();
     }
   }
-  const [watched, compared] = [new Set(), new Set()];
-  /** How far out the relay's offset was, for each camera frame that came in both encodings. @type {OffsetError[]} */
-  const offsetErrors = [];
-  /** @type {Map<number, Record<string, number>>} RTP timestamps, by capture time and encoding */
-  const stamps = new Map();
-  /** @param {MediaStreamTrack} track */
-  async function compareStamps(track) {
-    for await (const frame of new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 }).readable) {
-      const captured = captureTime(frame);
-      const twins = { ...stamps.get(captured), [frame.visibleRect.height === HEIGHT ? "large" : "small"]: frame.metadata().rtpTimestamp };
-      stamps.set(captured, twins);
-      if (twins.large && twins.small && alignedBy === lesson.relay) offsetErrors.push({ captured, ms: Math.abs((twins.small - offset - twins.large) | 0) / 90 });
-      frame.close();
-    }
-  }
+  const watched = new Set();
   lesson.on("track", ({ track }) => {
     if (track.kind === "video" && "MediaStreamTrackGenerator" in window && !watched.has(track)) watch(track);
     watched.add(track);
@@ -103,6 +84,7 @@ async function join({ urls, token, camera = false, policy }) {
   lesson.on("joined", ({ role, video }) => role === "tutor" && document.body.replaceChildren(video));
   const video = () => /** @type {HTMLVideoElement} */ (document.querySelector("body > video"));
   const pen = newPen(WIDTH, HEIGHT);
+  let lateMs = 0;
   if (camera) {
     setInterval(() => {
       for (let bit = 0, now = time(); bit < BITS; bit++) {
@@ -113,12 +95,11 @@ async function join({ urls, token, camera = false, policy }) {
     const track = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
     // A frame comes late as the small encoding starts, as on a busy machine. Chromium then stamps one encoding too early for good.
     const FIRST_FRAME_LATE_MS = 250;
-    let cloned = false;
-    track.clone = () => ((cloned = true), MediaStreamTrack.prototype.clone.call(track));
+    track.clone = () => ((lateMs = FIRST_FRAME_LATE_MS), MediaStreamTrack.prototype.clone.call(track));
     const hiccup = new TransformStream({
       async transform(frame, out) {
-        if (cloned) await new Promise((resolve) => setTimeout(resolve, FIRST_FRAME_LATE_MS));
-        cloned = false;
+        if (lateMs) await new Promise((resolve) => setTimeout(resolve, lateMs));
+        lateMs = 0;
         out.enqueue(frame);
       },
     });
@@ -141,16 +122,9 @@ async function join({ urls, token, camera = false, policy }) {
       relay: () => lesson.relay,
       /** The frames since the last call. */
       shown: () => shown.splice(0),
-      offsetErrors() {
-        for (const { track } of connected().flatMap((connection) => connection.getReceivers())) {
-          if (track.kind !== "video" || track.muted || compared.has(track)) continue;
-          compared.add(track);
-          compareStamps(track);
-        }
-        return offsetErrors;
-      },
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
+      hiccup: () => new Promise((resolve) => setTimeout(resolve, (lateMs = 400) + 100)),
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
@@ -174,8 +148,6 @@ async function join({ urls, token, camera = false, policy }) {
 const [LARGE, SMALL] = [270, 180];
 /** Longer than any picture takes. */
 const STALL_MS = 1000;
-/** How often the camera draws, and the relay reports. */
-const [FRAME_MS, REPORT_MS] = [50, 2000];
 
 /** @type {(tab: Tab, name: string, ...args: unknown[]) => Promise<any>} */
 const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
@@ -248,14 +220,17 @@ test("loss and tiles", async (t) => {
       }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
     };
     async function isCovered() {
-      const compared = (await call(student, "offsetErrors")).length;
-      await until("an offset that is right to within a frame", async () => (await call(student, "offsetErrors")).slice(compared).slice(-10),
-        (/** @type {OffsetError[]} */ last) => last.length === 10 && last.every(({ ms }) => ms < FRAME_MS));
       shown.push(...(await call(student, "shown"))); // these may be from before the cover
       await shows(LARGE);
       await call(tutor, "fault", "stall");
       await shows(SMALL);
       assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
+      await call(tutor, "fault", "none");
+      await shows(LARGE);
+      // The encodings' clocks part again, and the relay has no time to say so.
+      await call(tutor, "hiccup");
+      await call(tutor, "fault", "stall");
+      await shows(SMALL);
       await call(tutor, "fault", "none");
       await shows(LARGE);
     }
@@ -274,24 +249,13 @@ test("loss and tiles", async (t) => {
     }
     await Promise.all([hears(student, tutor, true), becomes(student, "covered", true)]);
     await isCovered();
-    // A machine that stalls makes Chromium stamp its frames afresh, and the relay's offset is then out until its next report.
-    /** @type {OffsetError[]} */
-    const errors = await call(student, "offsetErrors");
-    const wrongOffsetAt = (/** @type {number} */ time) => Math.max(0, ...errors.flatMap(({ captured, ms }) => (Math.abs(captured - time) < REPORT_MS ? ms : [])));
-    const stepsBack = shown.flatMap((frame, i) => {
-      const excused = frame.lines === shown[i - 1]?.lines ? 0 : wrongOffsetAt(frame.captured);
-      return frame.captured + excused < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : [];
-    });
+    const stepsBack = shown.flatMap(({ captured }, i) => (captured < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : []));
     assert.deepEqual(stepsBack, [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
   });
 
   await t.test("a page with no worker plays on uncovered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {
-    // With nowhere to move to, a stall on a busy machine cannot end the cover under test.
-    const spare = cluster.info.nodes.slice(1);
-    for (const { id } of spare) await cluster.api("PUT", `relays/${id}/drain`);
-    t.after(() => Promise.all(spare.map(({ id }) => cluster.api("DELETE", `relays/${id}/drain`))));
-    const { members } = await cluster.room({}, { link: lossy }, { link: lossy });
+    const { id, members } = await cluster.room({}, { link: lossy }, { link: lossy });
     const fox = browserFor(t, firefox());
     const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
     await hears(strict, tutor, true); // it needs no worker to play them
@@ -304,12 +268,20 @@ test("loss and tiles", async (t) => {
       const grew = await growth(other, "inbound-rtp", "audio");
       return grew("concealedSamples") / grew("totalSamplesReceived");
     }, (concealed) => concealed < 0.2);
-    await Promise.all([becomes(other, "covered", true), becomes(other, "moving", LARGE)]);
-    await call(tutor, "fault", "stall");
-    await sleep(STALL_MS);
-    await until("a picture from after the stall began", () => call(other, "ageMs"), (ms) => ms >= 0 && ms < STALL_MS);
-    assert.deepEqual([await call(other, "covered"), await call(strict, "covered")], [true, false]);
-    await call(tutor, "fault", "none");
+    async function isCovered() {
+      await Promise.all([becomes(other, "covered", true), becomes(other, "moving", LARGE)]);
+      await call(tutor, "fault", "stall");
+      await sleep(STALL_MS);
+      await until("a picture from after the stall began", () => call(other, "ageMs"), (ms) => ms >= 0 && ms < STALL_MS);
+      assert.deepEqual([await call(other, "covered"), await call(strict, "covered")], [true, false]);
+      await call(tutor, "fault", "none");
+    }
+    await isCovered();
+    const owner = await cluster.node(id, "owner");
+    await cluster.api("PUT", `relays/${owner.id}/drain`);
+    await until("the next relay", () => call(other, "relay"), (relay) => relay && relay !== owner.id);
+    await cluster.api("DELETE", `relays/${owner.id}/drain`);
+    await isCovered();
     await call(other, "style", "width: 160px");
     await becomes(other, "moving", SMALL);
     await closeWithoutErrors([tutor, strict, other]);

@@ -1,4 +1,4 @@
-// How soon the picture is back is for faults.js to judge: a busy machine would upset it here.
+// Two faults are held to the promise here. faults.js plays a hundred, and judges their median too.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -8,6 +8,8 @@ import { chromium } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+
+const RESUME_WITHIN_MS = 3000;
 
 test("failover in Chromium on mobile15", async (t) => {
   const cluster = await clusterFor(t);
@@ -25,6 +27,7 @@ test("failover in Chromium on mobile15", async (t) => {
     const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: PATIENCE_MS }));
     const [times] = await Promise.all([failOver({ cluster, id, tabs }, signal), ...notices]);
     t.diagnostic(`picture back after ${times.join(" and ")} ms`);
+    assert.ok(Math.max(...times) <= RESUME_WITHIN_MS, `the picture was back after ${times.join(" and ")} ms`);
     for (const tab of tabs) {
       await tab.plays(1);
       await tab.page.waitForSelector("#status.reconnecting", { hidden: true });

@@ -4,11 +4,22 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { diagnose } from "../pages/diagnosis.js";
 import { baseURL } from "../sdk/protocol.js";
+import { Voice } from "../sdk/voice.js";
 
 test("a node's URL has one spelling", () => {
   assert.equal(baseURL("HTTPS://Relay.example:443/"), "wss://relay.example");
   assert.equal(baseURL("ws://[::1]:7880/relay/"), "ws://[::1]:7880/relay");
   assert.throws(() => baseURL("relay.example:7880"), /not an http or https URL/);
+});
+
+test("someone whose packets stop in mid-word is not speaking a second later", () => {
+  const [voice, last] = [new Voice(), { rtpTimestamp: 0, audioLevel: 0.5 }];
+  const receiver = /** @type {RTCRtpReceiver} */ (/** @type {unknown} */ ({ getSynchronizationSources: () => [last] }));
+  for (let now = 0; now <= 2000; now += 100) {
+    if (now <= 1000) last.rtpTimestamp += 4800;
+    voice.listen(receiver, now);
+    assert.equal(voice.speaking, now < 1600, `at ${now} ms`);
+  }
 });
 
 /** @typedef {import("../pages/diagnosis.js").Sample} Sample */
@@ -24,7 +35,7 @@ function person(id, changes) {
     time: new Date((now += change.duration_ms ?? 2000)).toISOString(), duration_ms: 2000,
     estimate_bps: 3e6, uplink_estimate_bps: 2e6, media_bps: 1.6e6,
     resent_bps: 0, loss: 0, uplink_loss: 0, rtt_ms: 40, queue_delay_ms: 0, pacer_delay_ms: 0, token_bytes: 100_000,
-    resends: 0, refusals: 0, keyframe_requests: 0, paused_streams: 0, ...change,
+    resends: 0, refusals: 0, keyframe_requests: 0, paused_streams: 0, silent_ms: 0, sends_video: true, ...change,
   }));
   return { id, name: id, role: "student", connected: true, samples };
 }
@@ -41,6 +52,10 @@ test("a freeze is put down to its cause, and a join's keyframe is none", () => {
     [{ keyframe_requests: 1, loss: 0.3 }, {}, ["loss"]],
     [{ keyframe_requests: 1 }, { uplink_loss: 0.3 }, ["from tutor"]],
     [{ uplink_estimate_bps: 300_000 }, {}, ["uplink"]],
+    [{ uplink_estimate_bps: 300_000, sends_video: false }, {}, []],
+    [{ silent_ms: 1500, queue_delay_ms: 900, uplink_estimate_bps: 300_000 }, {}, ["silent"]],
+    [{}, { silent_ms: 1500 }, ["silent tutor"]],
+    [{ keyframe_requests: 1, loss: 0.2, refusals: 9, token_bytes: 0, duration_ms: 60_000 }, {}, ["merged"]],
   ];
   for (const [theirs, tutors, causes] of cases) {
     const everyone = [person("student", [{ keyframe_requests: 1, loss: 0.3 }, {}, {}, theirs, theirs, {}]), person("tutor", [{}, {}, {}, tutors, tutors, {}])];

@@ -94,6 +94,39 @@ test("TURN is used once UDP has found no path, for standbys too", async (t) => {
   assert.deepEqual(world.connections.map(({ config }) => config.iceServers), [undefined, turn("a").ice_servers, turn("b").ice_servers]);
 });
 
+test("the standbys' connections do not wait out their time once the owner's has turned to TURN", async (t) => {
+  const world = new World(t);
+  const ice_servers = [{ urls: ["turn:a"] }];
+  await world.socket("a").say(ROUTE, { ...WELCOME, ice_servers }, { type: "offer", id: 1, sdp: "blocked", standbys: ["b", "c"].map((id) => ({ ...part(id, "blocked"), ice_servers })) });
+  await world.tick(24);
+  await world.socket("a").say(ROUTE, { ...WELCOME, ice_servers, connection: "a2" }, { type: "offer", id: 1, sdp: "a", standbys: [part("b"), part("c")] });
+  await world.tick(1);
+  assert.deepEqual(world.socket("a").sent.flatMap(({ type, relay }) => (type === "reopen" ? [relay] : [])), ["b", "c"]);
+});
+
+test("a request for statistics settles when its connection closes", async (t) => {
+  const world = await joined(t);
+  world.connection("a").hangs = true;
+  const asked = world.relays.owner?.getStats();
+  world.relays.leave();
+  assert.equal(await asked, undefined);
+});
+
+test("each dial is older than the last, though the clock is set back, and counts a sleep", async (t) => {
+  let ofDay = 1e12;
+  t.mock.method(Date, "now", () => ofDay);
+  const world = await joined(t);
+  const ages = [];
+  for (const jump of [0, -600_000, 3_600_000]) {
+    ofDay += jump;
+    world.socket("a").dispatchEvent(new Event("close"));
+    await world.tick(20);
+    ages.push(Number(world.socket("a").url.searchParams.get("age")));
+    await world.socket("a").say(ROUTE, WELCOME);
+  }
+  assert.ok(ages[0] < ages[1] && ages[1] < 10_000 && ages[2] > 3_600_000, String(ages));
+});
+
 test("state and views go once on every socket, a later one too", async (t) => {
   const world = await joined(t);
   const views = /** @type {const} */ ({ member: "ann", track: "camera", size: "off" });

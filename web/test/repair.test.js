@@ -22,8 +22,6 @@ async function encodeKeyframe() {
 
 test("repair in Chromium", async (t) => {
   const cluster = await clusterFor(t);
-  // With nowhere to move to, a stall on a busy machine cannot restart the streams under test.
-  for (const { id } of cluster.info.nodes.slice(1)) await cluster.api("PUT", `relays/${id}/drain`);
   const browser = await browserFor(t, chromium({ busyWidth: 320 }));
 
   await t.test("three tabs on a lossy link play, and the estimate follows the link's capacity", async () => {
@@ -39,7 +37,7 @@ test("repair in Chromium", async (t) => {
 
     // The relay gives up after 15 requests for a report, unless the browser obeys them.
     const asked = async () => {
-      const metrics = await fetch(`${cluster.info.nodes[0].url}/metrics`, { headers: { Authorization: `Bearer ${cluster.info.api_key}` } });
+      const metrics = await fetch(`${(await cluster.node(id, "owner")).url}/metrics`, { headers: { Authorization: `Bearer ${cluster.info.api_key}` } });
       return Number((await metrics.text()).match(/^brightrelay_media_reports_asked_total (\S+)/m)?.[1]);
     };
     await until("reports on request", asked, (requests) => requests > 100);

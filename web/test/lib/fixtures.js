@@ -10,20 +10,20 @@ import { Tab } from "./tab.js";
  * @param {TestContext} t
  * @param {string[]} args for `brightrelay dev`
  */
-export async function clusterFor(t, ...args) {
-  const cluster = await Cluster.start({ args });
-  t.after(() => cluster.stop());
-  return cluster;
+export function clusterFor(t, ...args) {
+  const starting = Cluster.start({ args });
+  // A test that fails while this starts must still end it, or it never exits.
+  t.after(() => starting.then((cluster) => cluster.stop(), () => {}));
+  return starting;
 }
 
 /**
  * @param {TestContext} t
  * @param {Promise<Browser>} launching
  */
-export async function browserFor(t, launching) {
-  const browser = await launching;
-  t.after(() => browser.close());
-  return browser;
+export function browserFor(t, launching) {
+  t.after(() => launching.then((browser) => browser.close(), () => {}));
+  return launching;
 }
 
 /**

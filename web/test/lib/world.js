@@ -45,6 +45,7 @@ export class World {
     this.relays = new Relays({ urls: [relay("a").url], token: "token", forceTurn: false }, {
       changed() {},
       quality() {},
+      token() {},
       refused: ({ code }) => this.refusals.push(code),
     });
     this.relays.start();
@@ -119,6 +120,8 @@ class FakeConnection extends EventTarget {
   stats = [];
   /** Nothing comes any more. */
   silent = false;
+  /** `getStats` never settles, as Firefox's does not once it is closed. */
+  hangs = false;
   /** Ends the work on a "slow" offer. */
   finish = async () => {};
   #bytes = 0;
@@ -145,6 +148,7 @@ class FakeConnection extends EventTarget {
   }
 
   async getStats() {
+    if (this.hangs) await new Promise(() => {});
     return [{ type: "candidate-pair", bytesReceived: (this.#bytes += Number(!this.silent)) }, ...this.stats];
   }
 

@@ -1,0 +1,17 @@
+# The cover's picture stepped back in time
+
+**State:** fixed
+
+**Found by:** The browser test of the cover, which was then loosened to excuse it. A model-run review of loosened checks listed it.
+
+**How it showed:** At a change of encoding the picture went back by 99 to 135 ms, in 4 of 110 runs on a starved core.
+
+**Cause:** Chromium stamps each encoding by itself, and a late camera frame parts their clocks by up to 388 ms. The relay's offset follows only with its next report: see [the cover](../cover.md#timestamps-that-disagree).
+
+**Fix:** The viewer compares the quickest recent transits of the two encodings, which gives each small frame an earliest and a latest true time. It shows a small frame only if its earliest is after the large one on screen, and a large frame only if it is after the small one's latest. The journal had passed this over, since a queue at the relay looks like an error. As a bound that does no harm: a queue only makes the cover begin later.
+
+**Test:** `web/test/adapt.test.js` plays offsets that are up to 400 ms out either way. `web/test/cover.test.js` again allows no step back at all, does not wait for the offset, and holds up a camera frame for 400 ms just before a stall.
+
+**Cost:** While the clocks are apart, or large frames are queued, a change of encoding waits for as long as they differ. Its effect on frozen time was not measured.
+
+**What failed:** Rewriting the small encoding's timestamps at the sender was not built. It is exact, but every video frame would pass through the worker.
