@@ -43,6 +43,7 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
 		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
 	})
+	everyRelay := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.AwaitsEveryRelay() })
 	counts := map[string]int{}
 	for _, relay := range silent {
 		rooms, err := c.config.Store.Assigned(ctx, relay)
@@ -53,6 +54,9 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 			if len(plan.Unconfirmed(r, func(name string) bool { return name != relay })) > 0 {
 				counts[relay]++
 			}
+		}
+		if everyRelay { // then so does each room that has ever run, and nothing counts those
+			counts[relay] = max(counts[relay], 1)
 		}
 	}
 	c.mu.Lock()

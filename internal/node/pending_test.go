@@ -125,6 +125,12 @@ func TestDuringAnUpgradeAChangeWaitsForEveryRelay(t *testing.T) {
 	})
 	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, "relays forget elder")
 	makeRoom(t, n.api, "next-week", "cat")
+	eventually(t, "show the wait", func(ctx context.Context) error {
+		if served, err := metricsOf(ctx, n.api); !strings.Contains(served, `brightrelay_rooms_awaiting_relay{relay="elder"} 1`) {
+			return errors.Join(err, errors.New("not yet"))
+		}
+		return nil
+	})
 
 	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })

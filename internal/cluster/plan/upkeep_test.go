@@ -116,3 +116,14 @@ func TestALongLessonsRoomDoesNotExpireWhenItsRelayIsTakenOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyRoomIsReleasedThoughTheApplicationGoesOnChangingIt(t *testing.T) {
+	for left, want := range map[time.Duration]int{50 * time.Second: 0, 70 * time.Second: 1} {
+		f := newFixture(1)
+		f.write(room.Room{ID: "r", Owner: "n0", Used: noon, Attended: noon.Add(-left)})
+		justPlaced := f.upkeep()
+		if f.run(70 * time.Second); justPlaced > 0 || f.upkeep() != want {
+			t.Errorf("%v after the last leave: want %d released, and none that was just placed", left, want)
+		}
+	}
+}
