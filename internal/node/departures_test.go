@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -39,5 +40,31 @@ func TestALeaveWithAnExpiredTokenCountsForATakeoverThatComesLater(t *testing.T) 
 
 	l.owner.Kill()
 	l.switchOver("ann")
+	eventually(t, "acknowledge", l.removeBob)
+}
+
+func TestALeaveOnADialThatWaitsForTheStoreCounts(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, true)
+	var resumes []func()
+	for _, member := range l.cluster.Nodes[:3] {
+		resumes = append(resumes, member.Pause())
+	}
+	eventually(t, "lose the quorum", func(context.Context) error {
+		return expectStatus(http.DefaultClient, l.standby.URL+"/readyz", http.StatusServiceUnavailable)
+	})
+	l.owner.Kill()
+	var waiting []*socket
+	for _, join := range l.joins {
+		s := dial(t, l.standby.URL, join)
+		s.send(protocol.Message{Type: protocol.TypeLeave})
+		waiting = append(waiting, s)
+	}
+	for _, s := range waiting {
+		s.expectEnd(protocol.CodeUnavailable)
+	}
+	for _, resume := range resumes {
+		resume()
+	}
 	eventually(t, "acknowledge", l.removeBob)
 }

@@ -8,10 +8,12 @@
 
 **Cause:** a word counts only after 3.5 s, and lay in one relay's memory until then. Only an owner stored it. A drain, a SIGTERM, a takeover by the other standby, or one that came a minute later all lost it. A refused client's `leave` was tried once, and lost if the takeover came after that.
 
-**Fix:** a relay keeps each word until a record shows that it matters no more (`room.Departure`). What it cannot store as the owner goes to `Cluster.Left`, which stores it from any node, and tries each second while the room still lists the client under its owner. A relay that is stopping waits for that. The model was changed first, to let any relay store a word, and stays safe.
+A `leave` on a dial that was still waiting for the store was read only if it beat the closing of the refused socket. A model-run outside test of the core under faults found that, and the minute.
 
-**Test:** `TestAWordThatThisRelayCannotStoreAsTheOwnerIsPassedOnOnceItIsInForce` in `internal/signal`. `TestALeaveIsStoredThoughItsRelayStopsRightAfterIt` in `internal/node`.
+**Fix:** a socket that is refused for now is read for 250 ms more. A relay keeps each word until a record shows that it matters no more (`room.Departure`). What it cannot store as the owner goes to `Cluster.Left`, which stores it from any node, and tries each second while the room still lists the client under its owner. A relay that is stopping waits for that. The model was changed first, to let any relay store a word, and stays safe.
+
+**Test:** `TestAWordThatThisRelayCannotStoreAsTheOwnerIsPassedOnOnceItIsInForce` in `internal/signal`. `TestALeaveIsStoredThoughItsRelayStopsRightAfterIt` and `TestALeaveOnADialThatWaitsForTheStoreCounts` in `internal/node`.
 
 **Cost:** a stop may take up to 6.5 s longer. A word that waits for a takeover costs a read of the store each second.
 
-**What failed:** taking the client off the owner's list from any node was considered. It would spare the reads, but a client that used its id again would then play unlisted. If the owner is dead, and the one relay that heard a `leave` crashes within 4 s, that client counts as one that vanished.
+**What failed:** taking the client off the owner's list from any node was considered. It would spare the reads, but a client that used its id again would then play unlisted. If the owner is dead, and the one relay that heard a `leave` crashes within 4 s, that client counts as one that vanished. So does one that has no open socket when it leaves.
