@@ -55,6 +55,8 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 	switch m.Type {
 	case protocol.TypeRoute:
 		c.step(failover.Event{Kind: failover.Routed, URL: s.url, Route: c.routeToFollow(*m.Route)})
+		s.epoch = m.Route.Epoch
+		c.showPeople()
 	case protocol.TypeWelcome:
 		s.relay = m.Relay
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
@@ -143,7 +145,8 @@ func (c *Client) negotiate(media *connection, offer protocol.StandbySDP) string 
 
 func (c *Client) showPeople() {
 	s := c.ownerSocket()
-	if s == nil || s.people == nil || slices.Equal(c.people, s.people) {
+	// A standby's socket may have died long ago, so its roster counts only once it has announced the takeover.
+	if s == nil || s.epoch < c.machine.Route().Epoch || s.people == nil || slices.Equal(c.people, s.people) {
 		return
 	}
 	c.people = s.people

@@ -32,6 +32,7 @@ type socket struct {
 
 	// These belong to the goroutine that polls.
 	relay  string // from its welcome
+	epoch  uint64 // of the last route that it brought
 	people []Person
 }
 

@@ -121,12 +121,7 @@ func (m *Machine) expireConnections() {
 			m.giveUp(c, Stalled)
 		} else if c.silence >= hopelessSilence {
 			m.giveUp(c, Silent)
-			// A change of address kills sockets without a word.
-			for _, s := range slices.Clone(m.sockets) {
-				if s.relay != "" {
-					m.hangUp(s, "")
-				}
-			}
+			m.hangUpWelcomed() // a change of address kills sockets without a word
 		}
 	}
 }

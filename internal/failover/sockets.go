@@ -14,6 +14,8 @@ const (
 	quickTry = 2 * time.Second
 	// ownerSpeaksWithin spans two of the owner's quality messages.
 	ownerSpeaksWithin = 5 * time.Second
+	// standbySpeaksWithin spans two of the routes that keep a standby's socket open.
+	standbySpeaksWithin = time.Minute
 )
 
 // socket is the WebSocket to one node.
@@ -133,10 +135,23 @@ func (m *Machine) expireSockets() {
 		if s.relay == "" && m.now-s.dialledAt >= m.welcomeTime(s) {
 			m.lose(s, Stalled)
 		} else if m.fellSilent(s) {
-			m.lose(s, Silent)
+			if m.lose(s, Silent); s.relay == m.route.Owner.ID && !m.awaitsRoute(s) {
+				m.hangUpWelcomed() // what killed it, such as a NAT, has probably killed the standby's
+			}
 		}
 	}
 }
+
+func (m *Machine) hangUpWelcomed() {
+	for _, s := range slices.Clone(m.sockets) {
+		if s.relay != "" {
+			m.hangUp(s, "")
+		}
+	}
+}
+
+// awaitsRoute reports whether the owner has yet to announce its takeover on a socket.
+func (m *Machine) awaitsRoute(s *socket) bool { return m.assumed || s.epoch < m.route.Epoch }
 
 func (m *Machine) welcomeTime(s *socket) time.Duration {
 	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries {
@@ -145,13 +160,16 @@ func (m *Machine) welcomeTime(s *socket) time.Duration {
 	return min(max(quickTry, 2*m.othersTook), welcomeWithin)
 }
 
-// fellSilent finds an owner's socket that is dead or deep in TCP's back-off, if another can take its place.
+// fellSilent finds a socket that is dead or deep in TCP's back-off, if another can take its place.
 func (m *Machine) fellSilent(s *socket) bool {
 	c := m.connectionWith(s.relay)
-	if c == nil || !c.used || !c.up || c.id == "" {
+	if c == nil || !c.up || c.id == "" {
 		return false
 	}
-	if m.assumed {
+	if !c.used {
+		return m.now-s.spokeAt >= standbySpeaksWithin
+	}
+	if m.awaitsRoute(s) {
 		return m.now-s.spokeAt >= quickTry // the route is overdue, and new standbys wait behind it
 	}
 	return m.now-s.spokeAt >= ownerSpeaksWithin

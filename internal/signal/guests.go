@@ -12,6 +12,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
+// repliesWithin spans a long round trip, and many lost probes.
+const repliesWithin = time.Second
+
 // Mirror is an owner's list of the clients for whom a standby should keep sessions.
 type Mirror struct {
 	Room  string `json:"room"`
@@ -30,6 +33,8 @@ type Guest struct {
 	Claims token.Claims  `json:"claims"`
 	Client string        `json:"client"`
 	Age    time.Duration `json:"age"`
+	// Connection is its session on the owner.
+	Connection string `json:"connection,omitempty"`
 	// Dialled is the time since a socket of the client last reached the owner.
 	Dialled  time.Duration     `json:"dialled"`
 	State    protocol.State    `json:"state,omitzero"`
@@ -38,6 +43,9 @@ type Guest struct {
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
 	Views  []protocol.View  `json:"views,omitempty"`
+	// StateAge and ViewsAge are the times since the owner was told those, or zero.
+	StateAge time.Duration `json:"state_age,omitempty"`
+	ViewsAge time.Duration `json:"views_age,omitempty"`
 	// Downlink lets a viewer on a small link go on with the videos that fitted it.
 	Downlink media.Downlink `json:"downlink,omitzero"`
 	// UplinkBps lets a publisher on a thin uplink go on at its rate after a takeover.
@@ -63,6 +71,7 @@ type hosting struct {
 
 var (
 	errStaleMirror = errors.New("the room has moved, or a later list has come")
+	errNoPath      = protocol.NewError(protocol.CodeReconnect, "this connection does not answer")
 	errNoGuest     = protocol.NewError(protocol.CodeReconnect, "the owner has no such session any more")
 )
 
@@ -129,12 +138,35 @@ func (l *lesson) seat(guest Guest) {
 		s.party.SetScreen(guest.Screen)
 		l.sendOffers()
 	}
-	// What the client says here too, it says sooner.
-	if s.socket == nil || !s.socket.saidState {
-		l.setState(s, guest.State)
+	l.takeWords(s, guest)
+	l.followOwner(s, ownersSession{guest.Connection, l.record.Epoch})
+}
+
+// ownersSession names a guest's session on the owner.
+type ownersSession struct {
+	connection string
+	epoch      uint64
+}
+
+// followOwner checks a guest's connection when the client has had to replace the one with the same owner.
+// What killed that one, such as a change of network, may have killed this idle one too, and the client cannot tell.
+func (l *lesson) followOwner(s *session, present ownersSession) {
+	if was := s.onOwner; was.epoch == present.epoch && was.connection != present.connection && s.connected {
+		l.awaitReply(s, time.Now())
 	}
-	if s.socket == nil || !s.socket.saidViews {
-		l.setViews(s, guest.Views)
+	s.onOwner = present
+}
+
+// awaitReply probes a session until it answers, or else ends it, so that the owner has another offered.
+func (l *lesson) awaitReply(s *session, began time.Time) {
+	contact, _ := s.media.Contact()
+	switch waited := time.Since(began); {
+	case s.ended || s.active || contact.SinceAny < waited:
+	case waited >= repliesWithin:
+		l.end(s, errNoPath)
+	default:
+		s.probe()
+		l.after(UnheardEvery, func() { l.awaitReply(s, began) })
 	}
 }
 

@@ -56,10 +56,12 @@ func (l *lesson) forgetUnsaid(s *session, k *socket) {
 	if s.ended || s.socket != k {
 		return
 	}
-	if !k.saidState {
+	if !k.saidState && !s.said.state.After(s.said.welcome) {
+		s.said.state = time.Now()
 		l.setState(s, protocol.State{})
 	}
-	if !k.saidViews {
+	if !k.saidViews && !s.said.views.After(s.said.welcome) {
+		s.said.views = time.Now()
 		l.setViews(s, nil)
 	}
 }

@@ -39,6 +39,8 @@ type session struct {
 	negotiation  negotiation
 	state        protocol.State
 	views        []protocol.View
+	said         said
+	onOwner      ownersSession
 	uplinkBps    int            // as the standbys know it, or zero if it is ample
 	downlink     media.Downlink // as they know it
 	paused       []pause
@@ -110,10 +112,10 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeReopen:
 		l.reopen(s, m.Relay)
 	case protocol.TypeState:
-		from.saidState = true
+		from.saidState, s.said.state = true, time.Now()
 		l.setState(s, *m.State)
 	case protocol.TypeView:
-		from.saidViews = true
+		from.saidViews, s.said.views = true, time.Now()
 		l.setViews(s, m.Views)
 	case protocol.TypePing:
 		s.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})

@@ -77,6 +77,8 @@ const WELCOME_WITHIN_MS = 5000;
 const QUICK_TRY_MS = 2000;
 /** Spans two of the owner's quality messages. */
 const OWNER_SPEAKS_WITHIN_MS = 5000;
+/** Spans two of the routes that keep a standby's socket open. */
+const STANDBY_SPEAKS_WITHIN_MS = 60_000;
 /** The pause between dials to one node doubles between these, with each failure in a row. */
 const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
 /** Half of what TCP would wait for a lost SYN. */
@@ -382,8 +384,7 @@ export class Failover {
         this.#giveUp(connection, "stalled");
       } else if (connection.silence >= HOPELESS_SILENCE_MS) {
         this.#giveUp(connection, "silent");
-        // A change of address kills sockets without a word.
-        for (const socket of this.#sockets) if (socket.relay) this.#hangUp(socket);
+        this.#hangUpWelcomed(); // a change of address kills sockets without a word
       }
     }
   }
@@ -520,7 +521,11 @@ export class Failover {
     for (const socket of this.#sockets) {
       if (!this.#sockets.includes(socket)) continue; // it went with an earlier one
       if (!socket.relay && this.#now - socket.dialledAt >= this.#welcomeTime(socket)) this.#lose(socket, "stalled");
-      else if (this.#fellSilent(socket)) this.#lose(socket, "silent");
+      else if (this.#fellSilent(socket)) {
+        this.#lose(socket, "silent");
+        // What killed it, such as a NAT, has probably killed the standby's.
+        if (socket.relay === this.#owner.id && !this.#awaitsRoute(socket)) this.#hangUpWelcomed();
+      }
     }
   }
 
@@ -531,14 +536,27 @@ export class Failover {
   }
 
   /**
-   * Finds an owner's socket that is dead or deep in TCP's back-off, if another can take its place.
+   * Finds a socket that is dead or deep in TCP's back-off, if another can take its place.
    * @param {Socket} socket
    */
   #fellSilent(socket) {
     const connection = this.#connectionWith(socket.relay);
-    if (!connection?.used || !connection.up || !connection.id) return false;
-    // An assumed route's confirmation is overdue sooner, and new standbys wait behind it.
-    return this.#now - socket.spokeAt >= (this.#assumed ? QUICK_TRY_MS : OWNER_SPEAKS_WITHIN_MS);
+    if (!connection?.up || !connection.id) return false;
+    if (!connection.used) return this.#now - socket.spokeAt >= STANDBY_SPEAKS_WITHIN_MS;
+    // A takeover's route is overdue sooner, and new standbys wait behind it.
+    return this.#now - socket.spokeAt >= (this.#awaitsRoute(socket) ? QUICK_TRY_MS : OWNER_SPEAKS_WITHIN_MS);
+  }
+
+  /**
+   * Whether the owner has yet to announce its takeover on a socket.
+   * @param {Socket} socket
+   */
+  #awaitsRoute(socket) {
+    return this.#assumed || socket.epoch < this.#route.epoch;
+  }
+
+  #hangUpWelcomed() {
+    for (const socket of this.#sockets) if (socket.relay) this.#hangUp(socket);
   }
 
   /**

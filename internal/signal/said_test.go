@@ -1,0 +1,51 @@
+package signal
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/negotiate"
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+var annOff = []protocol.View{{Member: "ann", Track: track.Camera, Size: track.Off}}
+
+// idleSession is on a standby, with a socket that was welcomed a minute ago.
+func idleSession(t *testing.T) (*lesson, *session) {
+	engine, err := shard.Start(shard.Config{Shards: 1, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { engine.Close() })
+	l := &lesson{announcing: true}
+	s := &session{lesson: l, socket: &socket{}, party: l.offers.Join(negotiate.Config{}), said: said{welcome: time.Now().Add(-time.Minute)}}
+	s.media, _ = engine.OpenRoom(shard.RoomConfig{Standby: true}).OpenSession(shard.SessionConfig{})
+	return l, s
+}
+
+func TestOnAStandbyTheWordThatArrivedLastHolds(t *testing.T) {
+	for ownerToldAgo, ownersHolds := range map[time.Duration]bool{time.Second: true, time.Hour: false, 0: false} {
+		l, s := idleSession(t)
+		s.socket.saidState, s.socket.saidViews = true, true
+		s.said.state, s.said.views = s.said.welcome, s.said.welcome
+		l.takeWords(s, Guest{State: protocol.State{Screen: true}, Views: annOff, StateAge: ownerToldAgo, ViewsAge: ownerToldAgo})
+		if s.state.Screen != ownersHolds || slices.Equal(s.views, annOff) != ownersHolds {
+			t.Errorf("the owner was told %v ago: %+v and %+v hold", ownerToldAgo, s.state, s.views)
+		}
+	}
+}
+
+func TestATakeoverEmptiesWhatANewSocketLeftUnsaidUnlessTheOwnerWasToldSince(t *testing.T) {
+	for ownerToldAgo, stays := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		l, s := idleSession(t)
+		l.takeWords(s, Guest{State: protocol.State{Screen: true}, Views: annOff, StateAge: ownerToldAgo, ViewsAge: ownerToldAgo})
+		if l.forgetUnsaid(s, s.socket); s.state.Screen != stays || (s.views != nil) != stays {
+			t.Errorf("the owner was told %v ago: %+v and %+v hold", ownerToldAgo, s.state, s.views)
+		}
+	}
+}
