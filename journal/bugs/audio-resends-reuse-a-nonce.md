@@ -14,4 +14,4 @@
 
 **Cost.** The estimate has no samples between the frames of a still screen. In `sim`, over six seeds: `slides-on-small-uplink` has a page p99 of 6.3 s against 5.7 s, and `slides-up` 3.8 keyframes a minute against 3.2. `thin-uplinks`, `small-uplink`, `up-small`, `up-thin` and `up-choked` moved by about 1% of their rates or less. Every bound holds.
 
-**What failed.** Offering no NACK for audio would also cure it, but would leave the uplink's audio with no repair. Send times from RTP timestamps were not tried: they follow another clock, and jump at a mute.
+**What failed.** The fix first landed with `standin.test.js` broken, which timed audio by those stamps. It now counts audio between two stamps of video. Offering no NACK for audio would also cure it, but would leave the uplink's audio with no repair. Send times from RTP timestamps were not tried: they follow another clock, and jump at a mute.

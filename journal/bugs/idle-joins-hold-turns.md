@@ -12,6 +12,6 @@
 
 **Test.** `TestAJoinThatWaitsForItsClientKeepsItsTurnOnlyInACrowd`.
 
-**Cost.** See journal/bugs/strangers-fill-a-port.md for the rush.
+**Cost.** None seen in a rush. 600 people joined one core within a second, on links with 15% loss, in `bench` on a shared machine. On three seeds no join failed, before or after. The join's p99 was 5.7, 7.7 and 8.1 s, against 5.7, 8.4 and 10.3 s on ce391a4. In its slow spells the core refused 0, 112 and 2 people as `full`, against 0, 164 and 52, and `bench` failed those runs on both builds. With 2,000 people on clean links, which is more than the core carries, it admitted 1,308 against 1,584 (one run each, so noise is not ruled out). The script's ordinary joins take 18 ms.
 
 **What failed.** A shorter turn for all was rejected: in a real crowd the relay would again take in more than it finishes.

@@ -34,7 +34,9 @@ function profile(packets) {
   const keyframe = frames.findLastIndex((frame) => frame[0].key);
   const steady = frames.slice(keyframe + SETTLING_FRAMES, -1);
   const gaps = steady.slice(1).map((frame, i) => between(steady[i][0], frame[0]));
-  const audio = packets.filter(({ video }) => !video);
+  // Audio has no stamp of its send time, so it is counted between two packets of video.
+  const [first, last] = [packets.findIndex(({ video }) => video), packets.findLastIndex(({ video }) => video)];
+  const audio = packets.slice(first, last).filter(({ video }) => !video);
   return {
     fps: 1000 / mean(gaps),
     kbps: (8 * mean(steady.map(size))) / mean(gaps),
@@ -43,7 +45,7 @@ function profile(packets) {
     gapDeviationMs: deviation(gaps),
     keyframeBytes: size(frames[keyframe] ?? []),
     largestPayload: Math.max(...packets.map(({ bytes }) => bytes)),
-    audioPerSecond: 1000 / mean(audio.slice(1).map((packet, i) => between(audio[i], packet))),
+    audioPerSecond: (1000 * audio.length) / between(packets[first], packets[last]),
   };
 }
 

@@ -13,7 +13,7 @@ import (
 
 // sentPacket is what tests compare of a packet from a browser and one from a stand-in.
 type sentPacket struct {
-	SentMS    float64 `json:"sentMs"` // by the publisher's own stamp, which wraps after 64 s
+	SentMS    float64 `json:"sentMs"` // by the publisher's own stamp, which wraps after 64 s; audio has none
 	SSRC      uint32  `json:"ssrc"`
 	Video     bool    `json:"video"`
 	Key       bool    `json:"key"` // it starts a keyframe
