@@ -20,8 +20,7 @@ type recordedNetwork struct{ offline }
 func (recordedNetwork) Open(netip.AddrPort, *Flow) (Path, error) { return new(recordedPath), nil }
 
 func TestOnlyTheChosenAddressIsNominatedAndAgainUntilTheHandshakeEnds(t *testing.T) {
-	c, _ := seated(t)
-	c.network = recordedNetwork{}
+	c := &Client{network: recordedNetwork{}, now: Now()}
 	media, from := newConnection(c, "owner", "1"), netip.MustParseAddrPort("192.0.2.9:9")
 	media.relayICE = transport.NewCredentials()
 	if err := media.openFlows(make([]netip.AddrPort, 2)); err != nil {
