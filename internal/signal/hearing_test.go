@@ -214,3 +214,24 @@ func TestAClientsWordThatItIsSearchingStandsForAWhileAndIsNoComplaint(t *testing
 		}
 	})
 }
+
+func TestAnOutageIsNoComplaintThoughReportsComeLateAndTheOthersGoQuietAtItsEnd(t *testing.T) {
+	heard := &complaints{}
+	l := &lesson{
+		hub:    &Hub{config: Config{Relay: "standby"}, Directory: heard},
+		record: room.Room{Standby: "standby", Clients: []string{"1", "2"}}, complaints: map[string]complaint{},
+	}
+	s, began := &session{claims: token.Claims{Member: "ann"}}, time.Now()
+	contact, unheard := shard.Contact{SinceAny: time.Hour}, []string{"ann"}
+	for at := time.Duration(0); at < 7*time.Second; at += UnheardEvery {
+		if at >= 5*time.Second {
+			contact, unheard = shard.Contact{Replies: contact.Replies + 1}, []string{"ann", "bob"}
+		}
+		if l.unheardAt = began.Add(at); at%(2*time.Second) < 1700*time.Millisecond {
+			l.weighReplies(s, contact, unheard)
+		}
+	}
+	if heard.count > 0 {
+		t.Errorf("%d complaints", heard.count)
+	}
+}

@@ -260,9 +260,9 @@ func TestAWatchFindsTheOnlyMemberThatServesIt(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)
 	refusing := func() string { return (&front{refuseWatches: make(chan struct{})}).serve(t, c) }
-	for position := range 3 {
-		s := external(t, slices.Insert([]string{refusing(), refusing()}, position, (&front{}).serve(t, c))...)
-		name := string(rune('a' + position))
+	for try := range 12 { // a store begins with any of its endpoints
+		s := external(t, slices.Insert([]string{refusing(), refusing()}, try%3, (&front{}).serve(t, c))...)
+		name := string(rune('a' + try))
 		m := watchRelay(t, s, name)
 		m.await(t)
 		m.await(t, put(t, s, name, name, ""))
