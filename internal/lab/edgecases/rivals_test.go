@@ -2,6 +2,7 @@ package edgecases
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,16 +23,35 @@ expect:
   behind.late_frames: {max: 0.02}
   behind.fairness: {min: 0.85}
 `
-	const seeds = 3 // About one crowd in eight escapes by luck without the time of day.
-	var late float64
+	const seeds = 3
+	var together, apart float64 // late from 4 s after the joins
 	for seed := range seeds {
 		file := fmt.Sprintf("seed: %d%s", seed, file)
 		play(t, file, nil)
-		apart := simulate(t, file, sim.Options{OnCore: func(c *media.Core) { c.SetTimeOfDay(0, time.Unix(0, 0)) }})
-		late += apart.Report.Total.LateFrames / seeds
+		early := strings.NewReplacer("warmup: 12s", "warmup: 4s", "duration: 10s", "duration: 5s").Replace(file)
+		together += simulate(t, early, sim.Options{}).Report.Total.LateFrames / seeds
+		apart += simulate(t, early, sim.Options{OnCore: func(c *media.Core) { c.SetTimeOfDay(0, time.Unix(0, 0)) }}).Report.Total.LateFrames / seeds
 	}
-	if late < 0.4 {
-		t.Errorf("only %v are late on relays that do not share the time of day", late)
+	if together > 0.85*apart {
+		t.Errorf("%v are late at first, and %v on relays that do not share the time of day", together, apart)
+	}
+}
+
+// Sound takes from a third to three quarters of these links, and the least video does not fit everyone beside it.
+func TestACrowdGivesUpItsFloorsForItsSound(t *testing.T) {
+	for _, c := range []struct{ kbpsEach, bufferMS int }{{120, 300}, {200, 100}, {200, 500}, {280, 500}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			const viewers = 20
+			play(t, fmt.Sprintf(`
+duration: 40s
+warmup: 15s
+media: {adapts: true, video: 600kbps}
+shared: {campus: {down: %dkbps, queue: %dms}}
+rooms: [{name: behind, count: %d, join_over: 2s, people: [{link: clean}, {via: campus, camera: false, microphone: false}]}]
+expect: {behind.late_audio: {max: 0.01}, behind.video_kbps: {min: %d}}
+`, viewers*c.kbpsEach, c.bufferMS, viewers, (c.kbpsEach-100)/2), nil)
+		})
 	}
 }
 

@@ -68,13 +68,13 @@ func (m *dropMeter) add(s *feedback.Send, arrived, follows, queued bool) {
 
 // limit reports whether the pace is what loses packets, and the rate to back off
 // from. The evidence then starts afresh.
-func (m *dropMeter) limit(now time.Duration, pace unit.Rate, queued bool) (unit.Rate, bool) {
+func (m *dropMeter) limit(now time.Duration, pace, least unit.Rate, queued bool) (unit.Rate, bool) {
 	overloaded := m.overall.Exceeds(meter.WorstChance, dropSigmas)
 	if !overloaded && !m.stressLoses() {
 		return 0, false
 	}
 	if span := m.lastAt - m.deliveredFrom; (overloaded || queued) && span > 0 {
-		pace = min(pace, max(unit.RateOf(m.deliveredBytes, span), leastOverload))
+		pace = min(pace, max(unit.RateOf(m.deliveredBytes, span), least))
 	}
 	*m = dropMeter{cutAt: now}
 	return pace, true

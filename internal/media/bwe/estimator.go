@@ -37,10 +37,12 @@ type Estimator struct {
 	controller
 	drops  dropMeter
 	rival  rival
+	crowd  crowd
 	dip    dip
 	prober prober
 
 	thin       unit.Rate // the thinFloor while it holds, and else zero
+	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
 	wanting    bool      // the media has been cut down to fit
 	backlogged bool      // and still waits in the pacer
 }
@@ -63,7 +65,15 @@ func (e *Estimator) LastWait() time.Duration { return e.delay.last }
 func (e *Estimator) Congested() bool { return e.congested }
 
 // HasRival reports a queue that is someone else's, and that no backing off will clear.
-func (e *Estimator) HasRival() bool { return e.rival.floor != 0 }
+func (e *Estimator) HasRival() bool { return e.floor() != 0 }
+
+// floor is the rival's, unless it is on trial.
+func (e *Estimator) floor() unit.Rate {
+	if e.crowd.onTrial() {
+		return 0
+	}
+	return e.rival.floor
+}
 
 // OnReported makes an Estimator a feedback.Observer.
 func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows bool) {
@@ -78,14 +88,17 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 	} else if arrival.Received {
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
-	if e.rival.floor != 0 && follows && e.delay.queue > congestedQueue {
+	if follows {
+		e.crowd.add(!arrival.Received)
+	}
+	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
 		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
 	}
 }
 
 // Pace is the estimate, less what drains the queue.
 func (e *Estimator) Pace() unit.Rate {
-	return max(e.pace(), min(e.estimate, e.rival.floor)*rivalPace, e.thin*thinPace)
+	return max(e.pace(), min(e.estimate, e.floor())*rivalPace, e.thin*thinPace)
 }
 
 // Sender is the state of the sending side as a report comes.
@@ -113,11 +126,17 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
-	if e.thin = 0; e.rival.undecided() && e.estimate >= thinFloor && sender.Loss < thinLoss {
+	e.watchCrowd(now, elapsed, sender)
+	crowded, least := e.crowd.onTrial() || e.crowd.known(now), leastOverload
+	if crowded {
+		least = minEstimate
+	}
+	e.roomy = e.estimate >= thinFloor && e.roomy || e.estimate >= roomyEstimate
+	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && sender.Loss < thinLoss {
 		e.thin = thinFloor
 	}
-	e.estimate = max(e.estimate, e.rival.floor)
-	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), e.delay.queue > congestedQueue); found {
+	e.estimate = max(e.estimate, e.floor())
+	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), least, e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
 	}
@@ -127,10 +146,23 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
-		e.estimate = max(e.estimate, e.rival.floor, e.thin)
+		e.estimate = max(e.estimate, e.floor(), e.thin)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
+	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < demand*maxGain:
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
+	}
+}
+
+// watchCrowd begins and ends the trials of the floors.
+func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
+	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast()); {
+	case began:
+		e.limit(now, min(e.estimate, sender.Demand)*trialCut)
+	case drained:
+		e.rival.yield(0)
+	}
+	if e.crowd.known(now) && e.rival.floor == 0 && e.rival.mean < crowdQueue {
+		e.rival.yield(0)
 	}
 }
 

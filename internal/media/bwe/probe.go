@@ -62,7 +62,7 @@ func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool)
 	p := &e.prober
 	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
 	queued := !e.clear() && !e.HasRival()
-	if underWay || queued || now < p.nextAt {
+	if underWay || queued || e.crowd.onTrial() || now < p.nextAt {
 		return false
 	}
 	target := max(min(wanted/probePassed, e.estimate*maxProbeGain), minProbe)
@@ -87,6 +87,10 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		e.estimate = max(e.estimate, min(p.target, arrived))
 		return true
 	}
-	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))
+	gap := probeGap
+	if e.crowd.known(now) {
+		gap = crowdProbeGap
+	}
+	p.nextAt = now + gap + time.Duration(p.random.Int64N(int64(gap)))
 	return false
 }

@@ -31,6 +31,8 @@ const (
 	// that a publisher sends. A download drops few packets. From thinLoss, the link is a crowd's, or too small even for that.
 	thinFloor = 350 * unit.Kbps
 	thinLoss  = 0.04
+	// That floor only catches an estimate that falls from roomyEstimate. A crowd whose shares are just below it would ratchet itself up to it.
+	roomyEstimate = 1.5 * thinFloor
 	// A crowd at that floor drains its queue more slowly. The picture moves meanwhile, so the verdict can wait thinPatience times as long.
 	thinPatience = 3
 	// rivalPace and thinPace are the paces over those floors. The publisher keeps to the floor, and a frame that

@@ -1,0 +1,94 @@
+package bwe
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+)
+
+const (
+	// A floor is put on trial once runs of loss have been over floorLoss for troubleFor. One download causes fewer.
+	floorLoss  = 0.08
+	troubleFor = 1500 * ms
+	// Loss with no queue is more likely a radio's bad spell than a policer that a crowd overruns, and must last radioPatience times as long.
+	radioPatience = 4
+	// runsMemory is in packets: about a second of sound and thin video.
+	runsMemory = 80
+	// A trial cuts the estimate by trialCut, and lasts for trialFor after the last loss that is too heavy for any download.
+	trialCut = 0.5
+	trialFor = 3 * time.Second
+	// One that fails is repeated when the time of day is a multiple of retrialEvery, so that a crowd makes it together.
+	retrialEvery = time.Minute
+	// leastDrain is a fall in the round trip that jitter does not explain, and drainedFor outlasts the low point of a download.
+	drainedFor = time.Second
+	leastDrain = 45 * ms
+	// crowdQueue is more than a crowd keeps up while it yields. On its link, only a longer queue can be a rival's.
+	crowdQueue = 60 * ms
+	// crowdProbeGap replaces probeGap there, or the probes of those who are paused would fill the link.
+	crowdProbeGap = time.Second
+	// crowdMemory is how long a link is taken for a crowd's.
+	crowdMemory = 10 * time.Minute
+)
+
+// crowd notices a queue that overflows because many senders like this one hold to their floors, and so lose
+// their sound. Each gives its floors up for a trial. A crowd's queue then drains, and a download's stays.
+type crowd struct {
+	runs     meter.Average // of loss
+	trouble  time.Duration // by how much they have been too many more than not
+	cleanRTT time.Duration // the least while there were few, or zero
+
+	trialUntil time.Duration // zero unless one is under way
+	rtt, queue time.Duration // the most in that trial
+	rttLeft    time.Duration // the most in its last drainedFor
+	failedIn   time.Duration // the period of the last that failed, counted from one
+	knownUntil time.Duration
+}
+
+// add takes the fate of a packet that follows one which arrived.
+func (c *crowd) add(lost bool) { c.runs.Count(lost, runsMemory) }
+
+func (c *crowd) onTrial() bool { return c.trialUntil != 0 }
+
+func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
+
+// observe follows a report that came so long after the last. floored says that a floor holds the estimate up.
+func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floored bool) (began, drained bool) {
+	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
+	if !c.onTrial() {
+		c.noteTrouble(elapsed, sender.RTT, heavy, floored)
+		if began = c.trouble == troubleFor && period != c.failedIn; began {
+			c.trialUntil, c.rtt, c.queue, c.trouble = now+trialFor, 0, 0, 0
+		}
+		return began, false
+	}
+	c.rtt, c.queue = max(c.rtt, sender.RTT), max(c.queue, queue)
+	if heavy {
+		c.trialUntil = now + trialFor
+	}
+	if c.trialUntil-now > drainedFor {
+		c.rttLeft = 0
+	}
+	if c.rttLeft = max(c.rttLeft, sender.RTT); now < c.trialUntil {
+		return false, false
+	}
+	if c.trialUntil, drained = 0, c.rtt-c.rttLeft > max(leastDrain, c.queue/2); drained {
+		c.knownUntil = now + crowdMemory
+	} else {
+		c.failedIn = period
+	}
+	return false, drained
+}
+
+func (c *crowd) noteTrouble(elapsed, rtt time.Duration, heavy, floored bool) {
+	if c.runs.Weight > runsMemory && c.runs.Mean < floorLoss/2 {
+		c.cleanRTT = min(rtt, cmp.Or(c.cleanRTT, rtt))
+	}
+	switch {
+	case !heavy && (!floored || c.runs.Mean < floorLoss):
+		elapsed = -elapsed
+	case rtt < c.cleanRTT+leastDrain:
+		elapsed /= radioPatience
+	}
+	c.trouble = min(max(c.trouble+elapsed, 0), troubleFor)
+}
