@@ -91,3 +91,14 @@ expect:
   campus.recovery_ms: {max: 1100}
 `, nil)
 }
+
+func TestRepairsAfterAnOutageFitASharedLinkWhoseAccessLinksLoseToo(t *testing.T) {
+	t.Parallel()
+	play(t, `
+duration: 4s
+shared: {campus: {down: 1.25x, up: 2x, queue: 100ms}}
+rooms: [{name: behind, count: 100, join_over: 3s, people: [{link: clean}, {link: wifi8, via: campus}]}]
+events: [{at: 2s, outage: campus, for: 300ms}]
+expect: {campus.peak_load: {max: 1.2}}
+`, nil)
+}

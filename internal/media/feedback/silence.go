@@ -15,7 +15,9 @@ const (
 	// reportLossMargin allows for the luck of a few reports.
 	reportLossMargin = 2
 	// gentleLead is how much sooner the pace turns gentle, so that copies sent into the silence make no peak.
-	gentleLead = 80 * ms
+	// On a lossy link, where those copies come soonest, it does so by latestGentle.
+	gentleLead   = 80 * ms
+	latestGentle = 30 * ms
 	// darkAfter is how overdue it is when what was sent is past repair, and only audio goes on.
 	darkAfter = 600 * ms
 	// mutedAfter is how long a subscriber who is heard again may report nothing, before
@@ -23,10 +25,10 @@ const (
 	mutedAfter = time.Second
 
 	// gentleGain is the pace in a silence and after an outage, over what the link usually
-	// carries: the media, and repairPerLoss times its loss. If all who shared the
-	// outage sent any faster, together they would swamp the link.
-	gentleGain    = 1.18
-	repairPerLoss = 3.5
+	// carries: the media, and its repair. If all who shared the outage sent any faster, together they would swamp the link.
+	gentleGain = 1.18
+	// Each loss takes leastCopies, and copiesPerLoss times the loss more.
+	leastCopies, copiesPerLoss = 2, 10
 	// The gentle pace lasts until the backlog is gone, within these bounds.
 	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second
@@ -71,12 +73,13 @@ func (p *Path) Dark() bool { return p.silence.overdue > darkAfter }
 
 // Gentle reports whether the pace must be held to GentlePace.
 func (p *Path) Gentle() bool {
-	return p.silence.overdue > p.silence.outageAfter()-gentleLead || p.recovering()
+	return p.silence.overdue > min(p.silence.outageAfter()-gentleLead, latestGentle) || p.recovering()
 }
 
 // GentlePace is a little more than the link usually carries for this media.
 func (p *Path) GentlePace(demand unit.Rate) unit.Rate {
-	return demand.Times(gentleGain * (1 + repairPerLoss*p.silence.usualLoss))
+	loss := p.silence.usualLoss
+	return demand.Times(gentleGain * (1 + loss*(leastCopies+copiesPerLoss*loss)))
 }
 
 // WatchSilence brings the silence up to date, and reports whether an outage has begun.

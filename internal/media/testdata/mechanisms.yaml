@@ -350,8 +350,8 @@
   test: TestUntunedLinks/^storm-far$
 - name: gentle-lead
   file: feedback/silence.go
-  text: "gentleLead = 80"
-  with: "gentleLead = 0"
+  text: "gentleLead   = 80"
+  with: "gentleLead   = 0"
   package: scenarios
   test: TestUntunedLinks/^storm-far$
 - name: dark
@@ -374,8 +374,8 @@
   test: TestASilenceIsNoOutageWhereReportsAreOftenLost
 - name: gentle-repair
   file: feedback/silence.go
-  text: "repairPerLoss = 3.5"
-  with: "repairPerLoss = 0"
+  text: "copiesPerLoss = 2, 10"
+  with: "copiesPerLoss = 0, 0"
   package: scenarios
   test: TestUntunedLinks/^big-keyframes$
 - name: gentle-until-drained

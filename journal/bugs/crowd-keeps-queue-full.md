@@ -1,0 +1,33 @@
+# A crowd keeps a shared queue full, and loses its sound
+
+**State:** fixed.
+
+**Found by:** `sim`, in [the work on the estimator](../estimator.md#a-crowd-or-a-download). A model-run outside test under load showed it on real processes and a kernel's queue.
+
+**How it showed:** fifty students on 10 Mbit/s, of which their sound needs half. The relay paused 43 videos, and then resumed nearly all into a full queue. 7% of the sound was on time, to the end.
+
+**Cause:** three floors of 300 to 400 kbit/s keep a picture beside a download. Each person's share was 200. Everyone took the others' queue for a download's, and held to a floor.
+The floor of 350 also caught any estimate that grew past it, so a crowd with shares just below ratcheted itself up, with no loss at all.
+
+**Fix:** `internal/media/bwe/crowd.go`. Heavy loss puts the floors on trial: the estimate is halved, and has no floor, growth or probe for 3 s. All of a crowd see the same loss, so its queue drains, and a download's does not.
+After a drain the link counts as a crowd's for ten minutes. The floor of 350 catches only an estimate that falls from 525 or more.
+
+**Test:** `TestACrowdGivesUpItsFloorsForItsSound` in `internal/lab/edgecases`. Late audio in `sim`, twenty viewers, three seeds:
+
+| Share, buffer | Before | After |
+| --- | --- | --- |
+| 120 kbit/s, 300 ms | 100% | 0 |
+| 200 kbit/s, 100 and 300 ms | 26%, 98% | 0, 0 |
+| 280 kbit/s, 500 ms | 40% | 0 |
+
+**Cost:** in late frames. Thirty SDK viewers on 0.22 of their need, whose sound was on time before too: 2% became 8%, since small encodings have no floor there either.
+One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that link, which lose over 15%: 82% became 99%, and late sound 17% became 26%, since the least estimate leaves no room for its repair. Six other downloads moved by two points at most.
+
+**What failed:**
+
+| Attempt | Result |
+| --- | --- |
+| No floors for 30 s after runs of loss above 6% | Downloads went from 8 to 32% late to 25 to 96%, and crowds fell back when the 30 s ended. |
+| Ending a trial as soon as the round trip fell | The tightest crowds probed at once, refilled the queue and stayed at 100% late sound. A download's sawtooth passed for a drain. |
+| A trial on any heavy loss | Two seconds of 40% radio loss cost 5.6 s of picture. Loss with no rise in the round trip must last 6 s. |
+| Keeping the floor of 350 in a crowd while the queue is under 45 ms | The SDK's crowd gained nothing, and others had twice the late frames. |
