@@ -70,16 +70,26 @@ func load(dir string) (*Keys, error) {
 		return nil, err
 	}
 	k.secret = secrets[0]
+	return k, k.loadCertificates()
+}
+
+// LoadCertificates reads only what TLS between nodes needs, so that a key file that is being edited does not matter.
+func LoadCertificates(dir string) (*Keys, error) {
+	k := &Keys{Dir: dir}
+	return k, k.loadCertificates()
+}
+
+func (k *Keys) loadCertificates() (err error) {
 	if k.authority, err = ReadAuthority(k.Path(CAFile)); err != nil {
-		return nil, err
+		return err
 	}
 	if k.node, err = tls.LoadX509KeyPair(k.Path(NodeCertFile), k.Path(NodeKeyFile)); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := k.node.Leaf.Verify(x509.VerifyOptions{Roots: k.authority, DNSName: NodeName}); err != nil {
-		return nil, fmt.Errorf("%s: %w", NodeCertFile, err)
+		return fmt.Errorf("%s: %w", NodeCertFile, err)
 	}
-	return k, nil
+	return nil
 }
 
 // Path returns the path of one of the directory's files.

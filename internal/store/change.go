@@ -24,7 +24,7 @@ const (
 	maxQueueWait = CallTimeout / 2
 )
 
-// refusable, in a context, marks the writes that an overloaded store refuses, so that it keeps up with takeovers and reads.
+// refusable, in a context, marks the calls that an overloaded store refuses, so that it keeps up with takeovers and reads.
 type refusable struct{}
 
 // Change edits a room in place. It runs again, on a fresh copy, whenever another
@@ -67,6 +67,11 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		return room.Room{}, s.giveUp()
 	}
 	defer func() { <-s.changes }()
+	if !s.throttle.begin(time.Now()) {
+		s.counters.unavailable.Add(1)
+		return room.Room{}, errOverloaded
+	}
+	defer s.throttle.end()
 
 	if known.Revision != 0 {
 		var results []Result

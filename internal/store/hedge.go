@@ -132,6 +132,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			plan.refused(time.Now(), a.endpoint)
 			if errors.Is(rpctypes.Error(a.err), rpctypes.ErrTooManyRequests) {
 				plan.notBefore[a.endpoint], isOverloaded = time.Now().Add(CallTimeout), true
+				s.throttle.cut(time.Now())
 			}
 			// Each further copy would add to the load.
 			if refusers[a.endpoint] = true; isOverloaded && len(refusers) == len(s.endpoints) {

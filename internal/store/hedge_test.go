@@ -7,11 +7,13 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -289,4 +291,21 @@ func TestSweepingDropsHistoryAndABrokenWatchStartsOver(t *testing.T) {
 	if n, err := direct.Receipts(t.Context()); n != 0 || err != nil {
 		t.Errorf("%d receipts are left, %v", n, err)
 	}
+}
+
+func TestAChangeThatEveryMemberRefusesAsTooManyIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	var copies atomic.Int64
+	var addresses []string
+	for range 3 {
+		f := &front{beforeWrite: func(*pb.TxnRequest) error { copies.Add(1); return rpctypes.ErrGRPCRequestTooManyRequests }}
+		addresses = append(addresses, f.serve(t, c))
+	}
+	s := external(t, addresses...)
+	eventually(t, "a refusal that names the cause", func() bool { // a busy machine may time the call out
+		copies.Store(0)
+		_, err := s.Upsert(t.Context(), "room", func(*room.Room) error { return nil })
+		return errors.Is(err, store.ErrUnavailable) && strings.Contains(err.Error(), "more changes") && copies.Load() == 3
+	})
 }

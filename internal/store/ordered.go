@@ -42,7 +42,7 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor 
 	if viaLog && len(labelled.Compare) == 0 { // with nothing to compare, this branch is never taken
 		labelled.Failure = []*pb.RequestOp{deleteOp(layout.Receipts)}
 	}
-	if len(labelled.Compare) > 0 && ctx.Value(refusable{}) != nil {
+	if ctx.Value(refusable{}) != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, member.RefusableHeader, "1")
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {

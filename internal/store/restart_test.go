@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
+	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -185,4 +186,14 @@ func TestAMemberThatIsOutOfTheQuorumShowsAsOut(t *testing.T) {
 	eventually(t, "one to be out", areOut("[n2]"))
 	c.Stop(1)
 	eventually(t, "the last one's word", func() bool { return !s.Stats().CaughtUp })
+}
+
+func TestAMemberStartsAgainWhileAKeyFileIsHalfEdited(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	put(t, c.Stores[0], "room", "", "")
+	must(t, os.WriteFile(c.Keys.Path(pki.APIKeyFile), []byte("short\n"), 0o600))
+	signalMember(t, c.Stores[0], syscall.SIGKILL)
+	eventually(t, "a restart", func() bool { return c.Stores[0].Stats().Restarts > 0 })
+	get(t, c.Stores[0], "room")
 }

@@ -86,6 +86,7 @@ type Store struct {
 	quotaBytes        int64
 	own               *endpoint     // the member's
 	changes           chan struct{} // holds one for each that is in progress
+	throttle          throttle
 	turns             turns
 	receipts          receipts
 	failed            chan error

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -35,9 +36,23 @@ const (
 	// catchUpEntries are kept for a member that was away: 20 s of peak writes, in about 60 MB.
 	// One that has missed more is sent the whole database.
 	catchUpEntries = 40_000
+	// snapshotBytes of records are written between snapshots at most. etcd counts only entries, and those of a restore are large.
+	snapshotBytes = 32 << 20
 	// walFiles of 64 MB each are kept; recovery needs only those since the last snapshot.
 	walFiles = 2
 )
+
+// snapshotBySize returns a function to call with each record's size, on the thread that applies writes.
+// It bounds the log, which a starting member copies from the last snapshot on.
+func snapshotBySize(etcd *etcdserver.EtcdServer) func(size int) {
+	var written int
+	return func(size int) {
+		if written += size; written > snapshotBytes {
+			written = 0
+			etcd.ForceSnapshot()
+		}
+	}
+}
 
 func dataDir(dir string) string { return filepath.Join(dir, "etcd") }
 

@@ -31,6 +31,7 @@ type guard struct {
 	label    atomic.Pointer[storedRecord]
 	// deletions maps the revision of each to a checksum, which the record itself lacks.
 	deletions sync.Map
+	wrote     func(size int)
 }
 
 type storedRecord struct{ revision, record []byte }
@@ -41,6 +42,7 @@ func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
 	sealIndex(etcd)
+	g.wrote = snapshotBySize(etcd)
 	return kv.Restore(etcd.Backend())
 }
 
@@ -145,6 +147,7 @@ func (tx guardedBatch) UnsafeRange(bucket backend.Bucket, key, end []byte, limit
 func (tx guardedBatch) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
 	if bucket.ID() == schema.Key.ID() {
 		tx.guard.isAsFirstSeen(key, value)
+		tx.guard.wrote(len(value))
 	}
 	tx.BatchTx.UnsafeSeqPut(bucket, key, value)
 }

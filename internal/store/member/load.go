@@ -10,22 +10,22 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// RefusableHeader, in a write's metadata, lets a member refuse it when writes come faster than etcd applies them.
+// RefusableHeader, in the metadata of a call for a join or a change, lets a member refuse it when such calls come faster than etcd applies them.
 const RefusableHeader = "brightrelay-refusable"
 
 const (
-	// maxProposed such writes of one member are in raft at once. What is proposed cannot be
+	// maxProposed such calls of one member are in etcd at once. What is proposed cannot be
 	// taken back, and every read, probe and takeover in the cluster waits until it is applied.
-	maxProposed = 128
+	maxProposed = 192
 	// A burst waits for its turn. A crowd that outlasts burstLasts is an excess, and is refused promptly.
 	burstLasts = time.Second
 	excessWait = 20 * time.Millisecond
 )
 
-// intake keeps the writes that wait outside raft, where one that is given up costs nothing.
+// intake keeps the calls that wait outside raft, where one that is given up costs nothing.
 type intake struct {
 	places chan struct{}
-	freeAt atomic.Pointer[time.Time] // when a write last found half of them free
+	freeAt atomic.Pointer[time.Time] // when a call last found half of them free
 }
 
 func newIntake() *intake {

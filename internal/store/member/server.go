@@ -53,7 +53,7 @@ type running struct {
 
 // newServer answers its peers from now on, and clients once it has caught up.
 func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, error) {
-	keys, err := pki.Load(o.KeysDir)
+	keys, err := pki.LoadCertificates(o.KeysDir)
 	if err != nil {
 		return nil, err
 	}
