@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
@@ -61,6 +62,19 @@ func TestAnOwnerWhoseLinkFlapsFastIsFoundOutInTime(t *testing.T) {
 			t.Errorf("down for %v and up for %v: proven after %v", flap[0], flap[1], after)
 		}
 	}
+}
+
+func TestEveryFastFlapIsFoundOutInTime(t *testing.T) {
+	const ms = time.Millisecond
+	knownbug.Expect(t, "short-flaps", func(t testing.TB) {
+		for down := 80 * ms; down <= 160*ms; down += 40 * ms {
+			for up := 40 * ms; up <= down; up += 20 * ms {
+				if after, _ := playFaint(10*time.Second, flapping(down, up), loses(0, 1)); after == 0 || after > 2500*ms {
+					t.Errorf("down for %v and up for %v: proven after %v, where zero is never", down, up, after)
+				}
+			}
+		}
+	})
 }
 
 func TestAClientsOwnBadLinkMakesNoProofAndFewProbes(t *testing.T) {
