@@ -30,4 +30,5 @@ One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that l
 | No floors for 30 s after runs of loss above 6% | Downloads went from 8 to 32% late to 25 to 96%, and crowds fell back when the 30 s ended. |
 | Ending a trial as soon as the round trip fell | The tightest crowds probed at once, refilled the queue and stayed at 100% late sound. A download's sawtooth passed for a drain. |
 | A trial on any heavy loss | Two seconds of 40% radio loss cost 5.6 s of picture. Loss with no rise in the round trip must last 6 s. |
+| A trial at 8% of loss only for those at a floor | Half of one crowd never joined the trial, and later took the floor: 68% late frames on one seed of six. With those behind a queue too, 16 seeds of 16 had under 0.4%. |
 | Keeping the floor of 350 in a crowd while the queue is under 45 ms | The SDK's crowd gained nothing, and others had twice the late frames. |

@@ -52,7 +52,7 @@ func (c *crowd) onTrial() bool { return c.trialUntil != 0 }
 
 func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
 
-// observe follows a report that came so long after the last. floored says that a floor holds the estimate up.
+// observe follows a report that came so long after the last. floored says that a floor holds the estimate up, or that a queue may soon earn one.
 func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floored bool) (began, drained bool) {
 	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
 	if !c.onTrial() {

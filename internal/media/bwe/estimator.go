@@ -155,7 +155,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 
 // watchCrowd begins and ends the trials of the floors.
 func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
-	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast()); {
+	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast() || e.congested); {
 	case began:
 		e.limit(now, min(e.estimate, sender.Demand)*trialCut)
 	case drained:

@@ -28,7 +28,7 @@ const (
 	// carries: the media, and its repair. If all who shared the outage sent any faster, together they would swamp the link.
 	gentleGain = 1.18
 	// Each loss takes leastCopies, and copiesPerLoss times the loss more.
-	leastCopies, copiesPerLoss = 2, 10
+	leastCopies, copiesPerLoss = 1.25, 15
 	// The gentle pace lasts until the backlog is gone, within these bounds.
 	minGentle = 1000 * ms
 	maxGentle = 2 * time.Second

@@ -374,7 +374,7 @@
   test: TestASilenceIsNoOutageWhereReportsAreOftenLost
 - name: gentle-repair
   file: feedback/silence.go
-  text: "copiesPerLoss = 2, 10"
+  text: "copiesPerLoss = 1.25, 15"
   with: "copiesPerLoss = 0, 0"
   package: scenarios
   test: TestUntunedLinks/^big-keyframes$
