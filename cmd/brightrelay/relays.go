@@ -59,11 +59,12 @@ func printRelays(w io.Writer, list api.RelayList) {
 	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tRESERVED\tURL")
 	for _, r := range list.Relays {
 		state := "up"
-		if !r.Alive {
+		switch {
+		case !r.Alive:
 			state = "down"
-		} else if r.Draining {
+		case r.Draining:
 			state = "draining"
-		} else if slices.Contains(list.StoreMembersOut, r.Name) {
+		case slices.Contains(list.StoreMembersOut, r.Name):
 			state = "out of the store"
 		}
 		if r.StoreLeader {

@@ -151,7 +151,10 @@ func TestALeadersDamagedDatabaseIsNotTaken(t *testing.T) {
 		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+sender.config.Members[receiver.config.Name]+snapshotPath, body))
 		request.Header.Set(clusterHeader, etcd.Cluster().ID().String())
 		answer, err := sender.peers.Do(request)
-		defer must(answer, err).Body.Close()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
 		_, err = os.Stat(snapshotFile(dataDir(receiver.config.Dir), index))
 		return answer.StatusCode == http.StatusNoContent || err == nil
 	}

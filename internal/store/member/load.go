@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// RefusableHeader, in the metadata of a call for a join or a change, lets a member refuse it when such calls come faster than etcd applies them.
+// RefusableHeader marks a call for a join or a change. A member refuses those when they come faster than etcd applies them.
 const RefusableHeader = "brightrelay-refusable"
 
 const (
