@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
@@ -17,14 +18,17 @@ const mostPackets = 800_000
 // playedWhole have bounds on events so rare that fewer lessons would say nothing.
 var playedWhole = []string{"lossy"}
 
-// ceilings are the bounds that the relay does not meet, each with the most that its figure may be.
-// docs/repair.md gives the causes, under its limits.
-var ceilings = map[string]map[string]float64{
-	"real-lessons": {"lecture.page_p99_ms": 6500},
+// ceiling is the open bug for which a bound is missed, and the most that its figure may be meanwhile.
+type ceiling struct {
+	bug  string
+	most float64
 }
 
-// missedOnSomeSeeds may meet a bound that has a ceiling in any one run.
-var missedOnSomeSeeds = []string{"real-lessons"}
+// ceilings are by scenario and bound. Each bound is still checked, as expected to fail.
+var ceilings = map[string]map[string]ceiling{
+	"real-lessons": {"lecture.page_p99_ms": {"slow-first-page", 6500}},
+	"up-thin":      {"lossy.frozen": {"untimed-audio-freezes-thin-uplink", 0.205}},
+}
 
 func TestEveryScenarioThatNeedsNoClusterMeetsItsBounds(t *testing.T) {
 	for _, name := range scenario.Builtins() {
@@ -51,7 +55,7 @@ func play(t *testing.T, s *scenario.Scenario) {
 	missed := map[int]float64{} // their own bounds, by index
 	for i, e := range s.Expect {
 		if ceiling, known := ceilings[s.Name][e.Scope+"."+e.Field]; known {
-			missed[i], s.Expect[i].Max = *e.Max, &ceiling
+			missed[i], s.Expect[i].Max = *e.Max, &ceiling.most
 		}
 	}
 	result, err := sim.Run(s, sim.Options{})
@@ -64,12 +68,18 @@ func play(t *testing.T, s *scenario.Scenario) {
 		t.Fail()
 	}
 	for i, bound := range missed {
-		if o := r.Expectations[i]; o.Value > bound {
-			stillMissed++
-			t.Logf("known to miss %s.%s, with %.4g", o.Scope, o.Field, o.Value)
-		}
+		o := r.Expectations[i]
+		name := o.Scope + "." + o.Field
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, ceilings[s.Name][name].bug, func(t testing.TB) {
+				if o.Value > bound {
+					stillMissed++
+					t.Errorf("it is %.4g, against %v", o.Value, bound)
+				}
+			})
+		})
 	}
-	if len(missed) != len(ceilings[s.Name]) || len(missed) > 0 && stillMissed == 0 && !slices.Contains(missedOnSomeSeeds, s.Name) {
+	if len(missed) != len(ceilings[s.Name]) || stillMissed != len(missed) {
 		t.Error("it no longer misses the bounds that have ceilings: take those away")
 	}
 }

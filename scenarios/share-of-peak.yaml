@@ -14,5 +14,5 @@ rooms:
   - {name: eights, count: 107, join_over: 10s, people: [{link: clean, tiles: speaker}, {count: 5, link: wifi2, tiles: speaker}, {count: 2, link: wifi8, tiles: speaker}]}
 expect:
   total.late_frames: {max: 0.002}
-  total.video_kbps: {min: 1300}
+  total.video_kbps: {min: 1400}
   total.failed_joins: {max: 0}

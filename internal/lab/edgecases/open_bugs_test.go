@@ -1,0 +1,71 @@
+package edgecases
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+	"github.com/brightbay/brightrelay/internal/wire"
+)
+
+func TestAPublisherIsSlowedToItsPolicersRate(t *testing.T) {
+	late := simulate(t, `
+duration: 30s
+warmup: 10s
+media: {client: sdk, adapts: true}
+links: {policed: {up: 800kbps, queue: 0ms}}
+rooms: [{name: pairs, count: 4, people: [{link: policed}, {link: clean, camera: false}]}]
+`, sim.Options{}).Report.Total.LateFrames
+	knownbug.Expect(t, "policed-uplink", func(t testing.TB) {
+		if late > 0.02 {
+			t.Errorf("%.3f of the frames are late", late)
+		}
+	})
+}
+
+func TestPicturesResumeInTimeWhereKeyframesOftenFail(t *testing.T) {
+	for bug, file := range map[string]string{
+		"small-budget-resumes-late": `
+budget: {ratio: 0.08, burst_bytes: 1400}
+links: {far: {loss: 0.15, burst: 0ms, delay: 50ms}}
+rooms: [{name: pairs, count: 30, people: [{count: 2, link: far}]}]`,
+		"thin-uplink-resumes-late": `
+media: {adapts: true, keyframe_factor: 9}
+links: {thin: {up: 500kbps, loss: 0.08, burst: 25ms, delay: 35ms}}
+rooms: [{name: pairs, count: 30, people: [{link: thin}, {link: clean, camera: false}]}]`,
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			worst := simulate(t, fmt.Sprintln("duration: 12s\nwarmup: 10s", file), sim.Options{Takeover: time.Second}).Report.Total.ResumeMaxMS
+			knownbug.Expect(t, bug, func(t testing.TB) {
+				if worst > 3000 {
+					t.Errorf("the worst resume took %v ms", worst)
+				}
+			})
+		})
+	}
+}
+
+// Chromium confirms only about half of the packets that come after a report has missed them. Losing every other report does the same.
+func TestReorderingIsNotReportedAsLoss(t *testing.T) {
+	loss, reports := 0.0, 0
+	simulate(t, `
+duration: 20s
+media: {client: sdk, adapts: true}
+links: {bonded: {delay: 20ms, down: 20Mbps, reorder: 0.5, reorder_by: 60ms}}
+rooms: [{name: pair, people: [{link: clean}, {link: bonded, camera: false}]}]
+`, sim.Options{Tap: func(p sim.Packet) bool {
+		if p.Person != student || len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP && p.Up)) == 0 {
+			return true
+		}
+		loss, reports = p.Peer.Stats().Loss, reports+1
+		return reports%2 == 0
+	}})
+	knownbug.Expect(t, "reordering-counts-as-loss", func(t testing.TB) {
+		if loss > 0.02 {
+			t.Errorf("the relay reports a loss of %.2f", loss)
+		}
+	})
+}
