@@ -20,6 +20,8 @@ After a drain the link counts as a crowd's for ten minutes. The floor of 350 cat
 | 200 kbit/s, 100 and 300 ms | 26%, 98% | 0, 0 |
 | 280 kbit/s, 500 ms | 40% | 0 |
 
+On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced.
+
 **Cost:** in late frames. Thirty SDK viewers on 0.22 of their need, whose sound was on time before too: 2% became 8%, since small encodings have no floor there either.
 One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that link, which lose over 15%: 82% became 99%, and late sound 17% became 26%, since the least estimate leaves no room for its repair. Six other downloads moved by two points at most.
 
