@@ -1,6 +1,6 @@
 # The cover's picture stepped back in time
 
-**State:** fixed
+**State:** open. The fix and the test below are written, and not all of them are in the product yet.
 
 **Found by:** The browser test of the cover, which was then loosened to excuse it. A model-run review of loosened checks listed it.
 
@@ -8,10 +8,10 @@
 
 **Cause:** Chromium stamps each encoding by itself, and a late camera frame parts their clocks by up to 388 ms. The relay's offset follows only with its next report: see [the cover](../cover.md#timestamps-that-disagree).
 
-**Fix:** The viewer compares the quickest recent transits of the two encodings, which gives each small frame an earliest and a latest true time. It shows a small frame only if its earliest is after the large one on screen, and a large frame only if it is after the small one's latest. The journal had passed this over, since a queue at the relay looks like an error. As a bound that does no harm: a queue only makes the cover begin later.
+**Fix:** The viewer compares the quickest recent transits of the two encodings, which gives each small frame an earliest and a latest true time. It shows a small frame only if its earliest is after the large one on screen, and a large frame only if it is after the small one's latest. Firefox gives each frame's time of arrival. In Chromium the worker notes it, in a transform that passes each video frame on unchanged. The journal had passed this over, since a queue at the relay looks like an error. As a bound that does no harm: a queue only makes the cover begin later.
 
-**Test:** `web/test/adapt.test.js` plays offsets that are up to 400 ms out either way. `web/test/cover.test.js` again allows no step back at all, does not wait for the offset, and holds up a camera frame for 400 ms just before a stall.
+**Test:** `web/test/adapt.test.js` plays offsets that are up to 400 ms out either way. `web/test/cover.test.js` again allows no step back at all, does not wait for the offset, and also plays stalls with the offset 250 ms and 350 ms out. Without the fix that stepped back by 200 ms.
 
-**Cost:** While the clocks are apart, or large frames are queued, a change of encoding waits for as long as they differ. Its effect on frozen time was not measured.
+**Cost:** While the clocks are apart, or large frames are queued, a change of encoding waits for as long as they differ. In Chromium each encoded video frame that is received visits the worker. The effects on frozen time and on CPU were not measured.
 
-**What failed:** Rewriting the small encoding's timestamps at the sender was not built. It is exact, but every video frame would pass through the worker.
+**What failed:** The first version read `receiveTime` from a decoded frame's metadata, which in Chromium 156 has only `rtpTimestamp`. So it did nothing, and the browser test passed all the same, three times, though it held up a camera frame for 400 ms just before a stall. Only a wrong offset that the test injects showed that. Rewriting timestamps at the sender was not built, since its sender reports would then disagree with its frames.

@@ -16,7 +16,7 @@
 
 **Test:** `internal/media/off_test.go`, and the last three subtests of `web/test/choice.test.js`.
 
-**Cost:** An unmute waits for its `state`: one trip on a sound socket, and a second and a dial on a dead one. Listeners hear it once the roster has come, 100 ms later. A video that comes back always takes a keyframe. One packet in 4,000 of a track that is off and still sent is forwarded.
+**Cost:** An unmute waits for its `state`: one trip on a sound socket, and a second and a dial on a dead one. The Go client and earlier SDKs wait until their socket times out, after 5 s. Listeners hear it once the roster has come, 100 ms later. A video that comes back always takes a keyframe. One packet in 4,000 of a track that is off and still sent is forwarded.
 
 **What failed:** Two designs were dropped before they were built. Treating the track as viewed `off` would have sent a whole keyframe now and then, and made each start wait for a `needs` message.
 Forwarding nothing at all would lose the listeners' SRTP rollover count after nine minutes of a muted Firefox, which sends silence, and would let one member make the others reconnect.

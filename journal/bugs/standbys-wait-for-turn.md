@@ -1,6 +1,6 @@
 # A newcomer behind TURN missed the 3 s of a failover
 
-**State:** fixed
+**State:** open. The fix and the test below are written, and not all of them are in the product yet.
 
 **Found by:** A model-run outside test of resuming.
 
@@ -8,10 +8,10 @@
 
 **Cause:** Only the owner's connection was made again with TURN. The standbys' had none, could not come up, and were kept for 5 s.
 
-**Fix:** When the SDK turns to TURN, it gives up each connection that is not up and has no TURN, and asks for new ones.
+**Fix:** When the SDK turns to TURN, it gives up each connection that is not up and has no TURN, and asks for new ones as soon as the owner has welcomed it again.
 
 **Test:** `web/test/relays.test.js`: "do not wait out their time".
 
 **Cost:** None.
 
-**What failed:** Nothing.
+**What failed:** Only giving the connections up, which still took 3.6 to 3.9 s (3 of 3). The failover machine expects a new session's first offer to bring the standbys, but they had nothing new to offer, so it waited 5 s to ask.
