@@ -20,6 +20,8 @@ type Features struct {
 	StripsRED bool `json:"strips_red,omitempty"`
 	// Reports says that it sends a transport-wide report at once when a packet asks for one.
 	Reports bool `json:"reports,omitempty"`
+	// SaysAll says that it sends its state and its views after each welcome, also if they are empty.
+	SaysAll bool `json:"says_all,omitempty"`
 	// AV1 says that it plays that codec. The next two say that it also sends its screen or its camera in it, if asked.
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
@@ -38,6 +40,7 @@ func (f *Features) byName() map[string]*bool {
 	return map[string]*bool{
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
 		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
+		"says_all": &f.SaysAll,
 	}
 }
 

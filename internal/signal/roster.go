@@ -43,9 +43,13 @@ func (l *lesson) rosterMessage() protocol.Message {
 }
 
 func (l *lesson) setState(s *session, state protocol.State) {
+	s.media.SetOff(negotiate.SwitchedOff(state))
+	l.showState(s, state)
+}
+
+func (l *lesson) showState(s *session, state protocol.State) {
 	if s.state != state {
 		s.state, l.rosterDue = state, true
-		s.media.SetOff(negotiate.SwitchedOff(state))
 		l.announceSoon()
 	}
 }
@@ -53,12 +57,14 @@ func (l *lesson) setState(s *session, state protocol.State) {
 // forgetUnsaid drops what a client said on an earlier socket and has not said again,
 // since it leaves out a state or a list of views that is empty.
 func (l *lesson) forgetUnsaid(s *session, k *socket) {
-	if s.ended || s.socket != k {
+	if s.ended || s.socket != k || s.features.SaysAll {
 		return
 	}
 	if !k.saidState && !s.said.state.After(s.said.welcome) {
 		s.said.state = time.Now()
-		l.setState(s, protocol.State{})
+		// The welcome may have been lost, so silence must not stop a screen.
+		s.media.SetOff(negotiate.SwitchedOff(protocol.State{Screen: s.state.Screen}))
+		l.showState(s, protocol.State{})
 	}
 	if !k.saidViews && !s.said.views.After(s.said.welcome) {
 		s.said.views = time.Now()

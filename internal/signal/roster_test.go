@@ -28,6 +28,11 @@ func TestWhatAClientLeavesUnsaidOnItsNewSocketIsEmpty(t *testing.T) {
 		if l.forgetUnsaid(s, &socket{}); !s.state.Screen || s.views == nil {
 			t.Error("an earlier socket's silence counts")
 		}
+		s.features.SaysAll = true
+		if l.forgetUnsaid(s, k); !s.state.Screen || s.views == nil {
+			t.Error("the silence of a client that says all counts")
+		}
+		s.features.SaysAll = false
 		if l.forgetUnsaid(s, k); s.state.Screen != k.saidState || (s.views != nil) != k.saidViews {
 			t.Errorf("%+v leaves %+v and %+v", k, s.state, s.views)
 		}

@@ -1,6 +1,6 @@
 # A camera in AV1 shows wrong blocks in flat patterns
 
-**State:** open. The test below is written, and is not in the project yet.
+**State:** open
 
 **Found by:** The browser test of the cover, after which every test's camera was made VP8. A model-run review of loosened checks listed that.
 

@@ -1,6 +1,6 @@
 # The cover's picture stepped back in time
 
-**State:** open. The fix and the test below are written, and not all of them are in the product yet.
+**State:** fixed
 
 **Found by:** The browser test of the cover, which was then loosened to excuse it. A model-run review of loosened checks listed it.
 

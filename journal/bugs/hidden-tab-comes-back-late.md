@@ -1,6 +1,6 @@
 # A hidden tab with no device came back late from an outage
 
-**State:** open. The fix and the test below are written, and not all of them are in the product yet.
+**State:** fixed
 
 **Found by:** A model-run outside test of an earlier release in browsers.
 

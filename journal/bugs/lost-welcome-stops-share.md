@@ -1,6 +1,6 @@
 # A lost welcome stopped a share at a takeover
 
-**State:** open. The fix and the test below are written, and not all of them are in the product yet.
+**State:** fixed
 
 **Found by:** The browser test of a takeover with no signalling, which failed in one run of four.
 

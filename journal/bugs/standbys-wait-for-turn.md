@@ -1,6 +1,6 @@
 # A newcomer behind TURN missed the 3 s of a failover
 
-**State:** open. The fix and the test below are written, and not all of them are in the product yet.
+**State:** fixed
 
 **Found by:** A model-run outside test of resuming.
 

@@ -1,4 +1,5 @@
 import { PageTimes } from "./buffer.js";
+import { timeArrivals } from "./cover.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
@@ -62,6 +63,7 @@ export class Connection {
     this.#peer.addEventListener("track", ({ track }) => (track.onunmute = () => this.read()));
     this.#peer.addEventListener("track", ({ receiver }) => {
       if (redStripper && receiver.track.kind === "audio") receiver.transform ??= new RTCRtpScriptTransform(redStripper, "strip");
+      if (receiver.track.kind === "video") timeArrivals(receiver);
     });
   }
 

@@ -6,12 +6,27 @@ import { worker } from "./worker.js";
  * @typedef {object} CoverJob
  * @property {ReadableStream<VideoFrame>} large
  * @property {ReadableStream<VideoFrame>} small
+ * @property {(number | undefined)[]} timed the numbers under which the worker has their frames' arrivals
  * @property {WritableStream<VideoFrame>} out
  * @property {MessagePort} port says that a frame has been written, and is told the offset, or to end
  */
 
 /** A decoder hands over several frames at once after a repair. */
 const BUFFERED_FRAMES = 4;
+
+/** @type {WeakMap<RTCRtpReceiver, number>} */
+const numbers = new WeakMap();
+let lastNumber = 0;
+
+/**
+ * Has the worker note when each of a video's frames is whole, which Chromium's decoded frames do not say. It must come before the answer.
+ * @param {RTCRtpReceiver} receiver
+ */
+export function timeArrivals(receiver) {
+  if (!worker || receiver.transform) return;
+  numbers.set(receiver, ++lastNumber);
+  receiver.transform = new RTCRtpScriptTransform(worker, lastNumber);
+}
 
 /** One track made of a camera's large encoding and, while that stalls, its small one. It needs the worker. */
 export class Cover {
@@ -28,9 +43,10 @@ export class Cover {
     const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
     const [large, small] = receivers.map(({ track }) => new Processor({ track, maxBufferSize: BUFFERED_FRAMES }).readable);
     const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
+    const timed = receivers.map((receiver) => numbers.get(receiver));
     this.#port = port1;
     this.#port.onmessage = () => (this.showing = true);
-    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, out, port }), [large, small, out, port]);
+    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, timed, out, port }), [large, small, out, port]);
   }
 
   /** @param {number} offset the small encoding's RTP timestamp less the large one's, which changes if their sender connects again */

@@ -7,6 +7,7 @@ import { baseURL, SOURCES } from "./protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
+import { startTicker } from "./ticker.js";
 import { IS_CHROMIUM, PLAYS_RED, redStripper, worker } from "./worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
@@ -48,8 +49,8 @@ export class Relays {
   #demand = new Demand();
   /** @type {View[]} */
   #views = [];
-  /** @type {ReturnType<typeof setInterval> | undefined} */
-  #timer;
+  /** @type {(() => void) | undefined} */
+  #stopTicker;
   /** Offers are answered strictly in order. */
   #answering = Promise.resolve();
   /** The time spent on earlier answers for a connection that was not up, and when the present one began. */
@@ -57,6 +58,8 @@ export class Relays {
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #age = new Age();
   #flowing = false;
+  /** @type {string[]} standbys whose connections were given up with the owner's, and who do not know that */
+  #pathless = [];
   #standbysDue = 0;
   #machine;
   #token;
@@ -88,7 +91,7 @@ export class Relays {
   start() {
     this.#step({ kind: "tick" });
     this.#reach.listen();
-    this.#timer = setInterval(() => this.#tick(), TICK_MS);
+    this.#stopTicker = startTicker(() => this.#tick(), TICK_MS);
   }
 
   /**
@@ -111,7 +114,7 @@ export class Relays {
   }
 
   leave() {
-    clearInterval(this.#timer);
+    this.#stopTicker?.();
     this.#reach.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
     for (const socket of this.#sockets.values()) {
@@ -165,7 +168,8 @@ export class Relays {
     for (const action of actions) this.#do(action, inHand);
     if (usedTurn || !this.#reach.usesTurn) return;
     // The standbys' connections would find no path either, and a takeover would wait for them to time out.
-    for (const { relay, up, hasTurn } of [...this.#connections.values()]) if (!up && !hasTurn) this.#step({ kind: "failed", relay });
+    this.#pathless = [...this.#connections.values()].flatMap(({ relay, up, hasTurn }) => (up || hasTurn ? [] : relay));
+    for (const relay of this.#pathless) this.#step({ kind: "failed", relay });
   }
 
   /**
@@ -225,7 +229,7 @@ export class Relays {
       this.#sockets.set(url, socket);
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
-      if (this.#timer === undefined) throw error;
+      if (!this.#stopTicker) throw error;
     }
   }
 
@@ -297,6 +301,7 @@ export class Relays {
         this.member = message.member;
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
         this.#tell();
+        if (connection === this.owner) for (const relay of this.#pathless.splice(0)) socket.send({ type: "reopen", relay });
         break;
       case "offer":
         this.#answer(socket, connection, message);
@@ -364,7 +369,7 @@ function features() {
   // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
   const isComputer = () => !/Android/.test(navigator.userAgent) && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
   const able = {
-    adaptive: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
+    adaptive: true, says_all: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
     av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: sendsAV1, av1_camera: sendsAV1 && isComputer(),
   };
   return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();

@@ -39,12 +39,26 @@ export function startWorker() {
  * @param {typeof merger} makeMerger
  */
 function serve(makeCopier, newest, makeMerger) {
-  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip"}}} Transform */
+  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
+  /** @type {Map<number | undefined, Map<number, number>>} for each video receiver, when its last frames were whole, by RTP timestamp */
+  const arrivals = new Map();
 
   /** @param {Transform} event */
-  function transformSound({ transformer: { readable, writable, options } }) {
-    const change = options === "strip" ? stripCopies : copyAdder(options);
-    readable.pipeThrough(new TransformStream({ transform: (frame, out) => (change(frame), out.enqueue(frame)) })).pipeTo(writable).catch(() => {});
+  function transformFrames({ transformer: { readable, writable, options } }) {
+    const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : copyAdder(options);
+    readable.pipeThrough(new TransformStream({ transform: (frame, out) => (take(frame), out.enqueue(frame)) })).pipeTo(writable)
+      .catch(() => {}).finally(() => arrivals.delete(Number(options)));
+  }
+
+  /** @param {number} receiver */
+  function arrivalNoter(receiver) {
+    const KEPT = 60;
+    const times = new Map();
+    arrivals.set(receiver, times);
+    return (/** @type {RTCEncodedAudioFrame} */ frame) => {
+      times.set(frame.getMetadata().rtpTimestamp ?? frame.timestamp, performance.now());
+      if (times.size > KEPT) times.delete(times.keys().next().value);
+    };
   }
 
   /** @param {MessagePort} port tells the distances */
@@ -66,7 +80,7 @@ function serve(makeCopier, newest, makeMerger) {
   }
 
   /** @param {MessageEvent<import("./cover.js").CoverJob>} event */
-  function cover({ data: { large, small, out, port } }) {
+  function cover({ data: { large, small, timed, out, port } }) {
     const writer = out.getWriter();
     /** @type {number | undefined} the longer side of the large picture, which a small one is shown at */
     let side;
@@ -77,13 +91,14 @@ function serve(makeCopier, newest, makeMerger) {
     const now = () => performance.now();
     const timestamp = () => Math.round(1000 * now());
     const merge = makeMerger({ now, wait: (then, ms) => void setTimeout(then, ms) });
-    /** @param {VideoFrame} frame @returns {{rtpTimestamp: number, receiveTime?: number}} */
-    const metadata = (frame) => Reflect.get(frame, "metadata").call(frame);
+    /** @param {VideoFrame} frame @returns {number} */
+    const rtpTimestamp = (frame) => Reflect.get(frame, "metadata").call(frame).rtpTimestamp;
+    /** @type {(frame: VideoFrame, rank: number) => number | undefined} */
+    const arrival = (frame, rank) => arrivals.get(timed[rank])?.get(rtpTimestamp(frame));
 
     /** @param {VideoFrame} frame */
     function takeLarge(frame) {
-      const { rtpTimestamp, receiveTime } = metadata(frame);
-      if (!merge.large(rtpTimestamp, receiveTime)) return;
+      if (!merge.large(rtpTimestamp(frame), arrival(frame, 0))) return;
       write(new VideoFrame(frame, { timestamp: timestamp() }));
       if (!side) port.postMessage("showing");
       side = Math.max(frame.displayWidth, frame.displayHeight);
@@ -96,8 +111,7 @@ function serve(makeCopier, newest, makeMerger) {
     async function takeSmall(frame) {
       const { format, colorSpace, visibleRect } = frame;
       if (!format || !visibleRect || offset === undefined) return;
-      const { rtpTimestamp, receiveTime } = metadata(frame);
-      const rtp = rtpTimestamp - offset;
+      const [rtp, receivedAt] = [rtpTimestamp(frame) - offset, arrival(frame, 1)];
       const { width, height } = visibleRect;
       const init = { format, colorSpace, codedWidth: width, codedHeight: height };
       const pixels = new Uint8Array(frame.allocationSize());
@@ -106,7 +120,7 @@ function serve(makeCopier, newest, makeMerger) {
         const scale = (side ?? 0) / Math.max(width, height);
         const [displayWidth, displayHeight] = [Math.round(scale * width), Math.round(scale * height)];
         write(new VideoFrame(pixels, { ...init, layout, displayWidth, displayHeight, timestamp: timestamp() }));
-      }, receiveTime);
+      }, receivedAt);
     }
 
     const ending = new AbortController();
@@ -119,6 +133,6 @@ function serve(makeCopier, newest, makeMerger) {
 
   // If a bundler has made these lean on helpers of its own, they fail here, and not in the middle of the sound.
   makeCopier(newest)(Uint8Array.of(0, 0), 0, [0]);
-  Object.assign(globalThis, { onrtctransform: transformSound, onmessage: cover });
+  Object.assign(globalThis, { onrtctransform: transformFrames, onmessage: cover });
   postMessage("running");
 }

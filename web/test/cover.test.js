@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -14,9 +15,9 @@ import { Tab } from "./lib/tab.js";
 
 /**
  * Runs in a page, and joins. Its camera draws the time as 24 bars.
- * @param {{urls: string[], token: string, camera?: boolean, policy?: string}} options
+ * @param {{urls: string[], token: string, camera?: boolean, hint?: string, policy?: string}} options
  */
-async function join({ urls, token, camera = false, policy }) {
+async function join({ urls, token, camera = false, hint = "detail", policy }) {
   const [BITS, WIDTH, HEIGHT] = [24, 480, 270];
   const time = () => Date.now() % 2 ** BITS;
   const newPen = (/** @type {number} */ width, /** @type {number} */ height) =>
@@ -52,11 +53,19 @@ async function join({ urls, token, camera = false, policy }) {
   while (!policy && !helper.worker && !helper.redStripper) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
+  let [skewMs, skewed] = [0, 0];
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...args) {
       super(...args);
-      this.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
+      super.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
+    }
+
+    /** The SDK is told an offset that is out by `skewMs`, as it is for a while after the sender's clocks have parted. @param {any[]} args */
+    addEventListener(...[type, listener, options]) {
+      const skew = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" ? (skewed = skewMs, value + 90 * skewMs) : value);
+      const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, skew)) } : event);
+      super.addEventListener(type, heed, options);
     }
   };
   /** @type {Shown[]} */
@@ -84,10 +93,13 @@ async function join({ urls, token, camera = false, policy }) {
   lesson.on("joined", ({ role, video }) => role === "tutor" && document.body.replaceChildren(video));
   const video = () => /** @type {HTMLVideoElement} */ (document.querySelector("body > video"));
   const pen = newPen(WIDTH, HEIGHT);
-  let lateMs = 0;
+  /** @type {number[]} */
+  const drawn = [];
   if (camera) {
     setInterval(() => {
-      for (let bit = 0, now = time(); bit < BITS; bit++) {
+      const now = time();
+      drawn.push(now);
+      for (let bit = 0; bit < BITS; bit++) {
         Object.assign(pen, { fillStyle: (now >> bit) & 1 ? "white" : "black" }).fillRect((bit * WIDTH) / BITS, 0, WIDTH / BITS, HEIGHT);
       }
     }, 50);
@@ -95,6 +107,7 @@ async function join({ urls, token, camera = false, policy }) {
     const track = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
     // A frame comes late as the small encoding starts, as on a busy machine. Chromium then stamps one encoding too early for good.
     const FIRST_FRAME_LATE_MS = 250;
+    let lateMs = 0;
     track.clone = () => ((lateMs = FIRST_FRAME_LATE_MS), MediaStreamTrack.prototype.clone.call(track));
     const hiccup = new TransformStream({
       async transform(frame, out) {
@@ -105,7 +118,7 @@ async function join({ urls, token, camera = false, policy }) {
     });
     new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: pen.canvas.captureStream().getTracks()[0] }).readable.pipeThrough(hiccup).pipeTo(track.writable);
     // With this hint, a busy machine drops frames and keeps the size, by which the test tells the encodings apart.
-    await lesson.setCamera(Object.assign(track, { contentHint: "detail" }));
+    await lesson.setCamera(Object.assign(track, { contentHint: hint }));
   }
   // A steady sound fills each frame of Opus, as speech does.
   const audio = new AudioContext();
@@ -124,7 +137,9 @@ async function join({ urls, token, camera = false, policy }) {
       shown: () => shown.splice(0),
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
-      hiccup: () => new Promise((resolve) => setTimeout(resolve, (lateMs = 400) + 100)),
+      /** Whether the SDK has been told such an offset. */
+      skew: (/** @type {number} */ ms) => (skewMs = ms) === skewed,
+      drawn: () => drawn,
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
@@ -153,6 +168,14 @@ const STALL_MS = 1000;
 const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
 /** @type {(tab: Tab, name: string, wanted: unknown) => Promise<unknown>} */
 const becomes = (tab, name, wanted) => until(`${name} to be ${wanted}`, () => call(tab, name), (value) => value === wanted);
+
+/** What a page is told of its machine, so that its camera has a codec. */
+const CORES = { VP8: 2, AV1: 8 };
+/** @type {(tab: Tab, codec: string) => Promise<unknown>} */
+const plays = (tab, codec) => until(`a picture in ${codec}`, async () => {
+  const [[video], codecs] = [await tab.stats("inbound-rtp", "video"), await tab.stats("codec")];
+  return codecs.some(({ id, mimeType }) => id === video?.codecId && mimeType === `video/${codec}`);
+});
 
 /**
  * How much some counters of a tab's streams grow in a second.
@@ -187,19 +210,20 @@ function hears(listener, speaker, copies) {
 
 test("loss and tiles", async (t) => {
   const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
-  /** @type {(browser: Browser, member: Member, options?: {camera?: boolean, policy?: string}) => Promise<Tab>} */
-  async function enter(browser, { urls, token }, options) {
-    const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin, and has made no Lesson
+  /** @type {(browser: Browser, member: Member, options?: {camera?: boolean, hint?: string, policy?: string}, cores?: number) => Promise<Tab>} */
+  async function enter(browser, { urls, token }, options, cores) {
+    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
     await tab.page.evaluate(join, { urls, token, ...options });
     return tab;
   }
   const [clean, lossy] = [{ name: "clean" }, { name: "wifi8" }];
 
-  await t.test("a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too", async () => {
+  /** @param {keyof typeof CORES} codec */
+  async function coversLoss(codec) {
     const { id, members } = await cluster.room({}, { link: clean });
-    const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1])];
-    await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500")]);
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }, CORES[codec]), await enter(chrome, members[1])];
+    await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500"), plays(student, codec)]);
 
     await members[1].setLink(lossy);
     await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100 at 15")]);
@@ -227,12 +251,6 @@ test("loss and tiles", async (t) => {
       assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
       await call(tutor, "fault", "none");
       await shows(LARGE);
-      // The encodings' clocks part again, and the relay has no time to say so.
-      await call(tutor, "hiccup");
-      await call(tutor, "fault", "stall");
-      await shows(SMALL);
-      await call(tutor, "fault", "none");
-      await shows(LARGE);
     }
     await call(student, "shown");
     await (await student.page.browserContext().newPage()).bringToFront();
@@ -249,9 +267,30 @@ test("loss and tiles", async (t) => {
     }
     await Promise.all([hears(student, tutor, true), becomes(student, "covered", true)]);
     await isCovered();
+    for (const ms of [250, -350]) {
+      await until("a wrong offset", () => call(student, "skew", ms));
+      await isCovered();
+    }
     const stepsBack = shown.flatMap(({ captured }, i) => (captured < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : []));
     assert.deepEqual(stepsBack, [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
+  }
+  for (const codec of /** @type {const} */ (["VP8", "AV1"])) {
+    await t.test(`in ${codec}, a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too`, () => coversLoss(codec));
+  }
+
+  await t.test("a camera in AV1 with no content hint shows only what was drawn", knownBug("av1-wrong-blocks"), async (t) => {
+    const { members } = await cluster.room({}, {});
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true, hint: "" }, CORES.AV1), await enter(chrome, members[1])];
+    t.after(() => closeWithoutErrors([tutor, student]));
+    await plays(student, "AV1");
+    let frames = 0;
+    await until("200 frames", async () => {
+      /** @type {[Shown[], number[]]} */
+      const [shown, drawn] = [await call(student, "shown"), await call(tutor, "drawn")];
+      assert.deepEqual(shown.filter(({ captured }) => !drawn.includes(captured)), []);
+      return (frames += shown.length) >= 200;
+    });
   });
 
   await t.test("a page with no worker plays on uncovered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {

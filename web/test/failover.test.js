@@ -83,3 +83,30 @@ test("a takeover needs no signalling, even for a classmate who came later", asyn
   await Promise.all(tabs.map((tab) => tab.plays(1)));
   await closeWithoutErrors(tabs);
 });
+
+test("a hidden tab with no device comes back soon after its own outage", async (t) => {
+  // Chromium gives such a tab's repeating timers one tick a minute, once it has been hidden for this long and has no connection.
+  const args = ["--enable-features=IntensiveWakeUpThrottling:grace_period_seconds/1"];
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium({ args, allowDevices: false }))]);
+  const link = { name: "clean" };
+  const { members: [member] } = await cluster.room({ link });
+  const tab = await Tab.join(browser, cluster.info.api, member);
+  await tab.isWarm();
+  await (await tab.page.browserContext().newPage()).bringToFront();
+  await until("the tab to hide", () => tab.page.evaluate(() => document.hidden));
+  // With no network a dial fails at once, so nothing but a timer can bring the next. This one asks for a path that is not there.
+  await tab.page.evaluate(() => void (window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...args) {
+      super(Reflect.get(window, "online") ? args[0] : `ws://${location.host}/nothing`, args[1]);
+    }
+  }));
+  await member.setLink({ ...link, cut: true });
+  await until("the SDK to give up its connections", () => tab.connections(), (all) => all.every((state) => state === "closed"));
+  await tab.page.evaluate(() => void setInterval(() => Object.assign(window, { tickedAt: Date.now() }), 100));
+  await until("its timers to be held back", () => tab.page.evaluate(() => Date.now() - Reflect.get(window, "tickedAt") > 2500));
+  await member.setLink(link);
+  await tab.page.evaluate(() => void Object.assign(window, { online: true }));
+  await until("a connection", () => tab.connections(), (all) => all.includes("connected"), 15_000);
+  await closeWithoutErrors([tab]);
+});

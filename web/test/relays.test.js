@@ -99,7 +99,7 @@ test("the standbys' connections do not wait out their time once the owner's has 
   const ice_servers = [{ urls: ["turn:a"] }];
   await world.socket("a").say(ROUTE, { ...WELCOME, ice_servers }, { type: "offer", id: 1, sdp: "blocked", standbys: ["b", "c"].map((id) => ({ ...part(id, "blocked"), ice_servers })) });
   await world.tick(24);
-  await world.socket("a").say(ROUTE, { ...WELCOME, ice_servers, connection: "a2" }, { type: "offer", id: 1, sdp: "a", standbys: [part("b"), part("c")] });
+  await world.socket("a").say(ROUTE, { ...WELCOME, ice_servers, connection: "a2" }, { type: "offer", id: 1, sdp: "a" });
   await world.tick(1);
   assert.deepEqual(world.socket("a").sent.flatMap(({ type, relay }) => (type === "reopen" ? [relay] : [])), ["b", "c"]);
 });

@@ -54,8 +54,8 @@ export class Tab {
   /**
    * @param {Browser} browser
    * @param {string} url
-   * @param {number} [cores] what the page is told, so that its camera's codec is the same on any machine. It is VP8 by default, since
-   *   AV1's encoder leaves wrong blocks in the flat patterns that tests read. Set CORES=8 to see everything else with AV1.
+   * @param {number} [cores] what the page is told, so that its camera's codec is the same on any machine. It is VP8 by default, which
+   *   costs less. Set CORES=8 to see everything with AV1.
    * @param {(() => void)[]} [scripts] run before the page's own, at each load
    */
   static async open(browser, url, cores = Number(process.env.CORES ?? 2), scripts = []) {
@@ -164,14 +164,14 @@ export class Tab {
     await this.page.evaluate(() => {
       const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
       const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
-      const received = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.getReceivers().map(({ track }) => track));
+      // Only the connection in use has the devices. While it lasts, an element may change to its other encoding, or to a cover.
+      const inUse = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
+        .find((one) => one.signalingState !== "closed" && one.getSenders().some(({ track }) => track));
+      if (!inUse) throw new Error("this tab sends nothing");
       videos.forEach((video, i) => {
-        const old = video.srcObject;
-        const trackOf = () => /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
-        // The element may also change to the old connection's other encoding.
-        const oldTracks = received.find((tracks) => tracks.some((track) => track === trackOf())) ?? [];
         video.requestVideoFrameCallback(function presented() {
-          if (video.srcObject !== old && oldTracks.every((track) => track !== trackOf())) back[i] = Date.now();
+          const track = /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
+          if (inUse.signalingState === "closed" && track?.readyState === "live") back[i] = Date.now();
           else video.requestVideoFrameCallback(presented);
         });
       });

@@ -155,7 +155,7 @@ class FakeConnection extends EventTarget {
   /** Fires a received track's `unmute`. */
   async unmute() {
     const track = { onunmute() {} };
-    this.dispatchEvent(Object.assign(new Event("track"), { track }));
+    this.dispatchEvent(Object.assign(new Event("track"), { track, receiver: { track } }));
     track.onunmute();
     await settle();
   }
