@@ -76,6 +76,7 @@ type meter struct {
 func (s *shard) noteSleep(start, until, end time.Duration) {
 	m := &s.meter
 	woke := max(start, min(until, end))
+	s.outbox.NoteWait(end-woke, end)
 	m.slept += end - start
 	m.pressure, m.wokeAt = m.pressure.After(start-m.wokeAt, woke-start), woke
 	s.shared.pressure.Store(float64(m.pressure))

@@ -14,7 +14,7 @@ const (
 	// covers the system call, inside which the clock cannot be read.
 	ExpiryMargin = 2 * time.Millisecond
 	// On a busy machine a thread loses its processor inside calls, for about as long each
-	// time. So the margin grows by the slowest recent call, but a single pause must not stop all repair.
+	// time. So the margin grows by the slowest recent call or other wait, but a single pause must not stop all repair.
 	slowCallLasts, maxSlowCall = 2 * time.Second, 40 * time.Millisecond
 )
 
@@ -123,6 +123,12 @@ func (o *Outbox) dropLate(packets []outgoing, now time.Duration) []outgoing {
 	return kept
 }
 
+// NoteWait takes a time for which the thread has just lacked its processor. Waits outside
+// a call are far more common than those inside one, and so widen the margin before the first of these.
+func (o *Outbox) NoteWait(waited, now time.Duration) {
+	o.noteCall(min(waited, maxSlowCall), now.Truncate(time.Second))
+}
+
 // noteCall keeps the slowest call of each second, so that when one is forgotten the next slowest takes its place.
 func (o *Outbox) noteCall(took, second time.Duration) {
 	latest := &o.slowCalls[int(second/time.Second)%len(o.slowCalls)]
@@ -139,7 +145,7 @@ func (o *Outbox) noteCall(took, second time.Duration) {
 
 // countSent records the packets that a system call took between two times.
 func (o *Outbox) countSent(packets []outgoing, began, now time.Duration) {
-	o.noteCall(min(now-began, maxSlowCall), now.Truncate(time.Second))
+	o.NoteWait(now-began, now)
 	for i := range packets {
 		o.Stats.Packets++
 		o.Stats.Bytes += uint64(packets[i].size)
