@@ -4,6 +4,8 @@ const SPEAKING_LEVEL = 0.02;
 const SPEAKING_HOLD_MS = 600;
 /** What a relay forwarded before it told of a mute has been played by then. */
 const IN_FLIGHT_MS = 1000;
+/** Spans two looks in a hidden tab. Packets that only keep SRTP in step are over a minute apart. */
+const RUN_MS = 2500;
 
 /** What someone's sound says about them. A receiver lists its last packet for 10 s, so only a new one counts. */
 export class Voice {
@@ -11,9 +13,10 @@ export class Voice {
   #packet;
   #lookedAt = 0;
   #spokeAt = -Infinity;
-  /** The look before the latest two that both found new sound. One alone may be a packet that only keeps SRTP in step. */
+  /** The last look that found new sound. The next may come too soon to find more. */
+  #soundedAt = -Infinity;
+  /** The look before the last one that found a run of sound. */
   #soundedAfter = -Infinity;
-  #sounded = false;
 
   /**
    * @param {RTCRtpReceiver | undefined} receiver
@@ -23,8 +26,9 @@ export class Voice {
     const { rtpTimestamp, audioLevel = 0 } = receiver?.getSynchronizationSources()[0] ?? {};
     const level = rtpTimestamp === this.#packet ? 0 : audioLevel;
     if (level >= SPEAKING_LEVEL) this.#spokeAt = now;
-    if (level > 0 && this.#sounded) this.#soundedAfter = this.#lookedAt;
-    [this.#packet, this.#lookedAt, this.#sounded] = [rtpTimestamp, now, level > 0];
+    if (level > 0 && now - this.#soundedAt < RUN_MS) this.#soundedAfter = this.#lookedAt;
+    if (level > 0) this.#soundedAt = now;
+    [this.#packet, this.#lookedAt] = [rtpTimestamp, now];
   }
 
   get speaking() {

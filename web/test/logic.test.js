@@ -22,6 +22,18 @@ test("someone whose packets stop in mid-word is not speaking a second later", ()
   }
 });
 
+test("a run of sound outdates a mute however close together the looks come, and lone packets do not", () => {
+  for (const [packetEveryMs, unmuted] of /** @type {const} */ ([[100, true], [1000, true], [80_000, false]])) {
+    const [voice, last] = [new Voice(), { rtpTimestamp: 0, audioLevel: 0.5 }];
+    const receiver = /** @type {RTCRtpReceiver} */ (/** @type {unknown} */ ({ getSynchronizationSources: () => [last] }));
+    for (let now = 0; now <= 30 * packetEveryMs; now += 100) {
+      if (now % packetEveryMs === 0) last.rtpTimestamp++;
+      for (const ms of [0, 1]) voice.listen(receiver, now + ms); // a tick, and the reading that it starts
+    }
+    assert.equal(voice.heardSince(0), unmuted, `with a packet every ${packetEveryMs} ms`);
+  }
+});
+
 /** @typedef {import("../pages/diagnosis.js").Sample} Sample */
 
 /**
