@@ -129,6 +129,21 @@ func TestAViewerWhoMayHaveLostItsFirstPacketsAtTheWrapAndKeepsAskingIsToldToReco
 	}
 }
 
+func TestACameraThatComesOnLateAndJustBeforeItsWrapWaitsForIt(t *testing.T) {
+	p := newDarkPair(t, 65533)
+	p.publish(true)
+	if p.rest(100 * ms); p.viewed.mediaBytes != 0 {
+		t.Fatal("a keyframe was sent before the wrap")
+	}
+	for range 5 {
+		p.publish(false)
+	}
+	p.publish(true)
+	if p.rest(100 * ms); p.viewed.mediaBytes == 0 {
+		t.Error("none was sent after it")
+	}
+}
+
 // newDarkPair is a pair whose camera has yet to send its first packet, two seconds into the lesson.
 func newDarkPair(t *testing.T, first uint16) *pair {
 	p := newPair(t, DefaultBudget)

@@ -158,7 +158,7 @@ func (sub *subscription) start(now time.Duration) bool {
 	case s.video || from <= sub.brokenAt || !sub.mayStartAt(now, from) || !sub.decodes(from):
 		return false
 	}
-	if sub.beforeWrap(from) && now-sub.stoppedAt < maxWrapWait {
+	if sub.beforeWrap(from) && sub.mayWaitForWrap(now) {
 		sub.brokenAt = from
 		return false
 	}
@@ -231,7 +231,5 @@ func (sub *subscription) upkeep(now time.Duration) {
 		sub.watchLag(now)
 		sub.watchPicture(now)
 	}
-	if !sub.flowing && (sub.stream.video || sub.stream.off || sub.role == idle) {
-		sub.keepInStep(now)
-	}
+	sub.keepInStep(now)
 }

@@ -65,7 +65,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
-	n.serve(listener, api.NoteAnswers(n.favourAPIKey(mux)))
+	n.serve(listener, api.NoteAnswers(n.favourAPIKey(api.RefuseUncleanPaths(mux))))
 }
 
 // favourAPIKey lets a request with the key keep its connection, for as long as its answer takes.

@@ -59,9 +59,14 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	entered, viaTURN := s.unstamp(p)
 	s.stats.Counters[BytesIn] += uint64(len(p.Data))
 	switch kind := transport.Classify(p.Data); {
-	case now-entered.At > maxWait:
+	case now-p.Arrival > maxWait:
 		s.count(DroppedStale)
 		s.core.Overflowed(p.Arrival)
+	case now-entered.At > maxWait: // it waited in its sender's own connection to TURN
+		s.count(DroppedStale)
+		if session := s.byAddr[p.From]; session != nil {
+			session.noteDropped(p.Arrival)
+		}
 	case len(p.Data) > udp.MaxDatagram:
 		s.count(DroppedOversized)
 	case kind == transport.Unknown:
@@ -172,8 +177,11 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 	}
 	packet, err := s.unprotect(p, kind)
 	if err != nil {
-		if s.shard.count(dropReason(err)); errors.Is(err, srtp.ErrReplayed) {
+		switch s.shard.count(dropReason(err)); {
+		case errors.Is(err, srtp.ErrReplayed):
 			s.takeCopy(p)
+		case errors.Is(err, srtp.ErrRestarted) && s.peer != nil:
+			s.peer.Renumbered()
 		}
 		return
 	}
@@ -190,7 +198,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		s.shard.count(DroppedInactive)
 	case len(packet) > wire.MaxPacket:
 		s.shard.count(DroppedOversized)
-		s.shard.core.Overflowed(p.Arrival)
+		s.noteDropped(p.Arrival)
 	case kind == transport.RTP:
 		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:
@@ -205,12 +213,18 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 func (s *Session) follow(p *udp.Packet) {
 	if s.path.Follow(p.Arrival, p.From) {
 		s.moved.Store(int64(p.Arrival))
-		if s.shard.count(AddressChanges); s.peer != nil {
-			s.shard.core.Overflowed(p.Arrival) // what came before the check was dropped
-		}
+		s.shard.count(AddressChanges)
+		s.noteDropped(p.Arrival) // what came before the check
 	}
 	s.local = p.Local
 	s.noteAddress()
+}
+
+// noteDropped says that the relay dropped packets of this session alone, so their repairs are older than they seem.
+func (s *Session) noteDropped(until time.Duration) {
+	if s.peer != nil {
+		s.peer.Overflowed(until)
+	}
 }
 
 func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) {
@@ -222,7 +236,7 @@ func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) 
 
 func dropReason(err error) Counter {
 	switch {
-	case errors.Is(err, srtp.ErrReplayed):
+	case errors.Is(err, srtp.ErrReplayed), errors.Is(err, srtp.ErrRestarted):
 		return DroppedReplayed
 	case errors.Is(err, srtp.ErrUnknownSSRC):
 		return DroppedUnknownSSRC

@@ -161,7 +161,7 @@ func (s *Session) noteHeard() {
 // listen lets a session's packets be authenticated, which on a standby only serves to follow its address.
 func (s *Session) listen() {
 	s.receiver = srtp.NewReceiver(s.keys.Receive)
-	s.receiver.TryNextRollover = true
+	s.receiver.TryNextRollover, s.receiver.NoticeRestarts = true, true
 	for _, ssrc := range s.ssrcs {
 		s.receiver.Expect(ssrc)
 		s.claimSSRC(ssrc)

@@ -9,6 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/tunnel"
 	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestAPacketsAgeRunsFromWhenItReachedTURN(t *testing.T) {
@@ -97,4 +98,38 @@ func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
 		}
 		return r.counted(SendsWithoutConsent) > 20
 	})
+}
+
+// A packet that is dated from before a silence is too old to be forwarded.
+func TestOneClientsDroppedPacketsAgeNoOtherRoomsRepairs(t *testing.T) {
+	for name, dropped := range map[string]func(*client) ([]byte, Counter){
+		"oversized": func(c *client) ([]byte, Counter) { return c.audio(make([]byte, wire.MaxPacket)), DroppedOversized },
+		"old in TURN": func(c *client) ([]byte, Counter) {
+			return c.rig.engine.Tunnels().StampArrival(c.audio(speech), tunnel.Arrival{At: udp.Now() - 2*maxWait}), DroppedStale
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			other, _ := r.pair(r.room(false))
+			speaker, listener := r.pair(r.room(false))
+			r.hears(listener, speaker)
+			repaired := false
+			r.until("a repair to be forwarded", func() bool {
+				time.Sleep(media.DefaultBudget.MaxAge * 3 / 2)
+				if listener.poll(); repaired {
+					return true
+				}
+				packet, counter := dropped(other)
+				before := r.counted(counter)
+				other.send(packet)
+				r.until("the drop", func() bool { return r.counted(counter) > before })
+				lost := bytes.Clone(speaker.audio(speech))
+				lostSeq := uint16(speaker.audioIndex)
+				listener.onRTP = func(h wire.RTP, _ []byte) { repaired = repaired || h.Seq == lostSeq }
+				speaker.speak()
+				speaker.send(lost)
+				return false
+			})
+		})
+	}
 }
