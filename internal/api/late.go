@@ -51,6 +51,8 @@ var (
 type call struct {
 	// heard is the earliest that it can have been sent. Sent is the earliest, short of a brief cut or a proxy.
 	heard, sent time.Time
+	// arrived is the latest.
+	arrived     time.Time
 	hasDeadline bool
 	// id is a digest of the request with its deadline, so a proxy's copies share it.
 	id string
@@ -58,9 +60,9 @@ type call struct {
 	part string
 }
 
-// noted is the call as a room remembers it, by the cluster's clock.
+// noted is the call as a room remembers it, by the cluster's clock. It has the latest date, so it bars any call that may be earlier.
 func (c *call) noted(now time.Time) room.Call {
-	return room.Call{ID: c.id, Part: c.part, Sent: now.Add(-time.Since(c.sent))}
+	return room.Call{ID: c.id, Part: c.part, Sent: now.Add(-time.Since(c.arrived))}
 }
 
 type callKey struct{}
@@ -68,7 +70,10 @@ type callKey struct{}
 // dated notes the dates of a request whose headers have just been read.
 func dated(r *http.Request) *http.Request {
 	socket := socketOf(r)
-	c := &call{heard: socket.lastHeard(), sent: socket.sent(), hasDeadline: r.Header.Get(deadlineHeader) != ""}
+	c := &call{
+		heard: socket.lastHeard(), sent: socket.sent(), arrived: time.Now().Add(-socket.unreadFor()),
+		hasDeadline: r.Header.Get(deadlineHeader) != "",
+	}
 	return r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 }
 
@@ -137,7 +142,7 @@ func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) erro
 			return errMayPrecedeRemoval
 		}
 	}
-	if later := noted.Sent.Add(together); later.Before(now) && record.RivalBetween(noted, later, now.Add(maxSkew)) {
+	if later := now.Add(together - time.Since(c.sent)); later.Before(now) && record.RivalBetween(noted, later, now.Add(maxSkew)) {
 		return errOvertaken
 	}
 	return nil

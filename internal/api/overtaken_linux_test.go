@@ -131,7 +131,7 @@ func TestALaterChangeOfAnotherPartRefusesNothing(t *testing.T) {
 	record, err := r.stores.Stores[0].Get(t.Context(), "a")
 	must(t, err)
 	now := time.Now().Add(time.Second)
-	record.NoteCall((&call{id: "later", part: "members/tutor", sent: time.Now()}).noted(now), now)
+	record.NoteCall((&call{id: "later", part: "members/tutor", arrived: time.Now()}).noted(now), now)
 	for part, want := range map[string]error{"members/tutor": errOvertaken, "": errOvertaken, "members/pupil": nil, "budget": nil} {
 		sent := time.Now().Add(-300 * time.Millisecond)
 		if got := (&call{id: "held", part: part, heard: sent, sent: sent}).refuseIfLate(record, now, nil); !errors.Is(got, want) {
@@ -176,12 +176,45 @@ func TestACreationThatWasOvertakenByADeletionMakesNoRoom(t *testing.T) {
 	r.lesson("a")
 	must(t, r.DeleteRoom(t.Context(), "a"))
 	paused.Start()
-	status := late.status()
-	knownbug.Expect(t, "late-creation", func(t testing.TB) {
-		if _, err := r.Room(t.Context(), "a"); CodeOf(err) != CodeNotFound {
-			t.Errorf("the late call got %d, and the deleted room is back", status)
-		}
-	})
+	late.expect("the late call", late.status(), http.StatusServiceUnavailable)
+	if _, err := r.Room(t.Context(), "a"); CodeOf(err) != CodeNotFound {
+		t.Errorf("the deleted room gives %v", err)
+	}
+}
+
+func TestAProxysLateCopyOfADeletionDeletesNoLaterRoom(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	r.lesson("there")
+	for _, id := range []string{"there", "missing"} {
+		first, second := r.dial(node), r.dial(node)
+		first.deadline = time.Now().Add(time.Hour).Format(time.RFC3339)
+		second.deadline = first.deadline
+		time.Sleep(5 * kernelTick)
+		second.expect("the proxy's second copy", second.call("DELETE rooms/"+id, ""), http.StatusNoContent)
+		r.lesson(id)
+		first.expect("the first copy", first.call("DELETE rooms/"+id, ""), http.StatusServiceUnavailable)
+		r.ratio(id)
+		first.expect("a repeat by a caller who is waiting", first.call("DELETE rooms/"+id, ""), http.StatusNoContent)
+	}
+}
+
+func TestACallOnAnOldConnectionBarsCallsFromBeforeItsArrival(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	old := r.connect(node)
+	old.call("GET openapi.yaml", "")
+	time.Sleep(5 * kernelTick)
+	first := r.dial(node)
+	first.deadline = time.Now().Add(time.Hour).Format(time.RFC3339)
+	old.deadline = first.deadline
+	time.Sleep(5 * kernelTick)
+	old.expect("the proxy's second copy", old.call("PATCH rooms/a/budget", `{"ratio":4}`), http.StatusOK)
+	r.setRatio("a", 0.1)
+	first.expect("the first copy", first.call("PATCH rooms/a/budget", `{"ratio":4}`), http.StatusServiceUnavailable)
 }
 
 // The node gets the same packets as from a call that was sent after the change.

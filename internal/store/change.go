@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +47,7 @@ func (s *Store) UpdateFrom(ctx context.Context, known room.Room, change Change) 
 // Upsert is Update for a change that will be acknowledged. It writes even if change
 // alters nothing, so that no earlier write to the room can land after it.
 //
-// For a missing room, change gets a new one, whose Revision is zero. If it then
+// For a missing room, change gets a new one with its recent Calls, whose Revision is zero. If it then
 // returns ErrNotFound, the room stays missing, and no earlier creation can land either.
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
 	return s.changeOne(ctx, room.Room{ID: id}, edit{change: change, upsert: true})
@@ -109,7 +110,8 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 		if err != nil || !test(r) {
 			return nil, err
 		}
-		return append(unassign(id, r.Relays(), nil), deleteOp(layout.Rooms+id), deleteOp(layout.Handovers+id), fenceOp(layout.Rooms+id)), nil
+		missing, err := missingOps(id, r.Calls)
+		return slices.Concat(unassign(id, r.Relays(), nil), []*pb.RequestOp{deleteOp(layout.Rooms + id), deleteOp(layout.Handovers + id)}, missing), err
 	})
 	return err
 }
@@ -129,7 +131,9 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 		return room.Room{}, nil, ErrNotFound
 	}
 	before := room.New(id, time.Now())
-	if current != nil {
+	if current == nil {
+		before.Calls = callsIn(stored.calls)
+	} else {
 		var err error
 		if before, err = decodeRoom(current); err != nil {
 			return room.Room{}, nil, err
@@ -139,7 +143,8 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 	stored.handOver(&before)
 	after := before.Clone()
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
-		return room.Room{}, []*pb.RequestOp{fenceOp(layout.Rooms + id)}, err
+		writes, failure := missingOps(id, after.Calls)
+		return room.Room{}, writes, cmp.Or(failure, err)
 	} else if err != nil {
 		return before, nil, err
 	}

@@ -23,12 +23,16 @@ func (s *Store) TakeOver(ctx context.Context, known []room.Room, promote Change,
 	s.changeMany(ctx, known, edit{change: promote, promotes: true}, done)
 }
 
-// storedRoom holds the values of roomKeys. Either may be nil.
-type storedRoom struct{ record, handover *mvccpb.KeyValue }
+// storedRoom holds the values of roomKeys. Any may be nil.
+type storedRoom struct{ record, handover, calls *mvccpb.KeyValue }
 
-func roomKeys(id string) []string { return []string{layout.Rooms + id, layout.Handovers + id} }
+func roomKeys(id string) []string {
+	return []string{layout.Rooms + id, layout.Handovers + id, layout.Calls + id}
+}
 
-func storedRoomOf(values []*mvccpb.KeyValue) storedRoom { return storedRoom{values[0], values[1]} }
+func storedRoomOf(values []*mvccpb.KeyValue) storedRoom {
+	return storedRoom{values[0], values[1], values[2]}
+}
 
 // handOver turns the record into the room.
 func (s storedRoom) handOver(r *room.Room) {

@@ -1,6 +1,6 @@
 # A pause of half a second let a given-up change undo a later one
 
-**State.** Fixed for pauses and stalls. A cut that is too short to end the connection is [open](call-held-before-its-connection.md), and so is [a late creation](late-creation.md).
+**State.** Fixed for pauses and stalls. A cut that is too short to end the connection is [open](call-held-before-its-connection.md).
 
 **Found by.** The project's own trial, and then a model-run outside test of the store and the API.
 

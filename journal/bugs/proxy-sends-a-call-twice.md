@@ -1,6 +1,6 @@
 # A proxy's first copy of a call undid a later change, even with a deadline
 
-**State.** Fixed, unless the room has been [deleted since](late-creation.md).
+**State.** Fixed.
 
 **Found by.** The project's own reading, and then a model-run outside test of the store and the API.
 

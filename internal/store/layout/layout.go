@@ -12,6 +12,7 @@ const (
 	root      = "brightrelay/"
 	Rooms     = root + "rooms/"     // + room
 	Handovers = root + "handovers/" // + room
+	Calls     = root + "calls/"     // + room, while that is missing
 	Assigned  = root + "assigned/"  // + relay + "/" + room
 	Relays    = root + "relays/"    // + relay
 	Receipts  = root + "receipts/"  // + revision + "/" + random

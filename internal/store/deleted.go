@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+)
+
+// A missing room's recent calls are kept for a sweep interval or two, and a new record starts with them. Otherwise
+// a late call could make a deleted room again, or delete its successor. They are written only with the room's fence.
+
+type storedCalls struct {
+	Calls []room.Call `json:"calls"`
+}
+
+// missingOps leaves a room missing, voids every creation in flight, and keeps the room's calls.
+func missingOps(id string, calls []room.Call) ([]*pb.RequestOp, error) {
+	writes := []*pb.RequestOp{fenceOp(layout.Rooms + id)}
+	if len(calls) == 0 {
+		return writes, nil
+	}
+	value, err := json.Marshal(storedCalls{calls})
+	return append(writes, putOp(layout.Calls+id, value)), err
+}
+
+// callsIn takes a value of layout.Calls, or nil. One that cannot be read must not keep its room from being made.
+func callsIn(stored *mvccpb.KeyValue) []room.Call {
+	var kept storedCalls
+	if stored == nil || unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &kept) }) != nil {
+		return nil
+	}
+	return kept.Calls
+}
+
+// dropCalls deletes those that have not been written since a revision.
+func (s *Store) dropCalls(ctx context.Context, since int64) error {
+	const step = 100
+	for from := layout.Calls; ; {
+		page, err := s.read(ctx, &pb.RangeRequest{Key: []byte(from), RangeEnd: prefixEnd(layout.Calls), Limit: step, KeysOnly: true})
+		if err != nil || len(page.Kvs) == 0 {
+			return err
+		}
+		writes := []*pb.RequestOp{putOp(layout.Barrier, nil)} // as in dropReceipts
+		for _, kv := range page.Kvs {
+			key := string(kv.Key)
+			from = key + "\x00"
+			writes = append(writes, txnOp(&pb.TxnRequest{Compare: []*pb.Compare{unwrittenSince(key, since)}, Success: []*pb.RequestOp{deleteOp(key)}}))
+		}
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
+			return err
+		}
+	}
+}

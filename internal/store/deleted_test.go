@@ -1,0 +1,48 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func TestAMissingRoomsCallsAreKeptUntilASweep(t *testing.T) {
+	t.Parallel()
+	s := storetest.NewCluster(t, 1).Stores[0]
+	const rooms = 130 // more than a step of the sweep
+	for i := range rooms {
+		made, err := s.Upsert(t.Context(), fmt.Sprint("r", i), func(r *room.Room) error {
+			r.NoteCall(room.Call{ID: "made", Sent: time.Now()}, time.Now())
+			return nil
+		})
+		must(t, errors.Join(err, s.Delete(t.Context(), made.ID, func(room.Room) bool { return true })))
+	}
+	remembered := func() (count int) {
+		for i := range rooms {
+			looked := errors.New("only looked")
+			var known bool
+			_, err := s.Upsert(t.Context(), fmt.Sprint("r", i), func(r *room.Room) error {
+				known = r.ChangedBy("made")
+				return looked
+			})
+			if !errors.Is(err, looked) {
+				t.Fatal(err)
+			}
+			if known {
+				count++
+			}
+		}
+		return count
+	}
+	if _, err := s.Get(t.Context(), "r0"); !errors.Is(err, store.ErrNotFound) || remembered() != rooms {
+		t.Fatalf("a deleted room gives %v, and %d are remembered", err, remembered())
+	}
+	if must(t, s.Sweep(t.Context())); remembered() != 0 {
+		t.Errorf("%d are left after a sweep", remembered())
+	}
+}
