@@ -8,6 +8,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. Its rooms have moved, so the cluster has less slack."
+      - alert: RelayUnfit
+        expr: brightrelay_unfit == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot carry lessons, and takes none. Its /readyz says why."
       - alert: StoreHasNoQuorum
         # A dead member reports nothing. Only a cluster that has had embedded members can miss them all.
         expr: >-

@@ -62,6 +62,8 @@ func printRelays(w io.Writer, list api.RelayList) {
 		switch {
 		case !r.Alive:
 			state = "down"
+		case r.Unfit != "":
+			state = "unfit"
 		case r.Draining:
 			state = "draining"
 		case slices.Contains(list.StoreMembersOut, r.Name):
@@ -76,6 +78,11 @@ func printRelays(w io.Writer, list api.RelayList) {
 	for _, name := range list.StoreMembersOut {
 		if !slices.ContainsFunc(list.Relays, func(r api.Relay) bool { return r.Name == name }) {
 			fmt.Fprintf(w, "%s\tmissing store member\t-\t-\t-\t-\t-\t-\t-\n", name)
+		}
+	}
+	for _, r := range list.Relays {
+		if r.Unfit != "" {
+			fmt.Fprintf(w, "%s takes no lessons: %s\n", r.Name, r.Unfit)
 		}
 	}
 }

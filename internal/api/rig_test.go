@@ -94,7 +94,8 @@ func newRig(t *testing.T) *rig {
 	keys := r.stores.Keys
 	r.tokens = keys.Tokens
 	r.handler = NewHandler(Config{
-		Store: r.stores.Stores[0], Cluster: r.cluster, Tokens: keys.Tokens, APIKeys: append(keys.APIKeys, "the next key"),
+		SignToken: func(_ context.Context, claims token.Claims) (string, error) { return keys.Tokens.Sign(claims) },
+		Store:     r.stores.Stores[0], Cluster: r.cluster, APIKeys: append(keys.APIKeys, "the next key"),
 	})
 	var err error
 	r.router, err = legacy.NewRouter(description(t))

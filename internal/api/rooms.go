@@ -192,7 +192,7 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.Tokens.Sign(token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: expires})
+	signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: expires})
 	return Token{Token: signed, Expires: expires, URLs: append([]string{}, s.Cluster.JoinURLs(record)...)}, err
 }
 

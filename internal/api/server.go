@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	_ "embed"
@@ -27,11 +28,11 @@ var openAPI []byte
 
 // Config is what NewHandler needs.
 type Config struct {
-	Store   *store.Store
-	Cluster Cluster
-	Tokens  *token.Keyring
-	Clock   *wallclock.Clock
-	APIKeys []string
+	Store     *store.Store
+	Cluster   Cluster
+	SignToken func(context.Context, token.Claims) (string, error)
+	Clock     *wallclock.Clock
+	APIKeys   []string
 	// RoomExpiry is how long an unused room is kept.
 	RoomExpiry time.Duration
 	Log        *slog.Logger

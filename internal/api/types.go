@@ -72,6 +72,8 @@ type Relay struct {
 	URL      string `json:"url"`
 	Alive    bool   `json:"alive"`
 	Draining bool   `json:"draining"`
+	// Unfit says why it cannot carry lessons. It is then draining too.
+	Unfit string `json:"unfit,omitempty"`
 	// StoreLeader is filled in by the handler.
 	StoreLeader  bool `json:"store_leader"`
 	Rooms        int  `json:"rooms"`

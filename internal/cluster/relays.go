@@ -18,8 +18,11 @@ func (c *Cluster) Ready(ctx context.Context) error {
 		return cmp.Or(c.config.Store.Ready(ctx), errStarting)
 	}
 	c.mu.Lock()
-	draining := c.planner.Draining()
+	draining, unfit := c.planner.Draining(), c.planner.Unfit()
 	c.mu.Unlock()
+	if unfit != "" {
+		return errors.New("this relay takes no lessons: " + unfit)
+	}
 	if draining {
 		return errors.New("this relay is draining")
 	}
@@ -36,7 +39,7 @@ func (c *Cluster) Load() api.Relay {
 func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
 	return api.Relay{
 		Name: entry.Name, Zone: entry.Zone, URL: entry.URL, Capacity: cmp.Or(r.Capacity, entry.Capacity),
-		Alive: isAlive, Draining: entry.Draining || r.Draining,
+		Alive: isAlive, Draining: entry.Draining || r.Draining, Unfit: r.Unfit,
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
 		Reserved: r.Reserved, Limit: r.Limit,
 	}

@@ -136,6 +136,7 @@ func (s sink) load(relay api.Relay) {
 	s.gauge("reserved_streams", "Streams that this relay's rooms would have with every member present.", float64(relay.Reserved))
 	s.gauge("limit_streams", "Reserved streams up to which this relay takes new rooms.", float64(relay.Limit))
 	s.flag("draining", "Whether this relay is giving up its rooms.", relay.Draining)
+	s.flag("unfit", "Whether this relay has found that it cannot carry lessons.", relay.Unfit != "")
 }
 
 func (s sink) store(stats store.Stats) {

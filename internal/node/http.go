@@ -36,7 +36,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("/", web.Handler())
 	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
-		Store: n.store, Cluster: n.cluster, Tokens: n.keys.Tokens, Clock: n.clock, APIKeys: n.keys.APIKeys,
+		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /healthz", n.health)

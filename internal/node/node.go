@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -47,10 +46,12 @@ type node struct {
 
 // Run serves until ctx ends, then drains and stops. It returns early with an
 // error if a setting is wrong or a part fails for good.
-func Run(ctx context.Context, settings Settings) error { return run(ctx, settings, time.Now) }
+func Run(ctx context.Context, settings Settings) error {
+	return run(ctx, settings, time.Now, net.DefaultResolver.LookupNetIP)
+}
 
-func run(ctx context.Context, settings Settings, systemClock func() time.Time) error {
-	p, err := newPlan(ctx, settings)
+func run(ctx context.Context, settings Settings, systemClock func() time.Time, lookUp resolver) error {
+	p, err := newPlan(ctx, settings, lookUp)
 	if err != nil {
 		return err
 	}
@@ -116,6 +117,7 @@ func (n *node) start() (err error) {
 	}
 	n.hub = signal.NewHub(signal.Config{
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
+		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
 	})
 	n.startCluster(sockets)
@@ -124,6 +126,7 @@ func (n *node) start() (err error) {
 		time.Sleep(lastMessagesWithin)
 	})
 	n.serveHTTP(sockets)
+	n.untilEnd(n.followAddress)
 	return nil
 }
 
@@ -166,13 +169,20 @@ func (n *node) startCluster(sockets *sockets) {
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
 	})
 	n.hub.Directory = n.cluster
+	n.untilEnd(func(ctx context.Context) {
+		if err := n.cluster.Run(ctx); err != nil {
+			n.fail(err)
+		}
+	})
+}
+
+// untilEnd runs a task beside the node, which ends it and waits for it.
+func (n *node) untilEnd(task func(context.Context)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		if err := n.cluster.Run(ctx); err != nil {
-			n.fail(err)
-		}
+		task(ctx)
 	}()
 	n.atEnd(func() {
 		cancel()
@@ -184,20 +194,12 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 	if sockets.turn == nil && sockets.turnTLS == nil {
 		return nil
 	}
-	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, Tunnels: n.engine.Tunnels()}
+	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, Tunnels: n.engine.Tunnels(), Media: n.mediaPorts()}
 	if config.TCP != nil {
 		config.TCPAddress = n.public(n.TURNAdvertise, config.TCP)
 	}
 	if config.TLS != nil {
 		config.TLSAddress = n.public(n.TURNTLSAdvertise, config.TLS)
-	}
-	shards := n.engine.Status()
-	for i, advertised := range n.engine.Addrs() {
-		local := shards[i/len(n.mediaAdvertise)].Addr
-		if local.Addr().IsUnspecified() {
-			local = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())
-		}
-		config.Media = append(config.Media, turn.MediaPort{Advertised: advertised, Local: local})
 	}
 	if n.turn, err = turn.Start(config); err != nil {
 		return wrong("turn-listen", "%w", err)

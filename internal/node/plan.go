@@ -30,18 +30,22 @@ type plan struct {
 	mediaListen    netip.AddrPort
 	mediaAdvertise []netip.AddrPort
 	members        map[string]string
+	lookUp         resolver
 }
+
+// resolver is a net.Resolver's LookupNetIP.
+type resolver func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 // wrong blames a setting.
 func wrong(key, format string, args ...any) error {
 	return fmt.Errorf("--%s: %w", key, fmt.Errorf(format, args...))
 }
 
-func newPlan(ctx context.Context, s Settings) (*plan, error) {
+func newPlan(ctx context.Context, s Settings, lookUp resolver) (*plan, error) {
 	for _, list := range []*[]string{&s.MediaAdvertise, &s.FastPath, &s.StoreMembers, &s.StoreEndpoints} {
 		*list = trimmed(*list)
 	}
-	p := &plan{Settings: s}
+	p := &plan{Settings: s, lookUp: lookUp}
 	if err := cmp.Or(p.checkValues(), p.planHTTP()); err != nil {
 		return nil, err
 	}
@@ -139,7 +143,7 @@ func (p *plan) planMedia(ctx context.Context) error {
 	}
 	if len(p.mediaAdvertise) == 0 {
 		host, _, _ := net.SplitHostPort(p.everywhere("0"))
-		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", cmp.Or(host, p.host))
+		ips, err := p.lookUp(ctx, "ip", cmp.Or(host, p.host))
 		if err != nil {
 			return wrong("media-advertise", "is needed, since the host of --url has no address: %w", err)
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -81,16 +82,17 @@ type local struct {
 
 // site starts local nodes that share keys, and a store that the first one embeds.
 type site struct {
-	t     *testing.T
-	keys  *pki.Keys
-	store string
-	http  *http.Client
-	clock func() time.Time // of the next node
+	t      *testing.T
+	keys   *pki.Keys
+	store  string
+	http   *http.Client
+	clock  func() time.Time // of the next node
+	lookUp resolver         // likewise
 }
 
 func newSite(t *testing.T) *site {
 	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys"), "127.0.0.1"))
-	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient, clock: time.Now}
+	return &site{t: t, keys: keys, store: "first=" + freeAddress(t), http: http.DefaultClient, clock: time.Now, lookUp: net.DefaultResolver.LookupNetIP}
 }
 
 // launch does not wait for the node to be ready.
@@ -103,10 +105,10 @@ func (s *site) launch(name string, args ...string) *local {
 	n := &local{url: settings.URL, done: make(chan struct{})}
 	n.api = &api.Client{URL: n.url, Key: s.keys.APIKeys[0], HTTP: s.http}
 	n.stop = sync.OnceFunc(func() { cancel(); <-n.done })
-	clock := s.clock
+	clock, lookUp := s.clock, s.lookUp
 	go func() {
 		defer close(n.done)
-		n.err = run(ctx, settings, clock)
+		n.err = run(ctx, settings, clock, lookUp)
 	}()
 	s.t.Cleanup(n.stop)
 	return n

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -121,7 +122,7 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 
 func TestAListMayHaveASpaceAfterEachComma(t *testing.T) {
 	p := must(newPlan(t.Context(), must(parse("--name", "a", "--url", "http://127.0.0.1:1", "--keys", t.TempDir(),
-		"--store-endpoints", "127.0.0.1:2, 127.0.0.1:3"))))
+		"--store-endpoints", "127.0.0.1:2, 127.0.0.1:3")), net.DefaultResolver.LookupNetIP))
 	if !slices.Equal(p.StoreEndpoints, []string{"127.0.0.1:2", "127.0.0.1:3"}) {
 		t.Errorf("got %q", p.StoreEndpoints)
 	}

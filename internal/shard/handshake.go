@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/udp"
 )
 
 // maxHandshakes bounds a shard's unfinished handshakes, of about 60 KB each.
@@ -75,6 +76,9 @@ func (s *Session) handshakeDone(keys transport.Keys, err error) {
 		s.phase, s.keys = connected, keys
 		s.path.Secure()
 		s.listen()
+		if s.leg == nil {
+			s.shard.connectedAt.Store(int64(udp.Now()))
+		}
 		s.emit(Event{Kind: Connected})
 		s.join()
 	}

@@ -101,6 +101,10 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		}
 		return
 	}
+	if string(ufrag) == s.engine.knock.Ufrag {
+		s.answerKnock(p)
+		return
+	}
 	session := s.byUfrag[string(ufrag)]
 	if session == nil {
 		s.count(DroppedUnknownSender)

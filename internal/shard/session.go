@@ -74,7 +74,7 @@ func (s *Session) ID() string { return s.config.ID }
 
 // Transport returns the part of each offer that says how to reach the session.
 func (s *Session) Transport() transport.Offer {
-	return transport.Offer{ICE: s.ice, Fingerprint: s.shard.engine.identity.Fingerprint, Candidates: s.shard.candidates}
+	return transport.Offer{ICE: s.ice, Fingerprint: s.shard.engine.identity.Fingerprint, Candidates: *s.shard.candidates.Load()}
 }
 
 // Connect takes the client's first answer, what it publishes, and how others' offers name that.

@@ -26,7 +26,9 @@ type Config struct {
 	Relay  string // this node's name
 	Engine *shard.Engine
 	Tokens *token.Keyring
-	Clock  *wallclock.Clock
+	// JudgesTokens, unless nil, reports whether those keys are the cluster's.
+	JudgesTokens func() bool
+	Clock        *wallclock.Clock
 	// ICEServers, unless nil, returns the TURN servers for one session. RevokeTURN is then called at its end, and must not wait.
 	ICEServers func(session string) []protocol.ICEServer
 	RevokeTURN func(session string)

@@ -34,6 +34,7 @@ type session struct {
 	dialledOwner time.Time // when a socket of the client last reached the owner
 	socketless   time.Time
 	claims       token.Claims
+	tokenCurrent bool // the client is known to hold a token of this relay's signing key
 	media        *shard.Session
 	party        *negotiate.Party
 	negotiation  negotiation

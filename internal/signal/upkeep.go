@@ -19,7 +19,7 @@ const (
 	// keepEmptyFor outlasts a takeover, for which the clients' last words are needed.
 	keepEmptyFor = time.Minute
 
-	// A connected member's token is renewed, so that it outlasts any fault.
+	// A connected member's token is renewed, so that it outlasts any fault, and any rotation of the key.
 	renewBefore = 10 * time.Minute
 	renewFor    = 20 * time.Minute
 )
@@ -78,10 +78,13 @@ func (l *lesson) forgetLapsed() {
 
 func (l *lesson) renewToken(s *session) {
 	clock := l.hub.config.Clock
-	if !s.active || s.socket == nil || s.claims.Expires.Sub(clock.Now()) > renewBefore {
+	expiring := s.claims.Expires.Sub(clock.Now()) <= renewBefore
+	if !s.active || s.socket == nil || s.tokenCurrent && !expiring {
 		return
 	}
-	s.claims.Expires = clock.Now().Add(renewFor)
+	if s.tokenCurrent = true; expiring {
+		s.claims.Expires = clock.Now().Add(renewFor)
+	}
 	signed, err := l.hub.config.Tokens.Sign(s.claims)
 	if err != nil {
 		l.hub.config.Log.Error("cannot renew a token", "error", err)

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -42,6 +44,7 @@ type jwtClaims struct {
 // rotated without ending a lesson.
 type Keyring struct {
 	signingID string
+	ids       KeyIDs
 	keys      map[string][]byte
 }
 
@@ -51,13 +54,33 @@ func NewKeyring(keys ...string) (*Keyring, error) {
 		return nil, errors.New("no token key")
 	}
 	k := &Keyring{signingID: keyID(keys[0]), keys: map[string][]byte{}}
+	var ids []string
 	for i, key := range keys {
 		if len(key) < MinKeyLength {
 			return nil, fmt.Errorf("token key %d is shorter than %d characters", i+1, MinKeyLength)
 		}
-		k.keys[keyID(key)] = []byte(key)
+		k.keys[keyID(key)], ids = []byte(key), append(ids, keyID(key))
 	}
+	k.ids = KeyIDs(strings.Join(ids, " "))
 	return k, nil
+}
+
+// KeyIDs names a Keyring's keys as tokens do, the signing one first. It is no secret.
+type KeyIDs string
+
+// IDs names the keys.
+func (k *Keyring) IDs() KeyIDs { return k.ids }
+
+// Suit reports whether each of two Keyrings accepts what the other signs.
+func (ids KeyIDs) Suit(others KeyIDs) bool {
+	ours, theirs := strings.Split(string(ids), " "), strings.Split(string(others), " ")
+	return slices.Contains(ours, theirs[0]) && slices.Contains(theirs, ours[0])
+}
+
+// IsCurrent reports whether a token that has been verified is of the key that now signs.
+func (k *Keyring) IsCurrent(text string) bool {
+	t, _, err := jwt.NewParser().ParseUnverified(text, &jwtClaims{})
+	return err == nil && t.Header["kid"] == k.signingID
 }
 
 func keyID(key string) string {

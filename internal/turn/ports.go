@@ -24,7 +24,7 @@ var (
 // mediaPorts makes the relay sockets, and holds them to the node's media ports.
 // TURN's own permissions name only a host, so the port is checked on each packet.
 type mediaPorts struct {
-	ports         []MediaPort
+	ports         atomic.Pointer[[]MediaPort]
 	tunnels       *tunnel.Hub
 	passes        *passes
 	sockets       sync.Map // by the very net.Addr that pion was given
@@ -32,7 +32,7 @@ type mediaPorts struct {
 }
 
 func (m *mediaPorts) permits(_ net.Addr, peer net.IP) bool {
-	return slices.ContainsFunc(m.ports, func(port MediaPort) bool {
+	return slices.ContainsFunc(*m.ports.Load(), func(port MediaPort) bool {
 		return peer.Equal(port.Advertised.Addr().AsSlice())
 	})
 }
@@ -41,7 +41,7 @@ func (m *mediaPorts) Validate() error { return nil }
 
 // family returns the media ports that are advertised in one address family.
 func (m *mediaPorts) family(ipv4 bool) []MediaPort {
-	return slices.DeleteFunc(slices.Clone(m.ports), func(port MediaPort) bool { return port.Advertised.Addr().Is4() != ipv4 })
+	return slices.DeleteFunc(slices.Clone(*m.ports.Load()), func(port MediaPort) bool { return port.Advertised.Addr().Is4() != ipv4 })
 }
 
 func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {

@@ -79,7 +79,8 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.New("turn: the TLS listener needs a certificate")
 	}
 	s := &Server{passes: newPasses(), conns: newConnections(allocateWithin, len(config.Media)+spareChannels)}
-	s.ports = &mediaPorts{ports: config.Media, tunnels: config.Tunnels, passes: s.passes}
+	s.ports = &mediaPorts{tunnels: config.Tunnels, passes: s.passes}
+	s.SetMedia(config.Media)
 	var listeners []pion.ListenerConfig
 	add := func(listener net.Listener, url string) {
 		s.urls = append(s.urls, url+"?transport=tcp")
@@ -160,3 +161,6 @@ func (s *Server) Close() error {
 	defer s.conns.closeAll()
 	return s.pion.Close()
 }
+
+// SetMedia replaces the Config's Media, for allocations that are made from now on.
+func (s *Server) SetMedia(ports []MediaPort) { s.ports.ports.Store(&ports) }

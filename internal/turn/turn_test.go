@@ -185,7 +185,8 @@ func TestExchangesNothingWithAnotherPortOfTheSameHost(t *testing.T) {
 }
 
 func TestPermitsOnlyTheAdvertisedHost(t *testing.T) {
-	ports := mediaPorts{ports: []MediaPort{{Advertised: netip.MustParseAddrPort("192.0.2.1:5000")}}}
+	var ports mediaPorts
+	ports.ports.Store(&[]MediaPort{{Advertised: netip.MustParseAddrPort("192.0.2.1:5000")}})
 	if !ports.permits(nil, net.ParseIP("192.0.2.1")) || ports.permits(nil, net.ParseIP("192.0.2.2")) {
 		t.Error("permissions do not follow the advertised host")
 	}

@@ -9,6 +9,10 @@ type Report struct {
 	// Storeless is how long it has gone without an answer from the store.
 	Storeless time.Duration `json:"storeless,omitempty"`
 	Draining  bool          `json:"draining,omitempty"`
+	// Unfit says why it cannot carry lessons. It is then Draining.
+	Unfit string `json:"unfit,omitempty"`
+	// TokenKeys are its token.KeyIDs.
+	TokenKeys string `json:"token_keys,omitempty"`
 	// Stopping says that it will exit soon, whether or not its rooms have gone.
 	Stopping bool `json:"stopping,omitempty"`
 	// Starved says that something else keeps it from running often enough to carry its calls.

@@ -29,7 +29,7 @@ func (p *Planner) Yields(now time.Duration) bool {
 func (p *Planner) Stop(now time.Duration) { p.stopping, p.heirSeen = true, now }
 
 // Draining reports whether this relay is giving up its rooms.
-func (p *Planner) Draining() bool { return p.stopping || p.self.Draining }
+func (p *Planner) Draining() bool { return p.stopping || p.self.Draining || p.Unfit() != "" }
 
 // Drained reports whether a relay may exit after Stop: no room names it, or no other relay is
 // left to take them. Without the store, it waits only for its sessions.

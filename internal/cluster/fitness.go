@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/token"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// A relay that cannot carry lessons is unfit, and drains until it can. It goes by other nodes' word, and only where
+// they show that another relay is better off. So no client, and no fault that all nodes share, can make one unfit.
+
+const (
+	checkPortsEvery = 2 * time.Second
+	// portRounds in a row must agree, which takes about 8 s.
+	portRounds = 3
+	// maxWitnesses are asked once one has failed.
+	maxWitnesses = 8
+)
+
+// portCheck is the state of checkPorts.
+type portCheck struct {
+	lastReached string // the witness
+	// failed and inconclusive count the latest rounds in a row that were so. The first failed one ended at failedAt.
+	failed, inconclusive int
+	failedAt             time.Duration
+	// overruled says that a client has connected where no peer could, so the peers' view is not the clients'.
+	overruled bool
+	fault     string
+}
+
+// checkPorts has peers try this relay's media ports.
+func (c *Cluster) checkPorts(ctx context.Context) {
+	witnesses := ask(c, (*plan.Planner).LivePeers)
+	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	if i := slices.Index(witnesses, c.ports.lastReached); i > 1 {
+		witnesses[1], witnesses[i] = witnesses[i], witnesses[1] // it may be the only one that can
+	}
+	var addrs [][]netip.AddrPort
+	for _, port := range c.config.Engine.Ports() {
+		addrs = append(addrs, port.Advertised)
+	}
+	answers := c.askToKnock(ctx, witnesses[:min(len(witnesses), 1)], addrs)
+	if len(witnesses) > 1 && (len(answers) == 0 || len(answers[witnesses[0]].Silent) > 0) {
+		maps.Copy(answers, c.askToKnock(ctx, witnesses[1:min(len(witnesses), maxWitnesses)], addrs))
+	}
+	fault := c.ports.judge(udp.Now(), answers, c.config.Engine.Ports())
+	c.reviewFitness(func(p *plan.Planner, _ time.Duration) { p.SetPortFault(fault) })
+}
+
+// judge takes a round's answers, and returns what is wrong with the ports, if anything.
+func (p *portCheck) judge(now time.Duration, answers map[string]knocked, ports []shard.Port) string {
+	var silent []int // to every witness
+	first, credible := true, false
+	for name, found := range answers {
+		if len(found.Silent) == 0 {
+			*p = portCheck{lastReached: name}
+			return ""
+		}
+		if first {
+			silent, first = slices.Clone(found.Silent), false
+		}
+		silent = slices.DeleteFunc(silent, func(shard int) bool { return !slices.Contains(found.Silent, shard) })
+		credible = credible || found.ReachesOthers
+	}
+	if len(silent) == 0 || !credible {
+		if p.inconclusive++; p.inconclusive >= portRounds {
+			p.failed, p.fault = 0, ""
+		}
+		return p.fault
+	}
+	if p.inconclusive, p.failed = 0, p.failed+1; p.failed == 1 {
+		p.failedAt = now
+	}
+	p.overruled = p.overruled || slices.ContainsFunc(silent, func(shard int) bool { return ports[shard].ConnectedAt > p.failedAt })
+	if p.fault = ""; p.failed >= portRounds && !p.overruled {
+		p.fault = fmt.Sprintf("other nodes reach each other's media ports, but not this one's at %v: check --media-advertise and the firewall", ports[silent[0]].Advertised)
+	}
+	return p.fault
+}
+
+func (c *Cluster) checkTokenKeys(context.Context) { c.reviewFitness((*plan.Planner).CheckTokenKeys) }
+
+// reviewFitness logs what a review changes.
+func (c *Cluster) reviewFitness(review func(*plan.Planner, time.Duration)) {
+	var was, is string
+	c.with(func(p *plan.Planner, now time.Duration) {
+		was = p.Unfit()
+		review(p, now)
+		is = p.Unfit()
+	})
+	if is == "" && was != "" {
+		c.config.Log.Info("this relay takes lessons again")
+	} else if is != was {
+		c.config.Log.Error("this relay takes no lessons", "reason", is)
+	}
+}
+
+// signing asks a peer for a token.
+type signing struct {
+	addressee
+	Claims token.Claims `json:"claims"`
+}
+
+func (c *Cluster) onSigning(s signing) (string, error) { return c.config.Keys.Tokens.Sign(s.Claims) }
+
+// SignToken implements api.Config. A relay whose keys the others do not share has one of them sign.
+func (c *Cluster) SignToken(ctx context.Context, claims token.Claims) (string, error) {
+	signer := ask(c, (*plan.Planner).Signer)
+	if signer == c.name {
+		return c.config.Keys.Tokens.Sign(claims)
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	signed, err := call[string](ctx, c, signPath, signing{addressee{signer}, claims})
+	if err != nil {
+		return "", fmt.Errorf("this node's token.key is not the cluster's, and %s did not sign for it: %w", signer, store.ErrUnavailable)
+	}
+	return signed, nil
+}
+
+// JudgesTokens implements signal.Config: whether a token that this relay cannot verify is a bad one.
+func (c *Cluster) JudgesTokens() bool { return ask(c, (*plan.Planner).Signer) == c.name }
