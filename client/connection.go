@@ -237,7 +237,7 @@ func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 
 func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packet) {
 	client := c.client
-	if client.config.OnPacket == nil {
+	if client.config.OnPacket == nil || len(p.Payload) == 0 && !p.Stream.Track.Video() { // a muted microphone's padding is no Opus
 		return
 	}
 	c.packet = Packet{

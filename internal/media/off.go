@@ -7,9 +7,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// SetOff lists the tracks that the peer has switched off. Whatever it sends of them reaches nobody, then or later,
-// but for the rare packet that keeps a viewer's SRTP in step. Keyframes are still asked for, since a
-// browser with nothing on learns of a takeover by those requests.
+// SetOff lists the tracks that the peer has switched off. Whatever it sends of them reaches nobody, then or later.
+// Keyframes are still asked for, since a browser with nothing on learns of a takeover by those requests.
 func (p *Peer) SetOff(now time.Duration, off []track.Source) {
 	if p.room == nil {
 		return

@@ -3,6 +3,7 @@ package media
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -71,6 +72,54 @@ func TestAMutedMicrophoneIsNotForwardedAndComesBackAfterAnyTime(t *testing.T) {
 		speaker.SetOff(p.now, nil)
 		if heard := speak(10); heard != 10 || listener.desynced {
 			t.Errorf("after %d muted packets, %d of 10 were forwarded, and desynced is %v", muted, heard, listener.desynced)
+		}
+	}
+}
+
+// wiretap keeps what a peer is sent.
+type wiretap struct {
+	recorder
+	packets [][]byte
+}
+
+func (w *wiretap) SendRTP(header, payload []byte, _ uint64, _ time.Duration) {
+	w.packets = append(w.packets, slices.Concat(header, payload))
+}
+
+func TestWhatKeepsAViewerInStepHoldsNothingOfATrackThatIsOff(t *testing.T) {
+	for source, format := range map[track.Source]*codec.Codec{track.Microphone: codec.Opus, track.Camera: codec.VP8} {
+		const ssrc = 50
+		p, tap := newPresentation(t), &wiretap{}
+		speaker := p.room.Join(p.now, PeerConfig{Output: &recorder{}, Tracks: plainTracks(ssrc)})
+		listener := p.room.Join(p.now, PeerConfig{Output: tap})
+		listener.viewAll(p.now, speaker)
+		own := map[track.Source]uint32{track.Microphone: ssrc, track.Camera: ssrc + 1}[source]
+		send := func(packets int) {
+			for range packets {
+				p.now, p.seq = p.now+20*ms, p.seq+1
+				header := wire.AppendRTPHeader(nil, wire.RTP{PayloadType: format.PayloadType, Marker: true, Seq: p.seq, SSRC: own})
+				speaker.ReceiveRTP(p.now, append(header, 0x10, 0, 0, 0, 0x9d, 0x01, 0x2a))
+				p.room.Tick(p.now)
+			}
+		}
+		send(100)
+		speaker.SetOff(p.now, track.Sources)
+		send(100)
+		tap.packets = nil
+		for range 3 * keepInStep {
+			sent := len(tap.packets)
+			if send(1); len(tap.packets) > sent { // asking for it again must not bring the original
+				h, _ := wire.ParseRTP(tap.packets[sent])
+				listener.ReceiveRTCP(p.now, wire.AppendNACK(nil, 1, own, []uint16{h.Seq}))
+			}
+		}
+		if len(tap.packets) != 3 {
+			t.Errorf("%s: %d packets were sent, want 3", source, len(tap.packets))
+		}
+		for _, packet := range tap.packets {
+			if h, ok := wire.ParseRTP(packet); !ok || h.SSRC != own || len(h.Payload(packet)) > 0 {
+				t.Errorf("%s: %x is not padding", source, packet)
+			}
 		}
 	}
 }

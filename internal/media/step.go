@@ -42,6 +42,7 @@ func (r *Room) keepViewersInStep(now time.Duration) {
 }
 
 // keepInStep sends a stopped stream's odd packet, if the subscriber's SRTP would otherwise lose count.
+// For a track that its publisher has switched off, that is padding.
 func (sub *subscription) keepInStep(now time.Duration) {
 	if sub.flowing || sub.role == withdrawn || !sub.stream.video && !sub.stream.off && sub.role != idle {
 		return
@@ -50,7 +51,7 @@ func (sub *subscription) keepInStep(now time.Duration) {
 	for seq := max(sub.repair.Next(), packets.First()); sub.index.behind(packets.End()-1) && seq < packets.End(); seq++ {
 		if sub.index.behind(seq) && packets.Holds(packets.At(seq)) && sub.index.reach(seq) {
 			sub.skipTo(seq)
-			sub.down.sendFirst(now, sub, seq)
+			sub.down.sendFirstAs(now, sub, seq, !sub.stream.sentWhileOn(seq))
 			sub.repair.Spoil(seq, seq+1)
 			sub.brokenAt = max(sub.brokenAt, seq)
 			sub.watchRepairs()
