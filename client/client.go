@@ -176,13 +176,9 @@ func (c *Client) pollUntilDone() {
 // SetTrackState tells the others what is muted, and whether a screen is shared: on the
 // Screen track if one is published, and else as the video. Media that is written to a muted track is not sent.
 func (c *Client) SetTrackState(state TrackState) {
-	c.outgoing.setState(state)
+	old := c.outgoing.setState(state)
 	c.mail.Post(func() {
-		var old TrackState
-		if c.state != nil {
-			old = *c.state
-		}
-		c.state = &state
+		c.state = new(c.outgoing.lastState()) // two calls may post in the other order than they set
 		c.sayWishes()
 		for _, video := range []Source{Camera, Screen} {
 			if !sends(old, video) && sends(state, video) {

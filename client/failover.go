@@ -139,6 +139,7 @@ func (c *Client) goLive() {
 func (c *Client) tick() {
 	c.ticked = c.now
 	c.sayWishes()
+	c.dropStalledSockets()
 	if media := c.live; media != nil {
 		reading := failover.Event{Kind: failover.Quiet, Relay: media.relay}
 		if media.lastHeard > media.lastRead {

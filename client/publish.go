@@ -117,10 +117,17 @@ func sends(state TrackState, source Source) bool {
 	}
 }
 
-func (o *outgoing) setState(state TrackState) {
+func (o *outgoing) setState(state TrackState) (old TrackState) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.state = state
+	old, o.state = o.state, state
+	return old
+}
+
+func (o *outgoing) lastState() TrackState {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.state
 }
 
 // setOpen also forgets what was written for another connection.

@@ -22,9 +22,12 @@ type said struct {
 func (c *Client) sayWishes() {
 	said := &c.said
 	if c.state != nil && (said.state == nil || *said.state != *c.state) && c.now >= said.stateAt {
+		switchesOn := switchesOn(said.state, *c.state)
 		said.state, said.stateAt = c.state, c.now+tickEvery
 		for _, s := range c.sockets {
-			c.sendState(s)
+			if c.sendState(s); switchesOn {
+				c.confirm(s)
+			}
 		}
 	}
 	if !slices.Equal(said.views, c.views) && c.now >= said.viewsAt {
