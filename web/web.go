@@ -11,8 +11,8 @@ import (
 var files embed.FS
 
 // contentPolicy allows only our own code. The classroom signals to every node
-// of the cluster, so its WebSockets may go to any host. The SDK makes its worker from a blob.
-const contentPolicy = "default-src 'self'; worker-src blob:; connect-src 'self' ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// of the cluster, so its WebSockets and its last word may go to any host. The SDK makes its worker from a blob.
+const contentPolicy = "default-src 'self'; worker-src blob:; connect-src 'self' ws: wss: http: https:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Handler serves the classroom at /, the operator's page at /operator and the
 // SDK, to any origin, under /sdk/. None of them holds data: that needs a token

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +66,32 @@ func TestALeaveOnADialThatWaitsForTheStoreCounts(t *testing.T) {
 	}
 	for _, resume := range resumes {
 		resume()
+	}
+	eventually(t, "acknowledge", l.removeBob)
+}
+
+func TestALeaveThatIsPostedCountsLikeOneOnASocket(t *testing.T) {
+	t.Parallel()
+	l := startLesson(t, true)
+	l.owner.Kill()
+	l.switchOver("ann")
+	bob := l.joins["bob"]
+	for _, c := range []struct {
+		client, token string
+		want          int
+	}{
+		{bob.Client, "forged", http.StatusUnauthorized},
+		{"", bob.Token, http.StatusBadRequest},
+		{bob.Client, bob.Token, http.StatusNoContent},
+	} {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, l.other.URL+protocol.Path+"?client="+c.client, strings.NewReader(c.token)))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Fatalf("client %q got %s, want %d", c.client, response.Status, c.want)
+		}
 	}
 	eventually(t, "acknowledge", l.removeBob)
 }

@@ -35,6 +35,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("GET "+protocol.Path, n.hub)
+	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,

@@ -25,7 +25,8 @@ const (
 )
 
 var (
-	clientPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,40}$`)
+	// ClientPattern fits every Join.Client.
+	ClientPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,40}$`)
 	// TokenPattern fits every token, and nothing that a subprotocol cannot hold.
 	TokenPattern = regexp.MustCompile(`^[\w.-]+$`)
 )
@@ -105,7 +106,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	if join.Token == "" {
 		return Join{}, NewError(CodeBadToken, "offer the token as the subprotocol "+tokenPrefix+"TOKEN")
 	}
-	if !clientPattern.MatchString(join.Client) {
+	if !ClientPattern.MatchString(join.Client) {
 		return Join{}, NewError(CodeBadMessage, "client must be 8 to 40 letters, digits, _ or -")
 	}
 	if query.Has("tracks") && join.Tracks == track.Plain {

@@ -16,4 +16,4 @@ A `leave` on a dial that was still waiting for the store was read only if it bea
 
 **Cost:** a stop may take up to 6.5 s longer. A word that waits for a takeover costs a read of the store each second.
 
-**What failed:** taking the client off the owner's list from any node was considered. It would spare the reads, but a client that used its id again would then play unlisted. If the owner is dead, and the one relay that heard a `leave` crashes within 4 s, that client counts as one that vanished. So does one that has no open socket when it leaves.
+**What failed:** taking the client off the owner's list from any node was considered. It would spare the reads, but a client that used its id again would then play unlisted. If the owner is dead, and the one relay that heard a `leave` crashes within 4 s, that client counts as one that vanished. So does a Go client that has no open socket when it leaves. The SDK then [posts its word](firefox-loses-its-leave.md).

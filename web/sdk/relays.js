@@ -60,6 +60,8 @@ export class Relays {
   #flowing = false;
   /** @type {string[]} standbys whose connections were given up with the owner's, and who do not know that */
   #pathless = [];
+  /** @type {string[]} the URLs in the latest route to arrive */
+  #routed = [];
   #standbysDue = 0;
   #machine;
   #token;
@@ -117,6 +119,10 @@ export class Relays {
     this.#stopTicker?.();
     this.#reach.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
+    // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
+    if (![...this.#sockets.values()].some(({ open }) => open)) {
+      for (const url of this.#routed) navigator.sendBeacon(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}`, this.#token);
+    }
     for (const socket of this.#sockets.values()) {
       socket.send({ type: "leave" });
       socket.close();
@@ -280,7 +286,9 @@ export class Relays {
    */
   #receive(socket, message) {
     if (message.type === "error") this.lastFailure = message.error.message;
-    this.#step(eventOf(socket.url, message), /** @type {InHand} */ (message));
+    const event = eventOf(socket.url, message);
+    if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys].map(({ url }) => url);
+    this.#step(event, /** @type {InHand} */ (message));
     if (this.#sockets.get(socket.url) === socket) this.#take(socket, message);
     this.#hooks.changed();
   }

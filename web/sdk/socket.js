@@ -38,9 +38,13 @@ export class Socket {
     }, { signal });
   }
 
+  get open() {
+    return this.#socket.readyState === WebSocket.OPEN;
+  }
+
   /** @param {object} message */
   send(message) {
-    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
+    if (this.open) this.#socket.send(JSON.stringify(message));
   }
 
   /**

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { REJOIN_GRACE_MS } from "../sdk/people.js";
-import { chromium } from "./lib/browser.js";
+import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -109,4 +109,33 @@ test("a hidden tab with no device comes back soon after its own outage", async (
   await tab.page.evaluate(() => void Object.assign(window, { online: true }));
   await until("a connection", () => tab.connections(), (all) => all.includes("connected"), 15_000);
   await closeWithoutErrors([tab]);
+});
+
+test("a page that Firefox replaces has said `leave`, so no change waits for it when its relay hangs", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, firefox())]);
+  const { id, members } = await cluster.room({});
+  const tab = await Tab.join(browser, cluster.info.api, members[0]);
+  await tab.isWarm();
+  const owner = await cluster.node(id, "owner");
+  const other = cluster.info.nodes.find((node) => node !== owner)?.url ?? "";
+  // The page goes before it has said `switched`, and before a new socket can open.
+  await tab.page.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (!String(data).includes('"switched"')) send.call(this, data);
+    };
+    window.WebSocket = class extends WebSocket {
+      constructor() {
+        super(`ws://${location.host}/nothing`);
+      }
+    };
+  });
+  process.kill(owner.pid, "SIGSTOP"); // `dev` would restart a dead one, which also ends the wait
+  try {
+    await tab.page.goto(`${other}/healthz`);
+    cluster.info.api = other;
+    await cluster.api("DELETE", `rooms/${id}/members/m0`);
+  } finally {
+    process.kill(owner.pid, "SIGCONT");
+  }
 });
