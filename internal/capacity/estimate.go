@@ -13,9 +13,11 @@ const (
 	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
 	// The rest is for heartbeats, signalling and handshakes.
 	targetBusy = 0.75
-	// takeoverBusy is the load that a dead neighbour's lessons may bring. Longer batches then keep up with a core that slows
-	// down by half, or by a sixth while the takeover's signalling takes leastLeft of it.
+	// takeoverBusy is the load that lessons which have begun may bring. Longer batches then keep up with a core that slows
+	// down by half, or by a sixth while a takeover's signalling takes leastLeft of it.
 	takeoverBusy = 0.825
+	// survivedBusy is what admission lets a death bring. It leaves room for others to take a third of each core just then.
+	survivedBusy = 0.66
 	// leastLeft, in cores, is what the store's member and signalling were seen to take from a shard that never slept,
 	// in a takeover or a crowd. That does not shrink with the relay: journal/short-of-cpu.md.
 	leastLeft = 0.28
@@ -67,16 +69,6 @@ func (u *Usage) Add(r *Room, people int) {
 	}
 }
 
-// Worked is how much of a window a shard's work took. It leaves out waits for a processor, so it does not grow
-// while handshakes or other processes run. Unlike the thread's CPU time, it includes what a hypervisor or
-// interrupts took from that work, since that time is not spare.
-func Worked(window, awake, cpu, queued time.Duration) time.Duration {
-	if window > 2*Window {
-		return cpu // the process was paused, which says nothing of a price
-	}
-	return max(cpu, awake-queued)
-}
-
 // Follow moves a running mean toward what was measured over some time.
 func (u *Usage) Follow(measured Usage, over time.Duration) { u.follow(measured, over, smoothing) }
 
@@ -107,12 +99,18 @@ func NewEstimator(cores float64, shards int) *Estimator {
 	return &Estimator{cores: cores, shards: float64(shards), full: full, usual: full / priorStreams}
 }
 
-// Capacity takes the usage of all shards, and their lessons as they would be with every member present.
+// Bounds are counts of outgoing video streams.
+type Bounds struct {
+	// Capacity is what a relay can carry, and Survivable the part of it that a neighbour's death is planned to fill.
+	Capacity, Survivable int
+	// Limit is what new lessons may fill it to if no slack is kept for a death.
+	Limit int
+}
+
+// Bounds takes the usage of all shards, and their lessons as they would be with every member present.
 // It returns those lessons' streams, plus as many more like them as the rest of the time would pay for.
 // An error in the price thus matters less and less as the relay fills.
-//
-// Capacity is what it can carry after a neighbour's death, and limit what new lessons may fill it to if no slack is kept for that.
-func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capacity, limit int) {
+func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 	e.learn(min(now-e.at, smoothing), u)
 	approach(&e.settled, booked.asPairs(), now-e.at, learnsIn)
 	if e.at = now; u.CPU >= max(e.full*e.cores, e.lasting.CPU) && !e.Filling(booked) {
@@ -130,7 +128,7 @@ func (e *Estimator) Capacity(now time.Duration, u Usage, booked Lessons) (capaci
 	streamsAt := func(busy float64) int {
 		return max(0, int(math.Round(booked.Streams+mix*((busy*e.cores-spent)/(price*forwarded)-awaited))))
 	}
-	return streamsAt(takeoverBusy), streamsAt(e.full)
+	return Bounds{Capacity: streamsAt(takeoverBusy), Survivable: streamsAt(survivedBusy), Limit: streamsAt(e.full)}
 }
 
 // Filling reports whether a crowd has just come. Its joins and first keyframes make lessons look dearer than they are, so

@@ -18,7 +18,7 @@ type relay struct {
 	booked, playing Lessons
 	joining         []Lessons // by window
 	usage           Usage
-	capacity, limit int
+	bounds          Bounds
 }
 
 func newRelay(cores int, price float64) *relay {
@@ -44,9 +44,9 @@ func (r *relay) offer(rooms, size int, over time.Duration) (refused int) {
 		r.usage.Follow(Usage{r.cpu(), r.playing.times(r.weight), r.playing.asPairs()}, Window)
 		var admitted Lessons
 		for n := rooms*(i+1)/windows - rooms*i/windows; ; n-- {
-			if r.capacity, r.limit = r.Capacity(r.now, r.usage, r.booked); n == 0 {
+			if r.bounds = r.Bounds(r.now, r.usage, r.booked); n == 0 {
 				break
-			} else if r.booked.Streams+room.Streams > min(r.share*float64(r.capacity), float64(r.limit)) {
+			} else if r.booked.Streams+room.Streams > min(r.share*float64(r.bounds.Capacity), float64(r.bounds.Limit)) {
 				refused++
 			} else {
 				r.booked.add(room)
@@ -115,10 +115,10 @@ func TestThePriceOfACrowdsJoinsIsSoonForgotten(t *testing.T) {
 	r.offer(1000, 2, 4*time.Second)
 	r.price = 0.0034 // with its joins
 	r.wait(time.Second)
-	full := r.limit
+	full := r.bounds.Limit
 	r.price = 0.002
-	if r.wait(1500 * ms); r.limit < full*5/4 {
-		t.Errorf("the limit went from %d to %d", full, r.limit)
+	if r.wait(1500 * ms); r.bounds.Limit < full*5/4 {
+		t.Errorf("the limit went from %d to %d", full, r.bounds.Limit)
 	}
 }
 
@@ -135,16 +135,16 @@ func TestSpareTimeIsPricedAsPairs(t *testing.T) {
 func TestTicksOnManyNearlyIdleShardsAreNotTakenForThePrice(t *testing.T) {
 	r := newRelay(32, 0.002)
 	r.wait(Window)
-	prior := r.capacity
+	prior := r.bounds.Capacity
 	r.offer(32, 2, time.Second)
-	if r.wait(time.Minute); r.capacity < prior*8/10 {
-		t.Errorf("one pair on each shard took the capacity from %d to %d", prior, r.capacity)
+	if r.wait(time.Minute); r.bounds.Capacity < prior*8/10 {
+		t.Errorf("one pair on each shard took the capacity from %d to %d", prior, r.bounds.Capacity)
 	}
 }
 
 func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
 	classes := Lessons{Streams: 7 * 56, People: 7 * 8}
-	if _, got := NewEstimator(1, 1).Capacity(time.Second, Usage{0.1, Lessons{6, 4}, 5}, classes); got < 7*56 {
+	if got := NewEstimator(1, 1).Bounds(time.Second, Usage{0.1, Lessons{6, 4}, 5}, classes).Limit; got < 7*56 {
 		t.Errorf("capacity %d", got)
 	}
 }
@@ -152,9 +152,9 @@ func TestTheFirstJoinsAreNotTakenForThePrice(t *testing.T) {
 func TestOnePairOnASlowMachineDoesNotShutItToAClass(t *testing.T) {
 	e, pair := NewEstimator(1, 1), Lessons{2, 2}
 	for now := Window; now < time.Minute; now += Window {
-		e.Capacity(now, Usage{0.3, pair, 2}, pair)
+		e.Bounds(now, Usage{0.3, pair, 2}, pair)
 	}
-	if _, limit := e.Capacity(time.Minute, Usage{0.35, Lessons{14, 6}, 10}, Lessons{14, 6}); limit < 14+6*5 {
+	if limit := e.Bounds(time.Minute, Usage{0.35, Lessons{14, 6}, 10}, Lessons{14, 6}).Limit; limit < 14+6*5 {
 		t.Errorf("the limit is %d", limit)
 	}
 }
@@ -168,8 +168,8 @@ func TestThePriceOutlastsTheLessonsWithinReason(t *testing.T) {
 			r.wait(time.Hour)
 			r.booked, r.playing = Lessons{}, Lessons{}
 			r.wait(time.Hour)
-			if share := float64(r.limit) * want / (16 * targetBusy); share < 0.88 || share > 1.05 {
-				t.Errorf("an idle relay has the limit %d", r.limit)
+			if share := float64(r.bounds.Limit) * want / (16 * targetBusy); share < 0.88 || share > 1.05 {
+				t.Errorf("an idle relay has the limit %d", r.bounds.Limit)
 			}
 		})
 	}
@@ -249,8 +249,8 @@ func TestThePriceIsLearntAtAnyLoad(t *testing.T) {
 		r.wait(time.Minute)
 		r.booked, r.playing = Lessons{}, Lessons{}
 		r.wait(time.Minute)
-		if share := float64(r.limit) * price / (8 * targetBusy); share < 0.8 || share > 1.2 {
-			t.Errorf("after a quarter of its time at %v, an idle relay has the limit %d", price, r.limit)
+		if share := float64(r.bounds.Limit) * price / (8 * targetBusy); share < 0.8 || share > 1.2 {
+			t.Errorf("after a quarter of its time at %v, an idle relay has the limit %d", price, r.bounds.Limit)
 		}
 	}
 }
@@ -261,18 +261,6 @@ func TestTutorsWhoWaitAloneLeaveSpaceForClasses(t *testing.T) {
 	r.wait(time.Minute)
 	if refused := r.offer(4, 8, 20*time.Second); refused > 0 {
 		t.Errorf("%d classes were refused", refused)
-	}
-}
-
-func TestStolenTimeIsWorkAndWaitingIsNot(t *testing.T) {
-	for name, c := range map[string]struct{ window, awake, cpu, queued, want time.Duration }{
-		"stolen": {Window, 90 * ms, 60 * ms, 0, 90 * ms},
-		"queued": {Window, 90 * ms, 60 * ms, 35 * ms, 60 * ms},
-		"paused": {time.Second, time.Second, 60 * ms, 0, 60 * ms},
-	} {
-		if got := Worked(c.window, c.awake, c.cpu, c.queued); got != c.want {
-			t.Errorf("%s: %v", name, got)
-		}
 	}
 }
 
@@ -296,6 +284,26 @@ func TestLessonsCountAsWhatTheyForwardAndTeachThePriceOfThat(t *testing.T) {
 		r.wait(10 * time.Second)
 		if busy := r.cpu() / 4; busy > 0.8 || busy < 0.6 || r.usual < 0.9*price || r.usual > 1.1*price {
 			t.Errorf("at a weight of %v it is %.2f busy, and has learnt a price of %.4f", weight, busy, r.usual)
+		}
+	}
+}
+
+func TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *testing.T) {
+	const withSignalling, left = 1.15, 2.0 / 3 * 0.9 // signalling's own threads get a tenth
+	for _, price := range []float64{0.0011, 0.0024, 0.004} {
+		for _, peers := range []float64{1, 2, 4, 16} {
+			r := newRelay(1, price)
+			for range 600 {
+				r.wait(Window)
+				if r.booked.Streams+2 <= float64(r.bounds.Survivable)*peers/(peers+1) {
+					r.offer(1, 2, Window)
+				}
+			}
+			load := r.cpu() + price*r.playing.asPairs()/peers
+			s := newShard(withSignalling * load / left)
+			if s.play(10 * time.Second); s.changes > 0 || load < 0.55 {
+				t.Errorf("at %v, with %v peers: a load of %.2f makes %d changes", price, peers, load, s.changes)
+			}
 		}
 	}
 }

@@ -19,15 +19,17 @@ const (
 	thriftyFor = time.Second
 	// It is patient with that for as long as a takeover's signalling lasts, since a pause is the greater harm.
 	patience = 3 * time.Second
-	// Time counts so many times over once ticks are veryLongTicks or the socket overflows, and while
-	// a cut would only make cameras small. That still outlasts a hiccup.
+	// Time counts so many times over once ticks are veryLongTicks or the socket overflows, once video
+	// is shed already, and while a cut would only make cameras small. That still outlasts a hiccup.
 	urgency       = 8
 	veryLongTicks = 80 * time.Millisecond
 	// A camera that is made small adds to the load for switchTakes, until its publisher has stopped the large encoding.
 	switchTakes = 700 * time.Millisecond
 	// Ticks grow without bound at any shortage, so they do not tell its size. Each cut in a row takes twice the share of the last.
-	// An urgent one starts at urgentCut.
-	leastCut, urgentCut, mostCut = 0.05, 0.2, 0.4
+	// An urgent one starts at urgentCut, and any other stops at mostMildCut.
+	leastCut, mostMildCut, urgentCut, mostCut = 0.05, 0.1, 0.2, 0.45
+	// cutShowsIn is how long ticks must stay long after a cut, without shrinking, before the next.
+	cutShowsIn = 3 * Window
 
 	// Videos come back while a shard's mean fullness is under calmBelow.
 	calmBelow = 0.95
@@ -53,6 +55,9 @@ func (m Measure) Period() time.Duration { return m.Elapsed / time.Duration(max(1
 
 // Short reports whether the shard has more work than its longest Cadence takes.
 func (m Measure) Short() bool { return m.Busy >= saturated && m.Period() >= longTicks }
+
+// Lagging reports whether the shard may have missed its clients' packets for lack of time, whoever took that.
+func (m Measure) Lagging() bool { return m.Overflowed || m.Period() >= longTicks }
 
 // fullness is the share of its time that the shard's work would take at the longest Cadence.
 func (m Measure) fullness() float64 {
@@ -125,10 +130,9 @@ func (s *Shedder) cutIfShort(m Measure, carried, small float64) {
 		s.short, s.cut = 0, 0
 		return
 	}
-	least, elapsed := leastCut, min(m.Elapsed, 3*Window/2) // a pause of the process is one window, however long
-	if m.Overflowed || m.Period() >= veryLongTicks {
-		least, elapsed = urgentCut, urgency*elapsed
-	} else if carried*(1-leastCut) >= small {
+	urgent := m.Overflowed || m.Period() >= veryLongTicks
+	elapsed := min(m.Elapsed, 3*Window/2) // a pause of the process is one window, however long
+	if urgent || s.limited || carried*(1-leastCut) >= small {
 		elapsed *= urgency
 	}
 	if s.now > s.switchedAt && !catchingUp {
@@ -137,8 +141,12 @@ func (s *Shedder) cutIfShort(m Measure, carried, small float64) {
 	if s.short < patience {
 		return
 	}
-	s.cut = min(max(2*s.cut, least), mostCut)
-	s.limited, s.allowance, s.short = true, carried*(1-s.cut), 0
+	if urgent {
+		s.cut = min(max(2*s.cut, urgentCut), mostCut)
+	} else {
+		s.cut = min(max(2*s.cut, leastCut), mostMildCut)
+	}
+	s.limited, s.allowance, s.short = true, carried*(1-s.cut), patience-urgency*cutShowsIn
 	if s.allowance >= small {
 		s.switchedAt = s.now + switchTakes
 	}

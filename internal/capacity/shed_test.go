@@ -105,12 +105,12 @@ func TestAShardPastItsLimitTakesLongerBatchesAndKeepsTimeForSignalling(t *testin
 }
 
 func TestAnOverloadedShardPausesWhatItMustAndNoMore(t *testing.T) {
-	for _, load := range []float64{1.45, 1.6, 2, 3, 5} {
+	for load, within := range map[float64]time.Duration{1.45: 4 * time.Second, 1.6: time.Second, 2: 2 * time.Second, 3: 2 * time.Second, 5: 2 * time.Second} {
 		s := newShard(load)
-		if s.play(3 * time.Second); s.period >= veryLongTicks {
-			t.Errorf("at %v its ticks are still %v apart", load, s.period)
+		if s.play(within); s.need() > keepsUpTo {
+			t.Errorf("at %v it still needs %.2f", load, s.need())
 		}
-		s.play(10 * time.Second)
+		s.play(5 * time.Second)
 		s.changes = 0
 		if s.play(time.Minute); s.need() < 0.85*keepsUpTo || s.need() > keepsUpTo || s.changes > 1 {
 			t.Errorf("at %v it settled at %.2f, with %d more changes", load, s.need(), s.changes)

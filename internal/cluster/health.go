@@ -23,7 +23,7 @@ const (
 func (c *Cluster) health() plan.Health {
 	load := c.config.Engine.Load()
 	h := plan.Health{Starved: load.Starved, Saturated: load.Saturated, Capacity: load.Capacity, Reserve: load.Capacity - load.Limit, Cores: load.Cores}
-	h.Filling = load.Filling
+	h.Filling, h.Lagging, h.Margin = load.Filling, load.Lagging, load.Capacity-load.Survivable
 	for _, s := range c.config.Engine.Status() {
 		h.Stall, h.Streams, h.Busy = max(h.Stall, s.Overdue), h.Streams+s.Streams, append(h.Busy, s.Busy)
 		h.Shed = append(h.Shed, s.Shed)

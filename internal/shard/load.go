@@ -11,12 +11,9 @@ import (
 
 // Load is what the relay can carry, and whether it is coping.
 type Load struct {
-	// Capacity is the outgoing video streams that it can carry in all, with its
-	// running lessons unharmed. It follows the measured cost of those lessons.
-	Capacity int
-	// Limit is the part of that which needs no longer batches.
-	Limit int
-	// Filling says that a crowd has just come, and that both may soon be higher.
+	// Bounds follow the measured cost of its lessons.
+	capacity.Bounds
+	// Filling says that a crowd has just come, and that they may soon be higher.
 	Filling bool
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
@@ -26,6 +23,8 @@ type Load struct {
 	Starved bool
 	// Saturated says that it is past its full load, so that other work may wait long for a processor.
 	Saturated bool
+	// Lagging says that a shard's ticks are so far apart, or its socket so full, that it misses its clients' packets.
+	Lagging bool
 }
 
 // Load never waits for a shard.
@@ -40,15 +39,16 @@ func (e *Engine) Load() Load {
 		all.Booked += s.shared.carriedBooked.Load()
 		behind := capacity.Behind(s.shared.behind.Load()).Starved()
 		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
+		load.Lagging = load.Lagging || s.shared.lagging.Load()
 		load.Saturated = load.Saturated || s.shared.shed.Load() > 0
 		processCPU = max(processCPU, s.shared.processCPU.Load())
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
-	load.Saturated = load.Saturated || capacity.Saturated(all.CPU, processCPU, cores)
+	load.Saturated = load.Saturated || load.Lagging || capacity.Saturated(all.CPU, processCPU, cores)
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
 	booked := e.placement.booked()
-	load.Capacity, load.Limit = e.estimator.Capacity(udp.Now(), all, booked)
+	load.Bounds = e.estimator.Bounds(udp.Now(), all, booked)
 	load.Filling = e.estimator.Filling(booked)
 	return load
 }
@@ -58,18 +58,19 @@ func (r *Room) Shard() int { return r.shard.index }
 
 // meter measures a shard, window by window. It belongs to the shard's thread.
 type meter struct {
-	from     time.Duration // when the window began
-	clocks   cpuClocks
-	used     cpuTimes // by then
-	drops    uint64   // of the socket, by then
-	slept    time.Duration
-	ticks    int
-	wokeAt   time.Duration
-	pressure capacity.Pressure
-	usage    capacity.Usage
-	cadence  capacity.Cadence
-	shedder  capacity.Shedder
-	rooms    []capacity.Room // in step with shard.active
+	from      time.Duration // when the window began
+	clocks    cpuClocks
+	used      cpuTimes // by then
+	drops     uint64   // of the socket, by then
+	slept     time.Duration
+	overslept time.Duration // the part of that which it did not ask for
+	ticks     int
+	wokeAt    time.Duration
+	pressure  capacity.Pressure
+	usage     capacity.Usage
+	cadence   capacity.Cadence
+	shedder   capacity.Shedder
+	rooms     []capacity.Room // in step with shard.active
 }
 
 // noteSleep counts a sleep that was to last until a time. Any longer was spent waiting for the processor.
@@ -77,7 +78,7 @@ func (s *shard) noteSleep(start, until, end time.Duration) {
 	m := &s.meter
 	woke := max(start, min(until, end))
 	s.outbox.NoteWait(end-woke, end)
-	m.slept += end - start
+	m.slept, m.overslept = m.slept+end-start, m.overslept+end-woke
 	m.pressure, m.wokeAt = m.pressure.After(start-m.wokeAt, woke-start), woke
 	s.shared.pressure.Store(float64(m.pressure))
 }
@@ -86,9 +87,14 @@ func (s *shard) noteSleep(start, until, end time.Duration) {
 func (s *shard) endWindow(now time.Duration) {
 	m := &s.meter
 	elapsed, used := now-m.from, m.clocks.read()
-	worked := capacity.Worked(elapsed, elapsed-m.slept, used.thread-m.used.thread, used.queued-m.used.queued)
-	if !m.clocks.knowsQueueing() {
-		worked = used.thread - m.used.thread
+	worked := used.thread - m.used.thread
+	s.shared.threadCPU.Store(float64(worked) / float64(elapsed))
+	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
+	if m.clocks.knowsQueueing() {
+		worked = capacity.Times{
+			Elapsed: elapsed, Awake: elapsed - m.slept, CPU: worked, Queued: used.queued - m.used.queued, Overslept: m.overslept,
+			Rivals: time.Duration(s.rivals() * float64(elapsed)),
+		}.Worked()
 	}
 	ownCores, drops := s.engine.cores/float64(len(s.engine.shards)), s.stats.Counters[KernelDrops]
 	cpu := float64(worked) / float64(elapsed)
@@ -96,7 +102,7 @@ func (s *shard) endWindow(now time.Duration) {
 		Elapsed: elapsed, Ticks: m.ticks, Busy: max(1-float64(m.slept)/float64(elapsed), cpu/ownCores), Overflowed: drops != m.drops,
 	}
 	measured := capacity.Usage{CPU: cpu * capacity.Unbatched(window.Period())}
-	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
+	s.shared.lagging.Store(len(s.active) > 0 && window.Lagging())
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
 		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit()}
@@ -113,7 +119,20 @@ func (s *shard) endWindow(now time.Duration) {
 	m.shedder.Plan(window, m.rooms)
 	s.core.SetThrifty(m.shedder.Thrifty())
 	s.limitVideos(m.rooms)
-	m.from, m.used, m.drops, m.slept, m.ticks = now, used, drops, 0, 0
+	m.from, m.used, m.drops, m.slept, m.overslept, m.ticks = now, used, drops, 0, 0, 0
+}
+
+// rivals is the cores that the process's other threads used, of those that may have run on this shard's.
+func (s *shard) rivals() float64 {
+	others := s.shared.processCPU.Load() - s.shared.threadCPU.Load()
+	if float64(len(s.engine.shards)) <= cores { // each has a core of its own
+		for _, other := range s.engine.shards {
+			if other != s {
+				others -= other.shared.threadCPU.Load()
+			}
+		}
+	}
+	return max(0, others)
 }
 
 func (s *shard) limitVideos(plan []capacity.Room) {

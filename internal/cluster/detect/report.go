@@ -20,6 +20,8 @@ type Report struct {
 	Starved bool `json:"starved,omitempty"`
 	// Saturated says that it has just been past its full load.
 	Saturated bool `json:"saturated,omitempty"`
+	// Lagging says that it has just been too slow to hear all of its clients.
+	Lagging bool `json:"lagging,omitempty"`
 	// Halting says that it has lately waited for a processor, as when other work fills its machine.
 	Halting bool `json:"halting,omitempty"`
 	// Away is the share of the last moments in which it stood still.

@@ -20,6 +20,8 @@ const (
 	// shedsWithin lets a relay whose socket overflows make three cuts, and leaves a real cut from its clients the time
 	// to be cured within 3 s. A peer gets that wait once in awaitedEvery.
 	shedsWithin, awaitedEvery = 1200 * time.Millisecond, 10 * time.Second
+	// alikeDeadAfter is how long a relay that lags bears the silence of one that lagged too. It still leaves a real death half of its 3 s.
+	alikeDeadAfter = 1500 * time.Millisecond
 
 	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
 	leastAbsence = 30 * time.Millisecond
@@ -45,8 +47,8 @@ type shortage struct {
 	away    float64
 	hitchAt time.Duration
 	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
-	tickAt, starvedAt, shedAt, graveAt         time.Duration
-	saturatedAt, sheddingSince, keepsTimeSince time.Duration
+	tickAt, starvedAt, shedAt, graveAt                   time.Duration
+	saturatedAt, laggedAt, sheddingSince, keepsTimeSince time.Duration
 }
 
 func (s *shortage) tick(now time.Duration, health Health) {
@@ -69,6 +71,9 @@ func (s *shortage) tick(now time.Duration, health Health) {
 	if health.Saturated {
 		s.saturatedAt = now
 	}
+	if health.Lagging {
+		s.laggedAt = now
+	}
 	if slices.ContainsFunc(health.Shed, func(streams int) bool { return streams > 0 }) {
 		if now-s.shedAt >= shortageLasts {
 			s.sheddingSince = now
@@ -83,6 +88,8 @@ func (s *shortage) tick(now time.Duration, health Health) {
 func (s *shortage) starved(now time.Duration) bool { return now-s.starvedAt < shortageLasts }
 
 func (s *shortage) saturated(now time.Duration) bool { return now-s.saturatedAt < shortageLasts }
+
+func (s *shortage) lagging(now time.Duration) bool { return now-s.laggedAt < shortageLasts }
 
 func (s *shortage) halting(now time.Duration) bool { return now-s.hitchAt < hitchWarnsFor }
 
@@ -102,14 +109,23 @@ func (s *shortage) sound(now time.Duration) bool {
 // betterOff reports whether this relay has shown that it would serve a starved peer's lessons better. One that was
 // lately short itself may only seem so for being empty, so it relieves only a peer that hardly runs.
 func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
-	proven := now-s.keepsTimeSince >= provenAfter && now-s.graveAt >= shunFor
+	proven := now-s.keepsTimeSince >= provenAfter && now-s.graveAt >= shunFor && !s.saturated(now)
 	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
+}
+
+// slowedAlike reports whether a peer's silence may be the same shortage that this relay has.
+func (p *Planner) slowedAlike(now time.Duration, peer string) bool {
+	return p.shortage.lagging(now) && p.Peers.Lagged(peer) && p.Peers.Silence(now, peer) < alikeDeadAfter
 }
 
 // awaitsShedding reports whether to wait before taking rooms from a peer that misses its clients. If it and this relay are both past their
 // limits, and one sheds video, its socket may only be overflowing, and its rooms would do the same to this one's.
+// While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read.
 func (p *Planner) awaitsShedding(now time.Duration, peer string) bool {
 	r, _ := p.Peers.ReportOf(now, peer)
+	if r.Lagging && (p.shortage.saturated(now) || p.shortage.halting(now)) {
+		return true
+	}
 	if !r.Saturated || !p.shortage.saturated(now) || r.Limit > 0 && !p.shortage.present(now) {
 		return false
 	}

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+func TestTheSlackForADeathLeavesTheMargin(t *testing.T) {
+	for relays, want := range map[int]int{1: 4500, 3: 2400} {
+		f := newFixture(relays)
+		f.health.Margin = 900
+		if f.run(time.Second); f.Report(f.now).Limit != want {
+			t.Errorf("%d relays: the limit is %d", relays, f.Report(f.now).Limit)
+		}
+	}
+}
+
+func TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack(t *testing.T) {
+	const class = 56
+	f := newFixture(3)
+	f.health.Capacity = 6 * class
+	f.report("n1", func(r *detect.Report) { r.Limit = 0 })
+	f.report("n2", func(r *detect.Report) { r.Limit = 0 })
+	seat := func(rooms, present int) {
+		for i := range rooms {
+			r := running(fmt.Sprint(i), 8, "n0")
+			r.Clients = r.Clients[:present]
+			f.write(r)
+		}
+	}
+	expect := func(when string, id string, want error) {
+		t.Helper()
+		f.upkeep()
+		if _, err := f.admit(room.Room{ID: id, Members: make([]room.Member, 8)}); !errors.Is(err, want) {
+			t.Errorf("%s: got %v", when, err)
+		}
+		f.placer.reported(id)
+	}
+	seat(4, 1)
+	expect("while the others may be just behind their tutors", "a", ErrFull)
+	f.run(gathersIn)
+	expect("while the tutors wait", "b", nil)
+	seat(6, 1)
+	f.run(gathersIn)
+	expect("when the classes would not fit if all came", "c", ErrFull)
+	f.Remove(f.now, "4", 100)
+	f.Remove(f.now, "5", 100)
+	seat(4, 8)
+	f.run(gathersIn)
+	expect("once all have come", "d", ErrFull)
+}
+
+func TestAStarvedOwnerThatMostlyRunsGetsNoneOfTheMargin(t *testing.T) {
+	for away, want := range map[float64]int{0.1: 3, 0.9: 5} {
+		f := newFixture(3)
+		f.health.Capacity, f.health.Margin = 10, 4
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Starved, r.Away = true, away })
+		if taken := f.takeFor(5*time.Second, nil); taken != want {
+			t.Errorf("from one that is away for %v, it took %d", away, taken)
+		}
+	}
+}
+
+func TestASaturatedRelayRelievesOnlyOneThatHardlyRuns(t *testing.T) {
+	for away, want := range map[float64]int{0.1: 0, 0.9: 5} {
+		f := newFixture(3)
+		f.health.Saturated = true
+		f.standBy(5)
+		f.report("n1", func(r *detect.Report) { r.Starved, r.Away = true, away })
+		if taken := f.takeFor(5*time.Second, nil); taken != want {
+			t.Errorf("from one that is away for %v, it took %d", away, taken)
+		}
+	}
+}
+
+func TestRoomsStayWithAnOwnerThatLagsWhileTheStandbyIsShortToo(t *testing.T) {
+	owner := newFixture(3)
+	owner.Tick(owner.now, Health{Saturated: true, Lagging: true})
+	for saturated, want := range map[bool]int{true: 0, false: 5} {
+		f, taken := newFixture(3), 0
+		f.standBy(5)
+		f.health.Saturated = saturated
+		complainFor := func(d time.Duration) {
+			for range d / detect.PingEvery {
+				f.run(detect.PingEvery)
+				f.Complained(f.now, "0")
+				taken += f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}}))
+			}
+		}
+		f.report("n1", func(r *detect.Report) {
+			r.Deaf, r.People, r.Saturated, r.Lagging = true, 10, true, owner.Report(owner.now).Lagging
+		})
+		if complainFor(20 * time.Second); taken != want {
+			t.Errorf("saturated is %v, and it took %d", saturated, taken)
+		}
+		f.report("n1", func(r *detect.Report) { r.Lagging = false })
+		if complainFor(1500 * time.Millisecond); taken != 5 {
+			t.Errorf("it took %d from an owner that keeps up and is still deaf", taken)
+		}
+	}
+}
+
+func TestARelayThatLagsBearsALongerSilenceOfOneThatLaggedToo(t *testing.T) {
+	for lagging, want := range map[bool]int{true: 0, false: 5} {
+		f := newFixture(3)
+		f.standBy(5)
+		f.health.Lagging = lagging
+		f.report("n1", func(r *detect.Report) { r.Saturated, r.Lagging = true, true })
+		delete(f.reports, "n1")
+		if early := f.takeFor(1200*time.Millisecond, nil); early != want || early+f.takeFor(400*time.Millisecond, nil) != 5 {
+			t.Errorf("lagging is %v: took %d early, or not all in the end", lagging, early)
+		}
+	}
+}
