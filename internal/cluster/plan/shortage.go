@@ -110,19 +110,19 @@ func (s *shortage) sound(now time.Duration) bool {
 // lately short itself may only seem so for being empty, so it relieves only a peer that hardly runs.
 func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 	proven := now-s.keepsTimeSince >= provenAfter && now-s.graveAt >= shunFor && !s.saturated(now)
-	return !s.present(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
+	return !s.present(now) && !s.lagging(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
 }
 
 // slowedAlike reports whether a peer's silence may be the same shortage that this relay has.
 func (p *Planner) slowedAlike(now time.Duration, peer string) bool {
-	return p.shortage.lagging(now) && p.Peers.Lagged(peer) && p.Peers.Silence(now, peer) < alikeDeadAfter
+	return p.shortage.lagging(now) && p.Peers.LastReport(peer).Lagging && p.Peers.Silence(now, peer) < alikeDeadAfter
 }
 
 // awaitsShedding reports whether to wait before taking rooms from a peer that misses its clients. If it and this relay are both past their
 // limits, and one sheds video, its socket may only be overflowing, and its rooms would do the same to this one's.
 // While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read.
 func (p *Planner) awaitsShedding(now time.Duration, peer string) bool {
-	r, _ := p.Peers.ReportOf(now, peer)
+	r := p.Peers.LastReport(peer) // its pongs may be late too
 	if r.Lagging && (p.shortage.saturated(now) || p.shortage.halting(now)) {
 		return true
 	}
