@@ -25,6 +25,22 @@ func (l *lesson) takeWords(s *session, guest Guest) {
 	}
 }
 
+// trustSocket is for a socket that has just said "switched". It has brought all that was sent on it, so
+// what the old owner passed on was no newer, however late it arrived there.
+func (l *lesson) trustSocket(s *session, k *socket) {
+	if s.ended || s.socket != k {
+		return
+	}
+	if k.saidState {
+		s.said.state = time.Now()
+		l.setState(s, k.state)
+	}
+	if k.saidViews {
+		s.said.views = time.Now()
+		l.setViews(s, k.views)
+	}
+}
+
 // takeLater moves a time on to an age, if that is known and later.
 func takeLater(at *time.Time, age time.Duration) bool {
 	then := time.Now().Add(-age)

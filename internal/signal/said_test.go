@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -47,5 +48,20 @@ func TestATakeoverEmptiesWhatANewSocketLeftUnsaidUnlessTheOwnerWasToldSince(t *t
 		if l.forgetUnsaid(s, s.socket); s.state.Screen != stays || (s.views != nil) != stays {
 			t.Errorf("the owner was told %v ago: %+v and %+v hold", ownerToldAgo, s.state, s.views)
 		}
+	}
+}
+
+func TestAnOlderWordThatReachedTheOwnerLateDoesNotOutlastTheTakeover(t *testing.T) {
+	l, s := idleSession(t)
+	s.switched = room.EveryEpoch // the word itself is of no interest here
+	s.handle(s.socket, protocol.Message{Type: protocol.TypeState, State: &protocol.State{}})
+	s.handle(s.socket, protocol.Message{Type: protocol.TypeView})
+	time.Sleep(time.Millisecond)
+	l.takeWords(s, Guest{State: protocol.State{Screen: true}, Views: annOff, StateAge: 1, ViewsAge: 1})
+	if !s.state.Screen || len(s.views) == 0 {
+		t.Fatal("the owner's word must hold while the socket may be dead")
+	}
+	if s.handle(s.socket, protocol.Message{Type: protocol.TypeSwitched, Epoch: 2}); s.state.Screen || len(s.views) > 0 {
+		t.Errorf("%+v and %+v hold", s.state, s.views)
 	}
 }

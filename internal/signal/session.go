@@ -113,10 +113,10 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeReopen:
 		l.reopen(s, m.Relay)
 	case protocol.TypeState:
-		from.saidState, s.said.state = true, time.Now()
+		from.saidState, from.state, s.said.state = true, *m.State, time.Now()
 		l.setState(s, *m.State)
 	case protocol.TypeView:
-		from.saidViews, s.said.views = true, time.Now()
+		from.saidViews, from.views, s.said.views = true, m.Views, time.Now()
 		l.setViews(s, m.Views)
 	case protocol.TypePing:
 		s.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
@@ -126,6 +126,7 @@ func (s *session) handle(from *socket, m protocol.Message) {
 		l.noteSearch(s, from)
 	case protocol.TypeSwitched:
 		l.switched(s, m.Epoch)
+		l.trustSocket(s, from)
 	case protocol.TypeLeave:
 		l.departed(s, room.EveryEpoch)
 		l.end(s, nil)
