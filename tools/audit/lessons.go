@@ -163,7 +163,9 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 	if !l.harsh {
 		s.api.recorder.Edit(func(r *record.Record) {
 			taken.stay = len(r.Stays)
-			r.Stays = append(r.Stays, record.Stay{Person: who, Late: r.Measured.From != 0, Direct: habits.Direct, Muted: habits.Muted.Kinds()})
+			r.Stays = append(r.Stays, record.Stay{
+				Person: who, Late: r.Measured.From != 0, Direct: habits.Direct, Muted: habits.Muted.Kinds(), Loss: shape.Loss, Delay: shape.Delay,
+			})
 		})
 	}
 	l.mu.Lock()

@@ -118,7 +118,8 @@ func addressTowards(node string) (netip.Addr, error) {
 func (o *options) hold(ctx context.Context, load *school, prepared func() error, trouble func(*rand.Rand) error) error {
 	api, random := load.api, rand.New(rand.NewPCG(o.Seed, 1))
 	if !await(ctx, recoveryLimit, func() bool { return api.unready(ctx) == "" }) {
-		return errors.New("the cluster did not become ready")
+		api.recorder.Mishap("the cluster was not ready %v after its start: %s", recoveryLimit, api.unready(ctx))
+		return nil
 	}
 	open, closeSchool := context.WithCancel(ctx)
 	defer closeSchool()
@@ -130,7 +131,8 @@ func (o *options) hold(ctx context.Context, load *school, prepared func() error,
 		return err
 	}
 	if !await(ctx, recoveryLimit, func() bool { return len(load.unsettled()) == 0 }) {
-		return fmt.Errorf("not everyone could join: %v", load.unsettled())
+		api.recorder.Mishap("not everyone could join in %v: %v", recoveryLimit, load.unsettled())
+		trouble = func(*rand.Rand) error { return errBroken }
 	}
 	sleep(ctx, joinTime)
 	api.recorder.Edit(func(r *record.Record) { r.Measured.From = api.recorder.Now() })

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -108,9 +107,24 @@ func (s *school) join(l *lesson, random *rand.Rand) {
 // rejoin has the first member join from a second device, and leave the first as it is.
 func (s *school) rejoin(l *lesson, random *rand.Rand) {
 	defer l.hold(&l.membership)()
-	if seats := l.present(); len(seats) > 0 && random.IntN(2) == 0 && s.api.recorder.Now()-seats[0].Since > longestDial {
-		s.dismiss(l, seats[0])
-		s.enter(l, seats[0].Member, peer.Habits{}, random)
+	seats := l.present()
+	if len(seats) == 0 || random.IntN(2) != 0 {
+		return
+	}
+	first := seats[0]
+	s.dismiss(l, first)
+	if s.api.recorder.Now()-first.Since <= longestDial {
+		s.race(l, first, random)
+	}
+	s.enter(l, first.Member, peer.Habits{}, random)
+}
+
+// race starts a device so soon after another that either may stay. So neither is timed, and it waits until a third can be told from both.
+func (s *school) race(l *lesson, older *seat, random *rand.Rand) {
+	if younger := s.enter(l, older.Member, peer.Habits{}, random); younger != nil {
+		s.dismiss(l, younger)
+		s.api.recorder.Edit(func(r *record.Record) { r.Races = append(r.Races, [2]record.Person{older.Person, younger.Person}) })
+		sleep(s.ctx, longestDial)
 	}
 }
 
@@ -193,8 +207,8 @@ func (s *school) holdAll() (release func()) {
 // rebuild backs everything up, has replace start an empty store, and restores into that. No change is made meanwhile,
 // so none may be lost. Every lesson ends, and begins again with new tokens.
 //
-// A restore may wait for a relay that is left running. It has then stored every room, and is judged as if it were acknowledged.
-func (s *school) rebuild(replace func() error, leavesRelay bool, random *rand.Rand) error {
+// A restore that has stored every room may wait for a relay that is left running. If awaits accepts its output, it is not repeated.
+func (s *school) rebuild(replace func() error, awaits func(output string) bool, random *rand.Rand) error {
 	defer s.holdAll()()
 	file := fmt.Sprint(s.backup, ".", s.api.recorder.Now().Milliseconds())
 	s.api.steady.Lock()
@@ -208,9 +222,7 @@ func (s *school) rebuild(replace func() error, leavesRelay bool, random *rand.Ra
 	err := replace()
 	restored := record.Write{Began: s.api.recorder.Now()}
 	if err == nil {
-		restored.Acked = s.commandUntil(func(output string) bool {
-			return leavesRelay && strings.Contains(output, "need new tokens") && strings.Contains(output, "relays forget")
-		}, "restore", file)
+		restored.Acked = s.commandUntil(awaits, "restore", file)
 	}
 	for _, l := range s.lessons {
 		s.api.note(wiped, l.room, nil, l.held())

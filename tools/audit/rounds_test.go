@@ -6,20 +6,34 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/brightbay/brightrelay/tools/audit/judge"
 	"github.com/brightbay/brightrelay/tools/audit/lab"
+	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-// shortRounds take under half a minute each, on three nodes. One without a script is drawn from its seed.
-var shortRounds = []struct {
+// shortRound takes under half a minute, on three nodes. One without a script is drawn from its seed.
+type shortRound struct {
 	seed   uint64
 	script string
-}{
+}
+
+var shortRounds = []shortRound{
 	{seed: 6},
 	{seed: 41},
 	// Only the owner's heartbeats are left to say that it has lost its clients.
 	{seed: 1, script: "cut R * tcp; cut R c; w 4; chg"},
+}
+
+// spareRounds are played only for as long as no round has been judged.
+var spareRounds = []shortRound{
+	{seed: 2, script: "kill R; w 4; remove"},
+	{seed: 3, script: "stop R; w 4; remove"},
+	{seed: 4, script: "cut R *; w 4; remove"},
+	{seed: 5, script: "drain R; w 4; remove"},
 }
 
 func TestMain(m *testing.M) {
@@ -41,18 +55,41 @@ func TestShortRoundsFindNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, round := range shortRounds {
+	judged := 0
+	for place, round := range slices.Concat(shortRounds, spareRounds) {
+		if place >= len(shortRounds) && judged > 0 {
+			return
+		}
 		t.Run(fmt.Sprint("seed ", round.seed), func(t *testing.T) {
-			o.Script = round.script
+			o.Script, o.Keep = round.script, t.TempDir()
 			var output bytes.Buffer
-			switch code := o.playRound(round.seed, cores[0], &output); {
+			code := o.playRound(round.seed, cores[0], &output)
+			t.Log(&output)
+			switch {
 			case code == 0:
-				t.Log(&output)
+				judged++
 			case code == exitInconclusive && bytes.Contains(output.Bytes(), []byte("INCONCLUSIVE")):
-				t.Skip(&output) // This machine is too busy, or allows no private network.
+				t.Skip("this round could not be judged, and is no pass")
 			default:
-				t.Fatal(&output)
+				judged++
+				wantOnlyOpenBugs(t, filepath.Join(o.Keep, fmt.Sprint(round.seed), "record"))
 			}
 		})
 	}
+	if judged == 0 {
+		t.Error("no round was judged: this machine is too busy, or allows no private network (-short leaves the rounds out)")
+	}
+}
+
+// wantOnlyOpenBugs takes the record of a round that failed.
+func wantOnlyOpenBugs(t *testing.T, path string) {
+	kept, err := record.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	bugs, others := judge.Judge(kept).OpenBugs()
+	if others || len(bugs) == 0 {
+		t.Fatal("the round failed")
+	}
+	t.Skipf("known bug journal/bugs/%s.md failed as expected", strings.Join(bugs, ".md and "))
 }

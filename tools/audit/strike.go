@@ -36,7 +36,7 @@ func (p *player) strike(step script.Step) (err error) {
 		p.side(step, nodes)
 		return nil
 	case "rebuild":
-		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, len(nodes) > 0, fork(p.random))
+		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, p.awaitsOutdated, fork(p.random))
 	case "heal":
 		p.releaseCareless(true)
 		defer p.faults.cured(word, nil)
@@ -215,6 +215,12 @@ func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
 	return err
 }
 
+// awaitsOutdated reports whether a restore stored every room, and said that it waits for the relay that was left running.
+func (p *player) awaitsOutdated(output string) bool {
+	p.awaited = p.outdated != nil && strings.Contains(output, "need new tokens") && strings.Contains(output, "relays forget "+p.outdated.Node)
+	return p.awaited
+}
+
 // restartOutdated gives a relay that has just met a new store the time to notice. It may exit, and is then started again.
 func (p *player) restartOutdated() error {
 	if p.outdated == nil {
@@ -223,7 +229,12 @@ func (p *player) restartOutdated() error {
 	spell, node := *p.outdated, p.called(p.outdated.Node)
 	exited := await(p.ctx, judge.PendingLimit, func() bool { return !node.Running() })
 	spell.To, p.outdated = p.api.recorder.Now(), nil
-	p.api.recorder.Edit(func(r *record.Record) { r.Outdated = append(r.Outdated, spell) })
+	p.api.recorder.Edit(func(r *record.Record) {
+		if r.Outdated = append(r.Outdated, spell); p.awaited {
+			r.Awaited = append(r.Awaited, spell)
+		}
+	})
+	p.awaited = false
 	if exited {
 		return node.Start(lab.Kept)
 	}

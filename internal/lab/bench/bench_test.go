@@ -5,9 +5,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
-	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,9 +40,9 @@ func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
 }
 
 // wantRightAnswers asserts what holds however slow the machine is, and then that
-// everyone got in, and came back within the promised 3 s. If the load generator itself
-// stalled, it cannot time the relays, and the test is skipped from there.
-func wantRightAnswers(t *testing.T, result *Result) {
+// everyone got in, and came back within the promised 3 s. It reports whether it could judge
+// all of that. If not, the test goes on, and ends as skipped with the reason.
+func wantRightAnswers(t *testing.T, result *Result) (judged bool) {
 	t.Helper()
 	r := result.Report
 	for _, promise := range []report.Promise{r.Promises.Identical, r.Promises.Budget, r.Promises.Durable} {
@@ -51,16 +50,22 @@ func wantRightAnswers(t *testing.T, result *Result) {
 			t.Errorf("violations: %q", promise.Examples)
 		}
 	}
-	// A busy machine may preempt a relay inside its system call, which it must then count.
-	if age := r.Promises.Age; float64(age.Violations) > result.Part.Cost.InGap {
+	// A busy machine may preempt a relay inside one system call, which it must then count. That is only its own word, and so no pass.
+	const oneBatch = 64
+	age := r.Promises.Age
+	if float64(age.Violations) > min(result.Part.Cost.InGap, oneBatch) {
 		t.Errorf("violations: %q", age.Examples)
+	} else if age.Violations > 0 {
+		t.Cleanup(func() {
+			t.Skipf("the machine was too slow to judge ages: a relay lost its processor as it sent %q", age.Examples)
+		})
 	}
 	if len(result.Part.Crashes) > 0 {
 		t.Error(result.Part.Crashes)
 	}
 	const stalledMS = 250 // the silence after which clients and relays suspect each other
 	if r.Harness.LagP99MS > stalledMS {
-		t.Skipf("the load generator fell %.0f ms behind", r.Harness.LagP99MS)
+		t.Skipf("the machine was too slow to judge joins and resumes: the load generator fell %.0f ms behind", r.Harness.LagP99MS)
 	}
 	if len(result.Part.Troubles) > 0 || r.Total.FailedJoins > 0 || r.Promises.Identical.Checked == 0 {
 		t.Error("the scenario was not played as written")
@@ -68,19 +73,13 @@ func wantRightAnswers(t *testing.T, result *Result) {
 	for _, violation := range r.Promises.Resume.Examples {
 		t.Error(violation)
 	}
-}
-
-// excuseSlowResumes is for clients that keep no standbys. They must come back, but the 3 s are
-// not promised to them: they join afresh, which waits for any election in the store.
-func excuseSlowResumes(resume *report.Promise) {
-	resume.Examples = slices.DeleteFunc(resume.Examples, func(example string) bool {
-		return strings.Contains(example, " resumed ") && !strings.Contains(example, "never")
-	})
+	return age.Violations == 0
 }
 
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	slots := make(chan struct{}, min(6, 2*runtime.GOMAXPROCS(0))) // the runs mostly wait
 	var runs sync.WaitGroup
+	var judged atomic.Bool
 	for _, c := range []struct {
 		event string
 		moves bool
@@ -117,9 +116,11 @@ events:
 `, c.event)), Options{Cold: c.cold})
 				r := result.Report
 				if c.cold {
-					excuseSlowResumes(&r.Promises.Resume)
+					expectLateColdResumes(t, result)
 				}
-				wantRightAnswers(t, result)
+				if wantRightAnswers(t, result) {
+					judged.Store(true)
+				}
 				if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
 					t.Error("no room left the failed relay")
 				}
@@ -129,7 +130,9 @@ events:
 			})
 		})
 	}
-	runs.Wait()
+	if runs.Wait(); !judged.Load() {
+		t.Error("the machine was too slow to judge any fault")
+	}
 }
 
 func TestPeopleComeGoMoveAndConnectTwice(t *testing.T) {

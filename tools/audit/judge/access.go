@@ -33,15 +33,15 @@ func (t *trial) removed() *Check {
 	for _, session := range t.Sessions {
 		for _, packet := range session.Received {
 			sent, source := t.published[packet.ID], t.sources[packet.SSRC]
-			if sent == nil || !isMedia(packet) || t.outdated(session.Relay, packet.At) {
+			if sent == nil || !isMedia(packet) {
 				continue
 			}
-			if packet.At > removals[session]+t.Transit {
-				c.fail(packet.At, "%s sent media to %v, %v after %s", session.Relay, session.Person, packet.At-removals[session], t.describeRemoval(session.Person))
+			if packet.At > removals[session]+t.Transit && t.failAccess(c, session.Relay, session.Person, packet.At,
+				"%s sent media to %v, %v after %s", session.Relay, session.Person, packet.At-removals[session], t.describeRemoval(session.Person)) {
 				break
 			}
-			if len(sent.copies) > 0 && sent.copies[0].Began > removals[source]+t.Transit {
-				c.fail(packet.At, "%s forwarded what %v sent %v after %s", session.Relay, source.Person, sent.copies[0].Began-removals[source], t.describeRemoval(source.Person))
+			if len(sent.copies) > 0 && sent.copies[0].Began > removals[source]+t.Transit && t.failAccess(c, session.Relay, source.Person, packet.At,
+				"%s forwarded what %v sent %v after %s", session.Relay, source.Person, sent.copies[0].Began-removals[source], t.describeRemoval(source.Person)) {
 				break
 			}
 		}
@@ -65,8 +65,8 @@ func (t *trial) describeRemoval(who record.Person) string {
 func (t *trial) tokens() *Check {
 	c := &Check{Name: "tokens", Unit: "tries of a void token", Checked: len(t.Replays), optional: !t.anyRemoved()}
 	for _, replay := range t.Replays {
-		if replay.Welcomed && !t.outdated(replay.URL, replay.At) {
-			c.fail(replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
+		if replay.Welcomed {
+			t.failAccess(c, replay.URL, replay.Person, replay.At, "%s welcomed a void token of %v", replay.URL, replay.Person)
 		}
 	}
 	return c
@@ -76,11 +76,36 @@ func (t *trial) tokens() *Check {
 func (t *trial) attached() *Check {
 	c := &Check{Name: "attached", Unit: "tries by a removed member", optional: true}
 	for _, attach := range t.Attaches {
-		if attach.At <= t.removal(attach.Person) || t.outdated(attach.URL, attach.At) {
+		if attach.At <= t.removal(attach.Person) {
 			continue // The removal was not yet acknowledged.
 		}
 		if c.Checked++; attach.Welcomed {
-			c.fail(attach.At, "%s let %v attach to a connection after the removal", attach.URL, attach.Person)
+			t.failAccess(c, attach.URL, attach.Person, attach.At, "%s let %v attach to a connection after the removal", attach.URL, attach.Person)
+		}
+	}
+	return c
+}
+
+// lostRace reports whether someone was the younger of two devices that a relay cannot tell apart.
+func (t *trial) lostRace(who record.Person) bool {
+	return slices.ContainsFunc(t.Races, func(race [2]record.Person) bool { return race[1] == who })
+}
+
+// races wants one of two such devices to stay, until a later one comes.
+func (t *trial) races() *Check {
+	c := &Check{Name: "races", Unit: "pairs of devices that began together", Checked: len(t.Races), optional: true}
+	for _, race := range t.Races {
+		next := never
+		for _, s := range t.Sessions {
+			if s.Room == race[1].Room && s.Member == race[1].Member && s.Since > race[1].Since {
+				next = min(next, s.Since)
+			}
+		}
+		replaced := func(who record.Person) bool {
+			return slices.ContainsFunc(t.Refusals, func(r record.Refusal) bool { return r.Person == who && r.Code == "replaced" && r.At < next })
+		}
+		if replaced(race[0]) && replaced(race[1]) {
+			c.fail(race[1].Since, "both devices of %v were replaced", race[1])
 		}
 	}
 	return c
@@ -93,6 +118,9 @@ func (t *trial) admitted() *Check {
 		if refusal.Code == "replaced" && slices.ContainsFunc(t.Sessions, func(s *record.Session) bool {
 			return s.Room == refusal.Room && s.Member == refusal.Member && s.Since > refusal.Since && s.Since < refusal.At
 		}) {
+			continue
+		}
+		if refusal.Code == "replaced" && t.lostRace(refusal.Person) {
 			continue
 		}
 		key := map[string]string{"removed": refusal.Member, "no_room": record.BudgetKey}[refusal.Code]

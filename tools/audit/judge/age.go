@@ -7,6 +7,9 @@ import (
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
+// oneBatch is the most that a relay hands to one system call, and so the most that a pause in it can make late.
+const oneBatch = 64
+
 // ageLimit is the longest limit that may have been in force.
 func (t *trial) ageLimit(room string, at record.Time) (limit time.Duration) {
 	for _, write := range possible(t.writes[register{room, record.BudgetKey}], record.Span{From: at - t.Transit, To: at}) {
@@ -30,12 +33,12 @@ func (t *trial) bornBefore(sent *original, resent record.Time) record.Time {
 
 func (t *trial) age() *Check {
 	c := &Check{Name: "age", Unit: "resends"}
-	closest, excused, captured := -time.Hour, 0, 0
+	closest, inGap, captured := -time.Hour, 0, 0
 	allowances, ages := t.gapAllowances(), t.capturedAges()
 	for _, session := range t.Sessions {
 		eachCopy(session, func(packet *record.Packet, resend bool) {
 			sent := t.published[packet.ID]
-			if !resend || sent == nil || t.outdated(session.Relay, packet.At) {
+			if !resend || sent == nil {
 				return
 			}
 			c.Checked++
@@ -48,14 +51,17 @@ func (t *trial) age() *Check {
 			switch {
 			case age <= limit+slack:
 				closest = max(closest, age-limit)
-			case spend(allowances[session.Relay], packet.At):
-				excused++
+			case inGap < oneBatch && spend(allowances[session.Relay], packet.At):
+				inGap++
 			default:
 				c.fail(packet.At, "%s resent %+v to %v at the age of %v %s, past %v", session.Relay, packet.ID, session.Person, age, where, limit)
 			}
 		})
 	}
-	c.Note = fmt.Sprintf("; the oldest had %v left; %d more were late but counted as in the gap", -closest.Round(10*time.Microsecond), excused)
+	c.Note = fmt.Sprintf("; the oldest had %v left", -closest.Round(10*time.Microsecond))
+	if inGap > 0 { // That is only the relay's own word, so it is no pass.
+		t.doubt("%d resends were late, and their relays say that they were paused inside a system call", inGap)
+	}
 	if len(t.Captures) > 0 {
 		c.Note += fmt.Sprintf("; %d timed by a capture", captured)
 		if captured == 0 {

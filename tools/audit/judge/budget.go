@@ -26,7 +26,7 @@ func (t *trial) budget() *Check {
 			// What the real network lost may all have been media.
 			next := charge{at: packet.At, media: int(packet.Unseen) * largestPacket}
 			unseen += int(packet.Unseen)
-			if resend && !t.outdated(session.Relay, packet.At) {
+			if resend {
 				next.resent = int(packet.Size)
 			} else if isMedia(*packet) {
 				next.media += int(packet.Size)

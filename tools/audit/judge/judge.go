@@ -17,6 +17,8 @@ const (
 	stallShare = 0.02
 	// crowdedShare is for how much of it the cores may have been full, as they are when everyone joins at once.
 	crowdedShare = 0.25
+	// movingStall is a stall that, with a link's own loss, can pass for a relay's fault.
+	movingStall = 200 * time.Millisecond
 )
 
 // Check is the result of one check.
@@ -25,6 +27,8 @@ type Check struct {
 	Checked, Violations int
 	Examples            []string
 	Note                string
+	// Bug names the open bug, under journal/bugs, that its violations are. They fail a round all the same.
+	Bug string
 	// optional says that a round need not exercise it. All others must have something to check.
 	optional bool
 }
@@ -53,24 +57,25 @@ type trial struct {
 	feeds     map[feed][]showing
 	moves     map[string][]move
 	epochs    *Check
+	open      openBugs
 }
 
 // Judge runs every check.
 func Judge(r *record.Record) Verdict {
-	t := &trial{Record: r}
+	t := &trial{Record: r, open: newOpenBugs()}
 	t.indexPackets()
 	t.indexWrites()
 	t.indexFeeds()
 	t.indexMoves()
 	results := []*Check{
 		t.identical(), t.nonces(), t.budget(), t.age(), t.lateCounted(),
-		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.oneOwner(),
+		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.races(), t.oneOwner(),
 		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(),
 	}
 	if !t.Overlap {
 		results = append(results, t.resume("resume", false), t.resume("direct", true))
 	}
-	for _, result := range results {
+	for _, result := range append(results, t.open.checks()...) {
 		if result.Checked == 0 && result.Violations == 0 && result.optional {
 			continue
 		}
@@ -91,22 +96,19 @@ func (t *trial) doubt(format string, args ...any) {
 	t.Doubts = append(t.Doubts, fmt.Sprintf(format, args...))
 }
 
-func (t *trial) behind(span record.Span) bool {
-	return t.stalled(span) > 0 || within(t.Crowded, span) > 0
+// stallMayExplain reports whether the audit's clients stood still just before a move. Full cores explain nothing,
+// since the relays may have filled them.
+func (t *trial) stallMayExplain(m move) bool {
+	return t.stalled(record.Span{From: m.at - time.Second, To: m.at}) >= movingStall
 }
 
-// failUnlessBehind is for what a machine that is too small would also cause.
-func (t *trial) failUnlessBehind(c *Check, span record.Span, format string, args ...any) {
-	if t.behind(span) {
-		t.doubt(format+", but the audit's machine fell behind", args...)
+// failUnlessStalled is for what a stall of the audit would also cause.
+func (t *trial) failUnlessStalled(c *Check, stalled bool, at record.Time, format string, args ...any) {
+	if stalled {
+		t.doubt(format+", but the audit was stalled", args...)
 	} else {
-		c.fail(span.From, format, args...)
+		c.fail(at, format, args...)
 	}
-}
-
-// outdated reports whether a relay, given by name or URL, could not yet know that its store had been replaced.
-func (t *trial) outdated(relay string, at record.Time) bool {
-	return slices.ContainsFunc(t.Outdated, func(s record.Spell) bool { return (s.Node == relay || s.URL == relay) && s.From <= at && at <= s.To })
 }
 
 // stalled is how long the audit did not run within span.
@@ -129,6 +131,18 @@ func (v Verdict) Violated() bool {
 		}
 	}
 	return false
+}
+
+// OpenBugs names the open bugs that showed, and reports whether there was any other violation.
+func (v Verdict) OpenBugs() (bugs []string, others bool) {
+	for _, check := range v.Checks {
+		if check.Violations > 0 && check.Bug != "" {
+			bugs = append(bugs, check.Bug)
+		} else if check.Violations > 0 {
+			others = true
+		}
+	}
+	return bugs, others
 }
 
 func (v Verdict) String() string {

@@ -87,9 +87,67 @@ func TestEveryCheckCanFail(t *testing.T) {
 			remake(r, true)
 			endAt(r, 9200)
 		}},
+		{"left out", "media from a relay that no restore waited for", func(r *record.Record, _ *record.Session) {
+			remake(r, true)
+			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 12000)}}
+		}},
+		{"left out", "a welcome for someone who was removed before the rebuild", func(r *record.Record, _ *record.Session) {
+			r.Outdated = []record.Spell{{URL: "new", Span: span(8000, 12000)}}
+			r.Awaited, r.Replays[0] = r.Outdated, record.Replay{Person: guest, URL: "new", At: 9000 * ms, Welcomed: true}
+		}},
+		{"races", "neither device stays", func(r *record.Record, _ *record.Session) {
+			race(r)
+			r.Refusals = append(r.Refusals, record.Refusal{Person: r.Races[0][0], At: 30 * ms, Code: "replaced"})
+		}},
+		{"age", "more late than one batch", func(r *record.Record, s *record.Session) {
+			r.Scrapes = append(r.Scrapes, record.Scrape{Relay: "old", InGap: 1000, Span: record.Span{To: 5000 * ms}})
+			for range oneBatch + 1 {
+				resend(s, 20, 401*ms)
+			}
+		}},
+		{"in a row", "a third fault just after two moves", func(r *record.Record, _ *record.Session) {
+			moveTo(r, 5600, "third")
+			hurry(r, "third")
+			silence(r.Sessions[bobNew], record.Audio, 0, 10000*ms)
+		}},
+		{"freezes", "a freeze on a sound relay", func(r *record.Record, _ *record.Session) {
+			strike(r, 8200, 9000, "third")
+			silence(r.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
+		}},
+		{"unrepaired", "a late picture under a ratio below the loss", func(r *record.Record, _ *record.Session) {
+			tighten(r)
+			r.Stays[1].Loss, r.Writes[0].Value.Budget = 0.15, record.Budget{Ratio: 0.08, Burst: 8000, MaxAgeMS: 400}
+			silence(r.Sessions[bobNew], record.Video, 0, 9000*ms)
+		}},
+		{"resume", "a late picture under a small budget that can repair the link", func(r *record.Record, _ *record.Session) {
+			tighten(r)
+			r.Stays[1].Loss, r.Writes[0].Value.Budget.Burst = 0.15, 8000
+			silence(r.Sessions[bobNew], record.Video, 0, 9000*ms)
+		}},
+		{"resume", "late while the cores were full", func(r *record.Record, _ *record.Session) {
+			r.Crowded = []record.Span{span(6000, 7000)}
+			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
+		}},
+		{"bystanders", "a move after a short stall on full cores", func(r *record.Record, _ *record.Session) {
+			r.Stalls, r.Crowded = []record.Span{span(8500, 8650)}, []record.Span{span(8000, 9000)}
+			load(r, "third", 2)
+			strike(r, 8000, 11000, "fourth")
+			moveTo(r, 9000, "third")
+		}},
+		{"bystanders", "a silence far longer than a stall", func(r *record.Record, _ *record.Session) {
+			r.Stalls = []record.Span{span(8500, 8650)}
+			strike(r, 8000, 11000, "third")
+			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 10000*ms)
+		}},
+		{"direct", "no picture long after a hurried fault", func(r *record.Record, _ *record.Session) {
+			hurry(r, "new")
+			r.Stays[0].Direct, r.Faults[1].To = true, 7000*ms
+			silence(r.Sessions[bobNew], record.Video, 0, never)
+		}},
 		{"removed", "media from a relay that has had time to notice a rebuild", func(r *record.Record, _ *record.Session) {
 			remake(r, true)
 			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 11000)}}
+			r.Awaited = r.Outdated
 		}},
 		{"admitted", "replaced by an earlier device", func(r *record.Record, _ *record.Session) {
 			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "r", Member: "guest", Since: 3 * ms}})
@@ -241,22 +299,20 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			r.Stays[0].Muted = []record.Kind{record.Video}
 			silence(r.Sessions[bobNew], record.Video, 0, never)
 		},
-		"a late picture under a tight budget": func(r *record.Record) {
-			tighten(r)
-			silence(r.Sessions[bobNew], record.Video, 0, 9000*ms)
+		"the younger of two devices that began together is replaced": race,
+		"media from a relay that a restore still waits for": func(r *record.Record) {
+			remake(r, true)
+			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 12000)}}
+			r.Awaited = r.Outdated
 		},
-		"a freeze on a sound relay": func(r *record.Record) {
-			strike(r, 8200, 9000, "third")
+		"a freeze with no fault, under a budget that repairs nothing": func(r *record.Record) {
+			tighten(r)
+			r.Stays[1].Loss = 0.15
 			silence(r.Sessions[bobNew], record.Video, 8200*ms, 11700*ms)
 		},
 		"3 s from a fault on the new owner": func(r *record.Record) {
 			hurry(r, "new")
 			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
-		},
-		"a third fault just after two moves": func(r *record.Record) {
-			moveTo(r, 5600, "third")
-			hurry(r, "third")
-			silence(r.Sessions[bobNew], record.Audio, 0, 10000*ms)
 		},
 		"a direct client in a hurried fault": func(r *record.Record) {
 			hurry(r, "new")
@@ -341,19 +397,19 @@ func TestAWeakRoundIsInconclusive(t *testing.T) {
 		"an empty capture": func(r *record.Record) { r.Captures = [][]record.Sighting{nil} },
 		"stalled":          func(r *record.Record) { r.Stalls = []record.Span{span(2000, 3000)} },
 		"short of CPU":     func(r *record.Record) { r.Crowded = []record.Span{span(2000, 6000)} },
-		"late while short of CPU": func(r *record.Record) {
-			r.Crowded = []record.Span{span(6000, 7000)}
-			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
-		},
 		"late in a stall": func(r *record.Record) {
 			r.Stalls = []record.Span{span(7000, 7150)}
 			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)
 		},
 		"a move after a stall": func(r *record.Record) {
-			r.Stalls = []record.Span{span(8500, 8650)}
+			r.Stalls = []record.Span{span(8500, 8710)}
 			load(r, "third", 2)
 			strike(r, 8000, 11000, "fourth")
 			moveTo(r, 9000, "third")
+		},
+		"a late resend that its relay counted": func(r *record.Record) {
+			r.Scrapes = append(r.Scrapes, record.Scrape{Relay: "old", InGap: 1, Span: record.Span{To: 5000 * ms}})
+			resend(r.Sessions[bobOld], 20, 401*ms)
 		},
 		"a removal, and no try of its token": func(r *record.Record) { r.Replays = nil },
 		"a fault, and nobody left to time":   func(r *record.Record) { r.Stays[0].To = 4000 * ms },

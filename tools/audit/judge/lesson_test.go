@@ -149,6 +149,14 @@ func load(r *record.Record, relay string, members int) {
 	}
 }
 
+// race gives the guest two more devices, of which the younger is replaced.
+func race(r *record.Record) {
+	older, younger := guest, guest
+	older.Since, younger.Since = 10*ms, 20*ms
+	r.Races, r.Sessions = [][2]record.Person{{older, younger}}, append(r.Sessions, &record.Session{Person: younger})
+	r.Refusals = append(r.Refusals, record.Refusal{Person: younger, At: 30 * ms, Code: "replaced"})
+}
+
 func tighten(r *record.Record) { r.Writes[0].Value, r.Reads = tight, nil }
 
 // remake deletes the room at 8 s, and makes it again for ann at 9 s. A hasty deletion was left pending.

@@ -111,11 +111,11 @@ func (t *trial) fewMoves() *Check {
 		c.Checked++
 		moves := t.movesIn(room, f.Span)
 		most = max(most, len(moves))
-		switch unforced := slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return t.behind(record.Span{From: m.at - time.Second, To: m.at}) }); {
+		switch unforced := slices.DeleteFunc(slices.Clone(moves), t.stallMayExplain); {
 		case len(unforced) > mostMoves:
 			c.fail(f.From, "%s moved %d times (%s)", room, len(moves), f.Blows[0].Step)
 		case len(moves) > mostMoves:
-			t.doubt("%s moved %d times (%s), but the audit's machine fell behind", room, len(moves), f.Blows[0].Step)
+			t.doubt("%s moved %d times (%s), but the audit was stalled", room, len(moves), f.Blows[0].Step)
 		}
 	})
 	c.Note = fmt.Sprintf("; at most %d", most)
@@ -137,12 +137,12 @@ func (t *trial) bystanders() *Check {
 				break
 			}
 			if !t.evensOut(m) || m.to == f.Culprit && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
-				t.failUnlessBehind(c, record.Span{From: m.at - ResumeLimit, To: m.at}, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
+				t.failUnlessStalled(c, t.stallMayExplain(m), m.at, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
 				return
 			}
 		}
 		if name, g, found := t.silence(room, record.Span{From: f.From - drainTime, To: f.To}); found && !f.Hit(g.last.relay) {
-			t.failUnlessBehind(c, g.span(), "%v for %v on %s (%s)", name, (g.next.at - g.last.at).Round(time.Millisecond), g.last.relay, f.Blows[0].Step)
+			t.failUnlessStalled(c, g.next.at-g.last.at-t.stalled(g.span()) <= noticeable, g.last.at, "%v for %v on %s (%s)", name, (g.next.at - g.last.at).Round(time.Millisecond), g.last.relay, f.Blows[0].Step)
 		}
 	})
 	return c

@@ -14,9 +14,9 @@ const (
 	ResumeLimit = 3 * time.Second
 	// drainTime is how long what was on its way at a fault may still be played.
 	drainTime = 500 * time.Millisecond
-	// Loss can freeze a picture on a sound relay, and no promise bounds that. One that stays frozen for longer is stuck.
-	longestFreeze = 10 * time.Second
-	// inARow is how soon after two moves a third fault has only a stated rate.
+	// stuck is a gap too long to be put down to loss on the link.
+	stuck = 10 * time.Second
+	// inARow is how soon after two moves a third fault can find no connection ready.
 	inARow = 10 * time.Second
 )
 
@@ -26,13 +26,11 @@ type clock struct {
 	step string
 	// hit says that a fault had hit the relay, and hurried that clients had no time to prepare for it.
 	hit, hurried bool
-	// cold says that the feed had no time limit until the cluster was whole.
-	cold bool
 }
 
 // clockFor starts at the blow that stopped the feed, or else at the last thing played. A new fault on the room's owner starts
 // it again, and overlapping faults hold it until the cluster is whole. Neither excuses what was already late.
-func (t *trial) clockFor(g gap, room string) clock {
+func (t *trial) clockFor(g gap, room string, direct bool) clock {
 	c := clock{from: g.last.at, step: "no known fault"}
 	for _, f := range t.Faults {
 		if !f.Overlaps(g.span()) {
@@ -52,23 +50,26 @@ func (t *trial) clockFor(g gap, room string) clock {
 		}
 		// Without a quorum no room fails over, but one on a sound relay goes on.
 		since := never
-		if slices.Contains(f.Torn, room) {
+		switch {
+		case slices.Contains(f.Torn, room), direct && c.hurried && hit: // A direct client has had no time to dial its one standby.
 			since = f.From
-		} else if f.Overlap != 0 && hit {
+		case f.Overlap != 0 && hit:
 			since = f.Overlap
 		}
 		if since <= min(g.next.at, c.from+ResumeLimit) {
-			c.from, c.step, c.cold = max(c.from, f.To), "after overlapping faults", true
+			c.from, c.step = max(c.from, f.To), "after the cluster was whole"
 		}
 	}
 	return c
 }
 
-// canRepair reports whether the room's budget was all along one under which pictures are promised.
-func (t *trial) canRepair(room string, span record.Span) bool {
-	least := record.DefaultBudget
-	return !slices.ContainsFunc(possible(t.writes[register{room, record.BudgetKey}], span), func(w record.Write) bool {
-		return w.Value.Budget.Ratio < least.Ratio || w.Value.Budget.Burst < least.Burst || w.Value.Budget.MaxAgeMS < least.MaxAgeMS
+// canRepair reports whether the room's budget could all along repair what a viewer's link loses: a ratio that pays for it,
+// a burst of a few packets, and the time for a second try. The default can on every timed link.
+func (t *trial) canRepair(viewer record.Person, span record.Span) bool {
+	link := t.Stays[slices.IndexFunc(t.Stays, func(s record.Stay) bool { return s.Person == viewer })]
+	return link.Loss == 0 || !slices.ContainsFunc(possible(t.writes[register{viewer.Room, record.BudgetKey}], span), func(w record.Write) bool {
+		budget := w.Value.Budget
+		return budget.Ratio < link.Loss || budget.Burst < largestPacket || time.Duration(budget.MaxAgeMS)*time.Millisecond < 4*link.Delay
 	})
 }
 
@@ -77,7 +78,6 @@ func (t *trial) canRepair(room string, span record.Span) bool {
 func (t *trial) resume(check string, direct bool) *Check {
 	c := &Check{Name: check, Unit: "feeds", optional: direct}
 	var times []time.Duration
-	var freezes, third int
 	for name, showings := range t.feeds {
 		if name.direct != direct {
 			continue
@@ -88,24 +88,32 @@ func (t *trial) resume(check string, direct bool) *Check {
 		var resuming record.Time // Until then, a freeze is part of a failover.
 		for _, g := range gaps(showings, ResumeLimit-drainTime) {
 			room, picture := name.to.Room, name.kind == record.Video
-			clock := t.clockFor(g, room)
+			clock := t.clockFor(g, room, direct)
 			took := g.next.at - clock.from
-			if direct && (clock.hurried || clock.cold) || picture && !t.canRepair(room, g.span()) {
-				continue
-			}
 			if g.moved() && !t.overlapped(room, g.span()) {
 				times, resuming = append(times, took), clock.from+ResumeLimit
 			}
+			unrepaired, resume := picture && !t.canRepair(name.to, g.span()), g.moved() || clock.hit || g.last.at < resuming
+			if unrepaired && !resume {
+				continue // The budget binds first, and nothing has failed.
+			}
+			// An open bug takes a gap of its kind.
+			blamed := c
 			switch {
-			case took <= ResumeLimit:
-			case picture && !g.moved() && !clock.hit && g.last.at >= resuming && took <= longestFreeze && g.next.relay != "":
-				freezes++
+			case unrepaired:
+				blamed = t.open.smallBudget
+			case took > stuck:
+			case picture && !resume && g.next.relay != "":
+				blamed = t.open.freezes
 			case clock.hurried && len(t.movesIn(room, record.Span{From: clock.from - inARow, To: clock.from})) >= 2:
-				third++
-			case took-t.stalled(g.span())-within(t.Crowded, g.span()) <= ResumeLimit:
-				t.doubt("%v for %v, but the audit's machine fell behind", name, took.Round(time.Millisecond))
-			default:
-				c.fail(clock.from, "%v for %v (%s to %s; %s)", name, took.Round(time.Millisecond), cmp.Or(g.last.relay, "its start"), cmp.Or(g.next.relay, "its end"), clock.step)
+				blamed = t.open.inARow
+			}
+			if blamed != c {
+				blamed.Checked++
+			}
+			if took > ResumeLimit {
+				t.failUnlessStalled(blamed, took-t.stalled(g.span()) <= ResumeLimit, clock.from, "%v for %v (%s to %s; %s)",
+					name, took.Round(time.Millisecond), cmp.Or(g.last.relay, "its start"), cmp.Or(g.next.relay, "its end"), clock.step)
 			}
 		}
 	}
@@ -114,7 +122,6 @@ func (t *trial) resume(check string, direct bool) *Check {
 		slices.Sort(times)
 		c.Note += fmt.Sprintf(", median %.2f s, worst %.2f s", times[len(times)/2].Seconds(), times[len(times)-1].Seconds())
 	}
-	c.Note += fmt.Sprintf("; %d late after two moves in a row; %d long freezes on a sound relay", third, freezes)
 	return c
 }
 

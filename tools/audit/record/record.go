@@ -37,8 +37,11 @@ type Record struct {
 	NoQuorum []Span
 	Drains   []Spell
 	// Outdated is when a relay was left running on a store that had been replaced, and could not yet know.
-	Outdated []Spell
-	Scrapes  []Scrape
+	// Awaited is the part of those for which the restore was pending, and named the relay.
+	Outdated, Awaited []Spell
+	// Races are pairs of one member's devices that began too close together for a relay to tell the younger.
+	Races   [][2]Person
+	Scrapes []Scrape
 	// Stalls are when the audit did not run, and Crowded when its cores, which the nodes share, had no time to spare.
 	Crowded []Span
 	Stalls  []Span
@@ -82,6 +85,9 @@ type Stay struct {
 	Direct bool
 	// Muted are the kinds that they do not send.
 	Muted []Kind
+	// Loss and Delay are those of their link, each way.
+	Loss  float64
+	Delay time.Duration
 }
 
 // Session is one PeerConnection to one relay.

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
+)
+
+const coldBug = "cold-resume-is-late"
+
+// expectLateColdResumes hands a run's violations of the promise to resume to the open bug, if each is a resume that came late.
+// One that never came, or began wrongly, leaves them all to fail the test.
+func expectLateColdResumes(t *testing.T, result *Result) {
+	const longest = 8 * time.Second // under the wait of someone who never resumes
+	var late uint64
+	for _, group := range result.Part.Score.Rooms {
+		for _, took := range group.Resumes {
+			if took > standin.ResumeLimit && took < longest {
+				late++
+			}
+		}
+	}
+	if resume := &result.Report.Promises.Resume; late > 0 && late == resume.Violations {
+		t.Run("in time", func(t *testing.T) {
+			knownbug.Expect(t, coldBug, func(t testing.TB) { t.Error(resume.Examples) })
+		})
+		resume.Examples = nil
+	}
+}
+
+func TestClientsWithNoStandbysResumeInTimeOnLossyLinks(t *testing.T) {
+	t.Parallel()
+	result := play(t, parse(t, thinMedia+`
+name: cold
+relays: 3
+warmup: 3s
+duration: 7s
+rooms: [{name: pairs, count: 9, people: [{count: 2, link: mobile15}]}]
+events: [{at: 200ms, kill: busiest}]
+`), Options{Cold: true})
+	knownbug.Expect(t, coldBug, func(t testing.TB) {
+		if resume := result.Report.Promises.Resume; resume.Violations > 0 || resume.Checked == 0 {
+			t.Errorf("%+v", resume)
+		}
+	})
+}
