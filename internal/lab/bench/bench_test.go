@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,9 +40,9 @@ func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
 }
 
 // wantRightAnswers asserts what holds however slow the machine is, and then that
-// everyone got in, and came back within the promised 3 s. It reports whether it could judge
-// all of that. If not, the test goes on, and ends as skipped with the reason.
-func wantRightAnswers(t *testing.T, result *Result) (judged bool) {
+// everyone got in, and came back within the promised 3 s. If the machine was too slow
+// for a part of that to be judged, the test ends as skipped, and says which.
+func wantRightAnswers(t *testing.T, result *Result) {
 	t.Helper()
 	r := result.Report
 	for _, promise := range []report.Promise{r.Promises.Identical, r.Promises.Budget, r.Promises.Durable} {
@@ -73,36 +73,56 @@ func wantRightAnswers(t *testing.T, result *Result) (judged bool) {
 	for _, violation := range r.Promises.Resume.Examples {
 		t.Error(violation)
 	}
-	return age.Violations == 0
 }
 
+type faultCase struct {
+	event       string
+	moves, cold bool
+}
+
+var faultCases = []faultCase{
+	{event: "kill: busiest, restart_after: 1s, disk: empty", moves: true},
+	{event: "kill: store-leader, restart_after: 1s, disk: old"},
+	{event: "kill: standby, restart_after: 1s, disk: kept"},
+	{event: "kill: busiest", moves: true, cold: true},
+	{event: "pause: busiest, for: 6s", moves: true},
+	{event: "starve: busiest, cpu: 0.05, for: 3s"},
+	{event: "drain: busiest", moves: true},
+	{event: "cut_off: busiest, from: all", moves: true},
+	{event: "cut_off: busiest, from: cluster, for: 6s", moves: true},
+	{event: "cut_off: busiest, from: clients, direction: in", moves: true},
+	{event: "cut_off: busiest, from: clients, direction: out", moves: true},
+	{event: "cut_off: busiest, from: standby, for: 3s"},
+}
+
+// The runs mostly wait, so they are played side by side. One that the machine was then too slow to judge is played alone afterwards.
 func TestEveryFaultKeepsThePromises(t *testing.T) {
-	slots := make(chan struct{}, min(6, 2*runtime.GOMAXPROCS(0))) // the runs mostly wait
+	judge := func(name string, c faultCase) (judged bool) {
+		var run *testing.T
+		t.Run(name, func(t *testing.T) { run = t; c.play(t) })
+		return run == nil || run.Failed() || !run.Skipped() // It is nil if -run leaves it out.
+	}
+	slots := make(chan struct{}, min(6, 2*runtime.GOMAXPROCS(0)))
+	judged := make([]bool, len(faultCases))
 	var runs sync.WaitGroup
-	var judged atomic.Bool
-	for _, c := range []struct {
-		event string
-		moves bool
-		cold  bool
-	}{
-		{event: "kill: busiest, restart_after: 1s, disk: empty", moves: true},
-		{event: "kill: store-leader, restart_after: 1s, disk: old"},
-		{event: "kill: standby, restart_after: 1s, disk: kept"},
-		{event: "kill: busiest", moves: true, cold: true},
-		{event: "pause: busiest, for: 6s", moves: true},
-		{event: "starve: busiest, cpu: 0.05, for: 3s"},
-		{event: "drain: busiest", moves: true},
-		{event: "cut_off: busiest, from: all", moves: true},
-		{event: "cut_off: busiest, from: cluster, for: 6s", moves: true},
-		{event: "cut_off: busiest, from: clients, direction: in", moves: true},
-		{event: "cut_off: busiest, from: clients, direction: out", moves: true},
-		{event: "cut_off: busiest, from: standby, for: 3s"},
-	} {
+	for i, c := range faultCases {
 		runs.Go(func() {
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			t.Run(c.event, func(t *testing.T) {
-				result := play(t, parse(t, thinMedia+fmt.Sprintf(`
+			judged[i] = judge(c.event, c)
+		})
+	}
+	runs.Wait()
+	for i, c := range faultCases {
+		judged[i] = judged[i] || judge(c.event+", alone", c)
+	}
+	if !slices.Contains(judged, true) {
+		t.Error("the machine was too slow to judge any fault")
+	}
+}
+
+func (c faultCase) play(t *testing.T) {
+	result := play(t, parse(t, thinMedia+fmt.Sprintf(`
 name: fault
 relays: 3
 warmup: 1s
@@ -114,24 +134,16 @@ events:
   - {at: 0s, remove_member: trios, share: 0.1}
   - {at: 200ms, %s}
 `, c.event)), Options{Cold: c.cold})
-				r := result.Report
-				if c.cold {
-					expectLateColdResumes(t, result)
-				}
-				if wantRightAnswers(t, result) {
-					judged.Store(true)
-				}
-				if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
-					t.Error("no room left the failed relay")
-				}
-				if r.Promises.Durable.Checked == 0 || r.Promises.Budget.Checked == 0 {
-					t.Error("a promise went unchecked")
-				}
-			})
-		})
+	r := result.Report
+	if c.cold {
+		expectLateColdResumes(t, result)
 	}
-	if runs.Wait(); !judged.Load() {
-		t.Error("the machine was too slow to judge any fault")
+	wantRightAnswers(t, result)
+	if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
+		t.Error("no room left the failed relay")
+	}
+	if r.Promises.Durable.Checked == 0 || r.Promises.Budget.Checked == 0 {
+		t.Error("a promise went unchecked")
 	}
 }
 

@@ -223,6 +223,12 @@ func TestEveryCheckCanFail(t *testing.T) {
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		}},
+		{"bystanders", "a move for a small difference of load that has not lasted", func(r *record.Record, _ *record.Session) {
+			load(r, "new", 8)
+			load(r, "old", 6)
+			strike(r, 8000, 11000, "third")
+			moveTo(r, 9000, "old")
+		}},
 		{"resume", "silence with no fault", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 11500*ms)
 		}},
@@ -330,7 +336,7 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 		},
 		"evening out": func(r *record.Record) {
 			load(r, "new", 8)
-			load(r, "old", 6)
+			load(r, "old", 5)
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		},

@@ -163,17 +163,20 @@ func (t *trial) silence(room string, span record.Span) (feed, gap, bool) {
 	return feed{}, gap{}, false
 }
 
-// evensOut reports whether the relay that a room left had lately had a third more streams than the one that took it.
-// The docs ask for 5 s of that before the first move. The audit learns of moves a little late, and so allows a second less.
+// evensOut reports whether the relay that a room left had lately had a third more streams than the one that took it. The docs
+// ask for 15 s of that before the first move, or 5 s if it comes to twice as many. The audit learns of moves a little late, and so allows a second less.
 func (t *trial) evensOut(m move) bool {
-	const lately, lasting, step = 5 * time.Second, 4 * time.Second, 50 * time.Millisecond
-	var uneven time.Duration
-	for at := m.at - 1; at > m.at-lately-lasting && (uneven > 0 || at > m.at-lately); at -= step {
-		if from := t.streamsOn(m.from, at); from > 0 && 3*from >= 4*t.streamsOn(m.to, at) {
-			uneven += step
+	const lately, short, long, step = 5 * time.Second, 4 * time.Second, 14 * time.Second, 50 * time.Millisecond
+	var uneven, unevenOfLate time.Duration
+	doubled := false
+	for at := m.at - 1; at > m.at-lately-long && (uneven > 0 || at > m.at-lately); at -= step {
+		if from, to := t.streamsOn(m.from, at), t.streamsOn(m.to, at); from > 0 && 3*from >= 4*to {
+			if uneven, doubled = uneven+step, doubled || from >= 2*to; at > m.at-lately-short {
+				unevenOfLate = uneven
+			}
 		}
 	}
-	return uneven >= lasting
+	return unevenOfLate >= short && (doubled || uneven >= long)
 }
 
 // streamsOn is a relay's load as docs/cluster.md counts it.

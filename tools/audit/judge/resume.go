@@ -18,6 +18,8 @@ const (
 	stuck = 10 * time.Second
 	// inARow is how soon after two moves a third fault can find no connection ready.
 	inARow = 10 * time.Second
+	// burstOfLoss is the bytes of the three packets of video that a link loses in a row, on average.
+	burstOfLoss = 3 * 1200
 )
 
 // clock says from when a gap's 3 s count, and why.
@@ -64,12 +66,12 @@ func (t *trial) clockFor(g gap, room string, direct bool) clock {
 }
 
 // canRepair reports whether the room's budget could all along repair what a viewer's link loses: a ratio that pays for it,
-// a burst of a few packets, and the time for a second try. The default can on every timed link.
+// a burst as large as one of loss, and the time for a second try. The default can on every timed link.
 func (t *trial) canRepair(viewer record.Person, span record.Span) bool {
 	link := t.Stays[slices.IndexFunc(t.Stays, func(s record.Stay) bool { return s.Person == viewer })]
 	return link.Loss == 0 || !slices.ContainsFunc(possible(t.writes[register{viewer.Room, record.BudgetKey}], span), func(w record.Write) bool {
 		budget := w.Value.Budget
-		return budget.Ratio < link.Loss || budget.Burst < largestPacket || time.Duration(budget.MaxAgeMS)*time.Millisecond < 4*link.Delay
+		return budget.Ratio < link.Loss || budget.Burst < burstOfLoss || time.Duration(budget.MaxAgeMS)*time.Millisecond < 4*link.Delay
 	})
 }
 
