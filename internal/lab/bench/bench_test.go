@@ -102,7 +102,7 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 		t.Run(name, func(t *testing.T) { run = t; c.play(t) })
 		return run == nil || run.Failed() || !run.Skipped() // It is nil if -run leaves it out.
 	}
-	slots := make(chan struct{}, min(6, 2*runtime.GOMAXPROCS(0)))
+	slots := make(chan struct{}, min(6, runtime.GOMAXPROCS(0)))
 	judged := make([]bool, len(faultCases))
 	var runs sync.WaitGroup
 	for i, c := range faultCases {

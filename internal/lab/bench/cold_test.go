@@ -31,7 +31,6 @@ func expectLateColdResumes(t *testing.T, result *Result) {
 }
 
 func TestClientsWithNoStandbysResumeInTimeOnLossyLinks(t *testing.T) {
-	t.Parallel()
 	result := play(t, parse(t, thinMedia+`
 name: cold
 relays: 3
