@@ -33,13 +33,17 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
+	ctx := kong.Parse(&commands{}, options()...)
+	ctx.FatalIfErrorf(ctx.Run())
+}
+
+func options() []kong.Option {
 	build, _ := debug.ReadBuildInfo() // every module build has it
-	ctx := kong.Parse(&commands{},
+	return append(decimalNumbers(),
 		kong.Vars{"version": build.Main.Version},
 		kong.Name("brightrelay"),
 		kong.Description("A WebRTC media relay cluster for live tutoring."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
-	ctx.FatalIfErrorf(ctx.Run())
 }
 
 // untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process at once.

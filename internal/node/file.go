@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -75,9 +76,14 @@ func parseSettings(data []byte) (map[string]string, error) {
 		return nil, errors.New("the settings after --- would be ignored; remove that line")
 	}
 	values := map[string]string{}
-	for key, value := range parsed {
-		if value != "" {
-			values[strings.ReplaceAll(key, "_", "-")] = string(value)
+	spellings := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(parsed)) {
+		name := strings.ReplaceAll(key, "_", "-")
+		if other, twice := spellings[name]; twice {
+			return nil, fmt.Errorf("%q and %q are the same setting; remove one", other, key)
+		}
+		if spellings[name] = key; parsed[key] != "" {
+			values[name] = string(parsed[key])
 		}
 	}
 	return values, nil

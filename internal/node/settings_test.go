@@ -75,6 +75,14 @@ func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 	}
 }
 
+func TestASettingThatAFileGivesTwiceIsRefused(t *testing.T) {
+	for _, again := range []string{"drain-timeout", "drain_timeout"} {
+		if _, err := parse("--config", fileWith(t, exampleFile+again+": 9s\n")); err == nil || !strings.Contains(err.Error(), again) {
+			t.Errorf("with %s again: %v", again, err)
+		}
+	}
+}
+
 func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 	s := newSite(t)
 	base := []string{"--name", "a", "--url", "http://" + freeAddress(t), "--keys", s.keys.Dir, "--data-dir", t.TempDir(),
