@@ -50,7 +50,7 @@ func (c *deadlineClock) now(wall *wallclock.Clock) time.Time {
 
 // until returns the time left, by the clock that the caller has gone by.
 func (c *deadlineClock) until(deadline time.Time, wall *wallclock.Clock) time.Duration {
-	left := deadline.Sub(c.now(wall))
+	left := min(deadline.Sub(c.now(wall)), deadline.Sub(wall.Latest()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now(); now.Sub(c.former.at) < judgeFormerFor {

@@ -167,14 +167,14 @@ func checkKernel(release string, capabilities uint64) error {
 	return nil
 }
 
-// kernelLead is how far the kernel's monotonic clock is ahead of Now. It errs on the side that makes packets older.
+// kernelLead is how far the kernel's boot clock is ahead of Now. It errs on the side that makes packets older.
 func kernelLead() (time.Duration, error) {
 	const tries = 10 // the thread may be held up between the two readings
 	lead := time.Duration(1<<63 - 1)
 	for range tries {
 		var own unix.Timespec
 		now := Now()
-		if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &own); err != nil {
+		if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &own); err != nil {
 			return 0, err
 		}
 		lead = min(lead, time.Duration(own.Nano())-now)
@@ -182,7 +182,8 @@ func kernelLead() (time.Duration, error) {
 	// In a time namespace, the process's clock is not the kernel's.
 	var offset unix.Timespec
 	if offsets, err := os.ReadFile("/proc/self/timens_offsets"); err == nil {
-		if _, err := fmt.Fscanf(bytes.NewReader(offsets), "monotonic %d %d", &offset.Sec, &offset.Nsec); err != nil {
+		_, boot, _ := bytes.Cut(offsets, []byte("boottime"))
+		if _, err := fmt.Fscan(bytes.NewReader(boot), &offset.Sec, &offset.Nsec); err != nil {
 			return 0, fmt.Errorf("read /proc/self/timens_offsets: %w", err)
 		}
 	}

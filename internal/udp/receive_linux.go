@@ -64,15 +64,6 @@ func (c *Conn) receiveSocket(in *Inbox) []Packet {
 	return in.packets[:n]
 }
 
-// clocks is one reading of the monotonic clock, and the wall clock's lead on it.
-type clocks struct{ now, wallLead time.Duration }
-
-func readClocks() clocks {
-	t := time.Now()
-	now := t.Sub(origin)
-	return clocks{now: now, wallLead: time.Duration(t.UnixNano()) - now}
-}
-
 // stepThreshold is the least change of the wall clock's lead that is taken for a
 // step. Two readings differ by far less.
 const stepThreshold = 200 * time.Microsecond

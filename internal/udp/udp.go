@@ -15,12 +15,6 @@ import (
 // MaxDatagram is the largest payload sent or received whole.
 const MaxDatagram = 1500
 
-// origin lies a little in the past, so that Now is well above zero.
-var origin = time.Now().Add(-time.Minute)
-
-// Now is the monotonic clock of this package's times.
-func Now() time.Duration { return time.Since(origin) }
-
 // Packet is one received datagram.
 type Packet struct {
 	// Data is valid until the Inbox is used again. An oversized datagram is cut

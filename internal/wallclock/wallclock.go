@@ -33,6 +33,11 @@ type Clock struct {
 
 	mu    sync.Mutex
 	peers map[string]reading
+	// own is this node's clock when it was last looked at. Jump is what it has gained on the monotonic clock
+	// up to jumpedAt, and no peer has yet explained: it was set, or the machine was suspended.
+	own      reading
+	jump     time.Duration
+	jumpedAt time.Time
 }
 
 // reading is what a peer's clock said. It is carried forward on the monotonic clock.
@@ -50,10 +55,54 @@ func (c *Clock) Observe(peer string, said time.Time, roundTrip time.Duration) {
 	said = said.Add(min(max(c.System().Sub(said), 0), roundTrip))
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.noteJump(); c.jump > 0 && time.Since(c.jumpedAt) < roundTrip {
+		return // it may have waited out a suspend
+	}
+	c.explainJump(peer, said)
 	c.peers[peer] = reading{said, time.Now()}
 	if len(c.peers) > maxPeers {
 		delete(c.peers, c.oldest())
 	}
+}
+
+// noteJump needs mu held.
+func (c *Clock) noteJump() {
+	before, now := c.own, reading{c.System(), time.Now()}
+	if gain := now.said.Sub(before.said) - now.at.Sub(before.at); gain > maxOffset && len(c.peers) > 0 {
+		c.jump, c.jumpedAt = c.jump+gain, now.at
+	}
+	c.own = now
+}
+
+// explainJump carries every reading forward by as much of the jump as a peer's clock has made too. It needs mu held.
+func (c *Clock) explainJump(peer string, said time.Time) {
+	before, known := c.peers[peer]
+	if !known && slices.ContainsFunc(slices.Collect(maps.Values(c.peers)), func(r reading) bool { return r.at.Before(c.jumpedAt) }) {
+		return // the earlier readings are still in doubt
+	}
+	if suspended := min(c.jump, said.Sub(before.said)-time.Since(before.at)); known && suspended > 0 {
+		for name, r := range c.peers {
+			if r.at.Before(c.jumpedAt) {
+				c.peers[name] = reading{r.said.Add(suspended), r.at}
+			}
+		}
+	}
+	if !known || before.at.Before(c.jumpedAt) {
+		c.jump = 0
+	}
+}
+
+// Latest is Now, or as much later as it may be just after a suspend, in which the monotonic clock stands still.
+// Until a peer has answered, that cannot be told from a clock that was set forward.
+func (c *Clock) Latest() time.Time {
+	if c == nil {
+		return time.Now()
+	}
+	now := c.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteJump()
+	return now.Add(max(0, min(c.jump, c.own.said.Sub(now))))
 }
 
 // oldest needs mu held.

@@ -65,3 +65,26 @@ func TestTwoClocksThatDifferBySecondsCorroborateEachOther(t *testing.T) {
 		t.Error("not corroborated")
 	}
 }
+
+func TestAJumpOfTheOwnClockCountsForDeadlinesUntilAPeerHasExplainedIt(t *testing.T) {
+	for name, peersJump := range map[string]time.Duration{"a suspend": time.Hour, "a wrong setting": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var jump time.Duration
+			clock := New(func() time.Time { return time.Now().Add(jump) })
+			for _, peer := range []string{"a", "b", "c", "d"} {
+				clock.Observe(peer, time.Now(), 0)
+			}
+			time.Sleep(time.Second)
+			jump = time.Hour
+			clock.Observe("a", time.Now(), time.Millisecond) // it lay in the socket
+			if latest, now := time.Until(clock.Latest()), time.Until(clock.Now()); latest != time.Hour || now != 0 {
+				t.Errorf("just after %s, it is %v ahead, and at the latest %v", name, now, latest)
+			}
+			time.Sleep(time.Second)
+			clock.Observe("a", time.Now().Add(peersJump), 0)
+			if latest, now := time.Until(clock.Latest()), time.Until(clock.Now()); latest != peersJump || now != peersJump {
+				t.Errorf("one answer after %s, it is %v ahead, and at the latest %v", name, now, latest)
+			}
+		})
+	}
+}

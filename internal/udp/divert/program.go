@@ -143,7 +143,7 @@ func reserve() asm.Instructions {
 func fill(m *maps) asm.Instructions {
 	return slices.Concat(
 		asm.Instructions{
-			asm.FnKtimeGetNs.Call(),
+			asm.FnKtimeGetBootNs.Call(),
 			asm.StoreMem(record, 0, asm.R0, asm.DWord),
 			asm.Mov.Reg(asm.R4, size),
 		},

@@ -54,7 +54,7 @@ func (r *Ring) Awaited(awaited bool) {
 // Drops counts the packets that found the Ring full. Any goroutine may call it.
 func (r *Ring) Drops() uint64 { return r.state.drops.Load() }
 
-// Peek returns the oldest packet, or nil, and its arrival by the kernel's monotonic clock.
+// Peek returns the oldest packet, or nil, and its arrival by the kernel's boot clock.
 // Other bytes may follow the packet. They are all valid until Release.
 func (r *Ring) Peek() (packet []byte, arrival time.Duration) {
 	for {
