@@ -51,10 +51,14 @@ func (c *restoreCommand) Run() error {
 // restorePage counts a room as restored whichever of its tries stored it.
 func (c *restoreCommand) restorePage(rooms []room.Room) (api.RestoreResult, error) {
 	page := api.BackupPage{Rooms: rooms, Run: rand.Text()}
+	var stored api.RestoreResult
 	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 		result, err := client.Restore(ctx, page)
-		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Stored != nil {
-			result = *pending.Stored
+		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Stored != nil && !page.Stored {
+			stored, page.Stored = *pending.Stored, true
+		}
+		if page.Stored {
+			result = stored
 		}
 		return result, err
 	})

@@ -22,6 +22,7 @@ import (
 
 func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	stored := map[string]string{} // the run that stored each room
+	runs := map[string]bool{}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
 		var page api.BackupPage
@@ -30,6 +31,11 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 			return
 		}
 		var result api.RestoreResult
+		if run := r.URL.Query().Get("run"); runs[run] != r.URL.Query().Has("stored") {
+			t.Errorf("a try is %s, where an earlier one has stored the page: %v", r.URL, runs[run])
+		} else {
+			runs[run] = true
+		}
 		for _, saved := range page.Rooms {
 			if run := r.URL.Query().Get("run"); cmp.Or(stored[saved.ID], run) != run || run == "" {
 				result.Kept++

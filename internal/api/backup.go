@@ -83,13 +83,16 @@ func (s *server) restore(r *http.Request) (any, error) {
 	registered := func(name string) bool {
 		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
 	}
-	run := r.URL.Query().Get("run")
+	run, stored := r.URL.Query().Get("run"), r.URL.Query().Get("stored") == "true"
 	call := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: callOf(r).noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
 	var result RestoreResult
 	var applying errgroup.Group
 	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
-		if record.Revision == 0 || record.Closed {
+		if record.Revision == 0 && stored {
+			return store.ErrNotFound
+		}
+		if (record.Revision == 0 || record.Closed) && !stored {
 			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
 			record.AwaitCarriers(saved[record.ID], registered)
 			record.NoteCall(call, s.Clock.Now())
@@ -100,6 +103,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 		switch {
 		case errors.Is(outcome.Err, store.ErrUnreadable): // it may be newer than the backup, so only a deletion ends it
 			result.Unreadable = append(result.Unreadable, ids[i])
+		case stored && errors.Is(outcome.Err, store.ErrNotFound):
 		case outcome.Err != nil:
 			return nil, outcome.Err
 		case kept[outcome.Room.ID]:

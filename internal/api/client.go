@@ -24,6 +24,7 @@ import (
 //
 // A change carries the time at which the call times out, and the node refuses it after
 // that. If a call is cancelled or its connection breaks, it may take effect until then.
+// A read goes on for as long as its answer keeps arriving, unless HTTP has a Timeout.
 type Client struct {
 	URL  string       // such as https://relay1.example:7440
 	Key  string       // the API key
@@ -138,7 +139,11 @@ func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
 
 // Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
 func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {
-	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?run="+url.QueryEscape(page.Run), page)
+	query := url.Values{"run": {page.Run}}
+	if page.Stored {
+		query.Set("stored", "true")
+	}
+	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?"+query.Encode(), page)
 }
 
 // segment keeps any ID, however wrong, within its own part of the path. Otherwise
@@ -169,10 +174,32 @@ func keepMethod(next *http.Request, via []*http.Request) error {
 	return nil
 }
 
+// limitCall ends a change after the timeout, and a read once nothing has been written to progress for as long.
+func limitCall(ctx context.Context, method string, timeout time.Duration) (_ context.Context, progress io.Writer, _ context.CancelFunc) {
+	if method != http.MethodGet {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		return ctx, io.Discard, cancel
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, watchdog{timer, timeout}, func() { timer.Stop(); cancel(nil) }
+}
+
+// watchdog puts its timer off at each write.
+type watchdog struct {
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (w watchdog) Write(data []byte) (int, error) {
+	w.timer.Reset(w.timeout)
+	return len(data), nil
+}
+
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
 	client := *cmp.Or(c.HTTP, http.DefaultClient)
 	client.CheckRedirect = keepMethod
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(client.Timeout, defaultCallTimeout))
+	ctx, progress, cancel := limitCall(ctx, method, cmp.Or(client.Timeout, defaultCallTimeout))
 	defer cancel()
 	var payload bytes.Buffer
 	if body != nil {
@@ -197,7 +224,7 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 	}
 	defer resp.Body.Close()
 	c.noteTime(resp)
-	data, err := io.ReadAll(resp.Body)
+	data, err := io.ReadAll(io.TeeReader(resp.Body, progress))
 	if err != nil {
 		return &url.Error{Op: method, URL: req.URL.String(), Err: err}
 	}

@@ -158,6 +158,7 @@ paths:
       description: A restored room has a higher epoch, and its earlier tokens are void. It is pending while a relay may still carry an earlier room of that ID.
       parameters:
         - {name: run, in: query, description: Any text that is new for each restore. A repeat with the same text counts what an earlier try stored as restored., schema: {type: string}}
+        - {name: stored, in: query, description: For the repeat of a pending restore. It then only waits and adds no room., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
       responses:
@@ -259,6 +260,7 @@ components:
         url: {type: string}
         alive: {type: boolean}
         draining: {type: boolean}
+        unfit: {type: string, description: Why it cannot carry lessons. It is then draining too.}
         store_leader: {type: boolean}
         rooms: {type: integer}
         standby_rooms: {type: integer}

@@ -142,6 +142,8 @@ type BackupPage struct {
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
 	Run string `json:"-"`
+	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.
+	Stored bool `json:"-"`
 }
 
 // RestoreResult counts the rooms of a BackupPage that were restored, and those
