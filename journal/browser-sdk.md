@@ -134,7 +134,7 @@ With `setRemoteDescription` delayed in Chromium, one run each on a busy machine:
 | 7 s | `unreachable` | 14.7 s |
 
 A device that is starved further still fails. Beside a busy loop on two crowded cores, one tab that had joined lost socket after socket while it answered, and so did not hear a newcomer for a minute.
-With two classes on those cores, joins still ended as `unreachable`. Not tried: keeping an answer for the next socket, when its offer has not changed.
+With two classes on those cores, joins still ended as `unreachable`. The SDK now [pings while it answers](bugs/slow-device-loses-sockets.md), and the relay waits.
 
 ### Faults before the standbys are warm again
 

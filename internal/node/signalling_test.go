@@ -295,6 +295,18 @@ func TestASocketThatBringsNoAnswerIsClosedAndItsConnectionKept(t *testing.T) {
 	}
 }
 
+func TestASlowDeviceThatPingsKeepsItsSocketWhileItAnswers(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+	join.Standbys = true
+	slow := dial(t, n.url, join)
+	slow.expect(protocol.TypeOffer)
+	for offered := time.Now(); time.Since(offered) < 8*time.Second; time.Sleep(250 * time.Millisecond) {
+		slow.expectAlive()
+	}
+}
+
 func TestARemovedMemberIsNotToldWhereTheRoomIs(t *testing.T) {
 	t.Parallel()
 	n := newSite(t).start("first")

@@ -58,16 +58,29 @@ func (s *session) offer(m protocol.Message) {
 	n.id, n.waiting, n.hasSDP = n.id+1, true, m.SDP != ""
 	m.Type, m.ID = protocol.TypeOffer, n.id
 	s.send(m)
-	if id, k := n.id, s.socket; s.mirrored {
-		s.lesson.after(answerWithin<<n.stalls, func() {
-			if s.socket == k && n.id == id && n.waiting && !s.ended {
-				n.stalls = min(n.stalls+1, mostStalls)
-				s.lesson.hub.count("sockets_stalled")
-				k.hangUp(nil, 0)
-				s.socket, s.socketless = nil, time.Now()
-			}
-		})
+	if s.mirrored {
+		s.awaitAnswer(answerWithin<<n.stalls, time.Now().Add(answerWithin<<mostStalls))
 	}
+}
+
+// awaitAnswer closes the socket unless the last offer is answered in time. A client that
+// pings meanwhile is only slow, and a new socket would bring it the same work again.
+func (s *session) awaitAnswer(within time.Duration, latest time.Time) {
+	n := &s.negotiation
+	id, k := n.id, s.socket
+	s.lesson.after(within, func() {
+		if s.socket != k || n.id != id || !n.waiting || s.ended {
+			return
+		}
+		if more := min(time.Until(k.pingedAt.Add(answerWithin)), time.Until(latest)); more > 0 {
+			s.awaitAnswer(more, latest)
+			return
+		}
+		n.stalls = min(n.stalls+1, mostStalls)
+		s.lesson.hub.count("sockets_stalled")
+		k.hangUp(nil, 0)
+		s.socket, s.socketless = nil, time.Now()
+	})
 }
 
 // nextOffer returns the session's next offer, and whether one is due.

@@ -119,6 +119,7 @@ func (s *session) handle(from *socket, m protocol.Message) {
 		from.saidViews, from.views, s.said.views = true, m.Views, time.Now()
 		l.setViews(s, m.Views)
 	case protocol.TypePing:
+		from.pingedAt = time.Now()
 		s.send(protocol.Message{Type: protocol.TypePong, ID: m.ID})
 	case protocol.TypeComplain:
 		l.complain(s.claims.Member, m.Epoch)

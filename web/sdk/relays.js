@@ -153,6 +153,7 @@ export class Relays {
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
+    for (const socket of this.#sockets.values()) socket.showWork(now);
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
     this.#hooks.changed();
@@ -352,6 +353,7 @@ export class Relays {
       const connection = this.#connections.get(part.relay);
       return connection?.id === part.connection ? [{ connection, part }] : [];
     });
+    socket.busySince = performance.now();
     this.#answering = this.#answering.then(async () => {
       if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
       if (!own.up) this.#setup.since = performance.now();
@@ -361,6 +363,7 @@ export class Relays {
       ]);
       this.#setup = { ms: this.answeringMs, since: Infinity };
       this.#tell(); // only its offer shows whether a relay knows tracks
+      socket.busySince = Infinity;
       socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
       this.#hooks.changed();
     });

@@ -4,11 +4,15 @@ import { PROTOCOL } from "./protocol.js";
 
 /** Spans a lost segment or two. Past this, TCP is backing off or the socket is dead, and a new one is quicker. */
 const PONG_WITHIN_MS = 1000;
+/** A third of what a relay waits for an answer. */
+const BUSY_PING_EVERY_MS = 1000;
 
 /** The WebSocket to one node. It reports nothing once it is closed. */
 export class Socket {
   /** @type {string | undefined} known once the relay has said welcome */
   relay;
+  /** While an offer is being answered, when it came or the relay was last pinged. */
+  busySince = Infinity;
   #socket;
   /** @type {Map<string, string>} by type */
   #told = new Map();
@@ -30,7 +34,7 @@ export class Socket {
     this.#socket.addEventListener("message", ({ data }) => {
       try {
         const parsed = JSON.parse(data);
-        if (parsed.type === "pong") this.#awaitedSince = parsed.id < this.#pings ? performance.now() : Infinity;
+        if (parsed.type === "pong") this.#awaitedSince = (parsed.id ?? 0) < this.#pings ? performance.now() : Infinity;
         message(parsed);
       } catch (error) {
         if (!signal.aborted) lost(error);
@@ -61,6 +65,16 @@ export class Socket {
   confirm() {
     this.send({ type: "ping", id: ++this.#pings });
     this.#awaitedSince = Math.min(this.#awaitedSince, performance.now());
+  }
+
+  /**
+   * A relay takes a late answer for a stalled socket, and a new one would bring a slow device the same work again.
+   * @param {number} now
+   */
+  showWork(now) {
+    if (now - this.busySince < BUSY_PING_EVERY_MS) return;
+    this.busySince = now;
+    this.send({ type: "ping", id: this.#pings });
   }
 
   /** Whether a confirmation is overdue. */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { knownBug } from "./lib/known-bug.js";
 import { relay, World } from "./lib/world.js";
 
 const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
@@ -50,6 +51,27 @@ test("a slow device keeps the connection whose offer it is still answering, unle
       assert.equal(world.connection("slow").connectionState, state);
     });
   }
+});
+
+test("a slow device pings each second while it answers, and keeps its socket whether or not a pong comes", async (t) => {
+  const world = await joined(t);
+  const socket = world.socket("a");
+  await socket.say({ type: "offer", id: 2, sdp: "slow" });
+  await world.tick(25);
+  await socket.say({ type: "pong" });
+  await world.connection("slow").finish();
+  await world.tick(20);
+  assert.deepEqual(socket.sent.slice(-3).map(({ type }) => type), ["ping", "ping", "answer"]);
+  assert.equal(socket.readyState, 1);
+});
+
+test("a join whose first socket stalls in TCP's back-off takes under 2.5 s", knownBug("slow-joins-under-loss"), async (t) => {
+  const world = new World(t);
+  const stalled = world.socket("a");
+  while (world.socket("a") === stalled && world.now < 20_000) await world.tick(1);
+  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" });
+  while (!world.relays.flowing && world.now < 20_000) await world.tick(1);
+  assert.ok(world.now < 2500, `it took ${world.now} ms`);
 });
 
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {

@@ -1,0 +1,18 @@
+# The slowest joins at 15% loss take 5 to 11 s
+
+**State:** open
+
+**Found by:** The project's `bench real-lessons`, whose bound is 2.5 s.
+
+**How it showed:** The slowest of 80 joins took 4.9 to 10.7 s.
+
+**Cause:** A join is five or more round trips of TCP, and a lost segment waits for a timer of up to a second, which doubles.
+
+**Fix:** None. Clients already dial the next node after 500 ms, and replace the owner's socket after 2 s. The Go client races its TCP connections.
+
+**Test:** `web/test/relays.test.js`: "a join whose first socket stalls", expected to fail.
+
+**Cost:** None.
+
+**What failed:** A second socket beside a slow one. A browser holds it back until the first one's handshake has ended, as RFC 6455 asks. With a server that left the first unanswered, a second that was made after 0.5 s
+arrived only when the first was closed, after 3.5 s, in both Chromium and Firefox. Closing the first sooner would shut out links whose handshake is just long. Signalling over UDP would be a new protocol.
