@@ -100,10 +100,21 @@ func (m *Machine) lost() bool {
 	if c == nil || !c.up {
 		return !hasSocket && m.now-m.ownerlessSince >= searchEvery
 	}
-	if hasSocket || m.socketWith(m.firstStandby().ID) != nil {
+	// A first standby that has no socket may have no connection either, as after its restart. It then needs a dial to take the room.
+	if first := m.firstStandby().ID; m.socketWith(first) != nil || first == "" && hasSocket {
 		return c.silence >= takeoverWithin
 	}
 	return c.silence >= searchEvery
+}
+
+// noteLost ends the pauses of the standbys when a search begins. One that was down a moment ago may be all that is left.
+func (m *Machine) noteLost(lost bool) {
+	if lost && !m.wasLost {
+		for _, standby := range m.route.Standbys {
+			m.node(standby.URL).due = 0
+		}
+	}
+	m.wasLost = lost
 }
 
 // search asks the next of the other nodes for its route.

@@ -207,6 +207,7 @@ func (m *Machine) arrangeSockets() {
 		m.dial(first.URL)
 	}
 	lost := m.lost()
+	m.noteLost(lost)
 	// The second standby learns of a search by its dial. The first has a socket already.
 	if s := m.socketWith(first.ID); s != nil && s.searching != lost {
 		if s.searching = lost; lost {

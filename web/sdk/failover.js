@@ -126,6 +126,7 @@ export class Failover {
   /** When the owner last changed, or lost a socket or a connection. */
   #ownerlessSince = 0;
   #nextSearch = 0;
+  #wasLost = false;
   #tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */
   #othersTook = 0;
@@ -591,6 +592,9 @@ export class Failover {
     if (owner.id && !this.#socketWith(owner.id)) this.#dial(owner.url);
     if (first.id && !this.#socketWith(first.id) && (this.#connectionWith(first.id)?.up || this.#unreached())) this.#dial(first.url);
     const [lost, standby] = [this.#lost(), this.#socketWith(first.id)];
+    // A standby that was down a moment ago may be all that is left.
+    if (lost && !this.#wasLost) for (const { url } of this.#route.standbys) this.#node(url).due = 0;
+    this.#wasLost = lost;
     // The second standby learns of a search by its dial. The first has a socket already.
     if (standby && standby.searching !== lost) {
       standby.searching = lost;
@@ -650,7 +654,9 @@ export class Failover {
     const socket = this.#socketWith(this.#owner.id);
     const connection = this.#connectionWith(this.#owner.id);
     if (!connection?.up) return !socket && this.#now - this.#ownerlessSince >= SEARCH_EVERY_MS;
-    return connection.silence >= (socket || this.#socketWith(this.#firstStandby.id) ? TAKEOVER_WITHIN_MS : SEARCH_EVERY_MS);
+    // A first standby that has no socket may have no connection either, as after its restart. It then needs a dial to take the room.
+    const first = this.#firstStandby.id;
+    return connection.silence >= (this.#socketWith(first) || (!first && socket) ? TAKEOVER_WITHIN_MS : SEARCH_EVERY_MS);
   }
 
   /** Asks the next of the other nodes for its route. */
