@@ -1,0 +1,61 @@
+# Checks that had been loosened
+
+A model read the history up to ce391a4, and listed the tests that had been loosened, skipped or given an excuse. This is what became of its first 23 rows.
+
+Every writer and checker here is a model. **Read** means that one which wrote neither the loosening nor its repair compared the check with the one that it replaced. **Ran** means that it also ran the test.
+
+## The audit and `bench`
+
+| # | What had been loosened | What was done | Checked |
+| --- | --- | --- | --- |
+| 1 | A late resume after two moves was only counted. | It fails the round, as `in a row`, or as `resume` past 10 s. [The bug is open](bugs/moves-in-a-row.md), so `make test` reports the first kind as known. | Not yet checked |
+| 4 | Full cores, or any stall, excused a move, a silence or a late resume. CI passed with no round judged. | Full cores excuse nothing. A stall excuses its own length of a gap, and a move only if it took 200 ms of the second before. Such a round is no pass. A cluster that does not start, or admit everyone, fails the round. With no round judged, the test plays up to four others and then fails. | Not yet checked |
+| 11 | Pictures were timed only under the default budget, and direct clients only after a settled fault. | Every resume is timed. A late one under a budget that cannot repair the link fails as [`unrepaired`](bugs/small-budget-resumes-late.md). After a hurried or overlapping fault, a direct client has 3 s from when the cluster is whole. | Not yet checked |
+| 12 | A burst of loss ends in 200 ms of silence. | Kept. The old link lost two in three of TCP's repeats, and the promise is for 15%. Tests hold the rate for dense and for sparse packets. The slow joins that it had shown are real, and `bench real-lessons` still shows them. | Read |
+| | "Whole" waits until everyone hears. | Kept. It moves only the clock of overlapping faults, for which no time is promised, and its own limit of 25 s now covers more. `ready` still strikes before clients have settled. | Read |
+| | A second device came 5 s later or more. | The race is drawn again. The protocol lets either stay, so `races` fails if neither does. | Not yet checked |
+| 13 | Late resends passed, up to the relay's own count. `bench`'s test could skip every run. | None passes. Up to one batch of 64 that the relay counted makes a run unjudged, and more fail it. An unjudged run says so, and is played once more alone. The test fails if none was judged. | Not yet checked |
+| 16 | A freeze of 3 to 10 s on a sound relay was only counted. | It fails the round, as `freezes`. [The bug is open](bugs/long-freeze-on-a-sound-relay.md). | Not yet checked |
+| 19 | A move passed as evening out after 4 s of a third more load. | It needs what the manual says, less a second: 15 s of that, or 5 s and twice the load. | Not yet checked |
+| | So did one to the far end of a cut, and `killchild` cures itself. | Kept. The manual bars only a relay that was paused, heard no peer, missed the store or lost a room, and the far end is none of those. A node restarts its member by itself, so that fault does end. Either move must still even the load out, and go unheard. | Read |
+| 20 | A relay that missed a rebuild was excused everything until 10 s after its cut. | Its budgets and ages are judged. It may serve someone only if the restore alone removed them, and is `pending` with that relay's name. Anything else fails as [`left out`](bugs/relay-left-out-of-a-rebuild.md). | Not yet checked |
+| 23 | Clients with no standbys were excused from the 3 s. | They are timed, and [miss it](bugs/cold-resume-is-late.md) on lossy links. A new test shows that, as expected to fail. The old excuse could also hide a wrong start behind five late resumes, and now cannot. | Not yet checked |
+
+Row 13 hid more than it seemed to. Under the race detector on three shared cores, 11 of `bench`'s 12 faults were skipped, and the test passed.
+
+Row 11's first version was wrong twice, and failed two rounds for it. It took any freeze under a budget that cannot repair the link for a violation, also with no fault, though the budget binds first.
+It also held that a burst of 1,500 bytes can repair a link that loses three packets in a row. Under that burst and a ratio of 0.25, a picture at 15% loss stood for 3.5 s in an earlier record.
+
+## The other tests
+
+| # | What had been loosened | What was done | Checked |
+| --- | --- | --- | --- |
+| 2 | The cover's picture could step back by the relay's own error. | Restored, and stricter: no step back, also with an offset that is 250 or 350 ms out. [The bug is fixed](bugs/cover-steps-back.md). | Read |
+| 3 | Shedding could take 13 s. | Restored to 1 to 4 s, and 5 s to settle. [The bug is fixed](bugs/slow-shedding.md). The still earlier bound of 2 s fails at the mildest load, which a shard waits out for 3 s on purpose, since a takeover looks the same. | Ran, with both bounds |
+| 5 | Every camera was VP8. | The cover's test runs in AV1 too, and [the wrong blocks](bugs/av1-wrong-blocks.md) have a test that is expected to fail. **In part:** the tests of repair and of withdrawn pictures still use VP8 alone. | Read |
+| 6 | `up-thin` dropped the SDK's lossy rooms, and 20 kbit/s. | Both are back, with their first bounds. The plain client's bound of 0.197 is [now missed](bugs/untimed-audio-freezes-thin-uplink.md), and held to 0.205. That is a new regression, marked as known. | Read |
+| 7 | A page could take 6.5 s, against a bound of 4 s. | The bound is checked as [expected to fail](bugs/slow-first-page.md), and the ceiling must go once it is met. **In part:** the ceiling is still 6.5 s, and `sim`'s joins still have no TCP. | Read |
+| 8 | The browsers' failover had no time limit. | Both faults are held to 3 s. A new picture counts only once the old connection is closed. | Read |
+| 9 | Other relays were drained, so that no room could move. | No test does that now. Firefox's cover is checked through a move. | Read |
+| 10 | No test asked that a pending change ends. | One asks for that within 5 s of a crash, or 1 s of `relays forget` where a client has vanished. The timer of 30 s, and failover without a quorum, stay withdrawn: each let a relay act against an acknowledged change. | Read |
+| 14 | `share-of-peak` lost 100 kbit/s. | Restored to 1,400. | Ran, thinned as in CI |
+| 15 | Eight tabs had standbys only on eight cores. | They have them on any machine. | Read |
+| 17 | The quickest of several elections counted. | Six must be early, and one may be late. A try beside slow writes is not judged. On a machine that stays slow the test skips, and says so. | Read |
+| 18 | Any election raised the simulator's 1 s to 3 s. | It adds only its own length and 400 ms. A second fault on the heir, or a failing disk, still raises it, and never past 3 s. | Read |
+| 21 | Two scenarios were given more rooms, to pass. | Both are also played at their first sizes, under the same bounds. | Ran |
+| 22 | CI thins large scenarios, and leaves out those with a relay's fault. | The storm is played whole. **In part:** other large ones are still thinned, and those with a relay's fault need `bench`, whose tests play twelve faults at a small size. | Ran |
+
+## Tests that changed since ce391a4
+
+The same model read every other line that was changed or removed in an existing test, up to dfd6a29. These are the ones that ask something else than before.
+
+| Test | Is it as strict? |
+| --- | --- |
+| `TestCrowdOnATightLinkDoesNotTakeItselfForADownload` | For the product, yes: its bounds, workload and seeds are the same. Its control is weaker. It asked that 40% of frames be late without the shared time of day, and now that sharing it saves 15% of the early late frames. |
+| The audit's `rebuild N` | Yes. A restore that is pending on that node counts from its answer, which is sooner than an acknowledgement. It took a wait for any relay for that, and now needs that node's name. |
+| `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | Yes. Its stand-in for a node follows the API's new `run`, and counts as before if the command sends none. The assertions are the same. |
+| `TestAHandshakeClosedJustAsItFinishesEnds` | Not in one respect. It no longer forces one race inside pion, whose `DetachedConn` is no longer used. It closes at four stages instead, and fails on any goroutine that is left. |
+| TURN's connections past the limit | Yes. The limit moved to `connlimit`, and is tested there and through TURN. |
+| `TestStolenTimeIsWorkAndWaitingIsNot` | Replaced with its rule, which was [the bug](bugs/time-that-others-take.md). |
+| A `state` with no body, and the roster's word on an absent microphone | The expected answers changed with the product's. Another malformed `state` is still refused. |
+| The rate of the stand-in's audio | Yes. It is timed by the video's stamps, since audio has none now, against the same bound. |
