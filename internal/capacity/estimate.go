@@ -16,8 +16,9 @@ const (
 	// takeoverBusy is the load that lessons which have begun may bring. Longer batches then keep up with a core that slows
 	// down by half, or by a sixth while a takeover's signalling takes leastLeft of it.
 	takeoverBusy = 0.825
-	// survivedBusy is what admission lets a death bring. It leaves room for others to take a third of each core just then.
-	survivedBusy = 0.66
+	// survivedBusy is what admission lets a death bring. It leaves room for others to take a third of each core just then,
+	// also where longer batches save little, as with AES in software.
+	survivedBusy = 0.58
 	// leastLeft, in cores, is what the store's member and signalling were seen to take from a shard that never slept,
 	// in a takeover or a crowd. That does not shrink with the relay: journal/short-of-cpu.md.
 	leastLeft = 0.28
@@ -27,6 +28,8 @@ const (
 	// Lessons that cost less than leastPrice send little, which says nothing of the next ones.
 	// Those that cost more than mostPrice are a flood, which must not shut the relay for good.
 	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
+	// More than fewStreams on each shard may show a higher price for as long as they run: the cores are that slow.
+	fewStreams = 5
 	// memoryWeighs as much as this many measured streams on each shard, so that a few thin ones prove little.
 	memoryWeighs = 100
 	// mostOverhead is the share of a core that ticks and joins may take, however few streams there are.
@@ -118,7 +121,7 @@ func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 	}
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
-	least := min(e.bounded(0, e.lasting), mostPrice)
+	least := min(e.bounded(0, e.lasting), mostPrice*max(1, e.lasting.asPairs()/(fewStreams*e.shards)))
 	price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)

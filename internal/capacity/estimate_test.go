@@ -301,9 +301,20 @@ func TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *test
 			}
 			load := r.cpu() + price*r.playing.asPairs()/peers
 			s := newShard(withSignalling * load / left)
-			if s.play(10 * time.Second); s.changes > 0 || load < 0.55 {
+			if s.play(10 * time.Second); s.changes > 0 || load < 0.5 {
 				t.Errorf("at %v, with %v peers: a load of %.2f makes %d changes", price, peers, load, s.changes)
 			}
+		}
+	}
+}
+
+func TestVerySlowCoresAreNotPricedAsFasterOnes(t *testing.T) {
+	for _, price := range []float64{1.5 * mostPrice, 3 * mostPrice} {
+		r := newRelay(1, price)
+		r.booked = Lessons{0.4 / price, 0.4 / price}
+		r.playing = r.booked
+		if r.wait(time.Minute); float64(r.bounds.Survivable)*price > survivedBusy {
+			t.Errorf("at %.4f, it plans for %d streams after a death", price, r.bounds.Survivable)
 		}
 	}
 }
