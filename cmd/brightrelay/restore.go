@@ -32,7 +32,7 @@ func (c *restoreCommand) Run() error {
 	for rooms := range slices.Chunk(sound, api.MaxRestoreRooms) {
 		result, err := c.restorePage(rooms)
 		if api.CodeOf(err) == api.CodePending { // one relay must not keep the other pages from the store
-			pending = err
+			pending = api.JoinPending(pending, err)
 		} else if err != nil {
 			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
 		}

@@ -9,8 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -87,7 +86,8 @@ func (s *server) restore(r *http.Request) (any, error) {
 	call := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: callOf(r).noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
 	var result RestoreResult
-	var applying errgroup.Group
+	var applying sync.WaitGroup
+	waits := make([]error, len(ids))
 	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
 		if record.Revision == 0 && stored {
 			return store.ErrNotFound
@@ -112,13 +112,13 @@ func (s *server) restore(r *http.Request) (any, error) {
 			result.Restored++
 		}
 		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
-			applying.Go(func() error { return s.awaitApplied(r.Context(), outcome.Room) })
+			applying.Go(func() { waits[i] = s.awaitApplied(r.Context(), outcome.Room) })
 		}
 	}
-	if err := applying.Wait(); err != nil {
-		pending := *asError(err)
+	applying.Wait()
+	if pending := JoinPending(waits...); pending != nil {
 		pending.Stored = &result
-		return nil, &pending
+		return nil, pending
 	}
 	return result, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/room"
@@ -76,6 +77,21 @@ func Pending(relays ...string) *Error {
 		sentences = append(sentences, fmt.Sprintf("It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay))
 	}
 	return &Error{Code: CodePending, Message: strings.Join(sentences, ". "), Relays: relays}
+}
+
+// JoinPending makes one of the errors that are pending, which names all their relays. It is nil if none is.
+func JoinPending(errs ...error) *Error {
+	var relays []string
+	found := false
+	for _, err := range errs {
+		if e, ok := errors.AsType[*Error](err); ok && e.Code == CodePending {
+			relays, found = append(relays, e.Relays...), true
+		}
+	}
+	if !found {
+		return nil
+	}
+	return Pending(slices.Compact(slices.Sorted(slices.Values(relays)))...)
 }
 
 // CodeOf returns the code of an API error, or "" for any other, such as a network error.

@@ -43,6 +43,8 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
 		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
 	})
+	silent = append(silent, c.unregistered(ctx)...)
+	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
 	everyRelay := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.AwaitsEveryRelay() })
 	counts := map[string]int{}
 	for _, relay := range silent {
@@ -62,6 +64,19 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.awaited = counts
+}
+
+// unregistered lists the relays that only a restored room names. Nobody pings those, so the first of the live relays by name counts for them.
+func (c *Cluster) unregistered(ctx context.Context) []string {
+	if slices.ContainsFunc(ask(c, (*plan.Planner).LivePeers), func(name string) bool { return name < c.name }) {
+		return nil
+	}
+	var registered []string
+	for _, relay := range ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return p.Relays() }) {
+		registered = append(registered, relay.Name)
+	}
+	others, _ := c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
+	return others
 }
 
 // Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 )
@@ -24,15 +25,20 @@ func (c *Cluster) isOtherStore(identity string) bool {
 
 // onStranger takes a heartbeat from a node of another store. A relay that was left out of a rebuild
 // may reach its peers and not the new store, so they tell it, and it stops. So does a node that
-// runs a store of its own in the place of a relay of a running cluster.
+// runs an empty store of its own in the place of a relay of a running cluster.
 func (c *Cluster) onStranger(h heartbeat, from netip.AddrPort) {
 	c.count("heartbeats_rejected", 1)
 	store := c.config.Store
 	switch isReply := h.Rebuilt && h.Run == c.origin.UnixNano(); {
 	case isReply && h.Sent == doesYoursRun:
-		store.Abandon(fmt.Errorf("this node would run a store of its own, but %s counts it as a relay of a running cluster: "+
-			"give it the same --store-members or --store-endpoints as the other nodes", h.From))
-	case isReply && !store.Answering() && c.isBelieved(h):
+		if c.yielding.TryLock() {
+			go func() {
+				defer c.yielding.Unlock()
+				store.Yield(fmt.Errorf("this node would run a store of its own, but %[1]s counts it as a relay of a running cluster: "+
+					"give it the same --store-members or --store-endpoints as the other nodes, or stop %[1]s if its store is from before a rebuild", h.From))
+			}()
+		}
+	case isReply && (c.isDeserted(h) || !store.Answering() && c.isBelieved(h)):
 		store.ReplacedBy(h.Store)
 	case h.Rebuilt:
 	case h.Sent == doesYoursRun:
@@ -56,4 +62,28 @@ func (c *Cluster) onStranger(h heartbeat, from netip.AddrPort) {
 func (c *Cluster) isBelieved(h heartbeat) bool {
 	first, _ := c.rebuildTellers.LoadOrStore(h.Store, h.From)
 	return first != h.From || h.Roster == c.config.Store.Roster()
+}
+
+// desertedWithin spans the turn in which every relay of a large cluster is pinged.
+const desertedWithin = 10 * time.Second
+
+// desertion is a relay's word that it has another store.
+type desertion struct {
+	store string
+	at    time.Duration
+}
+
+// isDeserted reports whether most of the relays that this node's store lists now have one other store.
+// Its own is then a leftover, although it answers.
+func (c *Cluster) isDeserted(h heartbeat) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, relays, gone := c.now(), c.planner.Relays(), 0
+	c.desertions[h.From] = desertion{h.Store, now}
+	for _, relay := range relays {
+		if word := c.desertions[relay.Name]; word.store == h.Store && now-word.at < desertedWithin {
+			gone++
+		}
+	}
+	return gone > 1 && 2*gone > len(relays)
 }

@@ -42,3 +42,39 @@ func TestOnePeerWithItsOwnStoreDoesNotEndARelayWhoseStoreIsDown(t *testing.T) {
 	case <-time.After(4 * time.Second): // its store has then been silent for longer than a call may take
 	}
 }
+
+func TestTheReturnOfAnEarlierStoreOfOneEndsThatNodeAndNotTheRebuiltStore(t *testing.T) {
+	t.Parallel()
+	s, disk, peers := newSite(t), t.TempDir(), []string{freeAddress(t), freeAddress(t)}
+	earlier := s.store
+	first := s.start("first", "--data-dir", disk)
+	s.start("second", "--peer-listen", peers[0]).stop()
+	s.start("third", "--peer-listen", peers[1]).stop()
+	first.stop()
+
+	s.store = "second=" + freeAddress(t)
+	rebuilt := s.start("second", "--peer-listen", peers[0])
+	makeRoom(t, rebuilt.api, "maths", "ann")
+	later := s.store
+	s.store = earlier
+	first = s.launch("first", "--data-dir", disk)
+	s.store = later
+	select {
+	case <-rebuilt.done:
+		t.Fatal(rebuilt.err)
+	case <-first.done:
+		t.Fatalf("on one node's word: %v", first.err)
+	case <-time.After(5 * time.Second):
+	}
+	s.start("third", "--peer-listen", peers[1])
+	select {
+	case <-rebuilt.done:
+		t.Fatal(rebuilt.err)
+	case <-first.done:
+	case <-time.After(patience):
+		t.Fatal("the earlier store goes on")
+	}
+	if !strings.Contains(fmt.Sprint(first.err), "rebuilt") {
+		t.Errorf("it ended with %v", first.err)
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -75,7 +77,22 @@ func TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt(t *testing.T) {
 	}
 	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{
 		saved("running", "elder", "ann/laptop"), saved("later", "elder"), saved("here", "first", "ann/laptop"),
+		saved("another", "first-2", "ann/laptop"),
 	}})
+	expectAnswer(t, err, api.CodePending, "relays forget first-2")
+	eventually(t, "count the rooms that wait", func(ctx context.Context) error {
+		request := must(http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/metrics", nil))
+		request.Header.Set("Authorization", "Bearer "+n.api.Key)
+		answer, err := s.http.Do(request)
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if text := string(must(io.ReadAll(answer.Body))); !strings.Contains(text, `relay="elder"} 1`) || !strings.Contains(text, `relay="first-2"} 1`) {
+			return errors.New("the metrics do not show both relays")
+		}
+		return nil
+	})
 	expectAnswer(t, err, api.CodePending, "relays forget elder")
 	expectAnswer(t, n.api.RemoveMember(t.Context(), "running", "ann"), api.CodePending, "relays forget elder")
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "here", "ann") })

@@ -47,6 +47,18 @@ func (s *Store) ReplacedBy(other string) {
 	s.Abandon(fmt.Errorf("it was rebuilt, since its identity was %s and is now %s: restart this node", s.Identity(), other))
 }
 
+// Yield is Abandon for a store that IsAlone, and that another cluster counts as its own node. One that holds rooms
+// only warns: it may be the rebuilt store, and that cluster a leftover.
+func (s *Store) Yield(reason error) {
+	if member.HoldsNoRoom(context.Background(), func(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+		return pb.NewKVClient(s.own.conn).Range(ctx, request)
+	}) {
+		s.Abandon(reason)
+		return
+	}
+	s.warning.Do(func() { s.log.Error("two stores are running; this one holds rooms, so it goes on", "conflict", reason) })
+}
+
 // Abandon fails the Store, which makes no further call.
 func (s *Store) Abandon(reason error) {
 	s.replaced.Store(true)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -89,4 +90,27 @@ func decodeRoom(kv *mvccpb.KeyValue) (room.Room, error) {
 	}
 	r.Revision = kv.ModRevision
 	return r, nil
+}
+
+// AssignedToOthers lists the relays that rooms name, apart from the given ones.
+func (s *Store) AssignedToOthers(ctx context.Context, known []string) (others []string, err error) {
+	prefixes := make([]string, len(known))
+	for i, relay := range known {
+		prefixes[i] = assignedTo(relay)
+	}
+	slices.Sort(prefixes)
+	// Only the gaps between the known relays' keys are read, and those are nearly always empty.
+	from := []byte(layout.Assigned)
+	for _, to := range append(prefixes, string(prefixEnd(layout.Assigned))) {
+		found, err := s.read(ctx, &pb.RangeRequest{Key: from, RangeEnd: []byte(to), KeysOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range found.Kvs {
+			relay, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), layout.Assigned), "/")
+			others = append(others, relay)
+		}
+		from = prefixEnd(to)
+	}
+	return slices.Compact(others), nil
 }

@@ -9,7 +9,7 @@
 **Cause.** A store of one is a valid setup, and nothing looked for signs of a larger one.
 
 **Fix.** A store of one has no peers, so a call from one is such a sign. If raft dials it, it asks the caller for a read through the quorum. If a relay of
-another store pings it, it asks that relay to probe its store. If either succeeds, it exits and names the setting. It makes no call for 0.4 s after its store
+another store pings it, it asks that relay to probe its store. If either succeeds, and [it holds no room](old-store-ends-new.md), it exits and names the setting. It makes no call for 0.4 s after its store
 has started, which is four pings.
 
 **Test.** `TestAStoreOfOneInAMembersPlaceStopsAndEndsNobody`, `TestANodeWithItsOwnStoreInARelaysPlaceStops`.

@@ -7,9 +7,12 @@ import (
 	"net/http"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // All nodes have one certificate, and an address can change hands. So each request names
@@ -76,19 +79,27 @@ func (m *server) noteCaller(r *http.Request) {
 }
 
 // awaitLargerStore returns once a store of one finds that it stands in the place of a member of a store that has a leader.
-// A member that is left over from before a rebuild has none.
-func (m *server) awaitLargerStore(ctx context.Context) error {
+// One that holds rooms stays, since that store may be left over from before a rebuild.
+func (m *server) awaitLargerStore(ctx context.Context, etcd *running) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case address := <-m.callers:
-			if m.serves(ctx, address) {
+			if m.serves(ctx, address) && HoldsNoRoom(ctx, etcd.Range) {
 				return dismissalError(fmt.Sprintf("this node would run a store of its own, but the running store of %s counts it as a member: "+
 					"give it the same --store-members as the other nodes", address))
 			}
 		}
 	}
+}
+
+// HoldsNoRoom reports whether a store is known to have nothing that would be lost with it.
+func HoldsNoRoom(ctx context.Context, read func(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error)) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	found, err := read(ctx, &pb.RangeRequest{Key: []byte(layout.Rooms), RangeEnd: []byte(strings.TrimSuffix(layout.Rooms, "/") + "0"), CountOnly: true})
+	return err == nil && found.Count == 0
 }
 
 func (m *server) serves(ctx context.Context, address string) bool {

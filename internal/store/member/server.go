@@ -91,7 +91,7 @@ func (m *server) run(ctx context.Context) error {
 	m.waiting.Store(new("waiting for a leader"))
 	etcd := m.etcd.Load()
 	unfit := make(chan error, 3)
-	go func() { unfit <- m.awaitLargerStore(ctx) }()
+	go func() { unfit <- m.awaitLargerStore(ctx, etcd) }()
 	go func() { unfit <- m.awaitDamage(ctx, etcd) }()
 	go func() { unfit <- m.awaitOtherStore(ctx, etcd) }()
 	go m.keepPace(ctx, etcd)
