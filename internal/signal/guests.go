@@ -59,6 +59,8 @@ type Guest struct {
 // Hosted is the standby's reply to a Mirror.
 type Hosted struct {
 	Offers map[string]protocol.StandbySDP `json:"offers,omitempty"` // by client
+	// Unheard holds, by client, a state that the standby was told and the owner seems to have missed.
+	Unheard map[string]Word `json:"unheard,omitempty"`
 	// Warm says that every guest is connected, and has answered the offer of every stream.
 	Warm bool `json:"warm,omitempty"`
 }
@@ -171,10 +173,13 @@ func (l *lesson) awaitReply(s *session, began time.Time) {
 }
 
 func (l *lesson) offerGuests(guests []Guest) Hosted {
-	hosted := Hosted{Offers: map[string]protocol.StandbySDP{}, Warm: true}
+	hosted := Hosted{Offers: map[string]protocol.StandbySDP{}, Unheard: map[string]Word{}, Warm: true}
 	for _, guest := range guests {
 		s := l.guestSession(guest)
 		hosted.Warm = hosted.Warm && s != nil && s.ready()
+		if s != nil && s.ownerIsBehind() {
+			hosted.Unheard[s.client] = Word{s.state, ageOf(s.said.state)}
+		}
 		if s == nil || !guest.WantsOffer {
 			continue
 		}

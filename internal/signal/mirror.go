@@ -116,6 +116,7 @@ func (l *lesson) mirrorRound() {
 
 	for _, call := range calls {
 		l.settle(call)
+		l.takeUnheard(call)
 		for s, offer := range offers {
 			if part, ok := call.hosted.Offers[s.client]; ok {
 				offer.Standbys = append(offer.Standbys, part)

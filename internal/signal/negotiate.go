@@ -77,10 +77,15 @@ func (s *session) awaitAnswer(within time.Duration, latest time.Time) {
 			return
 		}
 		n.stalls = min(n.stalls+1, mostStalls)
-		s.lesson.hub.count("sockets_stalled")
-		k.hangUp(nil, 0)
-		s.socket, s.socketless = nil, time.Now()
+		s.dropSocket()
 	})
+}
+
+// dropSocket closes a socket that seems stalled, and keeps the session for the next.
+func (s *session) dropSocket() {
+	s.lesson.hub.count("sockets_stalled")
+	s.socket.hangUp(nil, 0)
+	s.socket, s.socketless = nil, time.Now()
 }
 
 // nextOffer returns the session's next offer, and whether one is due.

@@ -65,3 +65,44 @@ func TestAnOlderWordThatReachedTheOwnerLateDoesNotOutlastTheTakeover(t *testing.
 		t.Errorf("%+v and %+v hold", s.state, s.views)
 	}
 }
+
+func TestAStateThatReachesOnlyTheStandbyIsPassedToTheOwner(t *testing.T) {
+	for toldOwnerAgo, stillMuted := range map[time.Duration]bool{time.Minute: false, time.Millisecond: true} {
+		muted := protocol.State{AudioMuted: true}
+		owner, onOwner := idleSession(t)
+		owner.hub, owner.sessions = &Hub{}, []*session{onOwner}
+		onOwner.mirrored, onOwner.socket, onOwner.state = true, nil, muted
+
+		asked := make(chan string, 1)
+		standby, s := idleSession(t)
+		standby.hub, standby.sessions, s.mirrored = &Hub{Directory: askingOwner{asked: asked}}, []*session{s}, true
+		standby.record.Owner = "owner"
+		standby.takeWords(s, Guest{State: muted, StateAge: time.Minute})
+		s.handle(s.socket, protocol.Message{Type: protocol.TypeState, State: &protocol.State{}})
+		select {
+		case <-asked:
+		case <-time.After(time.Minute):
+			t.Fatal("the owner was never asked")
+		}
+		standby.mu.Lock()
+		hosted := standby.offerGuests([]Guest{{}})
+		s.ended = true
+		standby.mu.Unlock()
+		onOwner.said.state = time.Now().Add(-toldOwnerAgo)
+		if owner.takeUnheard(&mirrorCall{hosted: hosted}); onOwner.state.AudioMuted != stillMuted {
+			t.Errorf("the owner was told of a mute %v ago, and goes by %+v", toldOwnerAgo, onOwner.state)
+		}
+	}
+}
+
+type askingOwner struct {
+	Directory
+	asked chan string
+}
+
+func (a askingOwner) AskOwner(roomID string) {
+	select {
+	case a.asked <- roomID:
+	default:
+	}
+}

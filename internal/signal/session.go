@@ -115,6 +115,7 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeState:
 		from.saidState, from.state, s.said.state = true, *m.State, time.Now()
 		l.setState(s, *m.State)
+		l.passUpSoon(s)
 	case protocol.TypeView:
 		from.saidViews, from.views, s.said.views = true, m.Views, time.Now()
 		l.setViews(s, m.Views)

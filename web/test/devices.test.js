@@ -124,6 +124,16 @@ for (const kind of /** @type {const} */ (["microphone", "camera"])) {
     assert.equal(raw?.readyState, "ended");
   });
 
+  test(`after a mute, the ${kind} takes the place of the page's own track only once the page has stopped that`, async () => {
+    const [device, own] = [new Device(kind, () => {}), ownTrack(kind)];
+    for (const source of [true, own, false, true]) await device.set(source);
+    assert.equal(device.track, own);
+    await device.set(false);
+    own.stop();
+    await device.set(true);
+    assert.deepEqual([device.track?.label, device.track?.readyState], ["default", "live"]);
+  });
+
   test(`what is no source of a ${kind} is refused, and switches nothing on`, async () => {
     const device = new Device(kind, () => {});
     for (const source of [undefined, 0, {}, ownTrack(kind === "camera" ? "microphone" : "camera")]) {
