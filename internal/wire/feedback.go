@@ -66,6 +66,9 @@ func (p RTCP) TransportFeedback(buf []Arrival, near time.Duration) (base uint16,
 	return base, buf[:count], true
 }
 
+// FeedbackCount numbers a sender's transport-wide reports. Call it once TransportFeedback has accepted the packet.
+func (p RTCP) FeedbackCount() uint8 { return p.bytes[feedbackHeaderSize+7] }
+
 func chunkLength(chunk uint16) int {
 	switch {
 	case chunk&chunkVector == 0:

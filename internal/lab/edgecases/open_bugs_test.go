@@ -7,7 +7,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestAPublisherIsSlowedToItsPolicersRate(t *testing.T) {
@@ -46,26 +45,4 @@ rooms: [{name: pairs, count: 30, people: [{link: thin}, {link: clean, camera: fa
 			})
 		})
 	}
-}
-
-// Chromium confirms only about half of the packets that come after a report has missed them. Losing every other report does the same.
-func TestReorderingIsNotReportedAsLoss(t *testing.T) {
-	loss, reports := 0.0, 0
-	simulate(t, `
-duration: 20s
-media: {client: sdk, adapts: true}
-links: {bonded: {delay: 20ms, down: 20Mbps, reorder: 0.5, reorder_by: 60ms}}
-rooms: [{name: pair, people: [{link: clean}, {link: bonded, camera: false}]}]
-`, sim.Options{Tap: func(p sim.Packet) bool {
-		if p.Person != student || len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP && p.Up)) == 0 {
-			return true
-		}
-		loss, reports = p.Peer.Stats().Loss, reports+1
-		return reports%2 == 0
-	}})
-	knownbug.Expect(t, "reordering-counts-as-loss", func(t testing.TB) {
-		if loss > 0.02 {
-			t.Errorf("the relay reports a loss of %.2f", loss)
-		}
-	})
 }

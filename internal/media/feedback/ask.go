@@ -51,7 +51,7 @@ func (p *Path) WatchCrowding(now, waited time.Duration) {
 }
 
 // Ask returns how many numbers the next send should ask to have reported, or zero. That is all
-// that no report has covered, so a lost report costs nothing. The send must then have the flag Asks.
+// that no report has covered, so a lost report costs nothing, and those that may still come late. The send must then have the flag Asks.
 func (p *Path) Ask(now time.Duration) (count uint16) {
 	a := &p.asking
 	if now < a.nextAt || p.Down.Share() < askAbove || p.recovering() || !a.answered && a.trials >= mostTrials {
@@ -60,7 +60,7 @@ func (p *Path) Ask(now time.Duration) (count uint16) {
 	if a.nextAt = now + a.gap(now); !a.answered {
 		a.nextAt, a.trials = now+trialGap, a.trials+1
 	}
-	return uint16(min(p.sends.End()+1-p.unreported, mostAsked))
+	return uint16(min(p.sends.End()+1-p.unsettled(now), mostAsked))
 }
 
 func (a *asking) gap(now time.Duration) time.Duration {
