@@ -27,7 +27,6 @@ type ceiling struct {
 // ceilings are by scenario and bound. Each bound is still checked, as expected to fail.
 var ceilings = map[string]map[string]ceiling{
 	"real-lessons": {"lecture.page_p99_ms": {"slow-first-page", 6500}},
-	"up-thin":      {"lossy.frozen": {"untimed-audio-freezes-thin-uplink", 0.205}},
 }
 
 func TestEveryScenarioThatNeedsNoClusterMeetsItsBounds(t *testing.T) {
