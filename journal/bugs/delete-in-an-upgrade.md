@@ -14,4 +14,4 @@
 
 **Cost:** such rooms do not expire until the last node of bcdecc3 is upgraded or forgotten.
 
-**What failed:** nothing was tried in vain. A node of bcdecc3 or ce391a4 that reaches the store can still remove the record by its own rule, which no change here can alter.
+**What failed:** nothing was tried in vain. A node of bcdecc3 or ce391a4 that reaches the store can still remove the record by its own rule, which no change here can alter. One run with an owner of bcdecc3 on the store's side of the cut did not show that: the deletion stayed pending for all of 60 s.

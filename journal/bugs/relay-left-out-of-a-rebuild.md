@@ -1,6 +1,6 @@
 # A relay that was cut off during a rebuild served a removed member
 
-**State:** partly fixed: for the lessons that the backup shows. No fix can exist for the rest.
+**State:** partly fixed: for the lessons that the backup shows. Of the rest, a relay that was registered at the backup could be waited for, and a later one cannot.
 
 **Found by:** the audit, in its generated rounds.
 
@@ -16,4 +16,4 @@ A lesson that began or moved after the backup is in no record that the new store
 
 **Cost:** a backup with running lessons that is restored where one of their relays is not registered, as on new machines, stores every room and then exits with an error. `relays forget` for each relay that it names ends that.
 
-**What failed:** nothing.
+**What failed:** nothing that was built. A backup could name every registered relay, and each restored room wait for those that have not come back. As former owners that is a copy of each room for each such relay: 5.5 million for 150,000 rooms, if 37 of 40 relays have yet to start. One mark in the registry, as in an upgrade, would avoid that, and is untried.
