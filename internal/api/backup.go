@@ -95,9 +95,9 @@ func (s *server) restore(r *http.Request) (any, error) {
 		if (record.Revision == 0 || record.Closed) && !stored {
 			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
 			record.AwaitCarriers(saved[record.ID], registered)
-			record.NoteCall(call, s.Clock.Now())
+			record.Calls.Note(call, s.Clock.Now())
 		}
-		kept[record.ID] = !record.ChangedBy(call.ID)
+		kept[record.ID] = !record.Calls.Has(call.ID)
 		return nil
 	}) {
 		switch {

@@ -16,7 +16,8 @@ type Cluster interface {
 	// Relays lists every relay with its load.
 	Relays(ctx context.Context) ([]Relay, error)
 	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
-	Drain(ctx context.Context, relay string, drain bool) error
+	// Admit edits the relay's recent calls, and its error abandons the change.
+	Drain(ctx context.Context, relay string, drain bool, admit func(*room.Calls) error) error
 	// Forget declares a relay gone for good, or returns ErrNoRelay or RelayAlive.
 	Forget(ctx context.Context, relay string) error
 	// Stats asks the room's owner for its people's samples. Only the ID of each

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -39,11 +40,11 @@ var (
 	}
 	errOvertaken = &Error{
 		Code:    CodeUnavailable,
-		Message: "a later call changed the room while this one waited" + repeatIt,
+		Message: "a later call changed the same thing while this one waited" + repeatIt,
 	}
 	errMayBeCopy = &Error{
 		Code:    CodeUnavailable,
-		Message: "the same call was carried out before, and this may be a late copy that would undo a change since; repeat it",
+		Message: "the same call was made before, and this may be a late copy that would undo a change since; repeat it",
 	}
 )
 
@@ -116,33 +117,50 @@ func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (roo
 	ctx, cancel := whileWanted(r)
 	defer cancel()
 	c := callOf(r)
-	return s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {
+	var refusal error
+	stored, err := s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {
 		now := s.Clock.Now()
-		if err := c.refuseIfLate(*record, now, adds); err != nil {
-			return err
+		if refusal = c.refuseIfLate(*record, now, adds); refusal != nil {
+			return refusal
 		}
-		record.NoteCall(c.noted(now), now)
-		return edit(record)
+		edited, noted := record.Clone(), c.noted(now)
+		if refusal = edit(&edited); refusal == nil {
+			*record = edited
+		}
+		// A refusal is stored too, or a copy of the call could pass once the room has changed.
+		noted.Refused = refusal != nil && !errors.Is(refusal, store.ErrNotFound) // deleting a missing room succeeds
+		if record.Calls.Note(noted, now); refusal != nil && record.Revision == 0 {
+			return store.ErrNotFound
+		}
+		return nil
 	})
+	if refusal != nil && (err == nil || errors.Is(err, store.ErrNotFound)) {
+		err = refusal
+	}
+	return stored, err
 }
 
 // refuseIfLate keeps a call from undoing one that may have been sent after it. A caller
 // who is still waiting repeats it, and the repeat is known to be later.
 func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) error {
-	noted, heard := c.noted(now), now.Add(-time.Since(c.heard))
-	// What lies further ahead went by a clock that has been corrected, and must not bar calls until then.
-	if record.CopyBetween(noted, heard, now.Add(maxSkew)) {
-		return errMayBeCopy
-	}
-	if c.hasDeadline {
-		return nil
+	if err := c.refuseIfUndoing(record.Calls, now); err != nil || c.hasDeadline {
+		return err
 	}
 	for _, m := range adds {
-		if record.RemovedBetween(m.ID, heard, now.Add(maxLead)) {
+		if record.RemovedBetween(m.ID, now.Add(-time.Since(c.heard)), now.Add(maxLead)) {
 			return errMayPrecedeRemoval
 		}
 	}
-	if later := now.Add(together - time.Since(c.sent)); later.Before(now) && record.RivalBetween(noted, later, now.Add(maxSkew)) {
+	return nil
+}
+
+func (c *call) refuseIfUndoing(calls room.Calls, now time.Time) error {
+	noted, later := c.noted(now), now.Add(together-time.Since(c.sent))
+	// What lies further ahead went by a clock that has been corrected, and must not bar calls until then.
+	switch until := now.Add(maxSkew); {
+	case calls.CopyBetween(noted, now.Add(-time.Since(c.heard)), until):
+		return errMayBeCopy
+	case !c.hasDeadline && later.Before(now) && calls.RivalBetween(noted, later, until):
 		return errOvertaken
 	}
 	return nil

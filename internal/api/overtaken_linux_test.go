@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -131,7 +133,7 @@ func TestALaterChangeOfAnotherPartRefusesNothing(t *testing.T) {
 	record, err := r.stores.Stores[0].Get(t.Context(), "a")
 	must(t, err)
 	now := time.Now().Add(time.Second)
-	record.NoteCall((&call{id: "later", part: "members/tutor", arrived: time.Now()}).noted(now), now)
+	record.Calls.Note((&call{id: "later", part: "members/tutor", arrived: time.Now()}).noted(now), now)
 	for part, want := range map[string]error{"members/tutor": errOvertaken, "": errOvertaken, "members/pupil": nil, "budget": nil} {
 		sent := time.Now().Add(-300 * time.Millisecond)
 		if got := (&call{id: "held", part: part, heard: sent, sent: sent}).refuseIfLate(record, now, nil); !errors.Is(got, want) {
@@ -198,6 +200,55 @@ func TestAProxysLateCopyOfADeletionDeletesNoLaterRoom(t *testing.T) {
 		r.ratio(id)
 		first.expect("a repeat by a caller who is waiting", first.call("DELETE rooms/"+id, ""), http.StatusNoContent)
 	}
+}
+
+func TestAProxysLateCopyOfARefusedCallChangesNothing(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	r.lesson("full")
+	for i := range room.MaxMembers - 2 {
+		must(t, errOf(r.PutMember(t.Context(), "full", Member{ID: fmt.Sprint("m", i)})))
+	}
+	for id, status := range map[string]int{"full": http.StatusConflict, "missing": http.StatusNotFound} {
+		first, second := r.dial(node), r.dial(node)
+		first.deadline = time.Now().Add(time.Hour).Format(time.RFC3339)
+		second.deadline = first.deadline
+		time.Sleep(5 * kernelTick)
+		route := "PUT rooms/" + id + "/members/ninth"
+		second.expect("the proxy's second copy", second.call(route, ""), status)
+		if id == "full" {
+			must(t, r.RemoveMember(t.Context(), id, "m0"))
+		} else {
+			r.lesson(id)
+		}
+		first.expect("the first copy", first.call(route, ""), http.StatusServiceUnavailable)
+		first.expect("a repeat by a caller who is waiting", first.call(route, ""), http.StatusCreated)
+	}
+}
+
+func TestAHeldAdditionUndoesNoRemovalFromTheRoomsPredecessor(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	held := r.dial(node)
+	time.Sleep(5 * kernelTick)
+	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+	must(t, r.DeleteRoom(t.Context(), "a"))
+	must(t, errOf(r.PutRoom(t.Context(), "a", RoomChange{})))
+	held.expect("the addition", held.call("PUT rooms/a/members/pupil", ""), http.StatusServiceUnavailable)
+}
+
+func TestAProxysLateCopyOfADrainUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	first, second := r.dial(node), r.dial(node)
+	time.Sleep(5 * kernelTick)
+	second.expect("the proxy's second copy", second.call("PUT relays/n0/drain", ""), http.StatusNoContent)
+	must(t, r.Drain(t.Context(), "n0", false))
+	first.expect("the first copy", first.call("PUT relays/n0/drain", ""), http.StatusServiceUnavailable)
 }
 
 func TestACallOnAnOldConnectionBarsCallsFromBeforeItsArrival(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -23,7 +24,15 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 func (s *server) drain(r *http.Request) (any, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	return nil, s.Cluster.Drain(ctx, r.PathValue("relay"), r.Method == http.MethodPut)
+	c := callOf(r)
+	return nil, s.Cluster.Drain(ctx, r.PathValue("relay"), r.Method == http.MethodPut, func(calls *room.Calls) error {
+		now := s.Clock.Now()
+		if err := c.refuseIfUndoing(*calls, now); err != nil {
+			return err
+		}
+		calls.Note(c.noted(now), now)
+		return nil
+	})
 }
 
 func (s *server) forgetRelay(r *http.Request) (any, error) {

@@ -26,6 +26,7 @@ import (
 type fakeCluster struct {
 	stuck, draining atomic.Bool
 	applied         atomic.Int64
+	calls           room.Calls
 	// meanwhile, if set, runs once between a confirmation and its answer.
 	meanwhile func()
 }
@@ -48,9 +49,12 @@ func (c *fakeCluster) Relays(context.Context) ([]Relay, error) {
 	return []Relay{{Name: "n0", Alive: true, Draining: c.draining.Load()}}, nil
 }
 
-func (c *fakeCluster) Drain(_ context.Context, relay string, drain bool) error {
+func (c *fakeCluster) Drain(_ context.Context, relay string, drain bool, admit func(*room.Calls) error) error {
 	if relay != "n0" {
 		return ErrNoRelay
+	}
+	if err := admit(&c.calls); err != nil {
+		return err
 	}
 	c.draining.Store(drain)
 	return nil

@@ -6,17 +6,18 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
 // Drain implements api.Cluster.
-func (c *Cluster) Drain(ctx context.Context, relay string, drain bool) error {
+func (c *Cluster) Drain(ctx context.Context, relay string, drain bool, admit func(*room.Calls) error) error {
 	_, err := c.config.Store.UpdateRelay(ctx, relay, func(entry *store.Relay) error {
 		if entry.Started.IsZero() {
 			return api.ErrNoRelay
 		}
 		entry.Draining = drain
-		return nil
+		return admit(&entry.Calls)
 	})
 	return err
 }

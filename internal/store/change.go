@@ -47,7 +47,7 @@ func (s *Store) UpdateFrom(ctx context.Context, known room.Room, change Change) 
 // Upsert is Update for a change that will be acknowledged. It writes even if change
 // alters nothing, so that no earlier write to the room can land after it.
 //
-// For a missing room, change gets a new one with its recent Calls, whose Revision is zero. If it then
+// For a missing room, change gets a new one with its recent calls and removals, whose Revision is zero. If it then
 // returns ErrNotFound, the room stays missing, and no earlier creation can land either.
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
 	return s.changeOne(ctx, room.Room{ID: id}, edit{change: change, upsert: true})
@@ -106,11 +106,11 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 		if current[0] == nil {
 			return nil, nil
 		}
-		r, err := decodeRoom(current[0])
+		r, err := decodeRoomOf(id, current[0])
 		if err != nil || !test(r) {
 			return nil, err
 		}
-		missing, err := missingOps(id, r.Calls)
+		missing, err := missingOps(r)
 		return slices.Concat(unassign(id, r.Relays(), nil), []*pb.RequestOp{deleteOp(layout.Rooms + id), deleteOp(layout.Handovers + id)}, missing), err
 	})
 	return err
@@ -132,10 +132,10 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 	}
 	before := room.New(id, time.Now())
 	if current == nil {
-		before.Calls = callsIn(stored.calls)
+		recall(&before, stored.calls)
 	} else {
 		var err error
-		if before, err = decodeRoom(current); err != nil {
+		if before, err = decodeRoomOf(id, current); err != nil {
 			return room.Room{}, nil, err
 		}
 	}
@@ -143,7 +143,7 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 	stored.handOver(&before)
 	after := before.Clone()
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
-		writes, failure := missingOps(id, after.Calls)
+		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
 	} else if err != nil {
 		return before, nil, err

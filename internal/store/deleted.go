@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -11,30 +12,29 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
-// A missing room's recent calls are kept for a sweep interval or two, and a new record starts with them. Otherwise
-// a late call could make a deleted room again, or delete its successor. They are written only with the room's fence.
-
+// A missing room's recent calls and removals are kept for a sweep interval or two, and a new record starts with them.
+// Otherwise a late call could make a deleted room again, or change its successor. They are written only with the room's fence.
 type storedCalls struct {
-	Calls []room.Call `json:"calls"`
+	Calls   room.Calls           `json:"calls"`
+	Removed map[string]time.Time `json:"removed,omitempty"`
 }
 
 // missingOps leaves a room missing, voids every creation in flight, and keeps the room's calls.
-func missingOps(id string, calls []room.Call) ([]*pb.RequestOp, error) {
-	writes := []*pb.RequestOp{fenceOp(layout.Rooms + id)}
-	if len(calls) == 0 {
+func missingOps(r room.Room) ([]*pb.RequestOp, error) {
+	writes := []*pb.RequestOp{fenceOp(layout.Rooms + r.ID)}
+	if len(r.Calls) == 0 {
 		return writes, nil
 	}
-	value, err := json.Marshal(storedCalls{calls})
-	return append(writes, putOp(layout.Calls+id, value)), err
+	value, err := json.Marshal(storedCalls{r.Calls, r.Removed})
+	return append(writes, putOp(layout.Calls+r.ID, value)), err
 }
 
-// callsIn takes a value of layout.Calls, or nil. One that cannot be read must not keep its room from being made.
-func callsIn(stored *mvccpb.KeyValue) []room.Call {
+// recall takes a value of layout.Calls, or nil. One that cannot be read must not keep its room from being made.
+func recall(fresh *room.Room, stored *mvccpb.KeyValue) {
 	var kept storedCalls
-	if stored == nil || unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &kept) }) != nil {
-		return nil
+	if stored != nil && unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &kept) }) == nil {
+		fresh.Calls, fresh.Removed = kept.Calls, kept.Removed
 	}
-	return kept.Calls
 }
 
 // dropCalls deletes those that have not been written since a revision.

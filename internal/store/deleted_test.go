@@ -17,7 +17,7 @@ func TestAMissingRoomsCallsAreKeptUntilASweep(t *testing.T) {
 	const rooms = 130 // more than a step of the sweep
 	for i := range rooms {
 		made, err := s.Upsert(t.Context(), fmt.Sprint("r", i), func(r *room.Room) error {
-			r.NoteCall(room.Call{ID: "made", Sent: time.Now()}, time.Now())
+			r.Calls.Note(room.Call{ID: "made", Sent: time.Now()}, time.Now())
 			return nil
 		})
 		must(t, errors.Join(err, s.Delete(t.Context(), made.ID, func(room.Room) bool { return true })))
@@ -27,7 +27,7 @@ func TestAMissingRoomsCallsAreKeptUntilASweep(t *testing.T) {
 			looked := errors.New("only looked")
 			var known bool
 			_, err := s.Upsert(t.Context(), fmt.Sprint("r", i), func(r *room.Room) error {
-				known = r.ChangedBy("made")
+				known = r.Calls.Has("made")
 				return looked
 			})
 			if !errors.Is(err, looked) {

@@ -30,6 +30,8 @@ type Relay struct {
 	// StoreOnly equals Started if the process hands rooms over only through the store. It is no
 	// plain flag, since an older program that is started in its place would write that back.
 	StoreOnly time.Time `json:"store_only,omitzero"`
+	// Calls holds the latest drains and their ends.
+	Calls room.Calls `json:"calls,omitempty"`
 }
 
 // MayClaim reports whether the node runs the one release whose standbys could take a room without the store.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,7 +24,7 @@ func (s *Store) Get(ctx context.Context, id string) (room.Room, error) {
 	if len(response.Kvs) == 0 {
 		return room.Room{}, ErrNotFound
 	}
-	return decodeRoom(response.Kvs[0])
+	return decodeRoomOf(id, response.Kvs[0])
 }
 
 // Page is a run of rooms in the order of their IDs, Closed ones included.
@@ -82,6 +83,14 @@ func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batc
 }
 
 func assignedTo(relay string) string { return layout.Assigned + relay + "/" }
+
+// decodeRoomOf is for the answer to a read of one room. A damaged etcd can give a sound record of another.
+func decodeRoomOf(id string, kv *mvccpb.KeyValue) (room.Room, error) {
+	if string(kv.Key) != layout.Rooms+id {
+		return room.Room{}, fmt.Errorf("%w: %s was given for room %s", ErrUnreadable, kv.Key, id)
+	}
+	return decodeRoom(kv)
+}
 
 func decodeRoom(kv *mvccpb.KeyValue) (room.Room, error) {
 	var r room.Room

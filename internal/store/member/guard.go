@@ -55,6 +55,9 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 	var mended [][]byte
 	for i, revision := range revisions {
 		kv, err := parseRecord(revision, records[i])
+		if err == nil && end == nil && hasTwin(from, revision) {
+			err = errDamaged
+		}
 		if err == nil && isSound(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
 			if string(kv.Key) == layout.Label && g.label.Load() == nil {
 				g.label.Store(&storedRecord{bytes.Clone(revision), bytes.Clone(records[i])})
@@ -78,6 +81,26 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 		g.badScans.Add(1)
 	}
 	return revisions, mended
+}
+
+// hasTwin reports whether two records of one transaction claim the same place in it. No sum
+// covers that place, and etcd would give either of them for the key that its index has there.
+func hasTwin(from backend.UnsafeReader, revision []byte) bool {
+	number := mvcc.BytesToRev(revision).Main
+	first, end := mvcc.RevToBytes(mvcc.Revision{Main: number}, mvcc.NewRevBytes()), mvcc.RevToBytes(mvcc.Revision{Main: number + 1}, mvcc.NewRevBytes())
+	places, records := from.UnsafeRange(schema.Key, first, end, 0)
+	var claimant []byte
+	for i, place := range places {
+		if !bytes.Equal(place, revision) {
+			continue
+		}
+		// During a commit, etcd has one record both in its buffer and in the file.
+		if claimant != nil && !bytes.Equal(claimant, records[i]) {
+			return true
+		}
+		claimant = records[i]
+	}
+	return false
 }
 
 // isAsFirstSeen passes any record but a deletion that has changed. Each is first seen when it is written, or just after its file was checked.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -108,6 +109,37 @@ func TestNoFlippedBitInARecordChangesWhatAWriteDecides(t *testing.T) {
 				t.Fatalf("bit %d of %s made the write fail", bit, key)
 			}
 			flipAt(path, places, bit/8-2, bit%8)
+		}
+	}
+	if !g.damaged.Load() {
+		t.Error("the damage went unnoticed")
+	}
+}
+
+func TestNoFlippedBitInARecordsPlaceGivesItForAnotherKey(t *testing.T) {
+	t.Parallel()
+	dir, g := t.TempDir(), &guard{}
+	etcd := startBare(dir, g.stand)
+	defer etcd.HardStop()
+	keys := []string{layout.Rooms + "a", layout.Rooms + "b", layout.Rooms + "c", layout.Rooms + "d"}
+	revision := write(t.Context(), etcd, append(keys, padding)...)
+	etcd.KV().Commit()
+	path := datadir.ToBackendFileName(dataDir(dir))
+	for moved := range keys {
+		place := mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: int64(moved)}, mvcc.NewRevBytes())
+		places := placesOf(path, string(place))
+		for bit := range 2 {
+			taken := moved ^ 1<<bit
+			flipAt(path, places, len(place)-1, bit)
+			read := etcd.Backend().ConcurrentReadTx()
+			_, records := g.read(read, schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: int64(taken)}, mvcc.NewRevBytes()), nil, 0)
+			for _, record := range records {
+				if kv := must(parseRecord(place, record)); string(kv.Key) != keys[taken] && checksum.Holds(kv.Key, kv.Value) {
+					t.Errorf("%s passes for %s", kv.Key, keys[taken])
+				}
+			}
+			read.RUnlock()
+			flipAt(path, places, len(place)-1, bit)
 		}
 	}
 	if !g.damaged.Load() {
