@@ -192,6 +192,7 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"PATCH /v1/rooms/b/budget", "", CodeNotFound, ""},
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":-1}`, CodeInvalid, "ttl_seconds"},
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":0}`, CodeInvalid, "ttl_seconds"},
+		{"DELETE /v1/rooms/a?member=pupil", "", CodeInvalid, ""},
 		{"DELETE /v1/rooms/a", `{"member":"pupil"}`, CodeInvalid, "member"},
 		{"DELETE /v1/rooms/a/members/pupil", strings.Repeat(" ", maxBody+1), CodeTooLarge, ""},
 		{"PUT /v1/relays/n0/drain", `{"drain":false}`, CodeInvalid, "drain"},

@@ -85,6 +85,9 @@ func plainChange(handle handler) handler {
 		if _, err := readBody[struct{}](r, maxBody); err != nil {
 			return nil, err
 		}
+		if r.URL.RawQuery != "" { // it may be meant to narrow a deletion
+			return nil, invalid("", "this call takes no query")
+		}
 		return handle(r)
 	})
 }

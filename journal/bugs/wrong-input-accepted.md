@@ -8,7 +8,7 @@
 
 **Cause.** Those handlers read no body, and a zero could not be told from no value.
 
-**Fix.** A change whose body has no fields decodes it like any other. That also covers drains and `forget`. `ttl_seconds` is a pointer.
+**Fix.** A change whose body has no fields decodes it like any other. That also covers drains and `forget`. `ttl_seconds` is a pointer. A later model-run tester deleted a room with `?member=a`, so those calls refuse a query too.
 
 **Test.** The table of refusals in `internal/api/api_test.go`.
 
