@@ -14,4 +14,4 @@
 
 **Cost:** none so far.
 
-**What failed:** no attempt was made, for lack of time.
+**What failed:** four changes of the rules in `pages.go`, on that lecture alone. As it is, 24 of 800 seeds miss the 4 s. A floor of 360 kbit/s for the screen's limit missed 25. One of 250 missed 11, but its worst wait was 9.3 s in place of 6.8, and it would blur the page for everyone. Shorter waits for a page or a queue, and more slack for a repair, missed 6 to 9 of 200, against 6.

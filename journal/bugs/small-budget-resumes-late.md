@@ -14,4 +14,4 @@
 
 **Cost:** none so far.
 
-**What failed:** no attempt was made, for lack of time.
+**What failed:** keeping the whole bucket for the first keyframe, keeping it from audio too, and asking for keyframes without waiting to see each fail. With each, and with all three, some picture of the test's 60 was still not back after 11.5 s on four seeds of four. Its publishers follow no limit, so the relay cannot make their keyframes smaller.

@@ -14,4 +14,14 @@
 
 **Cost:** none so far.
 
-**What failed:** no attempt was made, for lack of time.
+**What failed:** these give the worst resume of 30 lessons, on each of four seeds. None met the 3 s, so none was kept.
+
+| Change | Seconds |
+| --- | --- |
+| None | 4.2 to 8.8 |
+| The inherited estimate also stands for the link's rate | 4.2 to 6.7 |
+| The new owner starts from half of that estimate | 4.0 to 4.2 |
+| A newcomer's keyframe is not waited for as a costly one | 2.9 to 4.4 |
+| The last two together | 3.4 to 3.5 |
+
+So a part of the time is the 2.5 s for which the relay asks for the first, hopeless keyframe.
