@@ -30,6 +30,8 @@ const (
 	leastPrice, mostPrice = priorPrice / 2, priorPrice * 2
 	// More than fewStreams on each shard may show a higher price for as long as they run: the cores are that slow.
 	fewStreams = 5
+	// From tellingBusy on, joins do not explain such a price, and it is believed at once.
+	tellingBusy = 0.2
 	// memoryWeighs as much as this many measured streams on each shard, so that a few thin ones prove little.
 	memoryWeighs = 100
 	// mostOverhead is the share of a core that ticks and joins may take, however few streams there are.
@@ -121,7 +123,10 @@ func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 	}
 	weight := memoryWeighs * e.shards
 	price := (e.bounded(e.usual, u)*u.asPairs() + weight*e.usual) / (u.asPairs() + weight)
-	least := min(e.bounded(0, e.lasting), mostPrice*max(1, e.lasting.asPairs()/(fewStreams*e.shards)))
+	least := e.proven(e.lasting)
+	if present := e.proven(u); present > mostPrice && u.CPU >= tellingBusy*e.cores {
+		least = max(least, present) // or a crowd would be in before the memory had caught up
+	}
 	price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)
@@ -138,6 +143,11 @@ func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 // more may fit in a moment. A lone core cannot afford to keep a crowd waiting for that.
 func (e *Estimator) Filling(booked Lessons) bool {
 	return e.cores >= 2 && e.settled < settledShare*booked.asPairs()
+}
+
+// proven is the least price that a measure shows.
+func (e *Estimator) proven(u Usage) float64 {
+	return min(e.bounded(0, u), mostPrice*max(1, u.asPairs()/(fewStreams*e.shards)))
 }
 
 // bounded returns the price nearest to a guess that a measure allows. Streams cost at most all

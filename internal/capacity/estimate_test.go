@@ -318,3 +318,11 @@ func TestVerySlowCoresAreNotPricedAsFasterOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerySlowCoreIsKnownBeforeItsPriceIsRemembered(t *testing.T) {
+	const price = 0.02
+	pairs := Lessons{20, 20}
+	if b := NewEstimator(1, 1).Bounds(Window, Usage{20 * price, pairs, 20}, pairs); float64(b.Limit)*price > takeoverBusy {
+		t.Errorf("it would let a crowd fill it to %d streams", b.Limit)
+	}
+}
