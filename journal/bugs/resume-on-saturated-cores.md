@@ -1,0 +1,17 @@
+# The browsers' failover test misses its 3 s on two busy cores
+
+**State:** open
+
+**Found by:** The project's browser tests, held to two cores of a loaded machine.
+
+**How it showed:** In "failover in Chromium on mobile15", 5 of 14 resumes took over 3 s, and up to 9.6 s. On five cores of that machine, or on all 32, they took 0.5 to 0.75 s.
+
+**Cause:** Two tabs, three nodes and the link emulator leave two such cores no idle time, even before the fault. The browser takes about two thirds. Which step of the resume then waits was not traced.
+
+**Fix:** None. The test's bound and load are unchanged.
+
+**Test:** `web/test/failover.test.js`, under `taskset` with two cores. It has no marker, since it must pass on a larger machine.
+
+**Cost:** None.
+
+**What failed:** Chromium's still camera at 5 frames a second was no help: 10 of 12 resumes missed, while the machine was busier still.
