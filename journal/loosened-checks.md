@@ -17,13 +17,13 @@ Every writer and checker here is a model. **Read** means that one which wrote ne
 | 13 | Late resends passed, up to the relay's own count. `bench`'s test could skip every run. | None passes. Up to one batch of 64 that the relay counted makes a run unjudged, and more fail it. An unjudged run says so, and is played once more alone. The test fails if none was judged. | Not yet checked |
 | 16 | A freeze of 3 to 10 s on a sound relay was only counted. | It fails the round, as `freezes`. [The bug is open](bugs/long-freeze-on-a-sound-relay.md). | Not yet checked |
 | 19 | A move passed as evening out after 4 s of a third more load. | It needs what the manual says, less a second: 15 s of that, or 5 s and twice the load. | Not yet checked |
-| | So did one to the far end of a cut, and `killchild` cures itself. | Kept. The manual bars only a relay that was paused, heard no peer, missed the store or lost a room, and the far end is none of those. A node restarts its member by itself, so that fault does end. Either move must still even the load out, and go unheard. | Read |
+| | So did one to the far end of a cut, and `killchild` cures itself. | Kept. The manual bars only a relay that was paused, heard no peer, missed the store or lost a room, and the far end need be none of those. A node restarts its member by itself, so that fault does end. Either move must still even the load out, and go unheard. | Read |
 | 20 | A relay that missed a rebuild was excused everything until 10 s after its cut. | Its budgets and ages are judged. It may serve someone only if the restore alone removed them, and is `pending` with that relay's name. Anything else fails as [`left out`](bugs/relay-left-out-of-a-rebuild.md). | Not yet checked |
 | 23 | Clients with no standbys were excused from the 3 s. | They are timed, and [miss it](bugs/cold-resume-is-late.md) on lossy links. A new test shows that, as expected to fail. The old excuse could also hide a wrong start behind five late resumes, and now cannot. | Not yet checked |
 
 Row 13 hid more than it seemed to. Under the race detector on three shared cores, 11 of `bench`'s 12 faults were skipped, and the test passed.
 
-Row 11's first version was wrong twice, and failed two rounds for it. It took any freeze under a budget that cannot repair the link for a violation, also with no fault, though the budget binds first.
+Row 11's first version was wrong twice. It failed two rounds, since it took any freeze under a budget that cannot repair the link for a violation, also with no fault, though the budget binds first.
 It also held that a burst of 1,500 bytes can repair a link that loses three packets in a row. Under that burst and a ratio of 0.25, a picture at 15% loss stood for 3.5 s in an earlier record.
 
 ## The other tests
