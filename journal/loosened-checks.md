@@ -33,7 +33,7 @@ It also held that a burst of 1,500 bytes can repair a link that loses three pack
 | 2 | The cover's picture could step back by the relay's own error. | Restored, and stricter: no step back, also with an offset that is 250 or 350 ms out. [The bug is fixed](bugs/cover-steps-back.md). | Read |
 | 3 | Shedding could take 13 s. | Restored to 1 to 4 s, and 5 s to settle. [The bug is fixed](bugs/slow-shedding.md). The still earlier bound of 2 s fails at the mildest load, which a shard waits out for 3 s on purpose, since a takeover looks the same. | Ran, with both bounds |
 | 5 | Every camera was VP8. | The cover's test runs in AV1 too, and [the wrong blocks](bugs/av1-wrong-blocks.md) have a test that is expected to fail. **In part:** the tests of repair and of withdrawn pictures still use VP8 alone. | Read |
-| 6 | `up-thin` dropped the SDK's lossy rooms, and 20 kbit/s. | Both are back, with their first bounds. The plain client's bound of 0.197 is [now missed](bugs/untimed-audio-freezes-thin-uplink.md), and held to 0.205. That is a new regression, marked as known. | Read |
+| 6 | `up-thin` dropped the SDK's lossy rooms, and 20 kbit/s. | Both are back, with their first bounds. The plain client's bound of 0.197 stays too. It caught [a regression](bugs/untimed-audio-freezes-thin-uplink.md), which is fixed. | Read |
 | 7 | A page could take 6.5 s, against a bound of 4 s. | The bound is checked as [expected to fail](bugs/slow-first-page.md), and the ceiling must go once it is met. **In part:** the ceiling is still 6.5 s, and `sim`'s joins still have no TCP. | Read |
 | 8 | The browsers' failover had no time limit. | Both faults are held to 3 s. A new picture counts only once the old connection is closed. | Read |
 | 9 | Other relays were drained, so that no room could move. | No test does that now. Firefox's cover is checked through a move. | Read |
@@ -47,7 +47,7 @@ It also held that a burst of 1,500 bytes can repair a link that loses three pack
 
 ## Tests that changed since ce391a4
 
-The same model read every other line that was changed or removed in an existing test, up to dfd6a29. These are the ones that ask something else than before.
+The same model read every other line that was changed or removed in an existing test, up to aaabd21. These are the ones that ask something else than before.
 
 | Test | Is it as strict? |
 | --- | --- |
@@ -57,5 +57,6 @@ The same model read every other line that was changed or removed in an existing 
 | `TestAHandshakeClosedJustAsItFinishesEnds` | Not in one respect. It no longer forces one race inside pion, whose `DetachedConn` is no longer used. It closes at four stages instead, and fails on any goroutine that is left. |
 | TURN's connections past the limit | Yes. The limit moved to `connlimit`, and is tested there and through TURN. |
 | `TestStolenTimeIsWorkAndWaitingIsNot` | Replaced with its rule, which was [the bug](bugs/time-that-others-take.md). |
+| `TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf` | No video may pause, as before. Its floor on the load that is admitted fell from 0.55 to 0.5, with a fix that admits fewer lessons. The test is newer than ce391a4. |
 | A `state` with no body, and the roster's word on an absent microphone | The expected answers changed with the product's. Another malformed `state` is still refused. |
 | The rate of the stand-in's audio | Yes. It is timed by the video's stamps, since audio has none now, against the same bound. |
