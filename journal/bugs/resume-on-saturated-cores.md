@@ -14,4 +14,4 @@
 
 **Cost:** None.
 
-**What failed:** Chromium's still camera at 5 frames a second was no help: 10 of 12 resumes missed, while the machine was busier still.
+**What failed:** Chromium's still camera at 5 frames a second was no help: 11 of 12 resumes missed, while the machine was busier still.
