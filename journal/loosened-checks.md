@@ -9,7 +9,7 @@ Every writer and checker here is a model. **Read** means that one which wrote ne
 | # | What had been loosened | What was done | Checked |
 | --- | --- | --- | --- |
 | 1 | A late resume after two moves was only counted. | It fails the round, as `in a row`, or as `resume` past 10 s. [The bug is open](bugs/moves-in-a-row.md), so `make test` reports the first kind as known. | Not yet checked |
-| 4 | Full cores, or any stall, excused a move, a silence or a late resume. CI passed with no round judged. | Full cores excuse nothing. A stall excuses its own length of a gap, and a move only if it took 200 ms of the second before. Such a round is no pass. A cluster that does not start, or admit everyone, fails the round. With no round judged, the test plays up to four others and then fails. | Not yet checked |
+| 4 | Full cores, or any stall, excused a move, a silence or a late resume. CI passed with no round judged. | Full cores excuse nothing. A stall excuses its own length of a gap, and a move only if it took 200 ms of the second before. Such a round is no pass. A cluster that does not start, or admit everyone, fails the round. With no round judged, the test plays up to four others and then fails. It skips, and says so, only on a system that forbids user namespaces or `/dev/net/tun`. | Not yet checked |
 | 11 | Pictures were timed only under the default budget, and direct clients only after a settled fault. | Every resume is timed. A late one under a budget that cannot repair the link fails as [`unrepaired`](bugs/small-budget-resumes-late.md). After a hurried or overlapping fault, a direct client has 3 s from when the cluster is whole. | Not yet checked |
 | 12 | A burst of loss ends in 200 ms of silence. | Kept. The old link lost two in three of TCP's repeats, and the promise is for 15%. Tests hold the rate for dense and for sparse packets. The slow joins that it had shown are real, and `bench real-lessons` still shows them. | Read |
 | | "Whole" waits until everyone hears. | Kept. It moves only the clock of overlapping faults, for which no time is promised, and its own limit of 25 s now covers more. `ready` still strikes before clients have settled. | Read |

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/brightbay/brightrelay/tools/audit/judge"
@@ -47,6 +48,7 @@ func TestShortRoundsFindNothing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays real nodes for over a minute")
 	}
+	needPrivateNetwork(t)
 	o := options{Binary: filepath.Join(t.TempDir(), "brightrelay"), Lessons: fewestLessons}
 	if output, err := exec.Command("go", "-C", "../..", "build", "-buildvcs=false", "-o", o.Binary, "./cmd/brightrelay").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
@@ -77,7 +79,16 @@ func TestShortRoundsFindNothing(t *testing.T) {
 		})
 	}
 	if judged == 0 {
-		t.Error("no round was judged: this machine is too busy, or allows no private network (-short leaves the rounds out)")
+		t.Error("no round was judged: this machine is too busy (-short leaves the rounds out)")
+	}
+}
+
+// needPrivateNetwork skips where the system forbids what a round runs in, as some distributions do for ordinary users.
+func needPrivateNetwork(t *testing.T) {
+	probe := exec.Command("sh", "-c", ": <>/dev/net/tun")
+	probe.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET}
+	if output, err := probe.CombinedOutput(); err != nil {
+		t.Skipf("no round is played, and this is no pass: they need user namespaces and /dev/net/tun (%v %s)", err, output)
 	}
 }
 
