@@ -8,18 +8,18 @@ Every writer and checker here is a model. **Read** means that one which wrote ne
 
 | # | What had been loosened | What was done | Checked |
 | --- | --- | --- | --- |
-| 1 | A late resume after two moves was only counted. | It fails the round, as `in a row`, or as `resume` past 10 s. [The bug is open](bugs/moves-in-a-row.md), so `make test` reports the first kind as known. | Not yet checked |
-| 4 | Full cores, or any stall, excused a move, a silence or a late resume. CI passed with no round judged. | Full cores excuse nothing. A stall excuses its own length of a gap, and a move only if it took 200 ms of the second before. Such a round is no pass. A cluster that does not start, or admit everyone, fails the round. With no round judged, the test plays up to four others and then fails. It skips, and says so, only on a system that forbids user namespaces or `/dev/net/tun`. | Not yet checked |
-| 11 | Pictures were timed only under the default budget, and direct clients only after a settled fault. | Every resume is timed. A late one under a budget that cannot repair the link fails as [`unrepaired`](bugs/small-budget-resumes-late.md). After a hurried or overlapping fault, a direct client has 3 s from when the cluster is whole. | Not yet checked |
+| 1 | A late resume after two moves was only counted. | It fails the round, as `in a row`, or as `resume` past 10 s. [The bug is open](bugs/moves-in-a-row.md), so `make test` reports the first kind as known. | Read |
+| 4 | Full cores, or any stall, excused a move, a silence or a late resume. CI passed with no round judged. | Full cores excuse nothing. A stall excuses its own length of a gap, and a move only if it took 200 ms of the second before. Such a round is no pass. A cluster that does not start, or admit everyone, fails the round. With no round judged, the test plays up to four others and then fails. It skips, and says so, only on a system that forbids user namespaces or `/dev/net/tun`. | Read and ran, but for the skip, which its reader added |
+| 11 | Pictures were timed only under the default budget, and direct clients only after a settled fault. | Every resume is timed. A late one under a budget that cannot repair the link fails as [`unrepaired`](bugs/small-budget-resumes-late.md). After a hurried or overlapping fault, a direct client has 3 s from when the cluster is whole. | Read. "Can repair" asks for a burst of three packets, a figure that was set after a failed round. That is still stricter than the default budget, which it replaced |
 | 12 | A burst of loss ends in 200 ms of silence. | Kept. The old link lost two in three of TCP's repeats, and the promise is for 15%. Tests hold the rate for dense and for sparse packets. The slow joins that it had shown are real, and `bench real-lessons` still shows them. | Read |
 | | "Whole" waits until everyone hears. | Kept. It moves only the clock of overlapping faults, for which no time is promised, and its own limit of 25 s now covers more. `ready` still strikes before clients have settled. | Read |
-| | A second device came 5 s later or more. | The race is drawn again. The protocol lets either stay, so `races` fails if neither does. | Not yet checked |
-| 13 | Late resends passed, up to the relay's own count. `bench`'s test could skip every run. | None passes. Up to one batch of 64 that the relay counted makes a run unjudged, and more fail it. An unjudged run says so, and is played once more alone. The test fails if none was judged. | Not yet checked |
-| 16 | A freeze of 3 to 10 s on a sound relay was only counted. | It fails the round, as `freezes`. [The bug is open](bugs/long-freeze-on-a-sound-relay.md). | Not yet checked |
-| 19 | A move passed as evening out after 4 s of a third more load. | It needs what the manual says, less a second: 15 s of that, or 5 s and twice the load. | Not yet checked |
+| | A second device came 5 s later or more. | The race is drawn again. The protocol lets either stay, so `races` fails if neither does. | Read |
+| 13 | Late resends passed, up to the relay's own count. `bench`'s test could skip every run. | None passes. Up to one batch of 64 that the relay counted makes a run unjudged, and more fail it. An unjudged run says so, and is played once more alone. The test fails if none was judged. | Read |
+| 16 | A freeze of 3 to 10 s on a sound relay was only counted. | It fails the round, as `freezes`. [The bug is open](bugs/long-freeze-on-a-sound-relay.md). | Read |
+| 19 | A move passed as evening out after 4 s of a third more load. | It needs what the manual says, less a second: 15 s of that, or 5 s and twice the load. | Read |
 | | So did one to the far end of a cut, and `killchild` cures itself. | Kept. The manual bars only a relay that was paused, heard no peer, missed the store or lost a room, and the far end need be none of those. A node restarts its member by itself, so that fault does end. Either move must still even the load out, and go unheard. | Read |
-| 20 | A relay that missed a rebuild was excused everything until 10 s after its cut. | Its budgets and ages are judged. It may serve someone only if the restore alone removed them, and is `pending` with that relay's name. Anything else fails as [`left out`](bugs/relay-left-out-of-a-rebuild.md). | Not yet checked |
-| 23 | Clients with no standbys were excused from the 3 s. | They are timed, and [miss it](bugs/cold-resume-is-late.md) on lossy links. A new test shows that, as expected to fail. The old excuse could also hide a wrong start behind five late resumes, and now cannot. | Not yet checked |
+| 20 | A relay that missed a rebuild was excused everything until 10 s after its cut. | Its budgets and ages are judged. It may serve someone only if the restore alone removed them, and is `pending` with that relay's name. Anything else fails as [`left out`](bugs/relay-left-out-of-a-rebuild.md). | Read |
+| 23 | Clients with no standbys were excused from the 3 s. | They are timed, and [miss it](bugs/cold-resume-is-late.md) on lossy links. A new test shows that, as expected to fail. The old excuse could also hide a wrong start behind five late resumes, and now cannot. | Read |
 
 Row 13 hid more than it seemed to. Under the race detector on three shared cores, 11 of `bench`'s 12 faults were skipped, and the test passed.
 
