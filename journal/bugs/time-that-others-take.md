@@ -1,6 +1,6 @@
 # Relays counted processor time that others had taken
 
-**State.** Fixed for shared cores and for rooms that moved. A death on slow cores is much better, but not cured: one run of four that had a verdict still paused 24 of 188 videos, on cores that had slowed by a fifth since admission, before the third was taken. All runs had the clients on one core.
+**State.** Fixed for shared cores, in three runs of three. The rest is much better, but open. After a death on slow cores, one run of five still paused 24 of 188 videos; its relays were past their limits before the third was taken. With all relays slowed alike, one run of five still moved 15 of 87 rooms, for a cause that was not traced. All runs had the clients on one core of a busy machine, and several gave no verdict.
 
 **Found by.** A model-run outside test of faults under load.
 
