@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,12 @@ type guard struct {
 	// deletions maps the revision of each to a checksum, which the record itself lacks.
 	deletions sync.Map
 	wrote     func(size int)
+	// index is etcd's, in memory. Each Restore makes a new one.
+	index func() keyIndex
+}
+
+type keyIndex interface {
+	Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error)
 }
 
 type storedRecord struct{ revision, record []byte }
@@ -39,6 +46,8 @@ type storedRecord struct{ revision, record []byte }
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	kv := guardedKV{etcd.KV(), g}
+	index := pointerTo(kv.WatchableKV, "kvindex").Elem()
+	g.index = func() keyIndex { return index.Interface().(keyIndex) }
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
 	sealIndex(etcd)
@@ -175,9 +184,26 @@ func (tx guardedBatch) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
 	tx.BatchTx.UnsafeSeqPut(bucket, key, value)
 }
 
+// UnsafeDelete keeps a record that is in force. Compaction drops all that the index does not list
+// under the revision that the file has for it, so with a bad bit in that it would leave no trace of a room.
 func (tx guardedBatch) UnsafeDelete(bucket backend.Bucket, key []byte) {
-	if bucket.ID() == schema.Key.ID() && mvcc.IsTombstone(key) {
+	switch {
+	case bucket.ID() != schema.Key.ID():
+	case mvcc.IsTombstone(key):
 		tx.guard.deletions.Delete(string(key))
+	case tx.isInForce(key):
+		tx.guard.damaged.Store(true)
+		return
 	}
 	tx.BatchTx.UnsafeDelete(bucket, key)
+}
+
+func (tx guardedBatch) isInForce(revision []byte) bool {
+	_, records := tx.BatchTx.UnsafeRange(schema.Key, revision, nil, 0)
+	var kv mvccpb.KeyValue
+	if len(records) == 0 || proto.Unmarshal(records[0], &kv) != nil {
+		return false
+	}
+	latest, _, _, err := tx.guard.index().Get(kv.Key, math.MaxInt64)
+	return err == nil && latest.Main == kv.ModRevision
 }

@@ -5,16 +5,19 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -144,6 +147,48 @@ func TestNoFlippedBitInARecordsPlaceGivesItForAnotherKey(t *testing.T) {
 	}
 	if !g.damaged.Load() {
 		t.Error("the damage went unnoticed")
+	}
+}
+
+func TestCompactionKeepsARecordWhoseRevisionIsDamaged(t *testing.T) {
+	t.Parallel()
+	const room = layout.Rooms + "lesson"
+	for name, c := range map[string]struct {
+		offset, bit int
+		isDamage    bool
+	}{
+		"a free place":      {16, 2, true},
+		"another's place":   {16, 0, true},
+		"another revision":  {7, 0, true},
+		"no bit is changed": {},
+	} {
+		dir, g := t.TempDir(), &guard{}
+		etcd := startBare(dir, g.stand)
+		write(t.Context(), etcd, room, padding)
+		write(t.Context(), etcd, layout.Sweep)
+		revision := write(t.Context(), etcd, layout.Barrier, room)
+		write(t.Context(), etcd, layout.Barrier, layout.Sweep)
+		last := write(t.Context(), etcd, layout.Sweep)
+		etcd.KV().Commit()
+		path := datadir.ToBackendFileName(dataDir(dir))
+		if place := mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: 1}, mvcc.NewRevBytes()); c.isDamage {
+			flipAt(path, placesOf(path, string(place)), c.offset, c.bit)
+		}
+		must(etcd.Compact(t.Context(), &pb.CompactionRequest{Revision: last, Physical: true}))
+		var kept []int64
+		read := etcd.Backend().BatchTx()
+		read.LockOutsideApply()
+		must(0, read.UnsafeForEach(schema.Key, func(_, record []byte) error {
+			var kv mvccpb.KeyValue
+			if must(0, proto.Unmarshal(record, &kv)); string(kv.Key) == room {
+				kept = append(kept, kv.ModRevision)
+			}
+			return nil
+		}))
+		read.Unlock()
+		if etcd.HardStop(); !slices.Equal(kept, []int64{revision}) || g.damaged.Load() != c.isDamage {
+			t.Errorf("%s: revisions %v of the room are left, and damage is %v", name, kept, g.damaged.Load())
+		}
 	}
 }
 

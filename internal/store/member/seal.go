@@ -39,11 +39,15 @@ func sealIndex(etcd *etcdserver.EtcdServer) {
 
 // private reaches a field for which etcd has no hook. It panics at the first start if an upgrade of etcd has moved it.
 func private[T any](etcd *etcdserver.EtcdServer, path ...string) *T {
-	field := reflect.ValueOf(etcd)
+	return pointerTo(etcd, path...).Interface().(*T)
+}
+
+func pointerTo(owner any, path ...string) reflect.Value {
+	field := reflect.ValueOf(owner)
 	for _, name := range path {
 		field = field.Elem().FieldByName(name)
 	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer())
 }
 
 type sealingIndexer struct{ cindex.ConsistentIndexer }
