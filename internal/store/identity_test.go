@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -125,6 +126,36 @@ func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {
 	if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
 		t.Errorf("the disk that was set aside holds %v, %v", rooms, err)
 	}
+}
+
+func TestFourEmptyDisksDoNotOutvoteTheAbsentFifth(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 5)
+	put(t, c.Stores[4], "saved", "", "")
+	stopAll(c)
+	for i := range 4 {
+		must(t, os.RemoveAll(c.Dir(i)))
+		c.Start(i)
+	}
+	var answer error
+	eventually(t, "an answer, or a wait for the fifth", func() bool {
+		_, answer = c.Stores[0].Get(t.Context(), "saved")
+		return !errors.Is(answer, store.ErrUnavailable) || strings.Contains(fmt.Sprint(c.Stores[0].Ready(t.Context())), "waiting for [n4]")
+	})
+	if errors.Is(answer, store.ErrNotFound) { // the fifth yields, and its database must be kept
+		c.Start(4)
+		c.AwaitReady()
+		c.Stop(4)
+		bringBack(t, filepath.Join(c.Dir(4), "store", "etcd"), filepath.Join(c.Dir(4), "store", "earlier"))
+	}
+	if rooms, _, err := store.Salvage(t.Context(), c.Dir(4)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
+		t.Fatalf("the fifth disk holds %v, %v", rooms, err)
+	}
+	knownbug.Expect(t, "four-blank-disks", func(t testing.TB) {
+		if errors.Is(answer, store.ErrNotFound) {
+			t.Error("a store with no rooms has answered")
+		}
+	})
 }
 
 // Raft must not hear that member, whose term and log would win. The founder is absent too.

@@ -1,6 +1,6 @@
 # Four empty disks of five found a new store while the fifth member is away
 
-**State:** left as it is. The promise covers one bad disk, and the fifth disk's data is kept.
+**State:** open. The promise covers one bad disk, and the fifth disk's data is kept.
 
 **Found by:** a model-run outside test of ce391a4, as a lead.
 
@@ -10,7 +10,7 @@
 
 **Fix:** none. Waiting for all five would keep a rebuild waiting for a machine that is gone. Had the fifth been running, no member would have started.
 
-**Test:** `TestOnlyTheFirstOfThosePresentFoundsAStore` in `internal/store/member` holds the present rule.
+**Test:** `TestFourEmptyDisksDoNotOutvoteTheAbsentFifth` in `internal/store` is expected to fail. That the fifth disk can still be salvaged must hold.
 
 **Cost:** none.
 
