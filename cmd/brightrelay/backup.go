@@ -43,7 +43,8 @@ func (c *backupCommand) Run() error {
 	var incomplete error
 	if len(badKeys) > 0 {
 		path += incompleteSuffix
-		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read, so their rooms may be missing from %s, or out of date",
+		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read, so their rooms may be missing from %s, or out of date: "+
+			"a removed member or a deleted room may be back",
 			c.File, badKeys, path)
 	}
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Rooms: rooms}

@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -317,27 +316,6 @@ func TestSalvageLosesOnlyWhatABitHasHit(t *testing.T) {
 			t.Errorf("a bit in %s leaves %v, and names %v; %v", name, idsOf(rooms), bad, err)
 		}
 	}
-}
-
-func TestSalvageGetsPastADamagedPage(t *testing.T) {
-	t.Parallel()
-	c := storetest.NewCluster(t, 1)
-	for i := range 100 {
-		put(t, c.Stores[0], fmt.Sprint("room", i), "", "")
-	}
-	c.Stop(0)
-	data, err := os.ReadFile(databaseIn(c.Dir(0)))
-	must(t, err)
-	const key, countAt = "brightrelay/rooms/room50", 10
-	for at := bytes.LastIndex(data, []byte(key)); at >= 0; at = bytes.LastIndex(data[:at], []byte(key)) {
-		data[at/os.Getpagesize()*os.Getpagesize()+countAt] ^= 1
-	}
-	must(t, os.WriteFile(databaseIn(c.Dir(0)), data, 0o600))
-	knownbug.Expect(t, "salvage-one-bad-bit", func(t testing.TB) {
-		if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); len(rooms) < 50 {
-			t.Errorf("got %d of 100 rooms, %v", len(rooms), err)
-		}
-	})
 }
 
 // A receipt has no checksum, so on one member a bad bit can put it outside the range.

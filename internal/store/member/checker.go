@@ -99,7 +99,6 @@ func walkDatabase(path string, visit func(bucket, key, value []byte) error) erro
 // checkCounts finds the one fault that passes both bbolt's check and the checksums: a page that
 // counts too few elements, and so hides records. The first key must lie just behind the last element.
 func checkCounts(tx *bolt.Tx) error {
-	const elementSize = 16
 	firstOffsetAt := map[string]int64{"branch": 16, "leaf": 20}
 	file, err := os.Open(tx.DB().Path())
 	if err != nil {

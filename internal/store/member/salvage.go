@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,7 +36,7 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 		return nil, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	disk, bad, err := readSalvageable(source)
+	disk, bad, err := readSalvageable(source, scratch)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -65,20 +66,30 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 	}
 }
 
-// readSalvageable needs only the database's pages to be whole.
-func readSalvageable(dir string) (_ stoppedDisk, badKeys []string, _ error) {
+// readSalvageable gets what it can from a disk. If the database has to be rebuilt, that is done in scratch.
+func readSalvageable(dir, scratch string) (_ stoppedDisk, badKeys []string, _ error) {
 	disk, err := readStopped(dir)
 	if err == nil || errors.As(err, new(badRecordsError)) {
 		return disk, disk.db.Bad, nil
 	}
-	disk.path = datadir.ToBackendFileName(dir)
-	if disk.db, err = readDatabase(disk.path); err != nil && !errors.As(err, new(badRecordsError)) {
+	original := datadir.ToBackendFileName(dir)
+	disk.path = original
+	if disk.db, err = readDatabase(original); errors.Is(err, errNotChecked) {
 		return disk, nil, err
+	} else if damage := err; err != nil && !errors.As(err, new(badRecordsError)) {
+		disk.path = filepath.Join(scratch, "rebuilt")
+		if disk.db, err = rebuildDatabase(original, disk.path); err != nil {
+			return disk, nil, errors.Join(damage, err)
+		}
 	}
 	if disk.log, err = scavengeLog(dir, disk.db); err != nil {
 		return disk, nil, err
 	}
-	return disk, append(disk.db.Bad, fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index)), nil
+	lost := fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index)
+	if disk.path != original {
+		lost = "a damaged page, which may have held any room's last change or deletion"
+	}
+	return disk, append(disk.db.Bad, lost), nil
 }
 
 func copyCommitted(disk stoppedDisk, to string) error {
@@ -97,5 +108,5 @@ func copyCommitted(disk stoppedDisk, to string) error {
 	_, err = original.WriteTo(file)
 	state := disk.log.diskState()
 	disk.log.state.Term, disk.log.state.Commit = &state.Term, &state.Last.Index
-	return errors.Join(err, file.Close(), mendGarbled(file.Name(), disk.db.Garbled), disk.log.write(to))
+	return errors.Join(err, file.Close(), mendCopy(file.Name(), disk.db), disk.log.write(to))
 }

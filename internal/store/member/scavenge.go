@@ -1,9 +1,11 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"hash/crc32"
+	"math"
 	"path/filepath"
 
 	bolt "go.etcd.io/bbolt"
@@ -55,17 +57,30 @@ func (l *raftLog) add(record *walpb.Record) {
 	}
 }
 
-// mendGarbled puts stand-ins in a copy of a database, for the records that etcd could not start on.
-func mendGarbled(path string, revisions [][]byte) error {
+// mendCopy lets etcd start on a copy of a database. It puts stand-ins for garbled
+// records, and replaces etcd's own, which have no checksums and can make it panic.
+func mendCopy(path string, checked database) error {
 	db, err := bolt.Open(path, 0o600, &bolt.Options{NoFreelistSync: true})
 	if err != nil {
 		return err
 	}
-	return errors.Join(db.Update(func(tx *bolt.Tx) (err error) {
+	var own []entry
+	err = db.Update(func(tx *bolt.Tx) (err error) {
 		records := tx.Bucket(schema.Key.Name())
-		for _, revision := range revisions {
+		for _, revision := range checked.Garbled {
 			err = errors.Join(err, records.Put(revision, standIn(revision, records.Get(revision))))
 		}
+		if err != nil || len(checked.Voters) == 0 { // then the log has the members
+			return err
+		}
+		meta := tx.Bucket(schema.Meta.Name())
+		own, err = ownRecords(func(key []byte) []byte { return bytes.Clone(meta.Get(key)) }, math.MaxInt64)
+		for _, bucket := range schema.AllBuckets {
+			if bucket.ID() != schema.Key.ID() && tx.Bucket(bucket.Name()) != nil {
+				err = errors.Join(err, tx.DeleteBucket(bucket.Name()))
+			}
+		}
 		return err
-	}), db.Close())
+	})
+	return errors.Join(err, putAll(db, own), db.Close())
 }
