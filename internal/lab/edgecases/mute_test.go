@@ -2,7 +2,11 @@ package edgecases
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
 func TestMutedMembersDoNotWeakenTheStormDefence(t *testing.T) {
@@ -50,4 +54,35 @@ expect:
   class.late_frames: {max: 0.002}
   class.video_kbps: {min: 1450}
 `, nil)
+}
+
+// With no sound to carry, nothing is sent to a viewer whose video is paused, so no report says that the queue has gone.
+func TestAPausedVideoReturnsToAViewerWhoIsSentNoSound(t *testing.T) {
+	t.Parallel()
+	for _, dip := range []string{"down: 60kbps, queue: 1s", "down: 100kbps, queue: 1s", "down: 300kbps, queue: 300ms", "down: 200kbps, queue: 100ms, loss: 0.3"} {
+		for _, lasts := range []time.Duration{1500 * ms, 6 * time.Second} {
+			t.Run(fmt.Sprint(dip, " for ", lasts), func(t *testing.T) {
+				const viewers, within = 6, 6 * time.Second
+				var lock sync.Mutex
+				moving := map[int]bool{}
+				simulate(t, fmt.Sprintf(`
+duration: %v
+warmup: 5s
+links: {home: {delay: 20ms, lossy_publish: false}}
+rooms: [{name: pair, count: %d, people: [{link: clean, microphone: false}, {link: home, camera: false}]}]
+events: [{at: 0s, set_link: home, to: {%s}, for: %v}]
+`, lasts+within+time.Second, viewers, dip, lasts), sim.Options{Tap: func(p sim.Packet) bool {
+					if _, _, resent, ok := video(p.Data); ok && !resent && !p.Up && !p.RTCP && p.At > lasts+within {
+						lock.Lock()
+						defer lock.Unlock()
+						moving[p.Person] = true
+					}
+					return true
+				}})
+				if len(moving) != viewers {
+					t.Errorf("%d of %d viewers are sent video %v after the dip", len(moving), viewers, within)
+				}
+			})
+		}
+	}
 }

@@ -22,6 +22,9 @@ const (
 	probeGap = 300 * ms
 	// probePassed is the share of its rate at which a probe must arrive.
 	probePassed = 0.85
+	// newsHolds is how long the last report may keep a probe back. A link that is sent nothing,
+	// not even sound, is not reported on, and only a probe can show that its trouble is over.
+	newsHolds = 2 * feedback.MaxReportGap
 )
 
 // prober tests a link with padding while video is paused, and so cannot.
@@ -62,7 +65,7 @@ func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool)
 	p := &e.prober
 	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
 	queued := !e.clear() && !e.HasRival()
-	if underWay || queued || e.crowd.onTrial() || now < p.nextAt {
+	if underWay || now < p.nextAt || (queued || e.crowd.onTrial()) && now-e.updatedAt < newsHolds {
 		return false
 	}
 	target := max(min(wanted/probePassed, e.estimate*maxProbeGain), minProbe)
