@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/knownbug"
 )
 
 // relay models shards whose lessons begin to cost a moment after they are admitted.
@@ -306,6 +308,27 @@ func TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *test
 			}
 		}
 	}
+}
+
+func TestWhatIsAdmittedInAFastSpellLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *testing.T) {
+	const fast, slow, peers = 0.0019, 0.003, 2
+	const withSignalling, left = 1.15, 2.0 / 3 * 0.9
+	r := newRelay(1, fast)
+	for range 600 {
+		r.wait(Window)
+		if r.booked.Streams+2 <= float64(r.bounds.Survivable)*peers/(peers+1) {
+			r.offer(1, 2, Window)
+		}
+	}
+	r.price = slow
+	load := r.cpu() + slow*r.playing.asPairs()/peers
+	s := newShard(withSignalling * load / left)
+	s.play(10 * time.Second)
+	knownbug.Expect(t, "time-that-others-take", func(t testing.TB) {
+		if s.changes > 0 {
+			t.Errorf("a load of %.2f leaves %.2f of the video", load, s.carried())
+		}
+	})
 }
 
 func TestVerySlowCoresAreNotPricedAsFasterOnes(t *testing.T) {

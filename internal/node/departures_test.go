@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/signal"
 )
@@ -25,6 +26,27 @@ func TestALeaveIsStoredThoughItsRelayStopsRightAfterIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, "acknowledge", l.removeBob)
+}
+
+func TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt(t *testing.T) {
+	t.Parallel()
+	l := startLessonOn(t, 6, true)
+	l.owner.Kill()
+	for member, s := range l.atStandby {
+		l.switchOver(member)
+		s.send(protocol.Message{Type: protocol.TypeLeave})
+	}
+	time.Sleep(time.Second) // It has heard them.
+	l.standby.Kill()
+	knownbug.Expect(t, "lost-leave", func(t testing.TB) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*signal.MediaLifetime)
+		defer cancel()
+		for err := l.removeBob(ctx); err != nil; err = l.removeBob(ctx) {
+			if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+				t.Fatalf("the removal is not acknowledged: %v", err)
+			}
+		}
+	})
 }
 
 func TestALeaveWithAnExpiredTokenCountsForATakeoverThatComesLater(t *testing.T) {

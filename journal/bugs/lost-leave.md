@@ -1,6 +1,6 @@
 # A client's `leave` was lost if the relay that heard it did not go on to own the room
 
-**State:** fixed, unless that relay crashes before the word is stored.
+**State:** Partly fixed. The word is still lost if that relay crashes before it is stored.
 
 **Found by:** a model-run outside test of ownership and takeovers.
 
@@ -13,6 +13,7 @@ A `leave` on a dial that was still waiting for the store was read only if it bea
 **Fix:** a socket that is refused for now is read for 250 ms more. A relay keeps each word until a record shows that it matters no more (`room.Departure`). What it cannot store as the owner goes to `Cluster.Left`, which stores it from any node, and tries each second while the room still lists the client under its owner. A relay that is stopping waits for that. The model was changed first, to let any relay store a word, and stays safe.
 
 **Test:** `TestAWordThatThisRelayCannotStoreAsTheOwnerIsPassedOnOnceItIsInForce` in `internal/signal`. `TestALeaveIsStoredThoughItsRelayStopsRightAfterIt` and `TestALeaveOnADialThatWaitsForTheStoreCounts` in `internal/node`.
+`TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt` there plays what is left, and is expected to fail. It passes if the crash comes 6 s after the word, and not 1 s.
 
 **Cost:** a stop may take up to 6.5 s longer. A word that waits for a takeover costs a read of the store each second.
 

@@ -1,6 +1,6 @@
 # Tutors who waited alone closed an idle cluster
 
-**State.** Fixed up to the relays' capacity. Past that, a new lesson is still refused, since those who are awaited cannot be.
+**State.** Partly fixed: up to the relays' capacity. Past that, a new lesson is still refused, since those who are awaited cannot be.
 
 **Found by.** A model-run outside test of faults under load, and `bench`.
 
@@ -10,7 +10,7 @@
 
 **Fix.** Members who are still away 2 s after the last arrival count against the capacity only. The same relays now take 27 such rooms.
 
-**Test.** `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` in `internal/cluster/plan`.
+**Test.** `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` in `internal/cluster/plan`. `TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome` there plays what is left, and is expected to fail.
 
 **Cost.** If all awaited members come, the slack for a death is used up until lessons end.
 

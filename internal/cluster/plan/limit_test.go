@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -53,6 +54,25 @@ func TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack(t *testing.
 	seat(4, 8)
 	f.run(gathersIn)
 	expect("once all have come", "d", ErrFull)
+}
+
+func TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome(t *testing.T) {
+	const class, tutors = 56, 6
+	f := newFixture(1)
+	f.health.Capacity = tutors * class
+	for i := range tutors {
+		r := running(fmt.Sprint(i), 8, "n0")
+		r.Clients = r.Clients[:1]
+		f.write(r)
+	}
+	for range 10 * time.Minute / UpkeepEvery {
+		f.upkeep()
+	}
+	knownbug.Expect(t, "waiting-tutors-close-cluster", func(t testing.TB) {
+		if _, err := f.admit(room.Room{ID: "pair", Members: make([]room.Member, 2)}); err != nil {
+			t.Errorf("a relay that has forwarded nothing for ten minutes answers: %v", err)
+		}
+	})
 }
 
 func TestAStarvedOwnerThatMostlyRunsGetsNoneOfTheMargin(t *testing.T) {
@@ -117,4 +137,18 @@ func TestARelayThatLagsBearsALongerSilenceOfOneThatLaggedToo(t *testing.T) {
 			t.Errorf("lagging is %v: took %d early, or not all in the end", lagging, early)
 		}
 	}
+}
+
+func TestRoomsStayWithAnOwnerThatIsSlowedAlikeBeforeItCanSaySo(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(5)
+	f.health.Saturated, f.health.Lagging = true, true
+	f.report("n1", func(r *detect.Report) { r.Saturated = true })
+	delete(f.reports, "n1")
+	taken := f.takeFor(1200*time.Millisecond, nil)
+	knownbug.Expect(t, "time-that-others-take", func(t testing.TB) {
+		if taken > 0 {
+			t.Errorf("a relay that lags took %d rooms from one whose pongs were 1.2 s late", taken)
+		}
+	})
 }
