@@ -9,11 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/token"
 	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // A relay that cannot carry lessons is unfit, and drains until it can. It goes by other nodes' word, and only where
@@ -25,6 +27,8 @@ const (
 	portRounds = 3
 	// maxWitnesses are asked once one has failed.
 	maxWitnesses = 8
+	// keysJudgedWithin is a few pings. Peers that are starting too name no keys.
+	keysJudgedWithin = 5 * detect.PingEvery
 )
 
 // portCheck is the state of checkPorts.
@@ -53,6 +57,9 @@ func (c *Cluster) checkPorts(ctx context.Context) {
 	if len(witnesses) > 1 && (len(answers) == 0 || len(answers[witnesses[0]].Silent) > 0) {
 		maps.Copy(answers, c.askToKnock(ctx, witnesses[1:min(len(witnesses), maxWitnesses)], addrs))
 	}
+	if len(answers) > 0 {
+		c.portsSilent.Store(!slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(k knocked) bool { return len(k.Silent) == 0 }))
+	}
 	fault := c.ports.judge(udp.Now(), answers, c.config.Engine.Ports())
 	c.reviewFitness(func(p *plan.Planner, _ time.Duration) { p.SetPortFault(fault) })
 }
@@ -72,7 +79,8 @@ func (p *portCheck) judge(now time.Duration, answers map[string]knocked, ports [
 		silent = slices.DeleteFunc(silent, func(shard int) bool { return !slices.Contains(found.Silent, shard) })
 		credible = credible || found.ReachesOthers
 	}
-	if len(silent) == 0 || !credible {
+	// A fault that was found stands on any witness's word. Otherwise another node's crash would clear it.
+	if len(silent) == 0 || !credible && p.fault == "" {
 		if p.inconclusive++; p.inconclusive >= portRounds {
 			p.failed, p.fault = 0, ""
 		}
@@ -88,7 +96,25 @@ func (p *portCheck) judge(now time.Duration, answers map[string]knocked, ports [
 	return p.fault
 }
 
-func (c *Cluster) checkTokenKeys(context.Context) { c.reviewFitness((*plan.Planner).CheckTokenKeys) }
+func (c *Cluster) checkTokenKeys(context.Context) {
+	c.reviewFitness((*plan.Planner).CheckTokenKeys)
+	c.keysDisputed.Store(ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Signer(now) != c.name || p.KeysDisputed(now) }))
+}
+
+// awaitKeysJudged keeps a starting relay from being ready on one peer's answer, which can only make a tie.
+func (c *Cluster) awaitKeysJudged(ctx context.Context) {
+	for end := c.now() + keysJudgedWithin; ; {
+		var judged bool
+		c.reviewFitness(func(p *plan.Planner, now time.Duration) {
+			p.CheckTokenKeys(now)
+			judged = p.KeysJudged(now) || now > end
+		})
+		if judged || !wait.Sleep(ctx, detect.TickEvery) {
+			c.checkTokenKeys(ctx)
+			return
+		}
+	}
+}
 
 // reviewFitness logs what a review changes.
 func (c *Cluster) reviewFitness(review func(*plan.Planner, time.Duration)) {
@@ -115,12 +141,15 @@ func (c *Cluster) onSigning(s signing) (string, error) { return c.config.Keys.To
 
 // SignToken implements api.Config. A relay whose keys the others do not share has one of them sign.
 func (c *Cluster) SignToken(ctx context.Context, claims token.Claims) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	if !c.hasJoined() && !received(ctx, c.joined) {
+		return "", fmt.Errorf("this node has not compared its token.key with the others' yet: %w", store.ErrUnavailable)
+	}
 	signer := ask(c, (*plan.Planner).Signer)
 	if signer == c.name {
 		return c.config.Keys.Tokens.Sign(claims)
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeWithin)
-	defer cancel()
 	signed, err := call[string](ctx, c, signPath, signing{addressee{signer}, claims})
 	if err != nil {
 		return "", fmt.Errorf("this node's token.key is not the cluster's, and %s did not sign for it: %w", signer, store.ErrUnavailable)
@@ -128,5 +157,6 @@ func (c *Cluster) SignToken(ctx context.Context, claims token.Claims) (string, e
 	return signed, nil
 }
 
-// JudgesTokens implements signal.Config: whether a token that this relay cannot verify is a bad one.
-func (c *Cluster) JudgesTokens() bool { return ask(c, (*plan.Planner).Signer) == c.name }
+// JudgesTokens implements signal.Config: whether this relay and all that take lessons accept each other's tokens.
+// It takes no lock, since a lesson asks under its own.
+func (c *Cluster) JudgesTokens() bool { return c.hasJoined() && !c.keysDisputed.Load() }

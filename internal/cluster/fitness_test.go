@@ -25,6 +25,7 @@ func TestPortsAreAtFaultOnlyOnLastingAndCredibleWord(t *testing.T) {
 		"a client connected before":       {[]round{failed, failed, failed}, 500 * time.Millisecond, true},
 		"one round is unanswered":         {[]round{failed, failed, failed, {}}, 0, true},
 		"the witnesses have gone":         {[]round{failed, failed, failed, {}, {}, {}}, 0, false},
+		"the third node dies":             {[]round{failed, failed, failed, {"b": blind}, {"b": blind}, {"b": blind}}, 0, true},
 		"the port opens":                  {[]round{failed, failed, failed, {"a": {}}}, 0, false},
 	} {
 		var check portCheck

@@ -35,7 +35,8 @@ type knock struct {
 type knocked struct {
 	// Silent lists the shards that answered at none of their addresses.
 	Silent []int `json:"silent,omitempty"`
-	// ReachesOthers says that at least half of the other relays that it then tried have answered.
+	// ReachesOthers says that at least half of the other relays that it then tried have answered, and that it is reached
+	// itself. So one relay that nodes can reach does not speak against all those that only clients can.
 	ReachesOthers bool `json:"reaches_others,omitempty"`
 }
 
@@ -60,7 +61,7 @@ func (c *controls) swap(k knock) (others []knock) {
 
 func (c *Cluster) onKnock(k knock) (found knocked, err error) {
 	others := c.controls.swap(k)
-	if found.Silent, err = k.try(); len(found.Silent) == 0 {
+	if found.Silent, err = k.try(); len(found.Silent) == 0 || c.portsSilent.Load() {
 		return found, err
 	}
 	// They are tried now, since a fault of the whole network may have just begun.

@@ -73,8 +73,8 @@ type desertion struct {
 	at    time.Duration
 }
 
-// isDeserted reports whether most of the relays that this node's store lists now have one other store.
-// Its own is then a leftover, although it answers.
+// isDeserted reports whether this node is left alone with a store of one, and most of the relays that this lists now have
+// one other store. Its own is then a leftover, although it answers. Where nodes still share a store, those relays have only been reused.
 func (c *Cluster) isDeserted(h heartbeat) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,5 +85,5 @@ func (c *Cluster) isDeserted(h heartbeat) bool {
 			gone++
 		}
 	}
-	return gone > 1 && 2*gone > len(relays)
+	return gone > 1 && 2*gone > len(relays) && c.config.Store.IsAlone() && len(c.planner.LivePeers(now)) == 0
 }

@@ -106,6 +106,55 @@ func TestAFaultThatAllNodesShareMakesNoneUnfit(t *testing.T) {
 	}
 }
 
+func TestOneRelayThatNodesCanReachMakesNoOtherUnfit(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first := s.start("first", swallowedMedia(t)...)
+	s.start("second", swallowedMedia(t)...)
+	s.start("third")
+	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+		for _, r := range must(first.api.Relays(t.Context())) {
+			if r.Unfit != "" {
+				t.Fatalf("%s: %s", r.Name, r.Unfit)
+			}
+		}
+	}
+}
+
+// A third node is a rotation behind the second, and two behind the first.
+func TestNoTokenIsTradedForOneThatAnotherRelayRefuses(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	keys := []string{s.copyKeys(0)}
+	for range 2 {
+		if err := pki.RotateTokenKey(s.keys.Dir); err != nil {
+			t.Fatal(err)
+		}
+		keys = append(keys, s.copyKeys(0))
+	}
+	ahead, between, behind := s.start("first", "--keys", keys[2]), s.start("second", "--keys", keys[1]), s.start("third", "--keys", keys[0])
+	time.Sleep(2 * time.Second) // each has then compared keys with the last to start
+	for i, n := range []*local{ahead, behind} {
+		var session *socket
+		rooms := 0
+		eventually(t, "a lesson on this relay", func(context.Context) error {
+			rooms++
+			session = dial(t, n.url, joinAs(makeRoom(t, between.api, fmt.Sprint("room", i, "-", rooms), "ann")["ann"]))
+			m := session.next(protocol.TypeRoute)
+			if m.Route == nil || m.Route.Owner.ID != []string{"first", "third"}[i] {
+				return fmt.Errorf("got %+v", m)
+			}
+			return nil
+		})
+		session.expect(protocol.TypeWelcome)
+		session.send(protocol.Message{Type: protocol.TypePing, ID: 1})
+		if m := session.next(protocol.TypePong, protocol.TypeToken); m.Type != protocol.TypePong {
+			t.Errorf("relay %d has sent a %s message", i, m.Type)
+		}
+	}
+	dial(t, behind.url, joinAs(makeRoom(t, ahead.api, "new", "ann")["ann"])).expectEnd(protocol.CodeUnavailable)
+}
+
 func TestANodeAdvertisesTheNewAddressOfItsName(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

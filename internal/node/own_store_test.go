@@ -78,3 +78,25 @@ func TestTheReturnOfAnEarlierStoreOfOneEndsThatNodeAndNotTheRebuiltStore(t *test
 		t.Errorf("it ended with %v", first.err)
 	}
 }
+
+func TestRelaysThatAreReusedInAnotherClusterDoNotEndTheFirst(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first, second := s.start("first"), s.start("second")
+	reused := map[string]string{"a": freeAddress(t), "b": freeAddress(t), "c": freeAddress(t)}
+	for name, peer := range reused {
+		s.start(name, "--peer-listen", peer).stop()
+	}
+	s.store = "other=" + freeAddress(t)
+	s.start("other")
+	for name, peer := range reused {
+		s.start(name, "--peer-listen", peer)
+	}
+	select {
+	case <-first.done:
+		t.Fatal(first.err)
+	case <-second.done:
+		t.Fatal(second.err)
+	case <-time.After(5 * time.Second):
+	}
+}

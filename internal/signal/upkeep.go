@@ -82,6 +82,9 @@ func (l *lesson) renewToken(s *session) {
 	if !s.active || s.socket == nil || s.tokenCurrent && !expiring {
 		return
 	}
+	if judges := l.hub.config.JudgesTokens; !expiring && judges != nil && !judges() { // some relay would refuse the new one
+		return
+	}
 	if s.tokenCurrent = true; expiring {
 		s.claims.Expires = clock.Now().Add(renewFor)
 	}

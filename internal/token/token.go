@@ -78,9 +78,17 @@ func (ids KeyIDs) Suit(others KeyIDs) bool {
 }
 
 // IsCurrent reports whether a token that has been verified is of the key that now signs.
-func (k *Keyring) IsCurrent(text string) bool {
+func (k *Keyring) IsCurrent(text string) bool { return isOfKey(text, k.signingID) }
+
+// IsAhead is IsCurrent for the second key, which signs after the next rotation.
+func (k *Keyring) IsAhead(text string) bool {
+	ids := strings.Split(string(k.ids), " ")
+	return len(ids) > 1 && isOfKey(text, ids[1])
+}
+
+func isOfKey(text, id string) bool {
 	t, _, err := jwt.NewParser().ParseUnverified(text, &jwtClaims{})
-	return err == nil && t.Header["kid"] == k.signingID
+	return err == nil && t.Header["kid"] == id
 }
 
 func keyID(key string) string {

@@ -83,3 +83,14 @@ func FuzzOnlyTheSignedTextVerifies(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyATokenOfTheNextKeyIsAhead(t *testing.T) {
+	signing := strings.Repeat("s", MinKeyLength)
+	ring, _ := NewKeyring(signing, newKey, oldKey)
+	for key, want := range map[string]bool{signing: false, newKey: true, oldKey: false} {
+		signer, _ := NewKeyring(key)
+		if text, err := signer.Sign(claims); err != nil || ring.IsAhead(text) != want {
+			t.Errorf("a token of %s: %v, %v", key, !want, err)
+		}
+	}
+}

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/token"
@@ -10,8 +12,6 @@ import (
 const (
 	// CheckTokenKeysEvery is how often CheckTokenKeys should be called.
 	CheckTokenKeysEvery = 500 * time.Millisecond
-	// keysDisputedFor outlasts a few lost pongs, which change the count.
-	keysDisputedFor = 2 * time.Second
 
 	oddKeys = "its token.key is not the one that more of the other nodes have: copy theirs, and restart it"
 )
@@ -22,8 +22,8 @@ type fitness struct {
 	keys      token.KeyIDs
 	// signer is a peer whose keys more nodes share than this relay's, or empty.
 	signer string
-	// keysAgreedAt is when a count last bore that out.
-	keysAgreedAt time.Duration
+	// peerKeys keeps a silent peer's vote, or its crash would make a tie of a majority.
+	peerKeys map[string]token.KeyIDs
 }
 
 // Unfit says why this relay cannot carry lessons, if it cannot. It then drains.
@@ -48,24 +48,32 @@ func (p *Planner) LivePeers(now time.Duration) []string {
 	return keep(p.Peers.Watched(), func(name string) bool { _, isAlive := p.Peers.ReportOf(now, name); return isAlive })
 }
 
-// CheckTokenKeys compares this relay's keys with its peers'. The first count binds at once.
+// CheckTokenKeys compares this relay's keys with its peers'. While it hears none, the last count stands.
 func (p *Planner) CheckTokenKeys(now time.Duration) {
-	f, signer := &p.fitness, p.betterSigner(now)
-	if (signer == "") == (f.signer == "") || now-f.keysAgreedAt > keysDisputedFor {
-		f.signer, f.keysAgreedAt = signer, now
+	f, live := &p.fitness, p.LivePeers(now)
+	if len(live) == 0 {
+		return
 	}
+	if f.peerKeys == nil {
+		f.peerKeys = map[string]token.KeyIDs{}
+	}
+	for _, name := range live {
+		r, _ := p.Peers.ReportOf(now, name)
+		f.peerKeys[name] = token.KeyIDs(r.TokenKeys)
+	}
+	maps.DeleteFunc(f.peerKeys, func(name string, keys token.KeyIDs) bool { // an earlier release names no keys, and has no vote
+		_, registered := p.Relay(name)
+		return keys == "" || !registered
+	})
+	f.signer = f.betterSigner(live)
 }
 
 // betterSigner returns a peer that cannot exchange tokens with this relay, and can with more nodes than this one can.
-// So the nodes with the most widely shared keys never have one. An earlier release names no keys, and has no vote.
-func (p *Planner) betterSigner(now time.Duration) (signer string) {
-	holders, named := map[token.KeyIDs]int{p.fitness.keys: 1}, keep(p.LivePeers(now), func(name string) bool {
-		r, _ := p.Peers.ReportOf(now, name)
-		return r.TokenKeys != ""
-	})
-	keysOf := func(name string) token.KeyIDs { r, _ := p.Peers.ReportOf(now, name); return token.KeyIDs(r.TokenKeys) }
-	for _, name := range named {
-		holders[keysOf(name)]++
+// So the nodes with the most widely shared keys never have one.
+func (f *fitness) betterSigner(live []string) (signer string) {
+	holders := map[token.KeyIDs]int{f.keys: 1}
+	for _, keys := range f.peerKeys {
+		holders[keys]++
 	}
 	support := func(keys token.KeyIDs) (nodes int) {
 		for others, count := range holders {
@@ -75,11 +83,32 @@ func (p *Planner) betterSigner(now time.Duration) (signer string) {
 		}
 		return nodes
 	}
-	most := support(p.fitness.keys)
-	for _, name := range named {
-		if keys := keysOf(name); !keys.Suit(p.fitness.keys) && support(keys) > most {
+	most := support(f.keys)
+	for _, name := range live {
+		if keys, named := f.peerKeys[name]; named && !keys.Suit(f.keys) && support(keys) > most {
 			signer, most = name, support(keys)
 		}
 	}
 	return signer
+}
+
+// KeysDisputed reports whether a peer that takes lessons cannot exchange tokens with this relay.
+func (p *Planner) KeysDisputed(now time.Duration) bool {
+	return slices.ContainsFunc(p.LivePeers(now), func(name string) bool {
+		r, _ := p.Peers.ReportOf(now, name)
+		return r.Unfit == "" && !p.fitness.suits(r.TokenKeys)
+	})
+}
+
+// KeysJudged reports whether enough peers have been heard to tell whether this relay's keys are the cluster's.
+func (p *Planner) KeysJudged(now time.Duration) bool {
+	live := p.LivePeers(now)
+	return p.fitness.signer != "" || len(live) == len(p.Peers.Watched()) || slices.ContainsFunc(live, func(name string) bool {
+		r, _ := p.Peers.ReportOf(now, name)
+		return p.fitness.suits(r.TokenKeys)
+	})
+}
+
+func (f *fitness) suits(reported string) bool {
+	return reported == "" || f.keys.Suit(token.KeyIDs(reported))
 }

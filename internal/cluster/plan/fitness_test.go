@@ -22,16 +22,51 @@ func TestOnlyARelayWhoseKeysAreOutnumberedIsUnfit(t *testing.T) {
 		"two ahead":             {[]string{"c d b", "a b", "a b", "a b"}, true},
 		"among earlier release": {[]string{"a b", "", "", ""}, false},
 	} {
-		f := newFixture(len(c.keys))
-		f.SetTokenKeys(token.KeyIDs(c.keys[0]))
-		for i, keys := range c.keys[1:] {
-			report := f.reports[fmt.Sprint("n", i+1)]
-			report.TokenKeys = keys
-			f.reports[fmt.Sprint("n", i+1)] = report
-		}
+		f := withKeys(c.keys...)
 		f.run(time.Second)
 		if f.CheckTokenKeys(f.now); f.Report(f.now).Draining != c.unfit || (f.Signer(f.now) != "n0") != c.unfit {
 			t.Errorf("%s: unfit for %q, with %s to sign", name, f.Unfit(), f.Signer(f.now))
 		}
+	}
+}
+
+// withKeys returns the first of as many relays as there are keys.
+func withKeys(keys ...string) *fixture {
+	f := newFixture(len(keys))
+	f.SetTokenKeys(token.KeyIDs(keys[0]))
+	for i, ids := range keys[1:] {
+		report := f.reports[fmt.Sprint("n", i+1)]
+		report.TokenKeys = ids
+		f.reports[fmt.Sprint("n", i+1)] = report
+	}
+	return f
+}
+
+func TestARelayWithOddKeysStaysUnfitWhenOthersDie(t *testing.T) {
+	f := withKeys("x y", "a b", "a b")
+	for _, dies := range []string{"", "n1", "n2"} {
+		delete(f.reports, dies)
+		for range 10 {
+			f.run(CheckTokenKeysEvery)
+			f.CheckTokenKeys(f.now)
+		}
+		if f.Unfit() == "" || dies == "n1" && f.Signer(f.now) != "n2" {
+			t.Errorf("without %q it is unfit for %q, with %s to sign", dies, f.Unfit(), f.Signer(f.now))
+		}
+	}
+}
+
+func TestOnePeerWithOtherKeysSettlesNothingAndTheSecondDoesAtOnce(t *testing.T) {
+	f := withKeys("x y", "a b", "a b")
+	late := f.reports["n2"]
+	delete(f.reports, "n2")
+	f.run(2 * time.Second)
+	if f.CheckTokenKeys(f.now); f.KeysJudged(f.now) || !f.KeysDisputed(f.now) {
+		t.Error("a tie counts as settled")
+	}
+	f.reports["n2"] = late
+	f.run(500 * time.Millisecond)
+	if f.CheckTokenKeys(f.now); !f.KeysJudged(f.now) || f.Unfit() == "" {
+		t.Error("the relay is fit")
 	}
 }
