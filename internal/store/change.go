@@ -64,10 +64,11 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		return room.Room{}, s.giveUp()
 	}
 	defer turn.pass()
-	if !enter(s.changes, queued.Done()) {
+	if !enter(s.changes.places, queued.Done()) {
 		return room.Room{}, s.giveUp()
 	}
-	defer func() { <-s.changes }()
+	began := time.Now()
+	defer func() { s.changes.leave(time.Since(began), isOverdue(ctx)) }()
 	if !s.throttle.begin(time.Now()) {
 		s.counters.unavailable.Add(1)
 		return room.Room{}, errOverloaded

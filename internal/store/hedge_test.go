@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -31,6 +32,8 @@ type front struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	member *grpc.ClientConn
+	// secured has it speak TLS, as a member does.
+	secured bool
 	// beforeWrite runs before a write is passed on. Its error refuses the write.
 	beforeWrite func(*pb.TxnRequest) error
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
@@ -126,7 +129,11 @@ func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
 	f.member, err = grpc.NewClient(c.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(c.Keys.ClientTLS())),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	must(t, err)
-	listener, server := listen(t), grpc.NewServer(grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	security := insecure.NewCredentials()
+	if f.secured {
+		security = credentials.NewTLS(c.Keys.ServerTLS())
+	}
+	listener, server := listen(t), grpc.NewServer(grpc.Creds(security), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		if f.cut.Load() {
 			return nil, status.Error(codes.Unavailable, "cut")
 		}

@@ -11,15 +11,16 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-// The queue is before the member, as when that is too short of CPU to refuse, or is an external etcd.
-func TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload(t *testing.T) {
-	t.Parallel()
-	const perWrite, lasting = 50 * time.Millisecond, 6 * time.Second
+const perWrite = 50 * time.Millisecond
+
+// slowFront takes one write at a time and refuses none, not even one that was given up.
+func slowFront(t *testing.T) *front {
 	thread := make(chan struct{}, 1)
-	f := &front{beforeWrite: func(*pb.TxnRequest) error {
+	return &front{beforeWrite: func(*pb.TxnRequest) error {
 		select {
 		case thread <- struct{}{}:
 			time.Sleep(perWrite)
@@ -28,21 +29,45 @@ func TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload(t *testing.T) {
 		}
 		return nil
 	}}
-	s := external(t, f.serve(t, storetest.NewCluster(t, 1)))
-	knownbug.Expect(t, "overload-collapses-store", func(t testing.TB) {
-		var stored atomic.Int64
-		var changes sync.WaitGroup
-		const offered = int(4 * lasting / perWrite)
-		for i := range offered {
-			changes.Go(func() {
-				if _, err := s.Upsert(t.Context(), fmt.Sprint("room", i), func(*room.Room) error { return nil }); err == nil && i >= offered/2 {
-					stored.Add(1)
-				}
-			})
-			time.Sleep(perWrite / 4)
-		}
-		if changes.Wait(); stored.Load() < int64(lasting/perWrite/4) {
-			t.Errorf("%d changes of the second half were stored, where there was time for %d", stored.Load(), lasting/perWrite/2)
-		}
-	})
+}
+
+func touch(t testing.TB, s *store.Store, i int) error {
+	_, err := s.Upsert(t.Context(), fmt.Sprint("room", i), func(*room.Room) error { return nil })
+	return err
+}
+
+// wantShareDone offers four times what a slowFront can take, and counts what is stored in the last 3 s.
+func wantShareDone(t testing.TB, s *store.Store, lasting time.Duration) {
+	const counted = 3 * time.Second
+	var stored atomic.Int64
+	var changes sync.WaitGroup
+	offered := int(4 * lasting / perWrite)
+	for i := range offered {
+		changes.Go(func() {
+			if touch(t, s, i) == nil && i >= offered-int(4*counted/perWrite) {
+				stored.Add(1)
+			}
+		})
+		time.Sleep(perWrite / 4)
+	}
+	changes.Wait()
+	if t.Logf("%d of the last changes were stored, where there was time for %d", stored.Load(), counted/perWrite); stored.Load() < int64(counted/perWrite/2) {
+		t.Fail()
+	}
+}
+
+func TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload(t *testing.T) {
+	t.Parallel()
+	wantShareDone(t, external(t, slowFront(t).serve(t, storetest.NewCluster(t, 1))), 6*time.Second)
+}
+
+func TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload(t *testing.T) {
+	t.Parallel()
+	c, f := storetest.NewCluster(t, 1), slowFront(t)
+	f.secured = true
+	s, err := store.Open(store.Config{Name: "client", Members: map[string]string{"n0": f.serve(t, c)}, Keys: c.Keys})
+	must(t, err)
+	t.Cleanup(s.Close)
+	storetest.AwaitReady(t, s)
+	knownbug.Expect(t, "starved-member-collapses", func(t testing.TB) { wantShareDone(t, s, 6*time.Second) })
 }

@@ -84,8 +84,8 @@ type Store struct {
 	confirmed         atomic.Int64 // when the latest call that was answered began, as a Duration since opened
 	member            *member.Member
 	quotaBytes        int64
-	own               *endpoint     // the member's
-	changes           chan struct{} // holds one for each that is in progress
+	own               *endpoint // the member's
+	changes           *window
 	throttle          throttle
 	turns             turns
 	receipts          receipts
@@ -108,7 +108,7 @@ func Open(c Config) (*Store, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{
 		opened:     time.Now(),
-		changes:    make(chan struct{}, maxChanges),
+		changes:    newWindow(len(c.External) > 0),
 		identified: make(chan struct{}), doubts: make(chan struct{}, 1),
 		roster:  strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
 		turns:   newTurns(),

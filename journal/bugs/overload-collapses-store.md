@@ -1,6 +1,6 @@
 # Past its limit the store collapsed
 
-**State.** Partly fixed. An external etcd still collapses, and so does a member with too little CPU to refuse.
+**State.** Fixed, for [an external etcd](external-etcd-collapses.md) too. [A member with too little CPU to refuse](starved-member-collapses.md) is still open.
 
 **Found by.** The project's own benchmark with 400 relays.
 
@@ -16,11 +16,10 @@ call to each member once, and then lowers its own limit, which doubles back each
 resigned. ce391a4 stored 4,630, and two resigned. At 1,000 a second neither failed any. It was not run with 400 relays.
 
 **Test.** `TestAnExcessOfWritesIsRefusedAndDelaysNoTakeover`, `TestABurstOfWritesWaitsItsTurn`, `TestANodeRefusesItsOwnExcessUntilTheStoreRecovers`,
-`TestAChangeThatEveryMemberRefusesAsTooManyIsNotSentAgain`. `TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload` is expected to fail.
+`TestAChangeThatEveryMemberRefusesAsTooManyIsNotSentAgain`.
 
 **Cost.** Right at the limit it refuses what might have passed. With three members on one core and a median of 0.7 to 0.9 s, it refused 23% where ce391a4 failed
 0.4%. The machine's speed varied threefold between runs.
 
 **What failed.** Refusing only writes, and only at the members, stored 1,432 of 80,000 where ce391a4 stored 1,035: reads and refusals used up the CPU. With the
-nodes' own limit that run stored 23,929. Later, with the one core three times slower, 4,000 a second still collapsed it: 1,770 of 60,000, against 18. Lowering a
-node's limit for slow or lost calls might cover that and an external etcd. It was not built, since slow disks and elections would trip it too.
+nodes' own limit that run stored 23,929.
