@@ -83,7 +83,9 @@ func (s *server) restore(r *http.Request) (any, error) {
 		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
 	}
 	run, stored := r.URL.Query().Get("run"), r.URL.Query().Get("stored") == "true"
-	call := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: callOf(r).noted(s.Clock.Now()).Sent}
+	c := callOf(r)
+	c.part = "" // of each room
+	ofRun := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: c.noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
 	var result RestoreResult
 	var applying sync.WaitGroup
@@ -92,12 +94,17 @@ func (s *server) restore(r *http.Request) (any, error) {
 		if record.Revision == 0 && stored {
 			return store.ErrNotFound
 		}
+		now := s.Clock.Now()
 		if (record.Revision == 0 || record.Closed) && !stored {
-			record.Restore(saved[record.ID], s.Clock.Now(), epoch)
+			if err := c.refuseIfUndoing(record.Calls, now); err != nil {
+				return err
+			}
+			record.Restore(saved[record.ID], now, epoch)
 			record.AwaitCarriers(saved[record.ID], registered)
-			record.Calls.Note(call, s.Clock.Now())
+			record.Calls.Note(ofRun, now)
 		}
-		kept[record.ID] = !record.Calls.Has(call.ID)
+		record.Calls.Note(c.noted(now), now)
+		kept[record.ID] = !record.Calls.Has(ofRun.ID)
 		return nil
 	}) {
 		switch {

@@ -23,8 +23,6 @@ const (
 	maxSocketWait = 800 * time.Millisecond
 	// together is how close the dates of two calls are when neither waited for the other.
 	together = 50 * time.Millisecond
-	// maxSkew is how far the nodes' clocks differ.
-	maxSkew = 500 * time.Millisecond
 )
 
 const repeatIt = "; repeat it, or send a " + deadlineHeader
@@ -156,8 +154,7 @@ func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) erro
 
 func (c *call) refuseIfUndoing(calls room.Calls, now time.Time) error {
 	noted, later := c.noted(now), now.Add(together-time.Since(c.sent))
-	// What lies further ahead went by a clock that has been corrected, and must not bar calls until then.
-	switch until := now.Add(maxSkew); {
+	switch until := now.Add(room.MaxSkew); {
 	case calls.CopyBetween(noted, now.Add(-time.Since(c.heard)), until):
 		return errMayBeCopy
 	case !c.hasDeadline && later.Before(now) && calls.RivalBetween(noted, later, until):

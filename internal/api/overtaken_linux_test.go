@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -229,15 +230,36 @@ func TestAProxysLateCopyOfARefusedCallChangesNothing(t *testing.T) {
 
 func TestAHeldAdditionUndoesNoRemovalFromTheRoomsPredecessor(t *testing.T) {
 	r := newRig(t)
-	r.lesson("a")
 	node := r.listen()
 	node.Start()
-	held := r.dial(node)
+	for _, id := range []string{"removed", "deleted"} {
+		r.lesson(id)
+		held := r.dial(node)
+		time.Sleep(5 * kernelTick)
+		if id == "removed" {
+			must(t, r.RemoveMember(t.Context(), id, "pupil"))
+		}
+		must(t, r.DeleteRoom(t.Context(), id))
+		must(t, errOf(r.PutRoom(t.Context(), id, RoomChange{})))
+		held.expect("the addition", held.call("PUT rooms/"+id+"/members/pupil", ""), http.StatusServiceUnavailable)
+	}
+}
+
+func TestAProxysLateCopyOfARestoreBringsBackNoDeletedRoom(t *testing.T) {
+	r := newRig(t)
+	node := r.listen()
+	node.Start()
+	body, err := json.Marshal(BackupPage{Rooms: []room.Room{room.New("a", time.Now())}})
+	must(t, err)
+	first, second := r.dial(node), r.dial(node)
 	time.Sleep(5 * kernelTick)
-	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+	second.expect("the proxy's second copy", second.call("POST restore", string(body)), http.StatusOK)
 	must(t, r.DeleteRoom(t.Context(), "a"))
-	must(t, errOf(r.PutRoom(t.Context(), "a", RoomChange{})))
-	held.expect("the addition", held.call("PUT rooms/a/members/pupil", ""), http.StatusServiceUnavailable)
+	first.expect("the first copy", first.call("POST restore", string(body)), http.StatusServiceUnavailable)
+	if _, err := r.Room(t.Context(), "a"); CodeOf(err) != CodeNotFound {
+		t.Errorf("the deleted room gives %v", err)
+	}
+	first.expect("a repeat by a caller who is waiting", first.call("POST restore", string(body)), http.StatusOK)
 }
 
 func TestAProxysLateCopyOfADrainUndoesNothing(t *testing.T) {

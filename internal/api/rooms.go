@@ -108,6 +108,7 @@ func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
 func (s *server) deleteRoom(r *http.Request) (any, error) {
 	closed, err := s.update(r, func(record *room.Room) error {
 		record.Close()
+		record.NoteRemoval(room.AnyoneElse, s.Clock.Now())
 		return nil
 	})
 	if errors.Is(err, store.ErrNotFound) {

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// maxCalls keeps the record small. The oldest are forgotten first.
-const maxCalls = 2 * MaxMembers
+const (
+	// maxCalls changes, and as many refusals, keep the record small. The oldest are forgotten first.
+	maxCalls = 2 * MaxMembers
+	// MaxSkew is how far the nodes' clocks differ. A date further ahead went by a clock that has been corrected.
+	MaxSkew = 500 * time.Millisecond
+)
 
 // Call is a recent call of the API that was to change a room or a relay.
 type Call struct {
@@ -26,11 +30,19 @@ func (c Call) mayUndo(other Call) bool {
 // Calls holds the latest calls on a room or a relay, in the order in which they were stored.
 type Calls []Call
 
-// Note remembers a call as the latest to have been stored.
+// Note remembers a call as the latest to have been stored. It keeps the latest date of all its copies.
 func (calls *Calls) Note(call Call, now time.Time) {
+	if i := slices.IndexFunc(*calls, func(c Call) bool { return c.ID == call.ID }); i >= 0 && between((*calls)[i].Sent, call.Sent, now.Add(MaxSkew)) {
+		call.Sent = (*calls)[i].Sent
+	}
 	call.Sent = call.Sent.UTC()
 	kept := append(slices.DeleteFunc(*calls, func(c Call) bool { return c.ID == call.ID || now.Sub(c.Sent) > keepRemovalsFor }), call)
-	*calls = kept[max(0, len(kept)-maxCalls):]
+	alike := func(c Call) bool { return c.Refused == call.Refused }
+	if len(slices.DeleteFunc(slices.Clone(kept), func(c Call) bool { return !alike(c) })) > maxCalls {
+		oldest := slices.IndexFunc(kept, alike)
+		kept = slices.Delete(kept, oldest, oldest+1)
+	}
+	*calls = kept
 }
 
 // Has reports whether a call with this ID is remembered.

@@ -8,8 +8,10 @@
 
 **Cause.** A room's memory of removals went with its record.
 
-**Fix.** It is [kept with its calls](late-creation.md).
+**Fix.** It is [kept with its calls](late-creation.md), and a deletion counts as the removal of everybody.
 
 **Test.** `TestAHeldAdditionUndoesNoRemovalFromTheRoomsPredecessor` in `internal/api`.
 
 **Cost.** The rule on additions without a deadline now reaches across a deletion, for three minutes or more.
+
+**What failed.** The first fix carried only explicit removals over, to spare callers who make a room again. The next model-run tester got a member into the successor with no removal but the deletion.

@@ -8,7 +8,7 @@
 
 **Cause.** A room's memory of its calls went with its record.
 
-**Fix.** A deletion, and any change to a missing room, stores the calls under `calls/ROOM`. A new record starts with them. The store's sweep drops those keys after three to six minutes. Earlier releases ignore them.
+**Fix.** A deletion, and any change to a missing room, stores the calls under `calls/ROOM`. A new record starts with them. The store's sweep drops those keys after three to six minutes. Earlier releases ignore them, so they stay for as long as a node of ce391a4 is the one that sweeps.
 
 **Test.** `TestACreationThatWasOvertakenByADeletionMakesNoRoom` and `TestAProxysLateCopyOfADeletionDeletesNoLaterRoom` in `internal/api`, and `TestAMissingRoomsCallsAreKeptUntilASweep` in `internal/store`.
 

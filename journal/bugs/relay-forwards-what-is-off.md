@@ -21,3 +21,5 @@
 **What failed:** Two designs were dropped before they were built. Treating the track as viewed `off` would have sent a whole keyframe now and then, and made each start wait for a `needs` message.
 The first fix forwarded that one packet as it was, so 20 ms of sound or a small frame could be played every 80 s.
 Forwarding nothing at all would lose the listeners' SRTP rollover count after nine minutes of a muted Firefox, which sends silence, and would let one member make the others reconnect.
+
+A test in `internal/lab/interop` expected a screen after its share had stopped. It had gone on passing by the one packet in 4,000 that leaked, and failed when that became padding. It now expects no screen there, and then shares again.

@@ -107,6 +107,8 @@ func TestATutorsCameraAndScreenPlayAtOnceAndAPlainViewerGetsOneOfThem(t *testing
 	c.awaitShown("the plain viewer's camera again", &plain, microphone, largeCamera)
 
 	c.view(nil)
+	c.awaitShown("all that is on", &c.student.screens, microphone, largeCamera)
+	c.share(true)
 	c.awaitShown("all again", &c.student.screens, microphone, largeCamera, screen)
 }
 
