@@ -152,3 +152,28 @@ func TestRoomsStayWithAnOwnerThatIsSlowedAlikeBeforeItCanSaySo(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersWhoStayAwayDoNotKeepRoomsOnARelayThatMustGiveThemUp(t *testing.T) {
+	const class, rooms = 56, 4
+	for why, trouble := range map[Cause]func(*detect.Report){
+		Draining:   func(r *detect.Report) { r.Draining = true },
+		Overloaded: func(r *detect.Report) { r.Starved, r.Away = true, 0.9 },
+	} {
+		for present, want := range map[int]int{2: rooms, 8: 0} {
+			f := newFixture(3)
+			f.health.Capacity = rooms * class
+			for i := range rooms {
+				for _, r := range []room.Room{running(fmt.Sprint("own", i), 8, "n0"), running(fmt.Sprint(i), 8, "n1", "n0", "n2")} {
+					r.Clients = r.Clients[:present]
+					f.write(r)
+				}
+			}
+			f.run(gathersIn)
+			f.upkeep()
+			f.report("n1", trouble)
+			if taken := f.takeFor(5*time.Second, nil); taken != want {
+				t.Errorf("%s, with %d of 8 present: it took %d", why, present, taken)
+			}
+		}
+	}
+}
