@@ -121,7 +121,8 @@ export class Relays {
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
     // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
     if (![...this.#sockets.values()].some(({ open }) => open)) {
-      for (const url of this.#routed) navigator.sendBeacon(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}`, this.#token);
+      // A browser whose user has turned beacons off has no such method.
+      for (const url of this.#routed) navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}`, this.#token);
     }
     for (const socket of this.#sockets.values()) {
       socket.send({ type: "leave" });

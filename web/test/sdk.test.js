@@ -83,6 +83,19 @@ test("the packed SDK on another origin", async (t) => {
     assert.equal(state, "idle");
   });
 
+  await t.test("a browser without beacons can leave with no open socket", async () => {
+    const tab = await enter((await cluster.room({})).members[0]);
+    await tab.isWarm();
+    const state = await within(tab, (lesson) => {
+      Reflect.deleteProperty(Navigator.prototype, "sendBeacon");
+      Object.defineProperty(WebSocket.prototype, "readyState", { value: WebSocket.CLOSED });
+      lesson.leave();
+      return lesson.state;
+    });
+    assert.equal(state, "ended");
+    await tab.page.close();
+  });
+
   await t.test("a join outlasts its time limit by as long as the browser has worked on an offer", async () => {
     const { members: [{ urls, token }] } = await cluster.room({});
     const tab = await Tab.open(browser, application);
