@@ -34,10 +34,26 @@ func (l *lesson) takeWords(s *session, guest Guest) {
 	s.said.toOwner = guest.State
 	if takeLater(&s.said.state, guest.StateAge) || s.socket == nil || !s.socket.saidState {
 		l.setState(s, guest.State)
+		l.askAgainSoon(s)
 	}
 	if takeLater(&s.said.views, guest.ViewsAge) || s.socket == nil || !s.socket.saidViews {
 		l.setViews(s, guest.Views)
 	}
+}
+
+// askAgainSoon closes a standby's socket that the owner's word has overruled, unless it says the same in time. Either it has
+// stalled, or the owner heard an older word late, and the client's next socket says what holds. One word alone is not asked for twice.
+func (l *lesson) askAgainSoon(s *session) {
+	k := s.socket
+	if k == nil || !k.changedState || k.state == s.state || k.doubted {
+		return
+	}
+	k.doubted = true
+	l.after(sayWithin, func() {
+		if k.doubted = false; !s.ended && s.socket == k && k.state != s.state && !l.owned() {
+			s.dropSocket()
+		}
+	})
 }
 
 // ownerIsBehind reports whether a standby has had a state for longer than it should take the owner to hear of it.

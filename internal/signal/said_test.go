@@ -2,10 +2,14 @@ package signal
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -105,4 +109,61 @@ func (a askingOwner) AskOwner(roomID string) {
 	case a.asked <- roomID:
 	default:
 	}
+}
+
+func TestAStandbyWhoseSocketIsOverruledHasTheClientSayAgainWhatHolds(t *testing.T) {
+	muted := protocol.State{AudioMuted: true}
+	for name, c := range map[string]struct {
+		before, after []protocol.State // the owner's mute
+		closed        bool
+	}{
+		"the mute came late to the owner":   {before: []protocol.State{muted, {}}, closed: true},
+		"a new mute comes late here":        {before: []protocol.State{muted, {}}, after: []protocol.State{muted}},
+		"the socket has been asked already": {before: []protocol.State{{}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, s := idleSession(t)
+			l.hub, l.sessions, s.mirrored = &Hub{Directory: askingOwner{}, counters: map[string]uint64{}}, []*session{s}, true
+			l.record.Owner, s.socket.out = "owner", protocol.NewOutbox(idleConn(t), 1)
+			say := func(states []protocol.State) {
+				for _, state := range states {
+					s.handle(s.socket, protocol.Message{Type: protocol.TypeState, State: &state})
+				}
+			}
+			say(c.before)
+			time.Sleep(time.Millisecond)
+			l.mu.Lock()
+			l.takeWords(s, Guest{State: muted, StateAge: 1})
+			l.mu.Unlock()
+			say(c.after)
+			time.Sleep(sayWithin)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			for s.socket != nil && s.socket.doubted {
+				l.mu.Unlock()
+				time.Sleep(time.Millisecond)
+				l.mu.Lock()
+			}
+			s.ended = true
+			if closed := s.socket == nil; closed != c.closed {
+				t.Errorf("closed is %v", closed)
+			}
+		})
+	}
+}
+
+// idleConn is a WebSocket whose other end says nothing.
+func idleConn(t *testing.T) *websocket.Conn {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := websocket.Accept(w, r, nil); err == nil {
+			conn.CloseRead(t.Context())
+		}
+	}))
+	t.Cleanup(server.Close)
+	conn, _, err := websocket.Dial(t.Context(), server.URL, nil) //nolint:bodyclose // Dial does
+	if err != nil {
+		t.Fatal(err)
+	}
+	return conn
 }

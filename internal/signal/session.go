@@ -113,6 +113,7 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	case protocol.TypeReopen:
 		l.reopen(s, m.Relay)
 	case protocol.TypeState:
+		from.changedState = from.saidState
 		from.saidState, from.state, s.said.state = true, *m.State, time.Now()
 		l.setState(s, *m.State)
 		l.passUpSoon(s)
