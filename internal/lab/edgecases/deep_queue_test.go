@@ -2,8 +2,13 @@ package edgecases
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
 const viewerOnDeepLink = `
@@ -46,4 +51,31 @@ events:
   - {at: 4s, set_link: home, to: {down: 400kbps}}
 expect: {pair.late_audio: {max: 0.3}, pair.late_frames: {max: 0.3}}
 `, nil)
+}
+
+func TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"delay: 450ms, jitter: 60ms", "delay: 600ms, jitter: 30ms", "delay: 550ms, jitter: 100ms"} {
+		const viewers, soon = 4, 10 * time.Second
+		var lock sync.Mutex
+		sent := map[int]int{} // bytes of video in the last 5 s
+		simulate(t, fmt.Sprintf(`
+duration: %v
+warmup: 5s
+media: {adapts: true, client: sdk}
+links: {home: {delay: 10ms, down: 50Mbps}}
+rooms: [{name: pair, count: %d, people: [{link: clean}, {link: home, camera: false}]}]
+events: [{at: 0s, set_link: home, to: {%s}}]
+`, soon+5*time.Second, viewers, route), sim.Options{Tap: func(p sim.Packet) bool {
+			if _, payload, resent, ok := video(p.Data); ok && !resent && !p.Up && !p.RTCP && p.At > soon {
+				lock.Lock()
+				defer lock.Unlock()
+				sent[p.Person] += len(payload)
+			}
+			return true
+		}})
+		if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*300_000/8 {
+			t.Errorf("%s: %v", route, sent)
+		}
+	}
 }

@@ -31,6 +31,8 @@ const (
 	detourJump   = 15 * ms
 	detourSpread = 15 * ms
 	detourAfter  = 400 * ms
+	// A jump of over farJump may vary by one part in farSpread.
+	farJump, farSpread = 300 * ms, 5
 )
 
 // delayMeter compares the gaps between arrivals with the gaps between sends.
@@ -117,12 +119,20 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 	}
 	m.jumpLow, m.jumpHigh = min(m.jumpLow, waited), max(m.jumpHigh, m.queue)
 	switch {
-	case m.jumpHigh > m.jumpLow+detourSpread || m.jumpLow < busyAbove:
+	case m.jumpHigh > m.jumpLow+spreadOf(m.jumpLow) || m.jumpLow < busyAbove:
 		m.jumpAt = 0
 	case sent-m.jumpAt > detourAfter:
 		m.base.raise(m.jumpLow)
 		m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
 	}
+}
+
+// spreadOf is the jitter that a route may have which is so much longer. Taken for a queue, a jump that is deep would never be forgotten.
+func spreadOf(jump time.Duration) time.Duration {
+	if jump > farJump {
+		return jump / farSpread
+	}
+	return detourSpread
 }
 
 func (m *delayMeter) mayBeDetour() bool { return m.jumpAt != 0 }
