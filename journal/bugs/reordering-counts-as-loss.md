@@ -8,7 +8,7 @@
 
 **Cause:** from 4% loss the relay asks for reports, beginning at the first number that none has covered. Chromium then forgets all earlier arrivals, and so never tells of the packets that came late. The false loss kept the requests going. A lost report hid late arrivals in the same way.
 
-**Fix:** on a link that has reordered, a request reaches back over the recent misses. Where overtaking is common, the misses that were open when a report was lost are not counted. In Chromium the same link then showed no loss and 2,280 kbit/s, against 17% and 951.
+**Fix:** on a link that has reordered, a request reaches back over the recent misses. Where overtaking is common, the misses that were open when a report was lost are not counted, [unless the next tells of them](reordering-with-loss.md). In Chromium the same link then showed no loss and 2,280 kbit/s, against 17% and 951.
 
 **Test:** `TestReorderingIsNotReportedAsLoss` in `internal/lab/edgecases`.
 

@@ -37,3 +37,18 @@ events: [%s]
 		}
 	}
 }
+
+func TestALinkThatLosesAndReordersIsRepairedAndNotTakenForACrowds(t *testing.T) {
+	t.Parallel()
+	play(t, `
+duration: 25s
+media: {client: sdk}
+links:
+  mild: {loss: 0.08, burst: 25ms, delay: 20ms, reorder: 0.25, reorder_by: 30ms, lossy_publish: false}
+  heavy: {loss: 0.15, burst: 25ms, delay: 20ms, reorder: 0.5, reorder_by: 60ms, lossy_publish: false}
+rooms:
+  - {name: mild, count: 12, people: [{count: 2, link: mild}]}
+  - {name: heavy, count: 6, people: [{count: 2, link: heavy}]}
+expect: {mild.frozen: {max: 0.095}, heavy.late_frames: {max: 0.15}}
+`, nil)
+}

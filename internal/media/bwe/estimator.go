@@ -43,6 +43,7 @@ type Estimator struct {
 
 	thin       unit.Rate // the thinFloor while it holds, and else zero
 	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
+	overtakes  bool      // a miss is no sign of a crowd
 	wanting    bool      // the media has been cut down to fit
 	backlogged bool      // and still waits in the pacer
 }
@@ -89,7 +90,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
 	if follows {
-		e.crowd.add(!arrival.Received)
+		e.crowd.add(!arrival.Received && !e.overtakes)
 	}
 	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
 		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
@@ -107,6 +108,7 @@ type Sender struct {
 	LastRTT, LeastRTT time.Duration
 	Demand            unit.Rate // the media's, with room for its keyframes
 	Loss              float64   // of the last ten seconds
+	Overtakes         bool      // many packets that a report misses still come
 	Tested            bool      // the pacer has been sending at the estimate
 	Slowed            bool      // the media has been cut down to fit
 	Paused            bool      // some of it has not fitted at all
@@ -116,7 +118,7 @@ type Sender struct {
 // Update follows a report that brought news.
 func (e *Estimator) Update(now time.Duration, sender Sender) {
 	demand := sender.Demand
-	e.wanting, e.backlogged = sender.Slowed, sender.Backlogged
+	e.wanting, e.backlogged, e.overtakes = sender.Slowed, sender.Backlogged, sender.Overtakes
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue

@@ -19,6 +19,9 @@ type reordering struct {
 // Reorders reports a link on which most packets that a report misses still come. A miss is then no evidence of loss.
 func (p *Path) Reorders() bool { return 2*p.reordering.overtaken > p.reordering.missed }
 
+// OftenOvertakes reports a link on which enough of the misses still come to distort a count of them.
+func (p *Path) OftenOvertakes() bool { return 8*p.reordering.overtaken > p.reordering.missed }
+
 // unsettled is the first number whose fate is open. Chromium forgets every arrival before those that it is asked
 // for, so on a link that reorders, a request that began after a miss would erase the word of its late arrival.
 func (p *Path) unsettled(now time.Duration) int64 {
@@ -34,15 +37,15 @@ func (p *Path) unsettled(now time.Duration) int64 {
 	return first
 }
 
-// noteReport takes a report's number. One that was lost before it may have told of late arrivals,
-// so where those are common, the misses that were open say nothing of loss.
-func (p *Path) noteReport(now time.Duration, count uint8) {
+// noteReport takes a report's count and its first number. One that was lost before it may have told of late arrivals,
+// so where those are common, the misses that were open say nothing of loss, unless this report tells of them again.
+func (p *Path) noteReport(now time.Duration, count uint8, first int64) {
 	r := &p.reordering
 	follows := count == r.lastReport+1
-	if r.lastReport = count; follows || 8*r.overtaken <= r.missed {
+	if r.lastReport = count; follows || !p.OftenOvertakes() {
 		return
 	}
-	for n := p.unsettled(now - p.reportGap); n < p.unreported; n++ {
+	for n := p.unsettled(now - p.reportGap); n < min(first, p.unreported); n++ {
 		if s := p.sends.At(n); s.Is(missed) {
 			s.Flags &^= missed
 			r.missed = max(r.missed-1, r.overtaken)

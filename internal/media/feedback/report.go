@@ -40,7 +40,7 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 		return NoNews
 	}
 	whole := first <= p.unreported
-	p.noteReport(now, report.FeedbackCount())
+	p.noteReport(now, report.FeedbackCount(), first)
 	for n := max(p.unreported, p.sends.First()); n < first; n++ {
 		p.Feedback.Add(1, 0)
 		s := p.sends.At(n)
