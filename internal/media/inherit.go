@@ -32,7 +32,8 @@ func (p *Peer) Downlink() (link Downlink, known bool) {
 		}
 	}
 	if d.allocator.Short() || len(link.Held) > 0 {
-		link.Bps = int(cmp.Or(d.estimator.Proven(d.sentAt), d.estimator.Estimate()))
+		load := d.repair.Demand.Times(1 / d.path.Down.Goodput())
+		link.Bps = int(cmp.Or(d.estimator.Proven(d.sentAt, load), d.estimator.Estimate()))
 	}
 	return link, d.path.Reports() && !d.path.Outage()
 }

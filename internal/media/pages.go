@@ -89,7 +89,7 @@ func (s *stream) beside() (rate unit.Rate) {
 // pageLimit is the limit under which a page reaches the relay so slowly that this link can repair it.
 func (sub *subscription) pageLimit(now time.Duration) unit.Rate {
 	d, s := sub.down, sub.stream
-	link := d.estimator.Proven(now)
+	link := d.estimator.Proven(now, 0)
 	if d.path.Down.Expected() < pageLoss || link == 0 {
 		return allocate.Unlimited
 	}

@@ -74,6 +74,16 @@ func (l *lesson) mirrorDownlink(s *session, link media.Downlink) {
 	}
 }
 
+// mirrorResumed does so at once when a video returns, or the next owner would pause a picture that moves.
+func (l *lesson) mirrorResumed(s *session, downlink func() (media.Downlink, bool)) {
+	if !slices.ContainsFunc(s.downlink.Held, func(v media.HeldVideo) bool { return v.Paused }) {
+		return
+	}
+	if link, known := downlink(); known {
+		l.mirrorDownlink(s, link)
+	}
+}
+
 func estimatesDiffer(a, b int) bool { return float64(max(a, b)) > estimateStep*float64(min(a, b)) }
 
 // startMirror runs one more round soon. Only one runs at a time.

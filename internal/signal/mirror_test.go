@@ -42,6 +42,16 @@ func TestStandbysLearnOfAShortDownlinkAndOfEachVideoThatItHoldsBack(t *testing.T
 	}
 }
 
+func TestStandbysLearnAtOnceThatAPausedVideoHasReturned(t *testing.T) {
+	s := &session{mirrored: true, party: &negotiate.Party{}}
+	l := &lesson{hub: &Hub{config: Config{Relay: "owner"}}, sessions: []*session{s}}
+	l.mirrorDownlink(s, media.Downlink{Bps: 700_000, Held: []media.HeldVideo{{From: "ann", Source: "camera", Paused: true}}})
+	l.mirrorResumed(s, func() (media.Downlink, bool) { return media.Downlink{Bps: 2_000_000}, true })
+	if told := l.mirrorFor("standby", nil).Guests[0].Downlink; told.Bps != 2_000_000 || len(told.Held) > 0 {
+		t.Errorf("the standby is told %+v", told)
+	}
+}
+
 // A client whose offer has stalled in TCP asks for the connection that this very offer brings.
 func TestAReopenThatCrossesAnOfferEndsOnlyAConnectionThatTheAnswerLeavesOut(t *testing.T) {
 	for _, entries := range [][]protocol.StandbySDP{nil, {{Relay: "standby", SDP: "v=0"}}} {

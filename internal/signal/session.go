@@ -156,6 +156,7 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.VideoResumed:
 		s.paused = slices.DeleteFunc(s.paused, func(other pause) bool { return other == video })
 		s.send(video.message(protocol.TypeResumed))
+		l.mirrorResumed(s, s.media.Downlink)
 	case shard.NeedsChanged:
 		s.needs = &event.Needs
 		s.sendNeeds()

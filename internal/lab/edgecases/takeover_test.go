@@ -69,3 +69,21 @@ rooms: [{name: behind, count: 6, join_over: 5s, people: [{link: clean}, {count: 
 expect: {behind.late_frames: {max: 0.003}}
 `, nil)
 }
+
+func TestALimitThatALinkHasOutgrownIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	for at := 8 * time.Second; at <= 10*time.Second; at += 500 * ms { // as the last pictures return
+		worst := simulate(t, `
+duration: `+(at+5*time.Second).String()+classAfterADip, sim.Options{Takeover: at}).Report.Total.ResumeMaxMS
+		if worst == 0 || worst > 2000 {
+			t.Errorf("after a takeover at %v, the worst resume took %v ms", at, worst)
+		}
+	}
+}
+
+const classAfterADip = `
+warmup: 3s
+links: {home: {delay: 25ms, loss: 0.15, burst: 30ms, lossy_publish: false}}
+rooms: [{name: class, people: [{count: 7, link: clean}, {link: home}]}]
+events: [{at: 0s, set_link: home, to: {down: 700kbps}, for: 4s}]
+`

@@ -176,6 +176,7 @@ func (a *Allocator) fit(now time.Duration, room unit.Rate) (lowered bool) {
 
 // Raise takes the first step of the ladder for which there is room. If one goes on
 // waiting and a probe is due, needed is the least usable rate that would make room.
+// An inherited link may have healed, and every picture is awaited, so there one probe is for all that are paused.
 func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.Rate) {
 	if l.Proven {
 		a.rest = 0
@@ -184,6 +185,7 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 		return false, 0
 	}
 	a.sort()
+	settling := now < a.settlesAt
 	for c, next := range a.dueSteps(now) {
 		if !l.Measured && a.settlesAt == 0 {
 			c.raise(now, next)
@@ -191,15 +193,22 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 		}
 		need, moves := a.roomFor(c, next)*a.marginFor(now, c, next), c.allowed != Paused
 		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that. No probe passes beside a rival.
-		trusted := !moves && now >= a.settlesAt
-		if l.Usable >= need && (!l.Congested || l.Rival) && (trusted || l.Proven || l.Rival) {
+		trusted := !moves && !settling
+		switch {
+		case l.Usable >= need && (!l.Congested || l.Rival) && (trusted || l.Proven || l.Rival):
 			c.raise(now, next)
 			a.fit(now, l.Usable)
-			return true, 0
-		}
-		if !moves || now >= a.probedAt+a.rest {
+			if raised = true; !settling {
+				return true, 0
+			}
+		case settling && !moves && needed > 0:
+			needed += c.cost(next, a.short) * resumeMargin
+		case !moves || now >= a.probedAt+a.rest:
 			needed = min(need, cmp.Or(needed, need))
 		}
+	}
+	if raised {
+		return true, 0
 	}
 	return false, needed
 }

@@ -208,3 +208,18 @@ func TestCamerasThatAreOffTakeNoRoomOnAnyRung(t *testing.T) {
 		t.Errorf("%s, and the tutor is told %v", rungs(claims...), limit)
 	}
 }
+
+func TestOneProbeBringsBackAllThatTheLastOwnerHadPaused(t *testing.T) {
+	v := viewer{now: time.Minute}
+	v.Inherit(v.now)
+	var claims []*Claim
+	for range 7 {
+		c := v.watch(tile())
+		c.HoldAt(v.now, Paused)
+		c.Follow(v.now)
+		claims = append(claims, c)
+	}
+	if v.play(minPause+unit.Upkeep, 20*unit.Mbps); rungs(claims...) != "LLLLLLL" || v.probes != 1 {
+		t.Errorf("%s after %d probes", rungs(claims...), v.probes)
+	}
+}

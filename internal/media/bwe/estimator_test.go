@@ -130,12 +130,12 @@ func TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut(t *testing.T) {
 
 func TestOnlyALimitThatWasMetIsProven(t *testing.T) {
 	e := NewEstimator(nil)
-	if e.Expect(time.Minute, unit.Mbps); e.Proven(time.Minute) != 0 {
-		t.Errorf("a first guess proves %v", e.Proven(time.Minute))
+	if e.Expect(time.Minute, unit.Mbps); e.Proven(time.Minute, 0) != 0 {
+		t.Errorf("a first guess proves %v", e.Proven(time.Minute, 0))
 	}
 	e.limit(time.Minute, unit.Mbps)
 	e.estimate = 3 * unit.Mbps
-	if soon, late := e.Proven(70*time.Second), e.Proven(10*time.Minute); soon > 1.2*unit.Mbps || late != e.estimate {
+	if soon, late := e.Proven(70*time.Second, 0), e.Proven(10*time.Minute, 0); soon > 1.2*unit.Mbps || late != e.estimate {
 		t.Errorf("%v is proven after 10 s, and %v after minutes", soon, late)
 	}
 }

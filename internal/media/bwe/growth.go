@@ -36,10 +36,14 @@ func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
 // Inherit starts from the Estimate that another relay had found.
 func (e *Estimator) Inherit(now time.Duration, estimate unit.Rate) { e.limit(now, estimate) }
 
-// Proven is the estimate, but little more than the last limit that the link showed, or zero if there was none.
-// Thin media lets the estimate itself grow untested.
-func (e *Estimator) Proven(now time.Duration) unit.Rate {
-	return min(e.estimate, e.limitedTo.Times(1+provenGrowth*(now-e.limitedAt).Seconds()))
+// Proven is the estimate, but little more than the last limit that the link showed, or than the load that it carries
+// with no wait. It is zero if there was no limit. Thin media lets the estimate itself grow untested.
+func (e *Estimator) Proven(now time.Duration, load unit.Rate) unit.Rate {
+	proven := e.limitedTo.Times(1 + provenGrowth*(now-e.limitedAt).Seconds())
+	if proven > 0 && !e.congested && !e.backlogged {
+		proven = max(proven, load/FillShare)
+	}
+	return min(e.estimate, proven)
 }
 
 // LimitedLately reports whether the link has shown a limit that is still respected.
