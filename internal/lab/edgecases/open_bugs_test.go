@@ -30,6 +30,9 @@ func TestPicturesResumeInTimeWhereKeyframesOftenFail(t *testing.T) {
 budget: {ratio: 0.08, burst_bytes: 1400}
 links: {far: {loss: 0.15, burst: 0ms, delay: 50ms}}
 rooms: [{name: pairs, count: 30, people: [{count: 2, link: far}]}]`,
+		"slides-on-lossy-links-resume-late": `
+media: {client: sdk, adapts: true}
+rooms: [{name: class, count: 24, people: [{link: wifi8, screen: true}, {link: mobile15, count: 2}]}]`,
 		"thin-uplink-resumes-late": `
 media: {adapts: true, keyframe_factor: 9}
 links: {thin: {up: 500kbps, loss: 0.08, burst: 25ms, delay: 35ms}}
