@@ -71,3 +71,14 @@ expect: {pair.late_tutor_frames: {max: 0.3}} # the 2 s and one more
 		})
 	}
 }
+
+func TestAThinLossyLinkOfOnesOwnIsNotTakenForACrowds(t *testing.T) {
+	t.Parallel()
+	play(t, `
+duration: 20s
+media: {client: sdk}
+links: {thin: {loss: 0.15, burst: 0ms, delay: 20ms, down: 700kbps}}
+rooms: [{name: pairs, count: 10, people: [{count: 2, link: thin}]}]
+expect: {pairs.late_frames: {max: 0.07}}
+`, nil)
+}

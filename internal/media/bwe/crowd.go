@@ -36,7 +36,8 @@ const (
 type crowd struct {
 	runs     meter.Average // of loss
 	trouble  time.Duration // by how much they have been too many more than not
-	cleanRTT time.Duration // the least while there were few, or zero
+	cleanRTT time.Duration // the least while there were few or a queue had drained, or zero
+	queued   bool          // there has been a queue
 
 	trialUntil time.Duration // zero unless one is under way
 	rtt, queue time.Duration // the most in that trial
@@ -56,7 +57,7 @@ func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
 func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floored bool) (began, drained bool) {
 	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
 	if !c.onTrial() {
-		c.noteTrouble(elapsed, sender.RTT, heavy, floored)
+		c.noteTrouble(elapsed, queue, sender.RTT, heavy, floored)
 		if began = c.trouble == troubleFor && period != c.failedIn; began {
 			c.trialUntil, c.rtt, c.queue, c.trouble = now+trialFor, 0, 0, 0
 		}
@@ -80,8 +81,10 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 	return false, drained
 }
 
-func (c *crowd) noteTrouble(elapsed, rtt time.Duration, heavy, floored bool) {
-	if c.runs.Weight > runsMemory && c.runs.Mean < floorLoss/2 {
+func (c *crowd) noteTrouble(elapsed, queue, rtt time.Duration, heavy, floored bool) {
+	// The first pictures may overflow a thin link of one's own. Once that queue has drained, the round trip is a clean one, whatever was lost.
+	c.queued = c.queued || queue > leastDrain
+	if c.runs.Weight > runsMemory && c.runs.Mean < floorLoss/2 || c.queued && queue == 0 {
 		c.cleanRTT = min(rtt, cmp.Or(c.cleanRTT, rtt))
 	}
 	switch {
