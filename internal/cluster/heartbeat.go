@@ -115,6 +115,7 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			c.count("heartbeats_rejected", 1)
 			continue
 		}
+		c.noteCompany(h)
 		switch c.outlet.heard(h.From); {
 		case c.config.Store.Identity() != "" && c.isOtherStore(h.Store):
 			c.onStranger(h, from)

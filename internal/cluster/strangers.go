@@ -38,7 +38,7 @@ func (c *Cluster) onStranger(h heartbeat, from netip.AddrPort) {
 					"give it the same --store-members or --store-endpoints as the other nodes, or stop %[1]s if its store is from before a rebuild", h.From))
 			}()
 		}
-	case isReply && (c.isDeserted(h) || !store.Answering() && c.isBelieved(h)):
+	case isReply && store.IsAlone() && c.isDeserted(h), isReply && !store.IsAlone() && !store.Answering() && c.isBelieved(h):
 		store.ReplacedBy(h.Store)
 	case h.Rebuilt:
 	case h.Sent == doesYoursRun:
@@ -67,6 +67,13 @@ func (c *Cluster) isBelieved(h heartbeat) bool {
 // desertedWithin spans the turn in which every relay of a large cluster is pinged.
 const desertedWithin = 10 * time.Second
 
+// noteCompany takes any heartbeat. A peer of this node's own store counts for longer than it counts as alive, or its slightest stall would end this node.
+func (c *Cluster) noteCompany(h heartbeat) {
+	if h.Store != "" && !c.isOtherStore(h.Store) {
+		c.inCompanyUntil.Store(int64(c.now() + desertedWithin))
+	}
+}
+
 // desertion is a relay's word that it has another store.
 type desertion struct {
 	store string
@@ -85,5 +92,5 @@ func (c *Cluster) isDeserted(h heartbeat) bool {
 			gone++
 		}
 	}
-	return gone > 1 && 2*gone > len(relays) && c.config.Store.IsAlone() && len(c.planner.LivePeers(now)) == 0
+	return gone > 1 && 2*gone > len(relays) && now >= time.Duration(c.inCompanyUntil.Load())
 }

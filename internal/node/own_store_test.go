@@ -99,4 +99,10 @@ func TestRelaysThatAreReusedInAnotherClusterDoNotEndTheFirst(t *testing.T) {
 		t.Fatal(second.err)
 	case <-time.After(5 * time.Second):
 	}
+	second.stop() // To the first, that is like a stall.
+	select {
+	case <-first.done:
+		t.Fatal(first.err)
+	case <-time.After(2 * time.Second):
+	}
 }

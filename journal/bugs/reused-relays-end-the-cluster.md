@@ -8,10 +8,10 @@
 
 **Cause.** A node took its store for a leftover once most of the relays that it lists had one other store.
 
-**Fix.** That holds only for a node that embeds the only member, and hears no peer of its own store.
+**Fix.** That holds only for a node that embeds the only member, and has heard no peer of its own store for 10 s.
 
 **Test.** `TestRelaysThatAreReusedInAnotherClusterDoNotEndTheFirst` in `internal/node`.
 
 **Cost.** A leftover store that has a quorum of several members, or a relay of its own, goes on until it is stopped, as in ce391a4. A cluster that was scaled down to one node cannot be told from a leftover, so forget relays before you reuse them.
 
-**What failed.** Nothing.
+**What failed.** The first fix asked whether a peer was alive at that moment, so a stall of 300 ms in the only peer still ended the node. Its own test failed that way on a busy machine.
