@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -27,7 +29,11 @@ import (
 // patience is for what must happen. It is far above the usual time, for a busy machine.
 const patience = 45 * time.Second
 
-func TestMain(m *testing.M) { harnesstest.Main(m) }
+func TestMain(m *testing.M) {
+	// Each test runs a cluster, whose nodes take each other for dead if they must wait for a core.
+	must(0, flag.Set("test.parallel", fmt.Sprint(max(2, runtime.GOMAXPROCS(0)/3))))
+	harnesstest.Main(m)
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -63,11 +69,10 @@ func parse(args ...string) (Settings, error) {
 }
 
 func freeAddress(t *testing.T) string {
-	address, release, err := harness.ReservePort()
+	address, err := harness.ReservePort()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(release)
 	return address.String()
 }
 

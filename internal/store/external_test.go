@@ -10,9 +10,8 @@ import (
 
 func TestExternalEtcdWithMutualTLS(t *testing.T) {
 	t.Parallel()
-	address, release, err := harness.ReservePort()
+	address, err := harness.ReservePort()
 	must(t, err)
-	t.Cleanup(release)
 	security := storetest.External(t, address.String()).ClientTLS()
 	security.ServerName = ""
 

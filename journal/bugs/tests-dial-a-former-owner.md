@@ -8,7 +8,7 @@
 
 **Cause.** In the run whose logs were kept, a standby had found the owner dead 3 s after a dozen clusters had started at once, and took the room. The set-up went on dialling the former owner every 20 ms, and the limit on joins hid that node's real answer. The machine's load was about twice its cores. What the owner waited for was not traced.
 
-**Fix.** The set-up reads the room again after any refusal, and logs the refusal. No assertion changed.
+**Fix.** The set-up reads the room again after any refusal, and logs the refusal. No assertion changed. The package now runs one cluster for three cores, where it ran one for each. It had also nearly used up the blocks of ports, taking 32 ports for each address.
 
 **Test.** The tests that use `startLesson`.
 

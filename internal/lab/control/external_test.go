@@ -14,9 +14,8 @@ import (
 )
 
 func freeAddress(t *testing.T) string {
-	address, release, err := harness.ReservePort()
+	address, err := harness.ReservePort()
 	must(t, err)
-	t.Cleanup(release)
 	return address.String()
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 )
 
@@ -60,10 +61,15 @@ func isFree(address netip.AddrPort) bool {
 	return err == nil && errors.Join(tcp.Close(), udp.Close()) == nil
 }
 
-// ReservePort returns a loopback address that is free for TCP and UDP, and that
-// no harness or outgoing socket takes until release is called.
-func ReservePort() (address netip.AddrPort, release func(), err error) {
-	var block portBlock
-	address, err = block.pick()
-	return address, block.release, err
+// reserved lasts as long as the process. A block for each port would use the blocks up.
+var reserved struct {
+	sync.Mutex
+	portBlock
+}
+
+// ReservePort returns a loopback address that is free for TCP and UDP, and that no harness or outgoing socket takes.
+func ReservePort() (netip.AddrPort, error) {
+	reserved.Lock()
+	defer reserved.Unlock()
+	return reserved.pick()
 }
