@@ -1,6 +1,6 @@
 # A route that became long and jittery passed for a queue
 
-**State.** Fixed for a route that grows at once. It came with [the fix for long queues](long-queue-never-drains.md).
+**State.** Partly fixed: for a route that grows at once. It came with [the fix for long queues](long-queue-never-drains.md).
 
 **Found by.** A model-run outside test in a browser.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A jump of over 300 ms may vary by a fifth of itself.
 
-**Test.** `TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue` in `internal/lab/edgecases`.
+**Test.** `TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue` in `internal/lab/edgecases`. `TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue` is expected to fail.
 
 **Cost.** A queue that appears between two packets and then stays that level passes for a route, until it drains. A route that grows by over 400 ms in small steps, or with more jitter than a fifth, still passes for a queue, for a second for each millisecond over 400.
 

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
@@ -56,26 +58,40 @@ expect: {pair.late_audio: {max: 0.3}, pair.late_frames: {max: 0.3}}
 func TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue(t *testing.T) {
 	t.Parallel()
 	for _, route := range []string{"delay: 450ms, jitter: 60ms", "delay: 600ms, jitter: 30ms", "delay: 550ms, jitter: 100ms"} {
-		const viewers, soon = 4, 10 * time.Second
-		var lock sync.Mutex
-		sent := map[int]int{} // bytes of video in the last 5 s
-		simulate(t, fmt.Sprintf(`
+		wantVideoAfter(t, t, fmt.Sprintf("{at: 0s, set_link: home, to: {%s}}", route))
+	}
+}
+
+func TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue(t *testing.T) {
+	t.Parallel()
+	var steps []string
+	for step := range 12 {
+		steps = append(steps, fmt.Sprintf("{at: %dms, set_link: home, to: {delay: %dms, jitter: 30ms}}", 200*step, 50*(step+1)))
+	}
+	knownbug.Expect(t, "longer-route", func(judge testing.TB) { wantVideoAfter(t, judge, strings.Join(steps, ", ")) })
+}
+
+// wantVideoAfter plays changes of a roomy link's route, and wants 300 kbit/s of video for each viewer 10 s after the first.
+func wantVideoAfter(t *testing.T, judge testing.TB, events string) {
+	const viewers, soon = 4, 10 * time.Second
+	var lock sync.Mutex
+	sent := map[int]int{} // bytes of video in the last 5 s
+	simulate(t, fmt.Sprintf(`
 duration: %v
 warmup: 5s
 media: {adapts: true, client: sdk}
 links: {home: {delay: 10ms, down: 50Mbps}}
 rooms: [{name: pair, count: %d, people: [{link: clean}, {link: home, camera: false}]}]
-events: [{at: 0s, set_link: home, to: {%s}}]
-`, soon+5*time.Second, viewers, route), sim.Options{Tap: func(p sim.Packet) bool {
-			if _, payload, resent, ok := video(p.Data); ok && !resent && !p.Up && !p.RTCP && p.At > soon {
-				lock.Lock()
-				defer lock.Unlock()
-				sent[p.Person] += len(payload)
-			}
-			return true
-		}})
-		if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*300_000/8 {
-			t.Errorf("%s: %v", route, sent)
+events: [%s]
+`, soon+5*time.Second, viewers, events), sim.Options{Tap: func(p sim.Packet) bool {
+		if _, payload, resent, ok := video(p.Data); ok && !resent && !p.Up && !p.RTCP && p.At > soon {
+			lock.Lock()
+			defer lock.Unlock()
+			sent[p.Person] += len(payload)
 		}
+		return true
+	}})
+	if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*300_000/8 {
+		judge.Errorf("%s: %v", events, sent)
 	}
 }
