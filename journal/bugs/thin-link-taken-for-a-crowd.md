@@ -1,6 +1,6 @@
 # A thin lossy link of one's own was taken for a crowd's
 
-**State.** Fixed. It came with [the crowd's trial](crowd-keeps-queue-full.md).
+**State.** Partly fixed. On real processes, 2.3% of the frames were still late in one run, against 0.7% in ce391a4. It came with [the crowd's trial](crowd-keeps-queue-full.md).
 
 **Found by.** A model-run outside test under load, which compared this build with ce391a4.
 
