@@ -23,6 +23,8 @@ const (
 	// leastDrain is a fall in the round trip that jitter does not explain, and drainedFor outlasts the low point of a download.
 	drainedFor = time.Second
 	leastDrain = 45 * ms
+	// nearRTT is too short to hide a full queue, so it counts as clean whatever was lost.
+	nearRTT = 100 * ms
 	// crowdQueue is more than a crowd keeps up while it yields. On its link, only a longer queue can be a rival's.
 	crowdQueue = 60 * ms
 	// crowdProbeGap replaces probeGap there, or the probes of those who are paused would fill the link.
@@ -57,7 +59,7 @@ func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
 func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floored bool) (began, drained bool) {
 	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
 	if !c.onTrial() {
-		c.noteTrouble(elapsed, queue, sender.RTT, heavy, floored)
+		c.noteTrouble(elapsed, queue, sender.RTT, sender.LeastRTT, heavy, floored)
 		if began = c.trouble == troubleFor && period != c.failedIn; began {
 			c.trialUntil, c.rtt, c.queue, c.trouble = now+trialFor, 0, 0, 0
 		}
@@ -81,7 +83,7 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 	return false, drained
 }
 
-func (c *crowd) noteTrouble(elapsed, queue, rtt time.Duration, heavy, floored bool) {
+func (c *crowd) noteTrouble(elapsed, queue, rtt, leastRTT time.Duration, heavy, floored bool) {
 	// The first pictures may overflow a thin link of one's own. Once that queue has drained, the round trip is a clean one, whatever was lost.
 	c.queued = c.queued || queue > leastDrain
 	if c.runs.Weight > runsMemory && c.runs.Mean < floorLoss/2 || c.queued && queue == 0 {
@@ -90,7 +92,7 @@ func (c *crowd) noteTrouble(elapsed, queue, rtt time.Duration, heavy, floored bo
 	switch {
 	case !heavy && (!floored || c.runs.Mean < floorLoss):
 		elapsed = -elapsed
-	case rtt < c.cleanRTT+leastDrain:
+	case rtt < cmp.Or(c.cleanRTT, min(leastRTT, nearRTT))+leastDrain:
 		elapsed /= radioPatience
 	}
 	c.trouble = min(max(c.trouble+elapsed, 0), troubleFor)
