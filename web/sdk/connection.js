@@ -1,21 +1,17 @@
 import { PageTimes } from "./buffer.js";
 import { timeArrivals } from "./cover.js";
-import { EPOCH_CYCLE } from "./failover.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
-import { announceEnd, announceReturn } from "./still.js";
-import { lease, withdraw } from "./withdrawn.js";
+import { announceEnd } from "./still.js";
+import { lease } from "./withdrawn.js";
 import { redStripper } from "./worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
 /** @import { Devices, Output } from "./publisher.js" */
 /** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */
-/** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown, epoch?: number) => void} Report */
-
-/** A relay announces its epoch as a jitter of so many milliseconds, plus the epoch. See docs/protocol.md. */
-const FIRST_ANNOUNCEMENT_MS = 100_000;
+/** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown) => void} Report */
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -41,7 +37,6 @@ export class Connection {
   #output;
   #negotiated = false;
   #closed = false;
-  #kept = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
   /** @type {number | undefined} */
@@ -57,7 +52,7 @@ export class Connection {
     this.relay = relay;
     this.hasTurn = Boolean(config.iceServers?.length);
     this.id = id;
-    this.#report = (...event) => void (this.#closed || report(...event));
+    this.#report = (kind, cause) => void (this.#closed || report(kind, cause));
     this.#peer = new RTCPeerConnection({ ...config, bundlePolicy: "max-bundle" });
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
@@ -96,33 +91,7 @@ export class Connection {
   /** @param {Output} output */
   publish(output) {
     this.#output = output;
-    if (this.#kept) this.#playAgain();
     if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
-  }
-
-  /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
-  keep() {
-    [this.#kept, this.#output, this.#bytes] = [true, undefined, undefined];
-    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map(), smallOffsets: new Map() });
-    this.#rest();
-    for (const receiver of this.#peer.getReceivers()) {
-      announceEnd(receiver.track);
-      receiver.track.enabled = false; // the relay may not know of the move
-      if (receiver.jitterBufferTarget) receiver.jitterBufferTarget = null; // a first picture must not wait
-    }
-  }
-
-  #rest() {
-    if (!this.#closed) this.#publisher.rest().catch((error) => this.#report("failed", error));
-  }
-
-  #playAgain() {
-    this.#kept = false;
-    for (const receiver of this.#peer.getReceivers()) {
-      withdraw(receiver);
-      receiver.track.enabled = true;
-      announceReturn(receiver.track);
-    }
   }
 
   /** @param {Devices} devices */
@@ -144,9 +113,6 @@ export class Connection {
     this.#reading = true;
     const stats = await this.#peer.getStats().then((report) => [...report.values()], () => []);
     this.#reading = false;
-    const epoch = announcedEpoch(stats);
-    if (epoch !== undefined) this.#report("announced", undefined, epoch);
-    if (this.#kept) return this.#rest(); // a device may have been released
     if (!this.#output) {
       // A standby sends no media and asks for no keyframe. Its bytes prove nothing, since DTLS may repeat itself.
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
@@ -196,14 +162,4 @@ export class Connection {
   #transceiver(mid) {
     return this.#peer.getTransceivers().find((transceiver) => transceiver.mid === mid);
   }
-}
-
-/**
- * The epoch that the relay last announced, modulo EPOCH_CYCLE.
- * @param {Record<string, any>[]} stats
- */
-function announcedEpoch(stats) {
-  const report = stats.find(({ type, kind }) => type === "remote-inbound-rtp" && kind === "audio");
-  const epoch = Math.round(1000 * report?.jitter) - FIRST_ANNOUNCEMENT_MS;
-  return epoch >= 0 && epoch < EPOCH_CYCLE ? epoch : undefined;
 }

@@ -1,4 +1,4 @@
-import { ENDING, Repeater, RETURNING } from "./still.js";
+import { ENDING, Repeater } from "./still.js";
 import { latestFrame } from "./withdrawn.js";
 import { IS_CHROMIUM } from "./worker.js";
 
@@ -75,10 +75,7 @@ export class Player {
     this.#held = false;
     this.element.srcObject = track && new MediaStream([track]);
     this.#repeater?.stop();
-    if (track?.kind === "video") {
-      track.addEventListener(ENDING, () => this.#hold(), { signal: this.#attached.signal });
-      track.addEventListener(RETURNING, () => this.#letGo(), { signal: this.#attached.signal });
-    }
+    if (track?.kind === "video") track.addEventListener(ENDING, () => this.#hold(), { signal: this.#attached.signal });
     this.play();
   }
 
@@ -86,11 +83,6 @@ export class Player {
   #hold() {
     this.#held = true;
     this.element.pause();
-  }
-
-  #letGo() {
-    this.#held = false;
-    this.play();
   }
 
   /**

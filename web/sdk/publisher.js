@@ -1,7 +1,7 @@
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { blankTrack } from "./withdrawn.js";
-import { IS_CHROMIUM, redStripper, worker } from "./worker.js";
+import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -17,7 +17,6 @@ import { IS_CHROMIUM, redStripper, worker } from "./worker.js";
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
- * @property {number} [bytesSent] as last seen
  * @property {string} [codec] the MIME type that it sends, since the last answer
  * @property {string} [applied] what it was last set to
  */
@@ -69,7 +68,6 @@ export class Publisher {
   #plain = false;
   #opening = true;
   #thin = false;
-  #resting = false;
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
@@ -113,30 +111,9 @@ export class Publisher {
    * @param {Output} output
    */
   send(output) {
-    this.#thin = this.#output && !this.#resting ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
+    this.#thin = this.#output ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
     this.#output = output;
-    this.#setResting(false);
     return this.#apply();
-  }
-
-  /** Sends nothing until the next `send`, which opens as on a new connection. */
-  rest() {
-    this.#output &&= { ...this.#output, devices: NO_DEVICES };
-    this.#opening = true;
-    this.#setResting(true);
-    return this.#apply();
-  }
-
-  /**
-   * Firefox sends a muted microphone's silence, of which a relay that has been left must get none.
-   * @param {boolean} resting
-   */
-  #setResting(resting) {
-    if (resting === this.#resting) return;
-    this.#resting = resting;
-    for (const { source, sender } of this.#lines.values()) {
-      if (source === "microphone" && redStripper) sender.transform = resting ? new RTCRtpScriptTransform(redStripper, "drop") : null;
-    }
   }
 
   /**
@@ -156,8 +133,7 @@ export class Publisher {
       const line = this.#lines.get(mid);
       if (!line) continue;
       // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
-      if (bytesSent > (line.bytesSent ?? 0)) this.#opening = false;
-      line.bytesSent = bytesSent;
+      if (bytesSent > 0) this.#opening = false;
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
@@ -254,8 +230,7 @@ export class Publisher {
    */
   #orSilence(track) {
     const last = this.#microphone;
-    const mayBeSilent = this.#output && (!this.#resting || IS_CHROMIUM || redStripper);
-    if (!track && mayBeSilent && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
+    if (!track && this.#output && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
     last?.silence?.stop(); // it must not hold a device that has been released
     this.#microphone = track ? { of: track } : undefined;
     return track;

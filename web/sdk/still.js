@@ -10,20 +10,12 @@ const REPEAT_MS = 250;
 /** Chromium's, which the DOM's types lack. @type {Record<string, any>} */
 const { MediaStreamTrackProcessor, MediaStreamTrackGenerator, CanvasCaptureMediaStreamTrack } = globalThis;
 
-/** The SDK's own event on a track, just before the SDK ends it or gives it up. */
+/** The SDK's own event on a track, just before the SDK ends it. */
 export const ENDING = "brightrelay-ending";
 
 /** @param {MediaStreamTrack} track */
 export function announceEnd(track) {
   track.dispatchEvent(new Event(ENDING));
-}
-
-/** Its event on a track that it had given up, and plays again. */
-export const RETURNING = "brightrelay-returning";
-
-/** @param {MediaStreamTrack} track */
-export function announceReturn(track) {
-  track.dispatchEvent(new Event(RETURNING));
 }
 
 /** Gives the tracks to publish in place of those that may stand still. */

@@ -10,7 +10,7 @@ const START_WITHIN_MS = 3000;
 
 /** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
 export let worker;
-/** The same in a browser that cannot play RED, where it only strips the copies from the sound, or drops it. @type {Worker | undefined} */
+/** The same in a browser that cannot play RED, where it only strips the copies from the sound. @type {Worker | undefined} */
 export let redStripper;
 /** @type {Promise<void> | undefined} */
 let starting;
@@ -39,13 +39,12 @@ export function startWorker() {
  * @param {typeof merger} makeMerger
  */
 function serve(makeCopier, newest, makeMerger) {
-  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | "drop" | number}}} Transform */
+  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
   /** @type {Map<number | undefined, Map<number, number>>} for each video receiver, when its last frames were whole, by RTP timestamp */
   const arrivals = new Map();
 
   /** @param {Transform} event */
   function transformFrames({ transformer: { readable, writable, options } }) {
-    if (options === "drop") return void readable.pipeTo(new WritableStream()).catch(() => {});
     const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : copyAdder(options);
     readable.pipeThrough(new TransformStream({ transform: (frame, out) => (take(frame), out.enqueue(frame)) })).pipeTo(writable)
       .catch(() => {}).finally(() => arrivals.delete(Number(options)));

@@ -78,10 +78,6 @@ let lesson;
  */
 async function plays(member, kind, old) {
   let paintedAt = 0;
-  // A connection may serve again, and then still lists what it played the last time.
-  const latest = (/** @type {RTCRtpReceiver} */ receiver) => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
-  const before = new Map(connections.flatMap((one) => (old ? one.getReceivers() : [])).map((receiver) => [receiver, latest(receiver)]));
-  const isNew = (/** @type {RTCRtpReceiver | undefined} */ receiver) => !receiver || ![undefined, before.get(receiver)].includes(latest(receiver));
   for (let watched; !paintedAt; await tick()) {
     const element = lesson?.people.find(({ id }) => id === member)?.[kind]; // another one, if they left and came back
     const track = element && trackOf(element);
@@ -89,7 +85,7 @@ async function plays(member, kind, old) {
     if (element instanceof HTMLVideoElement && !document.hidden) {
       if (element.srcObject !== watched) element.requestVideoFrameCallback(() => (paintedAt ||= Date.now()));
       watched = element.srcObject;
-    } else if (!element.paused && isNew(receivers.get(track))) {
+    } else if (!element.paused && (receivers.get(track)?.getSynchronizationSources().length ?? true)) {
       return Date.now();
     }
   }

@@ -158,21 +158,20 @@ export class Tab {
 
   /**
    * Starts to watch the others' video elements. The result waits until each has
-   * presented a frame from another connection, and gives the time of the last.
+   * presented a frame from a new connection, and gives the time of the last.
    */
   async watchForNewPictures() {
     await this.page.evaluate(() => {
       const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
       const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
-      const isLeft = (/** @type {RTCPeerConnection} */ one) => one.signalingState === "closed" || one.getReceivers().every(({ track }) => !track.enabled);
       // Only the connection in use has the devices. While it lasts, an element may change to its other encoding, or to a cover.
       const inUse = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
-        .find((one) => !isLeft(one) && one.getSenders().some(({ track }) => track));
+        .find((one) => one.signalingState !== "closed" && one.getSenders().some(({ track }) => track));
       if (!inUse) throw new Error("this tab sends nothing");
       videos.forEach((video, i) => {
         video.requestVideoFrameCallback(function presented() {
           const track = /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
-          if (isLeft(inUse) && track?.readyState === "live" && track.enabled) back[i] = Date.now();
+          if (inUse.signalingState === "closed" && track?.readyState === "live") back[i] = Date.now();
           else video.requestVideoFrameCallback(presented);
         });
       });
