@@ -44,7 +44,7 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 	case len(w.places) < maxChanges:
 	case took < quickChange:
 		w.size++
-	case w.size < firstWindow: // the disks may be slow whatever the load
+	case w.size < firstWindow, took < resendAfter/2: // the disks or the network may be slow whatever the load
 		w.size += 1 / w.size
 	}
 	w.size = min(w.size, maxChanges)

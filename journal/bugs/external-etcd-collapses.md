@@ -13,7 +13,7 @@ and drops to 2 at a timeout. The rest wait at the node. The same run stored 20,4
 
 **Test.** `TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload`, in which the count went from 0 to 62 changes.
 
-**Cost.** A first burst takes up to four more round trips. If every change takes over 0.25 s, as on very slow disks, the number does not grow past 8.
+**Cost.** A first burst takes up to four more round trips. If every change takes [over 0.5 s](slow-external-etcd.md), as on very slow disks, the number does not grow past 8.
 
 **What failed.** Narrowing only after a timeout came too late: the queue that had built up took over 20 s to clear. Starting at 8, and adding one place for each slow round trip,
 crept up to where calls are sent twice, and stored 0 to 2 of 60.

@@ -15,3 +15,5 @@
 **Cost.** A leftover store that has a quorum of several members, or a relay of its own, goes on until it is stopped, as in ce391a4. A cluster that was scaled down to one node cannot be told from a leftover, so forget relays before you reuse them.
 
 **What failed.** The first fix asked whether a peer was alive at that moment, so a stall of 300 ms in the only peer still ended the node. Its own test failed that way on a busy machine.
+
+A store of one that has just restarted has heard nobody, so it can still be ended before its own relay is back (6 of 6 restarts). That is kept: giving it 10 s would let a true leftover answer from its old records for as long.

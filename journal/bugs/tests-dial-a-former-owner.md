@@ -13,3 +13,5 @@
 **Test.** The tests that use `startLesson`.
 
 **Cost.** None.
+
+In one run on starved cores, a removal was acknowledged just after the test had sent its owner SIGSTOP. A model-run tester could not repeat that in 344 removals. It measured up to 124 ms until all of a process's threads had stopped, so the owner may well have applied the removal. That is a guess.

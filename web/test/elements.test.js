@@ -100,12 +100,14 @@ test("elements in Chromium", async (t) => {
   });
 
   await t.test("a tile settles on one encoding, whatever its style", async () => {
+    await becomes(student, "lines", 360); // a join may begin with the small one
     for (const [style, lines] of /** @type {const} */ ([["max-width: 100%", 360], ["width: 320px; height: 180px", 180]])) {
       const before = await call(student, "tracks");
       await call(student, "style", style);
       await sleep(2500); // it changed twice a second
       await becomes(student, "lines", lines);
-      assert.ok((await call(student, "tracks")) - before <= 2, style);
+      const changes = (await call(student, "tracks")) - before;
+      assert.ok(changes <= 2, `${changes} changes with ${style}`);
     }
     await call(student, "style", "");
     await becomes(student, "lines", 360);

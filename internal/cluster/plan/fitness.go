@@ -22,7 +22,8 @@ type fitness struct {
 	keys      token.KeyIDs
 	// signer is a peer whose keys more nodes share than this relay's, or empty.
 	signer string
-	// peerKeys keeps a silent peer's vote, or its crash would make a tie of a majority.
+	// peerKeys keeps a silent peer's vote while there is a signer, or its crash would make a tie of a majority.
+	// Such a vote makes no relay unfit, since a newcomer cannot count it.
 	peerKeys map[string]token.KeyIDs
 }
 
@@ -48,10 +49,10 @@ func (p *Planner) LivePeers(now time.Duration) []string {
 	return keep(p.Peers.Watched(), func(name string) bool { _, isAlive := p.Peers.ReportOf(now, name); return isAlive })
 }
 
-// CheckTokenKeys compares this relay's keys with its peers'. While it hears none, the last count stands.
+// CheckTokenKeys compares this relay's keys with its peers'. While it hears none, its verdict stands until the signer is forgotten.
 func (p *Planner) CheckTokenKeys(now time.Duration) {
 	f, live := &p.fitness, p.LivePeers(now)
-	if len(live) == 0 {
+	if _, registered := p.Relay(f.signer); len(live) == 0 && registered {
 		return
 	}
 	if f.peerKeys == nil {
@@ -63,7 +64,7 @@ func (p *Planner) CheckTokenKeys(now time.Duration) {
 	}
 	maps.DeleteFunc(f.peerKeys, func(name string, keys token.KeyIDs) bool { // an earlier release names no keys, and has no vote
 		_, registered := p.Relay(name)
-		return keys == "" || !registered
+		return keys == "" || !registered || f.signer == "" && !slices.Contains(live, name)
 	})
 	f.signer = f.betterSigner(live)
 }

@@ -56,6 +56,34 @@ func TestARelayWithOddKeysStaysUnfitWhenOthersDie(t *testing.T) {
 	}
 }
 
+func TestTheKeysOfStoppedRelaysMakeNobodyUnfit(t *testing.T) {
+	f := withKeys("a b", "a b", "x y", "x y", "x y")
+	back := f.reports["n2"]
+	settle := func() {
+		for range 10 {
+			f.run(CheckTokenKeysEvery)
+			f.CheckTokenKeys(f.now)
+		}
+	}
+	settle()
+	for _, name := range []string{"n2", "n3", "n4"} {
+		delete(f.reports, name)
+	}
+	settle()
+	f.reports["n2"] = back
+	if settle(); f.Unfit() != "" {
+		t.Error("one relay outvoted two")
+	}
+}
+
+func TestARelayThatIsLeftAloneIsFitOnceItsSignerIsForgotten(t *testing.T) {
+	f := withKeys("a b")
+	f.fitness.signer = "forgotten"
+	if f.CheckTokenKeys(f.now); f.Unfit() != "" {
+		t.Error("it is still unfit")
+	}
+}
+
 func TestOnePeerWithOtherKeysSettlesNothingAndTheSecondDoesAtOnce(t *testing.T) {
 	f := withKeys("x y", "a b", "a b")
 	late := f.reports["n2"]
