@@ -142,6 +142,9 @@ events:
 	if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
 		t.Error("no room left the failed relay")
 	}
+	if unmoved := r.Relay.UnmovedMS; (r.Relay.RoomsMoved > 0) != (unmoved < 1000*r.DurationS) {
+		t.Errorf("%d rooms moved, and none in the last %v ms", r.Relay.RoomsMoved, unmoved)
+	}
 	if r.Promises.Durable.Checked == 0 || r.Promises.Budget.Checked == 0 {
 		t.Error("a promise went unchecked")
 	}

@@ -28,6 +28,8 @@ type lesson struct {
 	owner string // as its people last saw
 	epoch uint64
 	moves int
+	// movedAt is when it last moved, in the measured time.
+	movedAt time.Duration
 }
 
 func newLesson(w *worker, plan *cast.Lesson) *lesson {
@@ -83,7 +85,7 @@ func (l *lesson) servedBy(p *person, relay string, epoch uint64) {
 	// Two people may give different epochs for one move. But if the relay served this person already, the room has left it and come back.
 	moved := relay != l.owner || p.relay == relay && p.epoch == l.epoch
 	if l.epoch != 0 && moved && l.worker.now >= l.worker.measured.From {
-		l.moves++
+		l.moves, l.movedAt = l.moves+1, l.worker.now-l.worker.measured.From
 	}
 	l.owner, l.epoch = relay, epoch
 }

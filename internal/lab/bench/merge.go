@@ -63,7 +63,7 @@ func (p *Part) add(other *Part) {
 		p.Cost, p.Shared = other.Cost, other.Shared
 	}
 	p.Competition.Add(other.Competition)
-	p.Moves += other.Moves
+	p.Moves, p.LastMove = p.Moves+other.Moves, max(p.LastMove, other.LastMove)
 	p.Split += other.Split
 	p.Acks = append(p.Acks, other.Acks...)
 	p.Lag.keepWorse(other.Lag)

@@ -15,7 +15,7 @@ import (
 )
 
 // partVersion changes with any change to what a Part's fields mean.
-const partVersion = 3
+const partVersion = 4
 
 // Result is a judged run.
 type Result struct {
@@ -37,7 +37,8 @@ type Part struct {
 	Competition link.Competition
 	Cost        Cost
 	Moves       int
-	Split       int // lessons of which some people were turned away, and others got in
+	LastMove    time.Duration // in the measured time
+	Split       int           // lessons of which some people were turned away, and others got in
 	Acks        []time.Duration
 	Lag         histogram     // of the worst thread
 	RoundTrips  histogram     // over the real network, if there is one
@@ -79,7 +80,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		for _, l := range w.lessons {
 			part.Appealed.merge(l.judgeAppeals())
 			part.Score.Merge(l.score())
-			part.Moves += l.moves
+			part.Moves, part.LastMove = part.Moves+l.moves, max(part.LastMove, l.movedAt)
 			if refused, admitted := l.admissions(); refused > 0 && admitted > 0 {
 				part.Split++
 			}
@@ -115,6 +116,7 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	r.Relay = report.Relay{
 		VideoStreams: int(streams + 0.5), Cores: p.Cost.CPUSeconds / s.Duration.Seconds(), RSSMB: p.Cost.PeakRSS / 1e6,
 		LateNacks: uint64(p.Cost.LateNacks), RoomsMoved: p.Moves, Imbalance: imbalance(p.Cost.Streams),
+		UnmovedMS: float64(max(0, s.Duration-p.LastMove).Milliseconds()),
 	}
 	if r.Relay.Cores > 0 {
 		r.Relay.StreamsPerCore = streams / r.Relay.Cores

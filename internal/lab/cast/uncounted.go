@@ -13,7 +13,7 @@ func MarkUnplayed(r *report.Report, s *scenario.Scenario) {
 		r.NothingToCount(report.ScopeTotal, "competing_kbps")
 	}
 	if s.Relays < 2 {
-		r.NothingToCount(report.ScopeRelay, "rooms_moved", "imbalance")
+		r.NothingToCount(report.ScopeRelay, "rooms_moved", "unmoved_ms", "imbalance")
 	}
 	for name, link := range s.Shared {
 		if link.Down == (scenario.Rate{}) {

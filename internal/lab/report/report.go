@@ -145,6 +145,7 @@ type Relay struct {
 	RSSMB          float64 `json:"rss_mb"`
 	LateNacks      uint64  `json:"late_nacks"`
 	RoomsMoved     int     `json:"rooms_moved"`
+	UnmovedMS      float64 `json:"unmoved_ms"`
 	Imbalance      float64 `json:"imbalance"`
 	ChangeP99MS    float64 `json:"change_p99_ms"`
 }

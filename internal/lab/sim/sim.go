@@ -172,7 +172,7 @@ func (r *Result) judge(s *scenario.Scenario) {
 	cast.MarkUnplayed(r.Report, s)
 	var judged []report.Expectation
 	for _, e := range s.Expect {
-		cost := e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "streams_per_core", "rss_mb", "imbalance", "change_p99_ms", "rooms_moved"}, e.Field)
+		cost := e.Scope == report.ScopeRelay && slices.Contains([]string{"cores", "streams_per_core", "rss_mb", "imbalance", "change_p99_ms", "rooms_moved", "unmoved_ms"}, e.Field)
 		if cost || strings.HasPrefix(e.Field, "resume_") || e.Scope == report.ScopeHarness {
 			r.Report.Notes = append(r.Report.Notes, fmt.Sprintf("%s.%s is not judged: only bench measures it.", e.Scope, e.Field))
 		} else {
