@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -137,28 +137,33 @@ func TestFourEmptyDisksDoNotOutvoteTheAbsentFifth(t *testing.T) {
 		must(t, os.RemoveAll(c.Dir(i)))
 		c.Start(i)
 	}
-	var answer error
-	eventually(t, "an answer, or a wait for the fifth", func() bool {
-		_, answer = c.Stores[0].Get(t.Context(), "saved")
-		return !errors.Is(answer, store.ErrUnavailable) || strings.Contains(fmt.Sprint(c.Stores[0].Ready(t.Context())), "waiting for [n4]")
-	})
-	if errors.Is(answer, store.ErrNotFound) { // the fifth yields, and its database must be kept
-		c.Start(4)
-		c.AwaitReady()
-		c.Stop(4)
-		bringBack(t, filepath.Join(c.Dir(4), "store", "etcd"), filepath.Join(c.Dir(4), "store", "earlier"))
+	awaitReason := func(reason string) {
+		for _, s := range c.Stores[:4] {
+			eventually(t, reason, func() bool {
+				err := s.Ready(t.Context())
+				if err == nil {
+					t.Fatal("a store with no rooms is ready")
+				}
+				return strings.Contains(err.Error(), reason)
+			})
+		}
 	}
+	awaitReason("waiting for [n4]")
+	if _, err := c.Stores[0].Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	c.Start(4)
+	awaitReason("restore from a backup, or from a surviving disk")
+	c.Stop(4)
 	if rooms, _, err := store.Salvage(t.Context(), c.Dir(4)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
 		t.Fatalf("the fifth disk holds %v, %v", rooms, err)
 	}
-	knownbug.Expect(t, "four-blank-disks", func(t testing.TB) {
-		if errors.Is(answer, store.ErrNotFound) {
-			t.Error("a store with no rooms has answered")
-		}
-	})
+	must(t, os.RemoveAll(c.Dir(4)))
+	c.Start(4)
+	c.AwaitReady()
 }
 
-// Raft must not hear that member, whose term and log would win. The founder is absent too.
+// Raft must not hear that member, whose term and log would win. Another machine stands in for it at the founding.
 func TestAMemberThatIsCutOffDuringARebuildYields(t *testing.T) {
 	t.Parallel()
 	var doors []*jammer
@@ -168,10 +173,18 @@ func TestAMemberThatIsCutOffDuringARebuildYields(t *testing.T) {
 	})
 	age(t, c)
 	left := c.Stores[0]
-	doors[0].shut.Store(true)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	stop(c, 1, 2, 3, 4)
+	doors[0].detour.Store(new(listener.Addr().String()))
+	standIn, err := store.Open(store.Config{Name: "n0", Members: c.Members, Listener: listener, Dir: t.TempDir(), Keys: c.Keys})
+	must(t, err)
+	removeStandIn := sync.OnceFunc(standIn.Close)
+	t.Cleanup(removeStandIn)
 	rebuild(t, c, 1, 2, 3, 4)
+	removeStandIn()
 	saved := put(t, c.Stores[1], "saved", "", "")
-	doors[0].shut.Store(false)
+	doors[0].detour.Store(nil)
 	eventually(t, "the member's return", func() bool { return left.Stats().Restarts > 0 && left.Stats().CaughtUp })
 	holdsOnly(t, c.Stores[1], saved)
 	if _, err := left.Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) || len(left.Failed()) == 0 {

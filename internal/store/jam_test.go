@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"sync/atomic"
@@ -11,8 +12,8 @@ import (
 
 // jammer stands before ports. Once jammed, the connections that it has carry nothing more, as in TCP's back-off, but can still end.
 type jammer struct {
-	jams atomic.Int32
-	shut atomic.Bool // to new connections
+	jams   atomic.Int32
+	detour atomic.Pointer[string] // if set, where new connections go
 }
 
 func (j *jammer) before(t *testing.T, address string) string {
@@ -23,11 +24,7 @@ func (j *jammer) before(t *testing.T, address string) string {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			if j.shut.Load() {
-				near.Close()
-				continue
-			}
-			far, err := net.Dial("tcp", address)
+			far, err := net.Dial("tcp", *cmp.Or(j.detour.Load(), &address))
 			if err != nil {
 				near.Close()
 				continue

@@ -1,17 +1,18 @@
-# Four empty disks of five found a new store while the fifth member is away
+# Four empty disks of five founded a new store while the fifth member was away
 
-**State:** open. The promise covers one bad disk, and the fifth disk's data is kept.
+**State:** fixed.
 
 **Found by:** a model-run outside test of ce391a4, as a lead.
 
 **How it showed:** with all five nodes killed and four disks emptied, those four were ready in 4 s, with no rooms. The fifth then copied them, and kept its own database as `store/earlier` (1 of 1).
 
-**Cause:** four of five members are enough to start. Four empty disks are also what a first start or a rebuild looks like while one machine is off or cut off, and nothing tells these apart.
+**Cause:** four of five members were enough to start. That is right for comparing disks, of which one may be bad. But four empty disks look the same at a first start and after a loss, and only the fifth can tell.
 
-**Fix:** none. Waiting for all five would keep a rebuild waiting for a machine that is gone. Had the fifth been running, no member would have started.
+**Fix:** a store is founded only when every member answers, and none has a disk that has been used. A disk that has seen no election counts for no more than an empty one, since it may be an old copy.
+If the fifth comes back with rooms, all wait for the operator, who salvages it. Three members always had to answer all.
 
-**Test:** `TestFourEmptyDisksDoNotOutvoteTheAbsentFifth` in `internal/store` is expected to fail. That the fifth disk can still be salvaged must hold.
+**Test:** `TestFourEmptyDisksDoNotOutvoteTheAbsentFifth` in `internal/store`, and `TestOnlyTheFirstFoundsAStoreAndOnlyIfAllArePresent` in `internal/store/member`.
 
-**Cost:** none.
+**Cost:** the first start and the rebuild of five members wait for all five. A machine that is gone is replaced under its name, or left out of a new `--store-members`.
 
-**What failed:** nothing was tried.
+**What failed:** we had thought that this rule would keep a rebuild waiting for good. But a rebuild empties every disk, so it is free to change the list of members.

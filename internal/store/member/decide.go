@@ -50,6 +50,8 @@ func decide(self string, members []string, answers map[string]status) (decision,
 		return decision{}, fmt.Errorf("no quorum is running: waiting for %v, to compare disks", absent)
 	case slices.ContainsFunc(present, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }):
 		return compareDisks(self, present, answers, quorum)
+	case len(absent) > 0: // emptied disks look like a first start, and an absent one may hold all that was acknowledged
+		return decision{}, fmt.Errorf("no disk here holds a store, and a new one is founded only when every member runs: waiting for %v", absent)
 	}
 	return found(self, present, answers)
 }

@@ -130,11 +130,21 @@ func TestDecisions(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstOfThosePresentFoundsAStore(t *testing.T) {
-	members, blank := []string{"a", "b", "c", "d", "e"}, map[string]status{"b": {}, "c": {}, "d": {}, "e": {}}
-	for self := range blank {
-		if _, err := decide(self, members, blank); (err == nil) != (self == "b") {
+func TestOnlyTheFirstFoundsAStoreAndOnlyIfAllArePresent(t *testing.T) {
+	members := []string{"a", "b", "c", "d", "e"}
+	begun := status{diskState: diskState{Last: position{1, 5}, Term: 1}} // it may be an old copy
+	for _, self := range members {
+		if _, err := decide(self, members, map[string]status{"a": {}, "b": {}, "c": {}, "d": {}, "e": {}}); (err == nil) != (self == "a") {
 			t.Errorf("%s: %v", self, err)
+		}
+		for _, absent := range members {
+			for _, first := range []status{{}, begun} {
+				answers := map[string]status{"a": first, "b": {}, "c": {}, "d": {}, "e": {}}
+				delete(answers, absent)
+				if d, err := decide(self, members, answers); err == nil && self != absent {
+					t.Errorf("%s starts without %s: %+v", self, absent, d)
+				}
+			}
 		}
 	}
 }
