@@ -22,9 +22,10 @@ const incompleteSuffix = ".incomplete"
 
 // backupFile is one JSON value, so a file that was cut short does not parse.
 type backupFile[Room any] struct {
-	Version int       `json:"brightrelay_backup"`
-	Taken   time.Time `json:"taken"`
-	Rooms   []Room    `json:"rooms"`
+	Version int           `json:"brightrelay_backup"`
+	Taken   time.Time     `json:"taken"`
+	Origin  *store.Origin `json:"origin,omitempty"`
+	Rooms   []Room        `json:"rooms"`
 }
 
 type backupCommand struct {
@@ -35,7 +36,7 @@ type backupCommand struct {
 
 func (c *backupCommand) Run() error {
 	taken := time.Now().UTC()
-	rooms, badKeys, err := c.read()
+	found, badKeys, err := c.read()
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func (c *backupCommand) Run() error {
 			"a removed member or a deleted room may be back",
 			c.File, badKeys, path)
 	}
-	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Rooms: rooms}
+	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
 	if err := backup.write(path); err != nil {
 		return errors.Join(incomplete, err)
 	}
@@ -56,22 +57,21 @@ func (c *backupCommand) Run() error {
 	}))
 }
 
-func (c *backupCommand) read() (rooms []room.Room, badKeys []string, err error) {
+func (c *backupCommand) read() (all store.Backup, badKeys []string, err error) {
 	if c.FromDisk != "" {
 		return store.Salvage(context.Background(), c.FromDisk)
 	}
-	var all api.BackupPage
-	for more := true; more; more = all.Next != "" {
+	for next, more := "", true; more; more = next != "" {
 		page, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.BackupPage, error) {
-			return client.Backup(ctx, all.Next)
+			return client.Backup(ctx, next)
 		})
 		if err != nil {
-			return nil, nil, err
+			return store.Backup{}, nil, err
 		}
-		all.Rooms, all.Next = append(all.Rooms, page.Rooms...), page.Next
+		all.Rooms, all.Origin, next = append(all.Rooms, page.Rooms...), page.Origin, page.Next
 		badKeys = append(badKeys, page.Unreadable...)
 	}
-	return all.Rooms, badKeys, nil
+	return all, badKeys, nil
 }
 
 // write leaves a file that only its owner can read, since it holds children's names.

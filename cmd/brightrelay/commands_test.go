@@ -53,7 +53,7 @@ func TestABadRoomInABackupCostsOnlyItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	sound, unreadable, err := readBackup(path)
-	if named := fmt.Sprint(unreadable); err != nil || len(sound) != 1 || !strings.Contains(named, `"later"`) || !strings.Contains(named, `"a/b"`) {
+	if named := fmt.Sprint(unreadable); err != nil || len(sound.Rooms) != 1 || !strings.Contains(named, `"later"`) || !strings.Contains(named, `"a/b"`) {
 		t.Errorf("got %v and %v; %v", sound, unreadable, err)
 	}
 }

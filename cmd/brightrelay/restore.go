@@ -14,6 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
@@ -27,10 +28,14 @@ func (c *restoreCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
+	anyLeftOut, err := c.giveOrigin(sound.Origin)
+	if err != nil {
+		return fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err)
+	}
 	var total api.RestoreResult
 	var pending error
-	for rooms := range slices.Chunk(sound, api.MaxRestoreRooms) {
-		result, err := c.restorePage(rooms)
+	for rooms := range slices.Chunk(sound.Rooms, api.MaxRestoreRooms) {
+		result, err := c.restorePage(api.BackupPage{Rooms: rooms})
 		if api.CodeOf(err) == api.CodePending { // one relay must not keep the other pages from the store
 			pending = api.JoinPending(pending, err)
 		} else if err != nil {
@@ -38,6 +43,14 @@ func (c *restoreCommand) Run() error {
 		}
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 		total.Unreadable = append(total.Unreadable, result.Unreadable...)
+	}
+	if anyLeftOut { // waited for once, and not with every page
+		_, err := c.restorePage(originPage(sound.Origin))
+		if api.CodeOf(err) == api.CodePending {
+			pending = api.JoinPending(pending, err)
+		} else {
+			pending = errors.Join(pending, err)
+		}
 	}
 	if len(total.Unreadable) > 0 {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
@@ -48,9 +61,30 @@ func (c *restoreCommand) Run() error {
 	}))
 }
 
+func originPage(origin *store.Origin) api.BackupPage {
+	return api.BackupPage{Rooms: []room.Room{}, Origin: origin}
+}
+
+// giveOrigin makes changes wait for the backup's relays, and reports whether any is not back.
+func (c *restoreCommand) giveOrigin(origin *store.Origin) (anyLeftOut bool, _ error) {
+	if origin == nil {
+		return false, nil
+	}
+	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (bool, error) {
+		_, err := client.Restore(ctx, originPage(origin))
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "origin" {
+			fmt.Fprintln(os.Stderr, "this node is of an earlier release, and will not wait for the backup's relays: make sure that none still runs on the earlier store")
+			return false, nil
+		} else if api.CodeOf(err) == api.CodePending {
+			return true, nil
+		}
+		return false, err
+	})
+}
+
 // restorePage counts a room as restored whichever of its tries stored it.
-func (c *restoreCommand) restorePage(rooms []room.Room) (api.RestoreResult, error) {
-	page := api.BackupPage{Rooms: rooms, Run: rand.Text()}
+func (c *restoreCommand) restorePage(page api.BackupPage) (api.RestoreResult, error) {
+	page.Run = rand.Text()
 	var stored api.RestoreResult
 	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 		result, err := client.Restore(ctx, page)
@@ -65,24 +99,25 @@ func (c *restoreCommand) restorePage(rooms []room.Room) (api.RestoreResult, erro
 }
 
 // readBackup returns the rooms that can be restored, and says why each other cannot.
-func readBackup(path string) (sound []room.Room, unreadable, err error) {
+func readBackup(path string) (sound store.Backup, unreadable, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, nil, err
+		return sound, nil, err
 	}
 	if data, err = textfile.UTF8(data); err != nil {
-		return nil, nil, err
+		return sound, nil, err
 	}
 	if !utf8.Valid(data) { // the decoder would silently replace the bytes
-		return nil, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
+		return sound, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
 	}
 	var backup backupFile[json.RawMessage]
 	if err := json.Unmarshal(data, &backup); err != nil {
-		return nil, nil, err
+		return sound, nil, err
 	}
 	if backup.Version != backupVersion {
-		return nil, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
+		return sound, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
+	sound.Origin = backup.Origin
 	var problems []error
 	for i, record := range backup.Rooms {
 		var r room.Room
@@ -92,7 +127,7 @@ func readBackup(path string) (sound []room.Room, unreadable, err error) {
 			_ = json.Unmarshal(record, &named) // its place in the file will do
 			problems = append(problems, fmt.Errorf("room %d of the backup, %q, was not restored: %w", i+1, named.ID, err))
 		} else {
-			sound = append(sound, r)
+			sound.Rooms = append(sound.Rooms, r)
 		}
 	}
 	return sound, errors.Join(problems...), nil

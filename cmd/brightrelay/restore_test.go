@@ -54,7 +54,7 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: time.Second}, File: filepath.Join(t.TempDir(), "rooms.json")}
 	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
 
-	if result, _ := c.restorePage(rooms[:2]); result.Restored != 2 || result.Kept != 0 {
+	if result, _ := c.restorePage(api.BackupPage{Rooms: rooms[:2]}); result.Restored != 2 || result.Kept != 0 {
 		t.Errorf("its tries add up to %+v", result)
 	}
 	if err := c.Run(); api.CodeOf(err) != api.CodePending || len(stored) != len(rooms) {
@@ -75,7 +75,8 @@ func TestABackupThatAnEditorSavedGivesTheSameRoomsOrNamesTheCause(t *testing.T) 
 		data, err := as.NewEncoder().Bytes(clean)
 		must(t, err)
 		must(t, os.WriteFile(path, data, 0o600))
-		rooms, _, err := readBackup(path)
+		backup, _, err := readBackup(path)
+		rooms := backup.Rooms
 		if usable && (len(rooms) != 1 || rooms[0].Members[0].Name != name) || !usable && !strings.Contains(fmt.Sprint(err), "UTF-8") {
 			t.Errorf("in %v: got %v, %v", as, rooms, err)
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -38,8 +39,12 @@ func (s *server) backup(r *http.Request) (any, error) {
 	if err == nil && revision != 0 && at != s.instant(revision) {
 		return nil, invalid("after", "the store was rebuilt during the backup; start it again")
 	}
-	page := BackupPage{Unreadable: found.Unreadable}
-	if found.More && err == nil {
+	if err != nil {
+		return nil, err
+	}
+	origin, err := s.Store.Origin(r.Context())
+	page := BackupPage{Unreadable: found.Unreadable, Origin: &origin}
+	if found.More {
 		page.Next = s.instant(found.Revision) + "/" + found.Rooms[len(found.Rooms)-1].ID
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
@@ -70,6 +75,9 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
+	if err := s.takeOrigin(ctx, page.Origin); err != nil { // first, so that no change to a restored room misses it
+		return nil, err
+	}
 	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
 	epoch, err := s.Store.NextEpoch(ctx, uint64(s.Clock.Now().UnixMilli()))
 	if err != nil {
@@ -119,13 +127,29 @@ func (s *server) restore(r *http.Request) (any, error) {
 			result.Restored++
 		}
 		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
-			applying.Go(func() { waits[i] = s.awaitApplied(r.Context(), outcome.Room) })
+			applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), outcome.Room) })
 		}
 	}
+	var leftOut error
+	if page.Origin != nil {
+		leftOut = s.awaitLeftOut(r.Context())
+	}
 	applying.Wait()
-	if pending := JoinPending(waits...); pending != nil {
+	if pending := JoinPending(append(waits, leftOut)...); pending != nil {
 		pending.Stored = &result
 		return nil, pending
 	}
 	return result, nil
+}
+
+func (s *server) takeOrigin(ctx context.Context, origin *store.Origin) error {
+	if origin == nil {
+		return nil
+	}
+	for i, relay := range origin.Relays {
+		if err := room.ValidateID(fmt.Sprintf("origin.relays[%d]", i), relay); err != nil { // it could never be forgotten
+			return err
+		}
+	}
+	return s.Store.AwaitRelaysOf(ctx, *origin)
 }

@@ -331,6 +331,14 @@ components:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}
+        origin:
+          type: object
+          description: The store that was backed up. Once another store is given this, all its changes are pending until each of these relays has registered with it or is forgotten.
+          additionalProperties: false
+          required: [store, relays]
+          properties:
+            store: {type: string}
+            relays: {type: array, items: {$ref: "#/components/schemas/ID"}}
     RestoreResult:
       type: object
       additionalProperties: false

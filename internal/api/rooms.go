@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -21,8 +20,6 @@ const (
 	// MaxPageSize keeps a page to a few megabytes.
 	MaxPageSize     = 5000
 	defaultPageSize = 100
-	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
-	applyTimeout = 3 * time.Second
 )
 
 func (s *server) listRooms(r *http.Request) (any, error) {
@@ -223,24 +220,13 @@ func (s *server) update(r *http.Request, change store.Change, adds ...Member) (r
 	}, adds...)
 	if err == nil {
 		err = s.awaitApplied(r.Context(), record)
+	} else if errors.Is(err, store.ErrNotFound) { // an earlier store may have had the room
+		err = cmp.Or(s.awaitLeftOut(r.Context()), err)
 	}
 	if err == nil && wasClosed {
 		err = store.ErrNotFound
 	}
 	return record, err
-}
-
-func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
-	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
-	defer cancel()
-	if err := s.Cluster.AwaitApplied(ctx, record); err != nil {
-		s.Log.Debug("change is pending", "room", record.ID, "reason", err)
-		if CodeOf(err) == CodePending {
-			return err
-		}
-		return Pending()
-	}
-	return nil
 }
 
 // touch puts off the room's expiry.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 // Room is a lesson as the application sees it.
@@ -140,6 +141,8 @@ type BackupPage struct {
 	Next  string      `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
+	// Origin is on every page. A restore that is given it makes all changes wait for those relays.
+	Origin *store.Origin `json:"origin,omitempty"`
 	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
 	Run string `json:"-"`
 	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.

@@ -43,8 +43,8 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
 		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
 	})
-	silent = append(silent, c.unregistered(ctx)...)
-	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
+	carriers, leftOut := c.unregistered(ctx)
+	silent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(silent, carriers, leftOut))))
 	everyRelay := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.AwaitsEveryRelay() })
 	counts := map[string]int{}
 	for _, relay := range silent {
@@ -57,7 +57,7 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 				counts[relay]++
 			}
 		}
-		if everyRelay { // then so does each room that has ever run, and nothing counts those
+		if everyRelay || slices.Contains(leftOut, relay) { // then rooms that do not name it wait too, and nothing counts those
 			counts[relay] = max(counts[relay], 1)
 		}
 	}
@@ -66,17 +66,18 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	c.awaited = counts
 }
 
-// unregistered lists the relays that only a restored room names. Nobody pings those, so the first of the live relays by name counts for them.
-func (c *Cluster) unregistered(ctx context.Context) []string {
+// unregistered lists the relays that only a restored room names, or a backup. Nobody pings those, so the first of the live relays by name counts for them.
+func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string) {
 	if slices.ContainsFunc(ask(c, (*plan.Planner).LivePeers), func(name string) bool { return name < c.name }) {
-		return nil
+		return nil, nil
 	}
 	var registered []string
 	for _, relay := range ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return p.Relays() }) {
 		registered = append(registered, relay.Name)
 	}
-	others, _ := c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
-	return others
+	carriers, _ = c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
+	leftOut, _ = c.config.Store.LeftOut(ctx)
+	return carriers, leftOut
 }
 
 // Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless
@@ -90,10 +91,14 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err != nil {
 		return err
 	}
+	leftOut, err := c.config.Store.LeftOut(ctx)
+	if err != nil {
+		return err
+	}
 	entry := store.Relay{Name: relay}
 	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
 		entry = entries[i]
-	} else if len(rooms) == 0 && !c.hasUnreadableEntry(ctx, relay) {
+	} else if len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
 		return api.ErrNoRelay
 	}
 	if !c.hasJoined() {
@@ -109,6 +114,9 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	failed := c.write(ctx, ids, func(r *room.Room) { plan.Forget(r, relay, c.config.Clock.Now()) })
 	if failed > 0 {
 		return store.ErrUnavailable
+	}
+	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
+		return err
 	}
 	return c.config.Store.DeleteRelay(ctx, relay)
 }

@@ -100,7 +100,7 @@ func TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt(t *testing.T) {
 
 	s.start("elder")
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "running", "ann") })
-	t.Run("a lesson that began after the backup", func(t *testing.T) {
+	t.Run("a relay that the backup does not list", func(t *testing.T) {
 		knownbug.Expect(t, "relay-left-out-of-a-rebuild", func(t testing.TB) {
 			if unseen == nil {
 				t.Error("a removal was acknowledged while the relay that the room was on had not come back")

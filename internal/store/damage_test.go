@@ -17,7 +17,6 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -93,7 +92,7 @@ func TestAFlippedBitIsNotCopiedWhenAllMembersRestart(t *testing.T) {
 		c.Stop(i)
 	}
 	for i := range 3 {
-		if rooms, damaged, err := store.Salvage(t.Context(), c.Dir(i)); err != nil || len(damaged) > 0 || len(rooms) != 1 {
+		if rooms, damaged, err := salvage(t, c.Dir(i)); err != nil || len(damaged) > 0 || len(rooms) != 1 {
 			t.Errorf("member %d holds %v, and %v is damaged; %v", i, rooms, damaged, err)
 		}
 	}
@@ -118,7 +117,7 @@ func TestARunningMemberWithAFlippedBitLetsOthersAnswerAndReplacesItsDisk(t *test
 	})
 	c.AwaitReady()
 	c.Stop(0)
-	if _, damaged, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || len(damaged) > 0 {
+	if _, damaged, err := salvage(t, c.Dir(0)); err != nil || len(damaged) > 0 {
 		t.Errorf("%v is still damaged; %v", damaged, err)
 	}
 }
@@ -184,7 +183,7 @@ func TestAStoreOfOneAnswersNothingFromABadRecordAndCanBeSalvaged(t *testing.T) {
 		return strings.Contains(err.Error(), "rooms/room does not match its checksum")
 	})
 	c.Stop(0)
-	rooms, badKeys, err := store.Salvage(t.Context(), c.Dir(0))
+	rooms, badKeys, err := salvage(t, c.Dir(0))
 	if err != nil || !slices.Equal(idsOf(rooms), []string{"later"}) || !slices.Contains(badKeys, "brightrelay/rooms/room") {
 		t.Errorf("salvaged %v, and %v are bad; %v", rooms, badKeys, err)
 	}
@@ -278,7 +277,7 @@ func TestSalvageReadsTheCopyOfAStartThatWasCutShort(t *testing.T) {
 	put(t, c.Stores[0], "room", "", "")
 	c.Stop(0)
 	must(t, os.Rename(filepath.Join(c.Dir(0), "store", "etcd"), filepath.Join(c.Dir(0), "store", "staged")))
-	if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || len(rooms) != 1 {
+	if rooms, _, err := salvage(t, c.Dir(0)); err != nil || len(rooms) != 1 {
 		t.Errorf("got %v, %v", rooms, err)
 	}
 }
@@ -311,7 +310,7 @@ func TestSalvageLosesOnlyWhatABitHasHit(t *testing.T) {
 		if must(t, os.CopyFS(dir, os.DirFS(c.Dir(0)))); !flipIn(t, damage.file(dir), damage.text) {
 			t.Fatal(name, "is not on the disk")
 		}
-		rooms, bad, err := store.Salvage(t.Context(), dir)
+		rooms, bad, err := salvage(t, dir)
 		if err != nil || fmt.Sprint(idsOf(rooms)) != damage.left || !strings.Contains(fmt.Sprint(bad), damage.named) {
 			t.Errorf("a bit in %s leaves %v, and names %v; %v", name, idsOf(rooms), bad, err)
 		}

@@ -93,7 +93,7 @@ func TestADiskFromBeforeARebuildYields(t *testing.T) {
 	holdsOnly(t, c.Stores[2], saved)
 	c.Stop(2) // a wrong date may be all that made it the earlier one
 	bringBack(t, filepath.Join(c.Dir(2), "store", "etcd"), filepath.Join(c.Dir(2), "store", "earlier"))
-	if rooms, _, err := store.Salvage(t.Context(), c.Dir(2)); err != nil || fmt.Sprint(idsOf(rooms)) != "[earlier]" {
+	if rooms, _, err := salvage(t, c.Dir(2)); err != nil || fmt.Sprint(idsOf(rooms)) != "[earlier]" {
 		t.Errorf("the disk that was set aside holds %v, %v", rooms, err)
 	}
 }
@@ -123,7 +123,7 @@ func TestMostDisksFromBeforeARebuildDoNotOverwriteTheLastNewOne(t *testing.T) {
 	holdsOnly(t, c.Stores[0], earlier)
 	c.Stop(0)
 	bringBack(t, filepath.Join(c.Dir(0), "store", "etcd"), filepath.Join(c.Dir(0), "store", "later"))
-	if rooms, _, err := store.Salvage(t.Context(), c.Dir(0)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
+	if rooms, _, err := salvage(t, c.Dir(0)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
 		t.Errorf("the disk that was set aside holds %v, %v", rooms, err)
 	}
 }
@@ -155,7 +155,7 @@ func TestFourEmptyDisksDoNotOutvoteTheAbsentFifth(t *testing.T) {
 	c.Start(4)
 	awaitReason("restore from a backup, or from a surviving disk")
 	c.Stop(4)
-	if rooms, _, err := store.Salvage(t.Context(), c.Dir(4)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
+	if rooms, _, err := salvage(t, c.Dir(4)); err != nil || fmt.Sprint(idsOf(rooms)) != "[saved]" {
 		t.Fatalf("the fifth disk holds %v, %v", rooms, err)
 	}
 	must(t, os.RemoveAll(c.Dir(4)))

@@ -25,6 +25,12 @@ func getOp(key string) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
 }
 
+func prefixOp(prefix string) *pb.RequestOp {
+	op := getOp(prefix)
+	op.GetRequestRange().RangeEnd = prefixEnd(prefix)
+	return op
+}
+
 // putOp takes a JSON object, or nil.
 func putOp(key string, value []byte) *pb.RequestOp {
 	if value != nil {

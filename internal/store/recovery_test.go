@@ -162,13 +162,13 @@ func TestSalvageReadsOneStoppedDisk(t *testing.T) {
 	c := storetest.NewCluster(t, 3)
 	c.Stop(2)
 	saved := put(t, c.Stores[0], "room", "relay", "")
-	if _, _, err := store.Salvage(t.Context(), c.Dir(0)); err == nil {
+	if _, _, err := salvage(t, c.Dir(0)); err == nil {
 		t.Error("the disk of a running member was read")
 	}
 	c.Stop(0)
 	c.Stop(1)
 	for i := range 2 {
-		rooms, _, err := store.Salvage(t.Context(), c.Dir(i))
+		rooms, _, err := salvage(t, c.Dir(i))
 		if err != nil || len(rooms) != 1 || rooms[0].Revision != saved.Revision {
 			t.Errorf("member %d: %+v, %v", i, rooms, err)
 		}

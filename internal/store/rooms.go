@@ -12,7 +12,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store/layout"
-	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 // Get returns a room, which may be Closed, or ErrNotFound.
@@ -57,18 +56,6 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 		page.Unreadable = slices.DeleteFunc(page.Unreadable, func(key string) bool { return key > last })
 	}
 	return page, nil
-}
-
-// Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
-// They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
-func Salvage(ctx context.Context, dir string) (rooms []room.Room, badKeys []string, err error) {
-	response, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.RangeRequest{Key: []byte(layout.Rooms), RangeEnd: prefixEnd(layout.Rooms)})
-	if err != nil {
-		return nil, nil, err
-	}
-	rooms, unreadable := decodeAll(response.Kvs, decodeRoom, func(error) {})
-	badKeys = slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...))))
-	return slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }), badKeys, nil
 }
 
 // Assigned returns the rooms that name a relay as owner, standby or former owner.

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -33,7 +32,7 @@ func TestSalvageReadsAReadOnlyDisk(t *testing.T) {
 				return
 			}
 		}
-		found, _, failure := store.Salvage(t.Context(), c.Dir(0))
+		found, _, failure := salvage(t, c.Dir(0))
 		rooms, err = len(found), failure
 	}()
 	if <-done; denied != nil {

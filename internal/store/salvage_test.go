@@ -70,7 +70,7 @@ func (d usedDisk) salvage(t *testing.T, spoil func(file []byte)) (wrong, named [
 	spoil(file)
 	must(t, os.CopyFS(dir, os.DirFS(d.dir)))
 	must(t, os.WriteFile(databaseIn(dir), file, 0o600))
-	rooms, named, err := store.Salvage(t.Context(), dir)
+	rooms, named, err := salvage(t, dir)
 	must(t, err)
 	for _, r := range rooms {
 		if r.Revision != d.rooms[r.ID] {
@@ -148,4 +148,9 @@ func TestSalvageGetsPastADamagedPage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func salvage(t *testing.T, dir string) (_ []room.Room, badKeys []string, _ error) {
+	backup, badKeys, err := store.Salvage(t.Context(), dir)
+	return backup.Rooms, badKeys, err
 }

@@ -1,19 +1,24 @@
 # A relay that was cut off during a rebuild served a removed member
 
-**State:** partly fixed: for the lessons that the backup shows. Of the rest, a relay that was registered at the backup could be waited for, and a later one cannot.
+**State:** fixed for every relay that the backup lists. It stays open for a relay that first registered after the backup, and for the backups of 4f52032 and earlier, which list none. No fix can exist for those.
 
 **Found by:** the audit, in its generated rounds.
 
 **How it showed:** the store was rebuilt and restored while one relay was cut off and left running. A removal was acknowledged, and that relay went on forwarding to the member until it reached the new store.
 
-**Cause:** a restore dropped all that the backup knew of relays, so no change waited for any.
+**Cause:** a restore dropped all that the backup knew of relays, so no change waited for any. The first fix waited only in the rooms whose lessons the backup showed, but the relay may have begun any other since.
 
-**Fix:** a restored room lists as a former owner each relay that carried its media in the backup, unless that relay has registered with this store (`Room.AwaitCarriers`). The restore and each change to that room are `pending`, and name the relay, until it is back or forgotten. No client's word ends that wait, since others may have joined. A backup that is salvaged from a disk shows nearly every lesson that ran when the quorum was lost.
+**Fix:** a backup has an `origin`: its store's identity, and every relay that is registered there or still awaited. A restore into another store first writes those names into one record (`internal/store/leftout.go`).
+Every change reads that record after its own write, and is `pending` until each relay has registered or is forgotten. That includes rooms that the backup lacks. The record remembers whom it has awaited, so a repeated restore does not begin the wait again.
+A room whose lesson the backup shows also lists its relay as a former owner (`Room.AwaitCarriers`), which is all that an older backup allows.
 
-A lesson that began or moved after the backup is in no record that the new store has, and its relay may be in none either. The new cluster gets the same packets whether or not that relay exists, so it would have to keep every change pending for ever. Only the operator can know, and the runbook's first step is to stop every node.
+A relay that the backup does not list is in no record that the new store has. The new cluster gets the same packets whether or not it exists, so it would have to keep every change pending for ever.
+Only the operator can know, and the runbook's first step is to stop every node. A backup that is salvaged from a disk lists the relays as of the loss.
 
-**Test:** `TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt` in `internal/node`. Its last part plays a lesson that began after the backup, and is expected to fail.
+**Test:** `TestChangesAfterARebuildWaitForARelayThatWasLeftRunning` in `internal/lab/control`, and `TestARelayOfAnotherStoreIsAwaitedOnceAndTheNextBackupNamesIt` in `internal/store`.
+The last part of `TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt` in `internal/node` plays a relay that the backup does not list, and is expected to fail.
 
-**Cost:** a backup with running lessons that is restored where one of their relays is not registered, as on new machines, stores every room and then exits with an error. `relays forget` for each relay that it names ends that.
+**Cost:** each change through the API makes one more read, of one member, beside its wait for relays. After a restore into another cluster, all changes there are `pending` until each relay of the backup is back or forgotten. They are stored, and lessons start.
 
-**What failed:** nothing that was built. A backup could name every registered relay, and each restored room wait for those that have not come back. As former owners that is a copy of each room for each such relay: 5.5 million for 150,000 rooms, if 37 of 40 relays have yet to start. One mark in the registry, as in an upgrade, would avoid that, and is untried.
+**What failed:** three ways, on paper. Listing each absent relay in each room is 5.5 million copies for 150,000 rooms. Entries in the registry would be taken for relays by earlier releases.
+A watch on the record would spare the read, but a node whose watch lags would acknowledge.

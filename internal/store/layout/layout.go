@@ -18,6 +18,8 @@ const (
 	Receipts  = root + "receipts/"  // + revision + "/" + random
 	fences    = root + "fences/"    // + hash
 	Epoch     = root + "epoch"
+	// LeftOut names the relays of earlier stores that changes wait for.
+	LeftOut = root + "left-out"
 	// Label is written once, before a node makes any other call.
 	Label = root + "identity"
 	// Sweep is first written in a store's first minutes, and never deleted.

@@ -17,7 +17,7 @@ import (
 // Salvage reads from the disk of one stopped member, without a quorum and without
 // changing the disk. It counts the whole log as committed: a follower learns only
 // afterwards that a write was acknowledged. It names every record that fails its checksum, old ones too.
-func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.RangeResponse, badKeys []string, _ error) {
+func Salvage(ctx context.Context, dir string, reads *pb.TxnRequest) (_ *pb.TxnResponse, badKeys []string, _ error) {
 	source := stagedDir(dir) // a start that was cut short leaves its checked copy there
 	if _, err := os.Stat(source); err != nil {
 		source = dataDir(dir)
@@ -59,7 +59,7 @@ func Salvage(ctx context.Context, dir string, request *pb.RangeRequest) (_ *pb.R
 	defer etcd.HardStop()
 	select {
 	case <-etcd.ReadyNotify():
-		response, err := etcd.Range(ctx, request)
+		response, err := etcd.Txn(ctx, reads)
 		return response, bad, err
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()

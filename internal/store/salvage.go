@@ -1,0 +1,36 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/member"
+)
+
+// Backup is what a store is rebuilt from.
+type Backup struct {
+	Rooms  []room.Room
+	Origin *Origin // nil from a release that gave none
+}
+
+// Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
+// They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
+func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ error) {
+	found, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.TxnRequest{Success: []*pb.RequestOp{
+		prefixOp(layout.Rooms), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
+	}})
+	if err != nil {
+		return Backup{}, nil, err
+	}
+	ignore := func(error) {} // badKeys has them
+	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
+	relays := append(registeredIn(found.Responses[1].GetResponseRange().Kvs), decodeLeftOut(firstIn(found.Responses[2]), ignore).Awaited...)
+	return Backup{
+		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
+		Origin: &Origin{labelIn(found).identity().name, relays},
+	}, slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...)))), nil
+}
