@@ -96,6 +96,13 @@ func copyDir(to, from string) error {
 
 // Pause freezes the node and its store member until resume is called. Pauses may overlap.
 func (n *Node) Pause() (resume func()) {
+	resume = n.beginPause()
+	n.current().awaitStopped()
+	return resume
+}
+
+// beginPause only sends the signal. Threads run on until one of them has been scheduled to take it.
+func (n *Node) beginPause() (resume func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := n.process
@@ -120,7 +127,7 @@ func (n *Node) Starve(share float64) (relieve func()) {
 	var starving sync.WaitGroup
 	starving.Go(func() {
 		for ctx.Err() == nil {
-			resume := n.Pause()
+			resume := n.beginPause()
 			time.Sleep(starvePeriod - runs)
 			resume()
 			time.Sleep(runs)

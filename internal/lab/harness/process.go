@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -109,6 +110,22 @@ func (p *process) family(groups map[int][]procfs.Proc) []procfs.Proc {
 		return nil
 	}
 	return groups[p.cmd.Process.Pid]
+}
+
+// awaitStopped follows a SIGSTOP. It gives up on a thread that stays in the kernel, as one does that waits for a stopped child.
+func (p *process) awaitStopped() {
+	family := p.family(processGroups())
+	for began := time.Now(); slices.ContainsFunc(family, mayRun) && time.Since(began) < time.Second; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func mayRun(proc procfs.Proc) bool {
+	threads, _ := procfs.AllThreads(proc.PID) // a process that has ended has none
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T" && stat.State != "Z"
+	})
 }
 
 // usage never falls. A child that is killed with its parent is charged to nobody, so the last reading counts.
