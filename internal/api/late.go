@@ -38,7 +38,7 @@ var (
 	}
 	errOvertaken = &Error{
 		Code:    CodeUnavailable,
-		Message: "a later call changed the same thing while this one waited" + repeatIt,
+		Message: "a later call changed the same thing while this one waited; repeat it",
 	}
 	errMayBeCopy = &Error{
 		Code:    CodeUnavailable,
@@ -154,10 +154,13 @@ func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) erro
 
 func (c *call) refuseIfUndoing(calls room.Calls, now time.Time) error {
 	noted, later := c.noted(now), now.Add(together-time.Since(c.sent))
+	if c.hasDeadline { // the age of its connection does not count, but its caller may have had the answer to a copy
+		later = noted.Sent.Add(together)
+	}
 	switch until := now.Add(room.MaxSkew); {
 	case calls.CopyBetween(noted, now.Add(-time.Since(c.heard)), until):
 		return errMayBeCopy
-	case !c.hasDeadline && later.Before(now) && calls.RivalBetween(noted, later, until):
+	case later.Before(now) && calls.RivalBetween(noted, later, until):
 		return errOvertaken
 	}
 	return nil

@@ -12,9 +12,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
 	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 func (r *rig) setRatio(id string, ratio float64) {
@@ -307,4 +313,44 @@ func TestACallThatWasHeldBeforeItsConnectionUndoesNothing(t *testing.T) {
 			t.Errorf("the ratio is %v", got)
 		}
 	})
+}
+
+// The caller was answered by a proxy, or by a node that could not note the twin, and so did not give up.
+func TestAnOvertakenCallUndoesNothingWithinItsDeadline(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	paused := r.listen()
+	held, idle := r.connect(paused), r.connect(paused)
+	held.deadline = time.Now().Add(time.Hour).Format(time.RFC3339)
+	idle.deadline = held.deadline
+	held.write(held.text("PUT rooms/a/members/late", ""))
+	time.Sleep(2 * together)
+	must(t, errOf(r.PutMember(t.Context(), "a", Member{ID: "late"})))
+	must(t, r.RemoveMember(t.Context(), "a", "late"))
+	paused.Start()
+	held.expect("the copy", held.status(), http.StatusServiceUnavailable)
+	idle.expect("a later call on a connection as old", idle.call("PUT rooms/a/members/late", `{"name":"Kim"}`), http.StatusCreated)
+}
+
+func TestAnOvertakenDeletionLeavesAnUnreadableRoomAlone(t *testing.T) {
+	r := newRig(t)
+	paused := r.listen()
+	held := r.connect(paused)
+	held.write(held.text("DELETE rooms/a", ""))
+	time.Sleep(2 * together)
+	r.lesson("a")
+	s := r.stores.Stores[0]
+	must(t, errOf(s.Update(t.Context(), "a", func(record *room.Room) error { record.Owner = "n0"; return nil })))
+	conn, err := grpc.NewClient("passthrough:///"+r.stores.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(r.stores.Keys.ClientTLS())))
+	must(t, err)
+	defer conn.Close()
+	key := []byte(layout.Rooms + "a")
+	must(t, errOf(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: key, Value: checksum.Add(key, []byte(`{"v":2}`))})))
+
+	paused.Start()
+	held.expect("the deletion", held.status(), http.StatusServiceUnavailable)
+	if copies, err := s.Assigned(t.Context(), "n0"); err != nil || len(copies) != 1 || copies[0].Closed {
+		t.Errorf("its relay holds %+v, %v", copies, err)
+	}
+	held.expect("its repeat", held.call("DELETE rooms/a", ""), http.StatusNoContent)
 }

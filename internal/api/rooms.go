@@ -94,7 +94,8 @@ func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if err := s.Store.CloseUnreadable(ctx, r.PathValue("room")); err != nil {
+	unlessLate := func(calls room.Calls) error { return callOf(r).refuseIfUndoing(calls, s.Clock.Now()) }
+	if err := s.Store.CloseUnreadable(ctx, r.PathValue("room"), unlessLate); err != nil {
 		return nil, err
 	}
 	return s.deleteRoom(r)

@@ -165,7 +165,7 @@ func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing
 	raw.put("assigned/owner/b", `{"v":2}`)
 	raw.put("assigned/stray/b", `{"v":2}`)
 	for _, id := range []string{"a", "b", "missing"} {
-		must(t, s.CloseUnreadable(t.Context(), id))
+		must(t, s.CloseUnreadable(t.Context(), id, admitAny))
 	}
 	closed := get(t, s, "b")
 	if !closed.Closed || !slices.Equal(closed.Relays(), before.Relays()) || !closed.Created.Equal(before.Created) {
@@ -188,7 +188,7 @@ func TestDeletingARoomWithNoSoundCopyWaitsForEveryRelayThatHoldsOne(t *testing.T
 	for _, key := range []string{"rooms/a", "assigned/owner/a", "assigned/standby/a"} {
 		raw.put(key, `{"v":2}`)
 	}
-	must(t, s.CloseUnreadable(t.Context(), "a"))
+	must(t, s.CloseUnreadable(t.Context(), "a", admitAny))
 	closed := get(t, s, "a")
 	closed.DropFormerClients(func(client string, _ uint64) bool { return client == room.ClientKey("ann", "tab") })
 	if waits := plan.Unconfirmed(closed, func(string) bool { return false }); fmt.Sprint(waits) != "[owner standby]" {
@@ -199,3 +199,5 @@ func TestDeletingARoomWithNoSoundCopyWaitsForEveryRelayThatHoldsOne(t *testing.T
 		t.Errorf("the owner cannot end the wait by what it holds: %+v, %v", held, err)
 	}
 }
+
+func admitAny(room.Calls) error { return nil }

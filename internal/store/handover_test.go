@@ -142,7 +142,7 @@ func TestDeletingAnUnreadableRoomWaitsForAnHeirThatNoCopyShowsYet(t *testing.T) 
 	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":2}`)}})
 	must(t, err)
 
-	patiently(t, func() (bool, error) { return true, direct.CloseUnreadable(t.Context(), "a") })
+	patiently(t, func() (bool, error) { return true, direct.CloseUnreadable(t.Context(), "a", admitAny) })
 	if closed := get(t, direct, "a"); !closed.Closed || closed.Tenure() != served.Tenure() || !closed.IsFormer("dead") {
 		t.Errorf("%+v is served, and was closed as %+v", served, closed)
 	}

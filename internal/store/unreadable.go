@@ -19,8 +19,8 @@ func RoomOf(key string) string { return strings.TrimPrefix(key, layout.Rooms) }
 // CloseUnreadable puts a closed room in place of a record that cannot be read, so that it can be
 // deleted like any other. Its relays may still carry it by their own copies, so one of those says
 // whom the deletion must wait for. If none can be read, it waits for all who hold one.
-// A record that can be read is left as it is.
-func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
+// A record that can be read is left as it is. So is one whose recent calls, as a copy has them, make admit refuse.
+func (s *Store) CloseUnreadable(ctx context.Context, id string, admit func(room.Calls) error) error {
 	key := layout.Rooms + id
 	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
@@ -40,6 +40,9 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string) error {
 		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
 			closed = sound[0]
 			applyHandover(storedRoomOf(current).handover, &closed) // of any revision, since the damage may have been a write
+		}
+		if err := admit(closed.Calls); err != nil {
+			return nil, err
 		}
 		closed.Close()
 		value, err := closed.MarshalJSON()
