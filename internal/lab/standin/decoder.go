@@ -4,7 +4,11 @@ import "time"
 
 // path tells apart the connections over which a stream has come. A decoder does
 // not carry over from one to the next.
-type path struct{ ssrc, connection uint32 }
+type path struct {
+	// source is a sound's SSRC. A camera has one for each encoding, so for a video it counts its publisher's connections.
+	source     uint32
+	connection uint32 // the viewer's
+}
 
 type receivedFrame struct {
 	complete time.Duration // zero until it is
@@ -36,12 +40,12 @@ func newDecoder(log *frameLog) decoder {
 }
 
 // receive counts a packet of frame n. It returns nil if that frame needs no more.
-func (d *decoder) receive(now time.Duration, n uint32, by path) *receivedFrame {
+func (d *decoder) receive(now time.Duration, n, connection uint32) *receivedFrame {
 	f := &d.frames[d.log.slot(n)]
 	if !d.log.holds(n) || f.complete != 0 {
 		return nil
 	}
-	if by != f.path {
+	if by := (path{d.log.frame(n).connection, connection}); by != f.path {
 		f.path, f.packets = by, 0
 	}
 	if f.packets++; f.packets == d.log.frame(n).packets {

@@ -170,7 +170,7 @@ func (p *Person) Receive(now time.Duration, packet *endpoint.Packet) {
 	} else if packet.Stream.Track == track.Microphone {
 		v.receiveAudio(now, s, packet)
 	} else if v.slides != nil {
-		v.slides.receive(now, s.frame, v.pathOf(packet))
+		v.slides.receive(now, s.frame, p.connections)
 	}
 }
 

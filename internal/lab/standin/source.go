@@ -57,12 +57,13 @@ type Media struct {
 
 // sentFrame is a video frame or an audio packet, as its publisher made it.
 type sentFrame struct {
-	at      time.Duration
-	bytes   int32
-	page    int32 // of a screen
-	packets uint16
-	key     bool
-	sound   uint8 // of audio
+	at         time.Duration
+	bytes      int32
+	page       int32  // of a screen
+	connection uint32 // its publisher's
+	packets    uint16
+	key        bool
+	sound      uint8 // of audio
 }
 
 // frameLog holds the frames that have been sent and not yet scored.
@@ -114,7 +115,7 @@ func (p *Person) sendEncoded(now time.Duration, e *encoding, timestamp uint32, s
 		p.room.tally.Keyframes++
 	}
 	packets := (size + maxPayload - 1) / maxPayload
-	number := e.log.add(sentFrame{at: now, bytes: int32(size), page: int32(page), packets: uint16(packets), key: key})
+	number := e.log.add(sentFrame{at: now, bytes: int32(size), page: int32(page), connection: p.connections, packets: uint16(packets), key: key})
 	if p.sink == nil || resting {
 		return
 	}

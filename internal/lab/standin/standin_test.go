@@ -67,7 +67,7 @@ func newLessonOf(tutor, student standin.Config) *lesson {
 func (l *lesson) send(now time.Duration, stream endpoint.Stream, payload []byte) {
 	l.sending = stream
 	at := now + l.delay(now)
-	packet := endpoint.Packet{RTP: wire.RTP{SSRC: l.ssrc}, Stream: stream, Payload: bytes.Clone(payload), RTT: repairRTT}
+	packet := endpoint.Packet{RTP: wire.RTP{SSRC: 2*l.ssrc + uint32(stream.Encoding)}, Stream: stream, Payload: bytes.Clone(payload), RTT: repairRTT}
 	if at == now+transit+repairRTT {
 		packet.MissedAt = now + transit
 	}

@@ -150,3 +150,23 @@ func TestABrowsersKeyframesAreSmallerAtTheOpeningAndAtALowRate(t *testing.T) {
 		t.Errorf("keyframes of %v bytes, want %v", sizes, want)
 	}
 }
+
+func TestAChangeOfEncodingIsNoMoveAndHidesNone(t *testing.T) {
+	for moves, want := range []time.Duration{time.Second, 2800 * ms} {
+		l := withTwoEncodings()
+		l.move(4*time.Second, 5*time.Second)
+		l.delayBetween(6400*ms, 6800*ms, lost)
+		l.slowBetween(small, 6200*ms, 6400*ms, lost) // so that the stall begins on the large encoding
+		l.slowBetween(large, 6400*ms, standin.Never, lost)
+		l.script[6800*ms] = func(now time.Duration) {
+			if l.tutor.RequestKeyframe(now, small); moves > 0 {
+				l.ssrc++
+				l.tutor.Connect(l)
+			}
+		}
+		l.play()
+		if resumes := l.student.Resumes(); len(resumes) != 1 || resumes[0].Took < want || resumes[0].Took > want+100*ms {
+			t.Errorf("with %d more moves: %+v", moves, resumes)
+		}
+	}
+}

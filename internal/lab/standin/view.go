@@ -81,14 +81,12 @@ func (v *view) counted(first time.Duration) Span {
 	return Span{max(from, measured.From), min(together.To-Deadline, measured.To)}
 }
 
-func (v *view) pathOf(packet *endpoint.Packet) path { return path{packet.SSRC, v.viewer.connections} }
-
 func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet) {
 	d := &v.large
 	if packet.Stream.Encoding > 0 {
 		d = &v.small
 	}
-	f := d.receive(now, s.frame, v.pathOf(packet))
+	f := d.receive(now, s.frame, v.viewer.connections)
 	if f == nil {
 		return
 	}
@@ -111,7 +109,7 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 
 func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet) {
 	log := &v.publisher.microphone.log
-	v.sound.play(now, v.pathOf(packet))
+	v.sound.play(now, path{packet.SSRC, v.viewer.connections})
 	if !log.holds(s.frame) {
 		return
 	}
