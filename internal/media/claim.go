@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -153,9 +154,18 @@ func (c *claim) hasRung(sub *subscription) bool {
 
 func (c *claim) upkeep(now time.Duration) {
 	for _, sub := range c.subscriptions {
-		if sub.upkeep(now); sub.repair.TakeStarved() && sub.role == chosen && !sub.stream.small && !c.down.peer.newcomer(now) {
+		sub.upkeep(now)
+		starved := sub.repair.TakeStarved()
+		if starved == repair.NotStarved || sub.role != chosen || sub.stream.small {
+			continue
+		}
+		if !c.down.peer.newcomer(now) {
 			c.OnStarved(now)
 		}
+		if starved == repair.StarvedKeyframe && !sub.stream.isScreen() {
+			c.OnStarvedKeyframe(sub.repair.Opening())
+		}
 	}
+	c.Regain(c.down.repair.Underfunded())
 	c.cast(now)
 }

@@ -51,14 +51,19 @@ func ThinUplink(bps int) int {
 func (p *Peer) inherit(now time.Duration) {
 	if p.config.UplinkBps > 0 { // The peer must hear of it before it encodes its first keyframe.
 		p.up.estimator.Inherit(now, unit.Rate(p.config.UplinkBps))
-		p.reports.hurry()
-		p.upkeepAt = now
+		p.tellLimit(now)
 	}
 	if bps := p.config.Downlink.Bps; bps > 0 {
 		p.down.estimator.Inherit(now, unit.Rate(bps))
 		p.down.allocator.Inherit(now)
 		p.upkeepAt = now
 	}
+}
+
+// tellLimit has the peer's limit reckoned and sent at the next tick.
+func (p *Peer) tellLimit(now time.Duration) {
+	p.reports.hurry()
+	p.upkeepAt = now
 }
 
 // inheritRung starts a claim no higher than the last relay had it.

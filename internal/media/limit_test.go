@@ -113,14 +113,14 @@ func TestAReportThatWaitsInTheSocketIsNotOverdue(t *testing.T) {
 }
 
 func TestAPublisherHearsOfAnInheritedLimitInItsFirstTick(t *testing.T) {
-	for inherited, most := range map[int]unit.Rate{0: bwe.MaxPublish, 600_000: 610 * unit.Kbps} {
+	for inherited, want := range map[int]unit.Rate{0: bwe.MaxPublish, 600_000: 600 * unit.Kbps / bwe.PublisherPace, 1_500_000: 1400 * unit.Kbps} {
 		p := newPair(t, DefaultBudget)
 		out := captured(p.room.Join(p.now, PeerConfig{Tracks: plainTracks(100), Output: &recorder{}, UplinkBps: inherited}))
 		if p.play(TickInterval); inherited == 0 {
 			p.play(unit.Upkeep)
 		}
 		limits := packetsOf[*rtcp.ReceiverEstimatedMaximumBitrate](t, out)
-		if len(limits) == 0 || unit.Rate(limits[0].Bitrate) > most || unit.Rate(limits[0].Bitrate) < most/2 {
+		if len(limits) == 0 || unit.Rate(limits[0].Bitrate) > want*1.02 || unit.Rate(limits[0].Bitrate) < want*0.98 {
 			t.Errorf("with %d bit/s inherited, it was told %v", inherited, limits)
 		}
 	}

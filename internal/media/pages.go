@@ -46,6 +46,9 @@ type pages struct {
 // followPages takes each packet of a screen, and whether it is the newest.
 func (s *stream) followPages(now time.Duration, h wire.RTP, size int, newest bool) {
 	p := &s.pages
+	if p.frame == 0 { // Its first page is leaving at a pace that no limit has set.
+		s.up.peer.tellLimit(now)
+	}
 	if h.Timestamp != p.timestamp {
 		if !newest {
 			return

@@ -57,6 +57,8 @@ func (sub *subscription) onKeyframeRequest(now time.Duration) {
 func (sub *subscription) Doubt(now time.Duration, risk float64) {
 	if !sub.Patient() {
 		sub.need(now, keyframe.Need{Risk: risk})
+	} else if sub.awaitsFirstPage(now, risk) {
+		sub.need(now, keyframe.Need{Risk: keyframe.Certain})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -23,6 +24,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
 		brokenAt := s.brokenAt
+		s.dropOpeningBacklog(now)
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
 		if s.brokenAt > brokenAt && s.costly() {
 			s.dropSpoiled(now)
@@ -77,5 +79,21 @@ func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
 	if fresh {
 		u.core.count(counter.KeyframesRequested)
 	}
-	return wire.AppendPLI(u.peer.makeRoom(now, packet, wire.PLISize), wire.RelaySSRC, s.ssrc)
+	packet = u.peer.makeRoom(now, packet, limitSize+wire.PLISize)
+	if r := &u.peer.reports; r.urgent > 0 && r.limit > 0 { // The keyframe must be made for a new limit, whose report may have been lost.
+		packet = u.appendLimit(packet, r.limit)
+	}
+	return wire.AppendPLI(packet, wire.RelaySSRC, s.ssrc)
+}
+
+// limitSize is the most that appendLimit adds.
+const limitSize = 20 + 4*track.MaxStreams
+
+// appendLimit tells the publisher the most that all its videos may send.
+func (u *uplink) appendLimit(packet []byte, limit unit.Rate) []byte {
+	ssrcs := make([]uint32, 0, track.MaxStreams)
+	for _, s := range u.videos {
+		ssrcs = append(ssrcs, s.ssrc)
+	}
+	return wire.AppendREMB(packet, wire.RelaySSRC, int64(limit), ssrcs...)
 }

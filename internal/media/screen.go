@@ -57,7 +57,7 @@ func (sub *subscription) turn(now, born time.Duration) time.Duration {
 func (u *uplink) screenCap(now time.Duration) unit.Rate {
 	limit := allocate.Unlimited
 	for _, s := range u.videos {
-		if !s.showsScreen() {
+		if limit = min(limit, s.openingLimit(now)); !s.showsScreen() {
 			continue
 		}
 		limit = min(limit, screenLimit, s.uplinkPageLimit())

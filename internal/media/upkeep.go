@@ -27,16 +27,18 @@ func (d *downlink) upkeep(now time.Duration) {
 // watchOpenings looks after the pictures that a newcomer has yet to see.
 func (d *downlink) watchOpenings(now time.Duration) {
 	d.opening = false
-	largest := 0
+	largest, page := 0, false
 	for _, sub := range d.subscriptions {
 		s := sub.stream
 		if !sub.repair.StillOpening(d.peer.newcomer(now)) || sub.role != chosen || !s.source.Sending() {
 			continue
 		}
 		d.opening, largest = true, max(largest, s.keyframes.Bytes())
+		page = page || s.isScreen()
 		sub.watchOpening(now)
 	}
 	d.repair.KeepForKeyframe(largest)
+	d.repair.KeepForPage(page)
 }
 
 func (d *downlink) measureDemand(now time.Duration) {

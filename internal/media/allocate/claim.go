@@ -58,6 +58,7 @@ type Claim struct {
 
 	starved   int
 	starvedAt time.Duration
+	affords   unit.Rate // the rate whose keyframes the budget can repair, or zero for any
 }
 
 // Rung is what must be sent.

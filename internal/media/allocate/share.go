@@ -56,6 +56,24 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 	a.short = limited || a.holdsBack()
 }
 
+// OnStarvedKeyframe takes a keyframe of the top rung that the budget could not repair. With no lower rung,
+// only a lower rate makes the next one smaller. A picture that has yet to appear has no time for steps.
+func (c *Claim) OnStarvedKeyframe(opening bool) {
+	const step = 3
+	c.affords = max(cmp.Or(c.affords, c.view.Top.Demand())/step, bwe.MinPublish)
+	if opening {
+		c.affords = bwe.MinPublish
+	}
+}
+
+// Regain raises that rate again at each upkeep: slowly while the budget is below the link's loss, and otherwise at once.
+func (c *Claim) Regain(underfunded bool) {
+	const growth = 0.1 // a second
+	if c.affords = c.affords.Times(1 + growth*unit.Upkeep.Seconds()); c.affords > bwe.MaxPublish || !underfunded {
+		c.affords = 0
+	}
+}
+
 // Vote is what one viewer can take of a large encoding.
 type Vote struct {
 	share    unit.Rate
@@ -68,8 +86,10 @@ func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
 	switch {
 	case on != c.view.Top || on.small:
 		return votes
-	case c.view.Low == nil || c.share >= leastLarge:
-		return append(votes, Vote{share: c.share, stranded: c.view.Low == nil})
+	case c.view.Low == nil:
+		return append(votes, Vote{share: min(c.share, cmp.Or(c.affords, Unlimited)), stranded: true})
+	case c.share >= leastLarge:
+		return append(votes, Vote{share: c.share})
 	case c.rung == Top:
 		return append(votes, Vote{share: leastLarge})
 	}

@@ -103,6 +103,9 @@ func (g *Gaps) Add(first, end int64) {
 // Missing is how many packets are being asked for.
 func (g *Gaps) Missing() int { return g.missing }
 
+// MissingBytes is about their size.
+func (g *Gaps) MissingBytes() int { return g.missing * usualPacket }
+
 // Oldest is a number no later than any that is being asked for. Some must be Missing.
 func (g *Gaps) Oldest() int64 { return g.gaps[0].seq }
 

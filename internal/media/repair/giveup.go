@@ -53,9 +53,19 @@ func (t *Track) giveUp(now time.Duration, seq int64, why counter.Counter) {
 	}
 }
 
-// TakeStarved reports whether a chain has broken for lack of tokens since the last call.
-func (t *Track) TakeStarved() (starved bool) {
-	starved, t.starved = t.starved, false
+// Starvation is what has broken for lack of tokens.
+type Starvation uint8
+
+// The kinds, from the mildest.
+const (
+	NotStarved Starvation = iota
+	StarvedChain
+	StarvedKeyframe
+)
+
+// TakeStarved returns the worst since the last call.
+func (t *Track) TakeStarved() (starved Starvation) {
+	starved, t.starved = t.starved, NotStarved
 	return starved
 }
 
@@ -91,7 +101,11 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
 	}
 	t.deliveries.At(seq).asked = true // A loss that only a report has shown is counted too.
-	t.starved = t.starved || video && why == counter.RefusedBudget
+	if video && why == counter.RefusedBudget {
+		if t.starved = max(t.starved, StarvedChain); t.stream.Keyframes.Has(seq) {
+			t.starved = StarvedKeyframe
+		}
+	}
 	t.giveUp(now, seq, why)
 	return true
 }

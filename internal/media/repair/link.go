@@ -40,7 +40,9 @@ type Link struct {
 
 	odds          odds
 	nackTrust     nackTrust
-	openingTokens int // kept for a picture that has yet to appear
+	openingTokens int  // kept for a picture that has yet to appear
+	keepsAll      bool // and from sound too, since no small encoding can appear in its place
+	pageTokens    int  // kept for a screen that has yet to appear
 	refusals      uint64
 }
 

@@ -13,13 +13,36 @@ import (
 // frames late. journal/first-keyframe.md has the measurements.
 const smallRatio = 0.4
 
+// Underfunded reports whether a camera's usual keyframe would seldom arrive whole on this link, and the budget
+// could not repair it either: from what it may save up, or from what is earned until the age limit.
+func (l *Link) Underfunded() bool {
+	const usualKeyframe, keyframesEarned, luckyLoss = 30_000, 3, 0.04
+	loss, ratio := l.path.Down.Expected(), l.budget.Ratio
+	return loss > luckyLoss && ratio < min(loss, smallRatio) && min(float64(l.budget.BurstBytes)/usualKeyframe, keyframesEarned*ratio) < loss
+}
+
 // KeepForKeyframe takes the size of the largest keyframe that would make a picture appear, or zero.
 func (l *Link) KeepForKeyframe(bytes int) {
-	l.openingTokens = 0
-	if l.budget.Ratio < smallRatio {
+	l.openingTokens, l.keepsAll = 0, l.Underfunded() && !l.CarriesSmall
+	switch {
+	case l.keepsAll:
+		l.openingTokens = min(bytes, l.bucket.Depth())
+	case l.budget.Ratio < smallRatio:
 		l.openingTokens = min(bytes, l.bucket.Depth()/2)
 	}
 }
+
+// KeepForPage says whether a screen has yet to appear. Its keyframe needs more repair than the cameras
+// together and has the fewest tries, so at any ratio it comes before their large encodings and the insurance of sound.
+func (l *Link) KeepForPage(opening bool) {
+	const mostForPage = 150_000
+	if l.pageTokens = 0; opening {
+		l.pageTokens = min(mostForPage, l.bucket.Depth()/2)
+	}
+}
+
+// Opening is the last answer of StillOpening.
+func (t *Track) Opening() bool { return t.opening }
 
 // StillOpening reports whether the track is a newcomer's video that has had no whole keyframe.
 // Call it at each upkeep. Once false, it stays so.
@@ -38,8 +61,10 @@ func (t *Track) opens(seq int64) bool { return t.opening && t.stream.Keyframes.H
 
 // keptFrom returns the tokens that a resend of this packet must leave, if others must leave the reserve.
 func (t *Track) keptFrom(seq int64, reserve int) int {
-	switch {
-	case !t.stream.Video:
+	switch s := t.stream; {
+	case t.link.pageTokens > 0 && !s.Screen && !s.Small && (s.Video || reserve > 0):
+		return max(reserve, t.link.pageTokens)
+	case !s.Video && !t.link.keepsAll:
 		return reserve
 	case t.opens(seq):
 		return 0

@@ -44,7 +44,7 @@ type Track struct {
 	flow       Flow
 	spoiledFor counter.Counter // why Spoil refuses the NACKs that wait
 	disputed   int64           // see Disputed
-	starved    bool            // a chain has broken for lack of tokens, since TakeStarved
+	starved    Starvation      // since TakeStarved
 	opening    bool            // a newcomer's video, until a keyframe has arrived whole
 }
 

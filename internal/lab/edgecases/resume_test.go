@@ -1,0 +1,43 @@
+package edgecases
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/sim"
+)
+
+// mostResumeMS is the promise, less the 450 ms by which finding a pause may take longer than the simulated takeover.
+const mostResumeMS = 2550
+
+const underfundedPairs = `
+budget: {ratio: 0.08, burst_bytes: 1400}
+links: {far: {loss: 0.15, burst: 0ms, delay: 50ms}}
+rooms: [{name: pairs, count: 30, people: [{count: 2, link: far}]}]`
+
+// worstResume moves every room of a scenario, and returns milliseconds.
+func worstResume(t *testing.T, file string) float64 {
+	t.Helper()
+	return playWith(t, fmt.Sprintln("duration: 12s\nwarmup: 10s", file), sim.Options{Takeover: time.Second}).Total.ResumeMaxMS
+}
+
+func TestPicturesResumeInTimeThoughTheirFirstKeyframesFail(t *testing.T) {
+	for name, file := range map[string]string{
+		"small budget": "\nmedia: {adapts: true}" + underfundedPairs,
+		"slides": `
+media: {client: sdk, adapts: true}
+rooms: [{name: class, count: 24, people: [{link: wifi8, screen: true}, {link: mobile15, count: 2}]}]`,
+		"thin uplink": `
+media: {adapts: true, keyframe_factor: 9}
+links: {thin: {up: 500kbps, loss: 0.08, burst: 25ms, delay: 35ms}}
+rooms: [{name: pairs, count: 30, people: [{link: thin}, {link: clean, camera: false}]}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if worst := worstResume(t, file); worst == 0 || worst > mostResumeMS {
+				t.Errorf("the worst resume took %v ms", worst)
+			}
+		})
+	}
+}
