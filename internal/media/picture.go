@@ -18,7 +18,7 @@ func (sub *subscription) watchPicture(now time.Duration) {
 		return
 	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || !sub.mayWaitForWrap(now) {
-		sub.need(now, keyframe.Need{Risk: keyframe.Certain})
+		sub.need(now, keyframe.Need{Risk: keyframe.Certain, Stood: now - sub.stoppedAt, Again: sub.stream.keyframes.Has(sub.brokenAt)})
 	}
 }
 

@@ -1,6 +1,6 @@
 # A picture on a lossy link can freeze for over 3 s with no fault
 
-**State:** open.
+**State:** partly fixed: for a break that the relay knows of.
 
 **Found by:** the audit, which counted such freezes and passed them. A model-run review of loosened checks listed that.
 
@@ -8,10 +8,12 @@
 
 **Cause:** not traced for those two. [In shorter freezes](../generated-faults.md#long-freezes-of-pions-pictures), a viewer who kept needing keyframes got one only every 2 s or so, which is the pace of the limit on keyframe requests. One more lost keyframe then passes 3 s.
 
-**Fix:** none yet.
+`sim` shows that in a class of three at 15% loss in bursts of 80 ms.
 
-**Test:** the audit's `freezes` check, which fails the round. `TestShortRoundsFindNothing` reports it as this bug, and fails on a freeze of 10 s, or one of 3 s that has not ended with the round. It seldom shows in those three rounds.
+**Fix:** a small reserve of keyframes, for a picture that has been broken for 0.6 s or whose keyframe has failed. In 40 lessons of a minute, freezes of 2 s or more fell from 10 to none. For a viewer whose NACKs are distrusted, as pion's are, they fell from 15 to 2, and those over 3 s from 4 to 1. In those, the report on the packet is lost, and so is the viewer's request for a keyframe, which it repeats only after 1.2 s.
 
-**Cost:** none.
+**Test:** `TestAViewerWhoKeepsNeedingKeyframesDoesNotWaitSecondsForEachTry` in `internal/lab/edgecases`. The audit's `freezes` check fails a round for what is left. `TestShortRoundsFindNothing` reports it as this bug, and fails on a freeze of 10 s, or one of 3 s that has not ended with the round.
 
-**What failed:** no new attempt was made. Taking a distrusted NACK and a request together as a break halved the freezes of 1.5 s or more.
+**Cost:** one viewer can cost the others 0.7 keyframes a second, against 0.5. In those lessons keyframes rose by 5%.
+
+**What failed:** rescuing only a picture whose keyframe had failed left freezes of up to 3 s. Taking a distrusted NACK and a request together as a break had halved the freezes of 1.5 s or more.

@@ -23,6 +23,10 @@ const (
 	keyframesPerSecond = 1
 	// A viewer who keeps needing keyframes at others' cost pays double, and leaves keptForOthers.
 	keptForOthers = 1
+	// That is one keyframe in 2 s, so one failure would freeze the picture for over 3 s. A small reserve rescues a picture
+	// that has stood for rescueAfter. Its last keptForUrgent are for one that has stood twice as long, or lost its keyframe.
+	rescueBurst, keptForUrgent, rescuesPerSecond = 5, 3, 0.2
+	rescueAfter                                  = 600 * ms
 	// On a viewer's word alone, others pay for wordBurst keyframes in a row, and then for one in 6 s.
 	// A decoder seldom fails unseen by the relay, and any keyframe cures all who asked.
 	wordBurst, wordsPerSecond = 3, 1.0 / 6
@@ -65,6 +69,9 @@ type Need struct {
 	// Viewer is zero for a need that is nobody's fault: a newcomer's, or that of all viewers.
 	Viewer      Viewer
 	Unconfirmed bool // there is only the viewer's word for it
+	// Stood is how long the picture has been known to be broken. Again says that a keyframe for it has failed.
+	Stood time.Duration
+	Again bool
 }
 
 // Answer is what became of a Need.
@@ -86,6 +93,7 @@ type Policy struct {
 	echoes    int
 	idleGap   time.Duration // added to the wait, since the video has sent nothing
 	allowance meter.Allowance
+	reserve   meter.Allowance // for rescues
 	words     meter.Allowance // of needs that are Unconfirmed
 
 	lastGranted, newest Viewer
@@ -109,13 +117,28 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 		p.words.Charge(1)
 	}
 	if need.Viewer != 0 && (need.Viewer == p.lastGranted && viewers > 1 || need.Unconfirmed) {
-		if p.left(now) <= keptForOthers+1 {
+		switch {
+		case p.left(now) > keptForOthers+1:
+			p.allowance.Charge(1)
+		case p.rescue(now, need):
+			p.allowance.Charge(-1) // for the request, which the reserve has paid
+		default:
 			return Refused
 		}
-		p.allowance.Charge(1)
 	}
 	p.wanted, p.nextAt, p.lastGranted = true, max(p.nextAt, now), cmp.Or(need.Viewer, p.lastGranted)
 	return Granted
+}
+
+// rescue pays from the reserve, if the picture has stood long enough for what is left of it.
+func (p *Policy) rescue(now time.Duration, need Need) bool {
+	p.reserve.Refill(now, rescuesPerSecond, rescueBurst)
+	left, urgent := p.reserve.Left(), need.Again || need.Stood > 2*rescueAfter
+	if left < 1 || !urgent && (need.Stood <= rescueAfter || left < keptForUrgent+1) {
+		return false
+	}
+	p.reserve.Charge(1)
+	return true
 }
 
 // left is the allowance now. A request may overdraw it.

@@ -74,3 +74,10 @@ func TestAViewerWhoIsAloneMayHaveTheWholeAllowance(t *testing.T) {
 		t.Errorf("%d requests", count)
 	}
 }
+
+func TestRescuesAddLittleToAViewersShare(t *testing.T) {
+	var p Policy
+	if count, _ := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer(), Again: true, Stood: time.Minute}, 2); count < 44 || count > 51 {
+		t.Errorf("%d requests", count)
+	}
+}
