@@ -18,8 +18,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
-// A relay that cannot carry lessons is unfit, and drains until it can. It goes by other nodes' word, and only where
-// they show that another relay is better off. So no client, and no fault that all nodes share, can make one unfit.
+// A relay that cannot carry lessons is unfit, and drains until it can. The checks here go by other nodes' word, and only
+// where they show that another relay is better off, so no fault that all nodes share makes one unfit. For clients' word, see reach.go.
 
 const (
 	checkPortsEvery = 2 * time.Second

@@ -29,6 +29,7 @@ type placement struct {
 	byCohort map[cohort][]int // by shard
 	total    []int
 	active   capacity.Lessons
+	onTrial  []int // the shard for the next standby room, if any
 }
 
 func newPlacement(shards int) *placement {
@@ -38,6 +39,10 @@ func newPlacement(shards int) *placement {
 func (p *placement) choose(c cohort) (best int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if c.standby && len(p.onTrial) > 0 {
+		best, p.onTrial = p.onTrial[0], nil
+		return best
+	}
 	own := p.of(c)
 	for i := range own {
 		if own[i] < own[best] || own[i] == own[best] && p.total[i] < p.total[best] {
@@ -80,6 +85,13 @@ func (p *placement) of(c cohort) []int {
 		return own
 	}
 	return make([]int, len(p.total))
+}
+
+// TryShard puts the next standby room on a shard, so that its clients try that port.
+func (e *Engine) TryShard(shard int) {
+	e.placement.mu.Lock()
+	defer e.placement.mu.Unlock()
+	e.placement.onTrial = []int{shard}
 }
 
 // OpenRoom puts a room on the shard that has the least of its cohort.

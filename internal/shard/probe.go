@@ -40,6 +40,14 @@ func (s *Session) Contact() (Contact, bool) {
 	}, fedBack != 0
 }
 
+// Unreached reports whether a session that is at least so old has its client's answer, and still no path that works both ways.
+func (s *Session) Unreached(age time.Duration) (unreached bool) {
+	if udp.Now()-s.opened >= age {
+		s.shard.call(func() { unreached = s.answer != nil && s.phase < connected && !s.path.Confirmed() })
+	}
+	return unreached
+}
+
 // Probe sends a connected client an ICE check, without waiting.
 func (s *Session) Probe() {
 	s.shard.commands.Post(func() {

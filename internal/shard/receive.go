@@ -168,6 +168,7 @@ func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) 
 
 func (s *Session) handleDTLS(p *udp.Packet) {
 	s.room.deliver()
+	s.path.Confirm()
 	if s.handshake == nil || !s.handshake.Receive(p.Data) {
 		s.shard.count(DroppedDTLS)
 	}

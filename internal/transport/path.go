@@ -22,6 +22,7 @@ type Path struct {
 	current netip.AddrPort
 	heard   time.Duration // from the current address
 	secured bool
+	twoWay  bool
 }
 
 type provedAddr struct {
@@ -31,6 +32,12 @@ type provedAddr struct {
 
 // Current is the address to send to. It is not valid before the first check.
 func (p *Path) Current() netip.AddrPort { return p.current }
+
+// Confirm says that the client has begun its handshake, which it does only once a check has been answered.
+func (p *Path) Confirm() { p.twoWay = true }
+
+// Confirmed reports whether datagrams have thus passed both ways.
+func (p *Path) Confirmed() bool { return p.twoWay }
 
 // Secure says that the keys exist. From now on no check alone moves the path.
 func (p *Path) Secure() { p.secured = true }

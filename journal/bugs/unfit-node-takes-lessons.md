@@ -14,4 +14,4 @@
 
 **Cost:** for each node, one call and one datagram a shard every 2 s, and about 55 bytes in each pong. A sound relay is unfit if no peer can reach its media address while they reach each other's, and no client connects in the first 8 s, as for the only node behind a NAT that does not loop back.
 
-**What failed:** nothing that was built. Counting clients' failed connections was weighed and left: a relay without lessons has none, and a few liars could close relay after relay. So three cases are open: [a port that is closed only to clients](port-closed-to-clients.md), [a wrong address beside a right one](wrong-public-address.md), and [a cluster of two](unfit-one-of-two.md).
+**What failed:** nothing that was built. Counting clients' failed connections was weighed and left: a relay without lessons has none, and a few liars could close relay after relay. So three cases were left to [a later rule](port-closed-to-clients.md): a port that is closed only to clients, [a wrong address beside a right one](wrong-public-address.md), and [a cluster of two](unfit-one-of-two.md).

@@ -28,11 +28,14 @@ type fitness struct {
 }
 
 // Unfit says why this relay cannot carry lessons, if it cannot. It then drains.
-func (p *Planner) Unfit() string {
-	if p.fitness.signer != "" {
+func (p *Planner) Unfit() string { return cmp.Or(p.fitness.fault(), p.reach.fault) }
+
+// fault is what other nodes have found.
+func (f *fitness) fault() string {
+	if f.signer != "" {
 		return oddKeys
 	}
-	return p.fitness.portFault
+	return f.portFault
 }
 
 // SetPortFault says why clients cannot reach this relay's media, or with "" that they can.

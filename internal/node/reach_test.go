@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/knownbug"
+)
+
+// gate stands before a media port, as a firewall that is open to the other nodes alone. It knows
+// their checks by the user name of the first, so it must have passed one before a client comes.
+type gate struct {
+	net.PacketConn
+	passed    chan struct{} // closed at that one
+	openToAll atomic.Bool
+}
+
+func newGate(t *testing.T, media string) *gate {
+	g := &gate{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), passed: make(chan struct{})}
+	t.Cleanup(func() { _ = g.Close() })
+	go func() {
+		nodes, flows := "", map[string]net.Conn{}
+		for datagram := make([]byte, 1500); ; {
+			n, from, err := g.ReadFrom(datagram)
+			if err != nil {
+				return
+			}
+			user := checkedUser(datagram[:n])
+			if nodes == "" && user != "" {
+				nodes = user
+				close(g.passed)
+			}
+			if (user == "" || user != nodes) && !g.openToAll.Load() {
+				continue
+			}
+			if flows[from.String()] == nil {
+				flow := must(net.Dial("udp", media))
+				defer flow.Close()
+				flows[from.String()] = flow
+				go g.passBack(flow, from)
+			}
+			_, _ = flows[from.String()].Write(datagram[:n])
+		}
+	}()
+	return g
+}
+
+func (g *gate) passBack(flow net.Conn, to net.Addr) {
+	for reply := make([]byte, 1500); ; {
+		n, err := flow.Read(reply)
+		if err != nil {
+			return
+		}
+		_, _ = g.WriteTo(reply[:n], to)
+	}
+}
+
+// checkedUser is empty unless the datagram is a check.
+func checkedUser(datagram []byte) string {
+	check := &stun.Message{Raw: datagram}
+	var name stun.Username
+	if check.Decode() != nil || name.GetFrom(check) != nil {
+		return ""
+	}
+	user, _, _ := strings.Cut(name.String(), ":")
+	return user
+}
+
+// startLessons has a member join each of eight new rooms at once, and stay. It returns the rooms, and the joins' failures.
+func startLessons(t *testing.T, name string, within time.Duration, first, second *local) (ids []string, failures []error) {
+	failures = make([]error, 8)
+	var joins sync.WaitGroup
+	for i := range failures {
+		ids = append(ids, fmt.Sprint(name, i))
+		token := makeRoom(t, second.api, ids[i], "ann")["ann"]
+		joins.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			c, err := client.Join(ctx, client.Config{URLs: []string{first.url, second.url}, Token: token, Audio: true})
+			if failures[i] = err; err == nil {
+				t.Cleanup(c.Close)
+			}
+		})
+	}
+	joins.Wait()
+	return ids, slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+}
+
+func isUnfit(t *testing.T, asked *local, name, blames string) bool {
+	return slices.ContainsFunc(must(asked.api.Relays(t.Context())), func(r api.Relay) bool { return r.Name == name && strings.Contains(r.Unfit, blames) })
+}
+
+// expectNoLessonsAt starts lessons until the relay has found its fault. All must start, and the next ones elsewhere.
+func expectNoLessonsAt(t *testing.T, faulty, sound *local) {
+	start := func(name string) []string {
+		ids, failures := startLessons(t, name, 10*time.Second, faulty, sound)
+		if len(failures) > 0 {
+			t.Fatalf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
+		}
+		return ids
+	}
+	rounds := 0
+	eventually(t, "the relay says that it is unfit", func(context.Context) error {
+		rounds++
+		start(fmt.Sprint("early", rounds, "-"))
+		if time.Sleep(300 * time.Millisecond); !isUnfit(t, sound, "faulty", "clients reach") {
+			return errors.New("it does not")
+		}
+		return expectStatus(http.DefaultClient, faulty.url+"/readyz", http.StatusServiceUnavailable)
+	})
+	for _, id := range start("late") {
+		if r := must(sound.api.Room(t.Context(), id)); r.Owner == "faulty" || r.Epoch > 1 {
+			t.Errorf("a lesson was placed as %+v", r)
+		}
+	}
+}
+
+func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*testing.T) []string{
+		"a port closed to clients": func(*testing.T) []string { return nil },
+		"a wrong public address":   swallowedMedia, // and the gate is its private one
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, media := newSite(t), netip.MustParseAddrPort(freeAddress(t))
+			g := newGate(t, media.String())
+			sound := s.start("first")
+			s.start("second")
+			faulty := s.start("faulty", append(before(t), "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))...)
+			select {
+			case <-g.passed:
+			case <-time.After(patience):
+				t.Fatal("no node has tried the port")
+			}
+			expectNoLessonsAt(t, faulty, sound)
+			g.openToAll.Store(true)
+			eventually(t, "it comes back", func(context.Context) error { return expectStatus(s.http, faulty.url+"/readyz", http.StatusOK) })
+		})
+	}
+}
+
+func TestTheUnfitOneOfTwoRelaysTakesNoLessons(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	sound := s.start("first")
+	expectNoLessonsAt(t, s.start("faulty", swallowedMedia(t)...), sound)
+}
+
+func TestClientsThatReachNoRelayMoveNoRoomAndCloseNoRelay(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first, second := s.start("first", swallowedMedia(t)...), s.start("second", swallowedMedia(t)...)
+	ids, failures := startLessons(t, "room", 8*time.Second, first, second)
+	if len(failures) < len(ids) {
+		t.Fatal("a client has had media")
+	}
+	for _, id := range ids {
+		if r := must(first.api.Room(t.Context(), id)); r.Epoch != 1 || r.Standby == "" {
+			t.Errorf("a lesson ended up as %+v", r)
+		}
+	}
+	for _, r := range must(first.api.Relays(t.Context())) {
+		if r.Unfit != "" {
+			t.Errorf("%s: %s", r.Name, r.Unfit)
+		}
+	}
+}
+
+func TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	sound := s.start("first")
+	faulty := s.launch("faulty", "--keys", s.copyKeys(3))
+	eventually(t, "it joins", func(ctx context.Context) error {
+		relays, err := sound.api.Relays(ctx)
+		if !slices.ContainsFunc(relays, func(r api.Relay) bool { return r.Name == "faulty" && r.Alive }) {
+			return fmt.Errorf("the relays are %+v: %w", relays, err)
+		}
+		return nil
+	})
+	ids, failures := startLessons(t, "room", 10*time.Second, faulty, sound)
+	saysSo := isUnfit(t, sound, "faulty", "token.key")
+	knownbug.Expect(t, "unfit-one-of-two", func(t testing.TB) {
+		if len(failures) > 0 {
+			t.Errorf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
+		}
+		if !saysSo {
+			t.Error("the relay does not say that it is unfit")
+		}
+	})
+}

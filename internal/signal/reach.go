@@ -1,0 +1,131 @@
+package signal
+
+import (
+	"slices"
+	"time"
+)
+
+// A client that has never reached a relay's media makes no silence there, and its dials succeed. So that relay asks the room's
+// others about it. If the client goes on answering one of them without TURN, its own link is not at fault.
+
+const (
+	// UnreachedEvery is how often Unreached must be called, and its result passed on.
+	UnreachedEvery = 250 * time.Millisecond
+	// unreachedAfter spares an ordinary join the question.
+	unreachedAfter = 500 * time.Millisecond
+	// provingQuestions outlast a client's first connection, so that two must fail, each through several repeats.
+	provingQuestions = 10
+	// questionsLast spans the pause between those connections.
+	questionsLast = 3 * time.Second
+)
+
+// Unreached is a relay's question about one room.
+type Unreached struct {
+	// Members have answered its offer, and have no path to it. Reached are connected to it.
+	Members []string `json:"members"`
+	Reached []string `json:"reached,omitempty"`
+	Shard   int      `json:"-"`
+}
+
+// reach is a relay's view of a run of such questions about one client.
+type reach struct {
+	askedAt  time.Time
+	answered int // questions at which the client had just been heard
+}
+
+func (r *reach) proves(now time.Time, sinceHeard time.Duration) bool {
+	gap := now.Sub(r.askedAt)
+	if gap > questionsLast {
+		r.answered = 0
+	}
+	if gap >= UnreachedEvery/2 { // or it is another relay's, or a late one
+		if r.askedAt = now; sinceHeard < UnreachedEvery {
+			r.answered++
+		}
+	}
+	return r.answered >= provingQuestions
+}
+
+// Unreached returns the questions to ask, by relay and room. An owner asks its standbys, and a standby its owner if asStandby is set.
+func (h *Hub) Unreached(asStandby bool) map[string]map[string]Unreached {
+	questions := map[string]map[string]Unreached{}
+	for _, id := range h.lessonIDs() {
+		h.with(id, func(l *lesson) {
+			if !l.owned() && !asStandby {
+				return
+			}
+			question := l.unreached()
+			if len(question.Members) == 0 {
+				return
+			}
+			asked := []string{l.record.Owner}
+			if l.owned() {
+				asked = l.record.Standbys()
+			}
+			for _, relay := range asked {
+				if questions[relay] == nil {
+					questions[relay] = map[string]Unreached{}
+				}
+				questions[relay][id] = question
+			}
+		})
+	}
+	return questions
+}
+
+func (l *lesson) unreached() (question Unreached) {
+	if !slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.connected }) {
+		return question
+	}
+	for _, s := range l.sessions {
+		switch {
+		case !s.mirrored: // it has no connection with the others
+		case s.connected:
+			question.Reached = append(question.Reached, s.claims.Member)
+		case s.media.Unreached(unreachedAfter):
+			question.Members = append(question.Members, s.claims.Member)
+		}
+	}
+	question.Shard = l.media.Shard()
+	return question
+}
+
+// TellUnreached takes another relay's questions. It returns the rooms in which one of those members has proved to reach this relay.
+func (h *Hub) TellUnreached(from string, questions map[string]Unreached) (proven []string) {
+	for id, question := range questions {
+		h.with(id, func(l *lesson) {
+			if from != l.record.Owner && !l.owned() {
+				return
+			}
+			if members := l.reachedBy(question.Members); len(members) > 0 {
+				proven = append(proven, id)
+				l.weighReach(members, question.Reached)
+			}
+		})
+	}
+	return proven
+}
+
+// reachedBy probes some members, and returns those with a proof. TURN proves nothing of a media port.
+func (l *lesson) reachedBy(members []string) (proven []string) {
+	for _, s := range l.sessions {
+		contact, _ := s.media.Contact()
+		if !s.connected || contact.Tunnelled || !slices.Contains(members, s.claims.Member) {
+			continue
+		}
+		if s.probe(); s.doubt.reach.proves(time.Now(), contact.SinceAny) {
+			proven = append(proven, s.claims.Member)
+		}
+	}
+	return proven
+}
+
+// weighReach makes a complaint of such proofs, if a move would leave out none of those whom the owner carries. So no room goes to and fro
+// between members who reach different relays. The complaint is one member's alone, since two who agree could move a room without end.
+func (l *lesson) weighReach(proven, onOwner []string) {
+	if slices.ContainsFunc(onOwner, func(member string) bool { s := l.sessionOf(member); return s == nil || !s.ready() }) {
+		return
+	}
+	heededAt := l.record.Complained
+	l.complain(slices.MinFunc(proven, func(a, b string) int { return heededAt[a].Compare(heededAt[b]) }), l.record.Epoch)
+}
