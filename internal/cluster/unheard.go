@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/signal"
 )
 
 // An owner that answers heartbeats looks alive, so its word on unheard clients must arrive whenever they do.
@@ -30,10 +31,8 @@ type stamp struct {
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
-	unheard, faint := c.config.Hub.Unheard(c.keepsUp(c.name))
-	for standby, share := range ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string { return p.Faint(now, faint) }) {
-		go c.tellOnce(tell{addressee: addressee{standby}, Faint: share, From: c.name})
-	}
+	unheard, counts := c.config.Hub.Unheard(c.keepsUp(c.name))
+	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string {
 		return p.Unheard(now, unheard)
 	})
@@ -43,6 +42,26 @@ func (c *Cluster) reportUnheard(context.Context) {
 		if len(share) > 0 && isAlive {
 			go c.tellOnce(tell{addressee: addressee{standby}, Unheard: share, From: c.name})
 		}
+	}
+}
+
+// faint holds counts of probes, by room and member.
+type faint = map[string]map[string]signal.Count
+
+func (c *Cluster) reportFaint(counts faint) {
+	shares := map[string]faint{}
+	c.with(func(p *plan.Planner, now time.Duration) {
+		for id, members := range counts {
+			if standby := p.Faint(now, id); standby != "" {
+				if shares[standby] == nil {
+					shares[standby] = faint{}
+				}
+				shares[standby][id] = members
+			}
+		}
+	})
+	for standby, share := range shares {
+		go c.tellOnce(tell{addressee: addressee{standby}, Faint: share, From: c.name})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
@@ -46,6 +47,15 @@ func (s *Session) Unreached(age time.Duration) (unreached bool) {
 		s.shard.call(func() { unreached = s.answer != nil && s.phase < connected && !s.path.Confirmed() })
 	}
 	return unreached
+}
+
+// Delivery calls take on the shard's thread, if the session carries media. It does not wait.
+func (s *Session) Delivery(take func(media.Delivery)) {
+	s.shard.commands.Post(func() {
+		if s.peer != nil {
+			take(s.peer.Delivery())
+		}
+	})
 }
 
 // Probe sends a connected client an ICE check, without waiting.

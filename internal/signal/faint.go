@@ -1,95 +1,161 @@
 package signal
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
-// A link that flaps fast freezes the picture, and yet makes no silence that is long enough to report. So an owner that loses
-// most of its probes to a client says that too, and the first standby probes in step. If it loses hardly any, that is a complaint.
+// A link that flaps fast freezes the picture, and yet makes no silence that is long enough to report. So an owner that loses many of
+// its probes to a client probes at every turn, and gives its counts to the first standby, which probes as often. The client's own
+// link treats both alike. So if the standby gets far more replies than chance explains, that is a complaint.
+
 const (
-	// tallyTurns of UnheardEvery are compared: a second.
-	tallyTurns = 25
-	// An owner probes at every turn once it has sent leastProbes within those, and no more than faintShare were answered.
-	leastProbes, faintShare = 6, 0.45
-	// It stops reporting once more than recoveredShare of the latest recentTurns were, long before the standby has a proof.
-	recentTurns, recoveredShare = 10, 0.6
-	// clearShare is what the standby needs. A link that gives the owner faintShare for a whole second does not give it that by chance.
-	clearShare = 0.92
+	// The owner's shortfall is the replies that it lacks of soundShare. It probes from when that is runsFrom until none is left.
+	// With mostShortfall, that takes half a second on a link that has recovered.
+	soundShare, runsFrom, mostShortfall = 0.65, 1, 4
+	// A short gap hides between two reports, and sets off no probe. So the owner also starts when
+	// most of the packets that it sent within sampleFor are unconfirmed, and then probes for about as long.
+	sampleFor, leastSample, sampledShortfall = 8 * UnheardEvery, 10, 2
+	// The standby compares every span of so many reports up to the latest. A shorter one may be a single silence.
+	leastTurns, mostTurns = 25, 100
+	// faintShare is the most that the owner may have had answered, and clearShare the least for the standby.
+	faintShare, clearShare = 0.6, 0.65
+	// provingContrast comes by chance in one span of six million.
+	provingContrast = 26
+	// probeSpread is how much later than its turn a probe may leave. At a fixed time, it could meet the same phase of a flap again and again.
+	probeSpread = UnheardEvery
+	// runLasts spans the silences within a run, of which the owner tells in another way.
+	runLasts = 2 * unheardAfter
 )
 
-// tally holds the running counts of a session's probes and replies, at each of the latest turns.
-type tally []count
-
-type count struct{ probes, replies uint64 }
-
-func (t *tally) add(c count) { *t = append(slices.Delete(*t, 0, max(0, len(*t)-tallyTurns)), c) }
-
-// answered is the share of the probes of the latest turns, and how many they were.
-func (t tally) answered(turns int) (share float64, probes uint64) {
-	first, last := t[max(0, len(t)-1-turns)], t[len(t)-1]
-	probes = last.probes - first.probes
-	return float64(last.replies-first.replies) / float64(max(probes, 1)), probes
+// Count is all of a session's probes and replies so far.
+type Count struct {
+	Probes  int `json:"probes"`
+	Replies int `json:"replies"`
 }
+
+func (c Count) since(earlier Count) Count {
+	probes := c.Probes - earlier.Probes
+	return Count{probes, min(c.Replies-earlier.Replies, probes)}
+}
+
+func (c Count) share() float64 { return float64(c.Replies) / float64(max(c.Probes, 1)) }
+
+// likelihood is the logarithm of how likely these replies are, at their own share.
+func (c Count) likelihood() float64 {
+	if c.Replies == 0 || c.Replies == c.Probes {
+		return 0
+	}
+	return float64(c.Replies)*math.Log(c.share()) + float64(c.Probes-c.Replies)*math.Log(1-c.share())
+}
+
+// contrast is the G-test of whether two counts come from links that lose alike.
+func contrast(a, b Count) float64 {
+	return 2 * (a.likelihood() + b.likelihood() - Count{a.Probes + b.Probes, a.Replies + b.Replies}.likelihood())
+}
+
+func withinTurn(probe func()) { time.AfterFunc(rand.N(probeSpread), probe) }
 
 // faintness is an owner's view of how many of its probes one client answers.
 type faintness struct {
-	probes uint64
-	tally  tally
-	vigil  vigil
+	count     Count
+	shortfall float64
+	running   bool
+	media     mediaWatch
+	vigil     vigil
 }
 
-// listen follows listener.listen, which may have asked for a probe. It says whether to probe the client, and whether to report it.
-func (f *faintness) listen(now time.Time, contact shard.Contact, probed, mayProbe bool) (probe, faint bool) {
-	f.tally.add(count{f.probes, contact.Replies})
-	share, probes := f.tally.answered(tallyTurns)
-	brisk := mayProbe && !f.vigil.rests(now) && contact.SinceAny < 2*unheardAfter && probes >= leastProbes && share <= faintShare
-	if brisk && !probed {
+// listen follows listener.listen, which may have asked for a probe. It says whether a run of probes is on, and returns the count before this turn's.
+func (f *faintness) listen(now time.Time, contact shard.Contact, probed, mayProbe bool) (count Count, running bool) {
+	f.shortfall = min(max(f.shortfall-float64(int(contact.Replies)-f.count.Replies), 0), mostShortfall)
+	f.count.Replies = int(contact.Replies)
+	if f.media.lost.Swap(false) {
+		f.shortfall = max(f.shortfall, sampledShortfall)
+	}
+	f.running = mayProbe && !f.vigil.rests(now) && contact.SinceAny < runLasts && (f.shortfall >= runsFrom || f.running && f.shortfall > 0)
+	if f.running && !probed {
 		f.vigil.spend(now)
 	}
-	if probe = probed || brisk; probe {
-		f.probes++
+	if count = f.count; f.running || probed {
+		f.count.Probes++
+		f.shortfall += soundShare
 	}
-	recent, _ := f.tally.answered(recentTurns)
-	return probe, brisk && recent <= recoveredShare
+	return count, f.running
 }
 
-// clearness is a standby's view of a run of such reports.
+// mediaWatch gives only a reason to probe. A queue that is counted in bytes drops media and no probes, whichever relay sends them.
+type mediaWatch struct {
+	askedAt time.Time
+	sampled media.Delivery // for take alone
+	lost    atomic.Bool
+}
+
+// due reports whether take should have another sample.
+func (w *mediaWatch) due(now time.Time) bool {
+	if now.Sub(w.askedAt) < sampleFor-UnheardEvery/2 {
+		return false
+	}
+	w.askedAt = now
+	return true
+}
+
+func (w *mediaWatch) take(d media.Delivery) {
+	switch reported := d.Reported - w.sampled.Reported; {
+	case reported >= leastSample:
+		w.lost.Store(d.Confirmed-w.sampled.Confirmed <= reported/2)
+		w.sampled = d
+	case reported < 0: // its media has started afresh
+		w.sampled = d
+	}
+}
+
+// clearness is a standby's view of such a run.
 type clearness struct {
-	probes     uint64 // all that this standby has sent the client
-	tally      tally
+	probes     int // all that this standby has sent the client
+	turns      []turnCounts
 	reportedAt time.Time
 }
 
-func (c *clearness) proves(now time.Time, contact shard.Contact) bool {
-	if now.Sub(c.reportedAt) > doubtLasts {
-		c.tally = nil
+type turnCounts struct{ owner, own Count }
+
+func (c *clearness) proves(now time.Time, contact shard.Contact, owner Count) bool {
+	// The owner's count starts afresh with a new session.
+	if now.Sub(c.reportedAt) > runLasts || len(c.turns) > 0 && owner.Probes < c.turns[len(c.turns)-1].owner.Probes {
+		c.turns = nil
 	}
-	c.reportedAt = now
-	c.tally.add(count{c.probes, contact.Replies})
-	share, _ := c.tally.answered(tallyTurns)
-	return len(c.tally) > tallyTurns && share >= clearShare
+	latest := turnCounts{owner, Count{c.probes, int(contact.Replies)}}
+	c.reportedAt, c.turns = now, append(slices.Delete(c.turns, 0, max(0, len(c.turns)-mostTurns)), latest)
+	return slices.ContainsFunc(c.turns[:max(0, len(c.turns)-leastTurns)], func(first turnCounts) bool {
+		theirs, ours := latest.owner.since(first.owner), latest.own.since(first.own)
+		return theirs.share() <= faintShare && ours.share() >= clearShare && contrast(theirs, ours) >= provingContrast
+	})
 }
 
-// TellFaint takes the members who answer few of their owner's probes, for rooms that this relay stands by for.
-func (h *Hub) TellFaint(owner string, faint map[string][]string) {
+// TellFaint takes an owner's counts for the members who answer few of its probes, in rooms that this relay stands by for.
+func (h *Hub) TellFaint(owner string, faint map[string]map[string]Count) {
 	for id, members := range faint {
 		h.with(id, func(l *lesson) {
 			for _, s := range l.sessions {
-				if l.record.Owner != owner || !slices.Contains(members, s.claims.Member) || time.Since(s.clearness.reportedAt) < UnheardEvery/4 {
+				count, isFaint := members[s.claims.Member]
+				if l.record.Owner != owner || !isFaint || time.Since(s.clearness.reportedAt) < UnheardEvery/4 {
 					continue
 				}
 				contact, _ := s.media.Contact()
 				if contact.Tunnelled {
 					continue // TCP loses no probe, and its delays are silences
 				}
-				if s.clearness.proves(time.Now(), contact) {
+				if s.clearness.proves(time.Now(), contact, count) {
 					l.complain(s.claims.Member, l.record.Epoch)
 				}
 				if !s.probing { // or more replies would count within a silence than its length warrants
-					s.probe()
+					s.clearness.probes++
+					withinTurn(s.media.Probe)
 				}
 			}
 		})

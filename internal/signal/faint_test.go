@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/knownbug"
-	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/media"
 )
 
 // link says whether a packet passes at a time.
@@ -21,38 +21,81 @@ func loses(share float64, seed uint64) link {
 	return func(time.Duration) bool { return random.Float64() >= share }
 }
 
-// playFaint has a client report at every other turn, and answer each probe within one. It returns
-// when the standby first has a proof by its share of replies, if it does, and the probes that this has added.
-func playFaint(lasts time.Duration, toOwner, toStandby link) (provenAfter time.Duration, added int) {
+const packetEvery = 10 * ms
+
+// faintPlay is a client with a link to its owner, and one to the first standby.
+type faintPlay struct {
+	toOwner, toStandby link
+	// A reply passes a link so long after its probe, and reaches the relay after rtt.
+	returnsAfter, rtt time.Duration
+	reportEvery       time.Duration
+	// silencesCount adds the proof by silences, which long gaps between reports leave the room to.
+	silencesCount bool
+	seed          uint64
+}
+
+func ordinary(toOwner, toStandby link) faintPlay {
+	return faintPlay{toOwner: toOwner, toStandby: toStandby, returnsAfter: UnheardEvery / 2, rtt: UnheardEvery / 2, reportEvery: 2 * UnheardEvery}
+}
+
+func (p faintPlay) wire(l link) *wire {
+	return &wire{rtt: p.rtt, down: func(at time.Duration) bool { return !l(at) || !l(at+p.returnsAfter) }}
+}
+
+// play returns when the standby first has a proof by its share of replies, if it does, and the probes that this has added.
+func (p faintPlay) play(lasts time.Duration) (provenAfter time.Duration, added int) {
 	var owner listener
 	var standby clearness
-	var fedBack, heard time.Duration
-	var ownerReplies, standbyReplies uint64
-	began := time.Now()
+	var silences doubt
+	random, began := rand.New(rand.NewPCG(p.seed, 3)), time.Now()
+	soon := func(at time.Duration) time.Duration { return at + time.Duration(random.Int64N(int64(probeSpread))) }
+	toOwner, toStandby := p.wire(p.toOwner), p.wire(p.toStandby)
+	fedBack, reportAt := time.Duration(0), soon(0)
+	var delivery media.Delivery
 	for at := UnheardEvery; at < lasts; at += UnheardEvery {
-		if now := at + at%(7*time.Millisecond); at/UnheardEvery%2 == 0 && toOwner(now) {
-			fedBack, heard = at, at
+		for ; reportAt <= at; reportAt += p.reportEvery {
+			if !p.toOwner(reportAt) {
+				continue
+			}
+			fedBack, delivery.Reported = reportAt, int(reportAt/packetEvery)
+			for n := int(max(0, reportAt-p.reportEvery) / packetEvery); n < delivery.Reported; n++ {
+				if p.toOwner(time.Duration(n) * packetEvery) {
+					delivery.Confirmed++
+				}
+			}
 		}
-		now, contact := began.Add(at), shard.Contact{SinceFeedback: at - fedBack, SinceAny: at - heard, Replies: ownerReplies}
+		now, contact := began.Add(at), toOwner.contact(at)
+		contact.SinceFeedback, contact.SinceAny = at-fedBack, min(at-fedBack, contact.SinceAny)
 		probed, unheard := owner.listen(now, contact, true)
-		probe, faint := owner.faintness.listen(now, contact, probed, !owner.vigil.rests(now))
-		if probe && toOwner(at) && toOwner(at+UnheardEvery/2) {
-			ownerReplies, heard = ownerReplies+1, at
+		count, faint := owner.faintness.listen(now, contact, probed, !owner.vigil.rests(now))
+		if owner.faintness.media.due(now) {
+			owner.faintness.media.take(delivery)
 		}
-		if probe && !probed {
+		if faint && !unheard {
+			toOwner.probe(soon(at))
+		} else if probed || faint {
+			toOwner.probe(at)
+		}
+		if faint && !probed {
 			added++
 		}
-		if !faint || unheard {
-			continue
-		}
-		if standby.proves(now, shard.Contact{Replies: standbyReplies}) {
+		contact = toStandby.contact(at)
+		if unheard && p.silencesCount && silences.proves(now, contact) || faint && !unheard && standby.proves(now, contact, count) {
 			return at, added
 		}
-		if standby.probes, added = standby.probes+1, added+1; toStandby(at) && toStandby(at+UnheardEvery/2) {
-			standbyReplies++
+		if between, _ := silences.listen(now, contact); unheard || between {
+			toStandby.probe(at)
+			standby.probes++
+		} else if faint {
+			toStandby.probe(soon(at))
+			standby.probes, added = standby.probes+1, added+1
 		}
 	}
 	return 0, added
+}
+
+func playFaint(lasts time.Duration, toOwner, toStandby link) (provenAfter time.Duration, added int) {
+	return ordinary(toOwner, toStandby).play(lasts)
 }
 
 func TestAnOwnerWhoseLinkFlapsFastIsFoundOutInTime(t *testing.T) {
@@ -65,16 +108,51 @@ func TestAnOwnerWhoseLinkFlapsFastIsFoundOutInTime(t *testing.T) {
 }
 
 func TestEveryFastFlapIsFoundOutInTime(t *testing.T) {
-	const ms = time.Millisecond
-	knownbug.Expect(t, "short-flaps", func(t testing.TB) {
+	for _, p := range []faintPlay{
+		ordinary(nil, nil),
+		{returnsAfter: 0, rtt: 40 * ms, reportEvery: 50 * ms},
+		{returnsAfter: 40 * ms, rtt: 40 * ms, reportEvery: 62 * ms},
+		{returnsAfter: 0, rtt: 200 * ms, reportEvery: 62 * ms},
+	} {
 		for down := 80 * ms; down <= 160*ms; down += 40 * ms {
 			for up := 40 * ms; up <= down; up += 20 * ms {
-				if after, _ := playFaint(10*time.Second, flapping(down, up), loses(0, 1)); after == 0 || after > 2500*ms {
-					t.Errorf("down for %v and up for %v: proven after %v, where zero is never", down, up, after)
+				for phase := time.Duration(0); phase < down+up; phase += 7 * ms {
+					p.toOwner = func(at time.Duration) bool { return at < phase || flapping(down, up)(at-phase) }
+					p.toStandby, p.silencesCount, p.seed = loses(0, 1), true, uint64(phase)
+					if after, _ := p.play(10 * time.Second); after == 0 || after-phase > 2500*ms {
+						t.Errorf("down for %v and up for %v from %v, with reports every %v: proven after %v, where zero is never", down, up, phase, p.reportEvery, after)
+					}
 				}
 			}
 		}
+	}
+}
+
+func TestAFastFlapIsFoundOutInTimeOnALossyLink(t *testing.T) {
+	knownbug.Expect(t, "short-flaps", func(t testing.TB) {
+		for seed := range uint64(10) {
+			own, from := loses(0.15, seed), time.Minute+time.Duration(seed)*time.Second
+			p := ordinary(func(at time.Duration) bool { return own(at) && (at < from || flapping(80*ms, 80*ms)(at)) }, own)
+			p.silencesCount, p.seed = true, seed
+			if after, _ := p.play(from + 2500*ms); after < from {
+				t.Errorf("a flap from %v on is not proven in time", from)
+			}
+		}
 	})
+}
+
+// The two relays' probes pass a client's own link at different times, however closely they keep step.
+func TestAClientsOwnFlapsMakeNoProofWhateverTheirPhase(t *testing.T) {
+	for _, flap := range [][2]time.Duration{{20 * ms, 20 * ms}, {20 * ms, 60 * ms}, {40 * ms, 40 * ms}, {60 * ms, 60 * ms}, {80 * ms, 40 * ms}} {
+		for later := 5 * ms; later < UnheardEvery; later += 5 * ms {
+			own := flapping(flap[0], flap[1])
+			p := ordinary(own, func(at time.Duration) bool { return own(at + later) })
+			p.returnsAfter, p.reportEvery = 0, 62*ms
+			if after, _ := p.play(10 * time.Minute); after > 0 {
+				t.Errorf("down for %v and up for %v, with the standby %v behind: proven after %v", flap[0], flap[1], later, after)
+			}
+		}
+	}
 }
 
 func TestAClientsOwnBadLinkMakesNoProofAndFewProbes(t *testing.T) {

@@ -23,28 +23,22 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 		}
 		h.unheardAt = now
 		for _, standby := range h.Standbys() { // both, since they may change places before the first has its proof
-			share(byStandby, standby, id, members)
+			if byStandby[standby] == nil {
+				byStandby[standby] = map[string][]string{}
+			}
+			byStandby[standby][id] = members
 		}
 	}
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
 	return byStandby
 }
 
-// Faint is Unheard for the members who answer few of this relay's probes. Only first standbys are told.
-func (p *Planner) Faint(now time.Duration, faint map[string][]string) map[string]map[string][]string {
-	byStandby := map[string]map[string][]string{}
-	for id, members := range faint {
-		if h := p.rooms.held[id]; h != nil && p.Peers.Verdict(now, h.Standby) == detect.Alive {
-			h.unheardAt = now
-			share(byStandby, h.Standby, id, members)
-		}
+// Faint notes that a member of a room answers few of this relay's probes. It returns the standby to tell, if any.
+func (p *Planner) Faint(now time.Duration, id string) (standby string) {
+	h := p.rooms.held[id]
+	if h == nil || p.Peers.Verdict(now, h.Standby) != detect.Alive {
+		return ""
 	}
-	return byStandby
-}
-
-func share(byStandby map[string]map[string][]string, standby, id string, members []string) {
-	if byStandby[standby] == nil {
-		byStandby[standby] = map[string][]string{}
-	}
-	byStandby[standby][id] = members
+	h.unheardAt = now
+	return h.Standby
 }
