@@ -41,6 +41,8 @@ const (
 	// A shared core's speed swings by half within seconds, and lessons let in at its best moments
 	// stay through its worst. So a lull counts only once it has lasted about this long.
 	lullLasts = 10 * time.Second
+	// A death is planned for at the dearest price of about that time, up to mostSwing times its mean. More is a hiccup.
+	mostSwing = 1.25
 	// Joins add little to the price once settledShare of the lessons have run for a few seconds.
 	settledShare = 0.9
 	// smoothing evens out keyframes, and is shorter than a crowd takes to get in.
@@ -56,7 +58,7 @@ func (l Lessons) asPairs() float64 { return (l.Streams + l.People) / 2 }
 
 // Usage is what some shards spend, and what they forward for it.
 type Usage struct {
-	// CPU is in cores, of time that they Worked, as it would be Unbatched.
+	// CPU is in cores, of time that they are Priced at, as it would be Unbatched.
 	CPU float64
 	Lessons
 	// Booked is what the same people were admitted as, in streams of pairs: everyone large for everyone.
@@ -95,6 +97,7 @@ type Estimator struct {
 	usual         float64 // a price, which outlasts the lessons that taught it
 	settled       float64 // the booked streams of pairs, over learnsIn
 	lasting       Usage   // over lullLasts
+	dearest       float64 // a price, which fades over lullLasts
 	at            time.Duration
 }
 
@@ -110,6 +113,8 @@ type Bounds struct {
 	Capacity, Survivable int
 	// Limit is what new lessons may fill it to if no slack is kept for a death.
 	Limit int
+	// Affords is what the Capacity's time pays for, in streams of pairs that are forwarded.
+	Affords float64
 }
 
 // Bounds takes the usage of all shards, and their lessons as they would be with every member present.
@@ -117,6 +122,7 @@ type Bounds struct {
 // An error in the price thus matters less and less as the relay fills.
 func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 	e.learn(min(now-e.at, smoothing), u)
+	e.noteDearest(now-e.at, u, booked)
 	approach(&e.settled, booked.asPairs(), now-e.at, learnsIn)
 	if e.at = now; u.CPU >= max(e.full*e.cores, e.lasting.CPU) && !e.Filling(booked) {
 		e.lasting = u // or a full relay would let more in at each lull
@@ -127,16 +133,30 @@ func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 	if present := e.proven(u); present > mostPrice && u.CPU >= tellingBusy*e.cores {
 		least = max(least, present) // or a crowd would be in before the memory had caught up
 	}
-	price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 	// Small tiles and cameras that are off make a lesson lighter than it was booked, and a screen heavier.
 	forwarded := (u.asPairs() + weight) / (u.Booked + weight)
 	awaited := booked.asPairs() - u.Booked
 	// The slack is a share of this figure, and a dead neighbour's lessons are like these. A lone class proves no mix.
 	mix := (booked.Streams + weight/4) / (booked.asPairs() + weight/4)
-	streamsAt := func(busy float64) int {
+	streamsAt := func(busy, least float64) int {
+		price, spent := max(price, least), max(u.CPU, least*u.asPairs())
 		return max(0, int(math.Round(booked.Streams+mix*((busy*e.cores-spent)/(price*forwarded)-awaited))))
 	}
-	return Bounds{Capacity: streamsAt(takeoverBusy), Survivable: streamsAt(survivedBusy), Limit: streamsAt(e.full)}
+	return Bounds{
+		Capacity: streamsAt(takeoverBusy, least), Survivable: streamsAt(survivedBusy, max(least, e.dearest)), Limit: streamsAt(e.full, least),
+		Affords: u.asPairs() + (takeoverBusy*e.cores-max(u.CPU, least*u.asPairs()))/max(price, least),
+	}
+}
+
+// noteDearest keeps a relay of a cluster, which is full far below its own limit, from filling at its core's best moments.
+// It takes overhead for part of the price from half of that load on.
+func (e *Estimator) noteDearest(elapsed time.Duration, u Usage, booked Lessons) {
+	var present float64
+	if u.CPU >= survivedBusy/2*e.cores && min(u.asPairs(), e.lasting.asPairs()) > fewStreams*e.shards && !e.Filling(booked) {
+		present = min(u.CPU/u.asPairs(), mostSwing*e.lasting.CPU/e.lasting.asPairs())
+	}
+	approach(&e.dearest, present, elapsed, lullLasts)
+	e.dearest = max(e.dearest, present)
 }
 
 // Filling reports whether a crowd has just come. Its joins and first keyframes make lessons look dearer than they are, so

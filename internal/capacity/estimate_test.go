@@ -310,6 +310,22 @@ func TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *test
 	}
 }
 
+func TestARelayOfAClusterIsNotFilledAtItsCoresBestMoments(t *testing.T) {
+	const fast, slow, peers = 0.0052, 0.0072, 2
+	r := newRelay(1, fast)
+	for i := range 600 {
+		if r.price = fast; i/20%2 == 1 {
+			r.price = slow
+		}
+		if r.wait(Window); r.booked.Streams+2 <= float64(r.bounds.Survivable)*peers/(peers+1) && i%4 == 0 {
+			r.offer(1, 2, Window)
+		}
+	}
+	if load := r.cpu() + slow*r.playing.asPairs()/peers; load > 1.05*survivedBusy || load < 0.9*survivedBusy {
+		t.Errorf("a death in a slow spell brings it to %.2f", load)
+	}
+}
+
 func TestWhatIsAdmittedInAFastSpellLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf(t *testing.T) {
 	const fast, slow, peers = 0.0019, 0.003, 2
 	const withSignalling, left = 1.15, 2.0 / 3 * 0.9

@@ -30,12 +30,12 @@ func (p Pressure) After(awake, asleep time.Duration) Pressure {
 	return p
 }
 
-// Spare is how many cores are left, given those that the shards can use, their summed Pressure and CPU, and how long
-// other work now waits for a processor. Further cores do not count, since they may well be another process's.
-func Spare(cores float64, shards int, pressure, cpu float64, queueing time.Duration) float64 {
-	busy := max(pressure/float64(shards), cpu/cores)
+// Spare is how many cores are free, given those that the shards can use, how many of them other processes have Left, the shards' summed
+// Pressure and CPU, and how long other work now waits for a processor. Further cores do not count, since they may well be another process's.
+func Spare(cores, left float64, shards int, pressure, cpu float64, queueing time.Duration) float64 {
+	busy := max(pressure/float64(shards), cpu/left)
 	crowding := float64(queueing) / float64(halvesAt)
-	return cores * max((mostBusy-busy)/(1+crowding*crowding), leastSpare)
+	return max(left*(mostBusy-busy)/(1+crowding*crowding), cores*leastSpare)
 }
 
 // Purse saves up spare time, and spends it on work other than media. Prices need only be

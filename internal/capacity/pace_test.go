@@ -16,7 +16,7 @@ func TestWorkGetsTheSpareTimeEvenAtAWrongPrice(t *testing.T) {
 			var pressure Pressure
 			var backlog, done, behind, worst time.Duration
 			for now := time.Second; now < 11*time.Second; now += media.TickInterval {
-				for purse.Wait(now, Spare(1, 1, float64(pressure), needs, 0)) == 0 {
+				for purse.Wait(now, Spare(1, 1, 1, float64(pressure), needs, 0)) == 0 {
 					purse.Charge(price)
 					backlog += cost
 				}
@@ -36,7 +36,7 @@ func TestWorkGetsTheSpareTimeEvenAtAWrongPrice(t *testing.T) {
 }
 
 func TestPressureOrQueueingShutsTheDoorHoweverManyCoresThereAre(t *testing.T) {
-	if pressed, queued := Spare(8, 8, 8, 3, 0), Spare(8, 8, 1, 1, 100*ms); pressed > 0.3 || queued > 0.3 {
+	if pressed, queued := Spare(8, 8, 8, 8, 3, 0), Spare(8, 8, 8, 1, 1, 100*ms); pressed > 0.3 || queued > 0.3 {
 		t.Errorf("%v and %v cores are spare", pressed, queued)
 	}
 }
@@ -44,7 +44,7 @@ func TestPressureOrQueueingShutsTheDoorHoweverManyCoresThereAre(t *testing.T) {
 func TestASaturatedRelayStillOpensItsDoorAndForgivesDebt(t *testing.T) {
 	var purse Purse
 	purse.Charge(time.Minute)
-	now, spare := time.Duration(0), Spare(1, 1, 1, 1, 0)
+	now, spare := time.Duration(0), Spare(1, 1, 1, 1, 1, 0)
 	for wait := purse.Wait(now, spare); wait > 0 && now < time.Minute; wait = purse.Wait(now, spare) {
 		now += wait
 	}

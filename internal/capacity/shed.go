@@ -68,11 +68,14 @@ func (m Measure) fullness() float64 {
 type Room struct {
 	Loads media.Loads
 	Limit media.VideoLimit
+	Place Place
+	// Held is the most that a Lender lets it have.
+	Held media.VideoLimit
 }
 
 // cost is that of the room's video under a limit. Each counts once on its way in, and once for each viewer.
 func (r *Room) cost(limit media.VideoLimit) float64 {
-	with, without := r.Loads[limit], r.Loads[media.NoVideo]
+	with, without := r.Loads[max(limit, r.Held)], r.Loads[media.NoVideo]
 	return with.In + with.Out - without.In - without.Out
 }
 
@@ -187,7 +190,7 @@ func share(allowance float64, rooms []Room) {
 			if allowance -= r.cost(limit-1) - r.cost(limit); allowance < 0 {
 				return
 			}
-			r.Limit = limit - 1
+			r.Limit = max(limit-1, r.Held)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (b Behind) After(late, interval time.Duration) Behind {
 // Starved reports whether the shard runs too seldom to carry its calls.
 func (b Behind) Starved() bool { return b >= Behind(starvedAt) }
 
-// Deprived reports whether a process that is behind got so little of its cores that its own load is not the cause.
+// Deprived reports whether a process got so little of its cores that its own load is not why it is short of time.
 func Deprived(used, cores float64) bool { return used < cores/2 }
 
 // Saturated reports whether the shards are past their full load, or the process past that and its usual signalling.

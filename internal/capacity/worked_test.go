@@ -23,3 +23,21 @@ func TestTimeThatOthersTakeIsWorkAndTheRelaysOwnSignallingIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestOnACoreThatOthersFillWorkIsPricedAsAShareOfWhatIsLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		queued time.Duration
+		taken  float64
+		want   time.Duration
+	}{
+		"beside other relays":         {16 * ms, 0.75, 60 * ms},
+		"beside work that yields":     {ms, 0.75, 18 * ms},
+		"beside its own store member": {16 * ms, 0.25, 15 * ms},
+	} {
+		// In a crowd, its own signalling could explain every wait.
+		times := Times{Elapsed: Window, Awake: 15 * ms, CPU: 15 * ms, Queued: c.queued, Overslept: c.queued, Rivals: 16 * ms}
+		if got := times.Priced(c.taken); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

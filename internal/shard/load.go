@@ -45,11 +45,19 @@ func (e *Engine) Load() Load {
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
 	load.Saturated = load.Saturated || load.Lagging || capacity.Saturated(all.CPU, processCPU, cores)
+	if all.Booked >= 1 {
+		e.taken.Store(1 - e.sharing.left(udp.Now(), e.cores)/e.cores)
+	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
 	booked := e.placement.booked()
 	load.Bounds = e.estimator.Bounds(udp.Now(), all, booked)
 	load.Filling = e.estimator.Filling(booked)
+	var affords float64
+	if booked.Streams > float64(load.Capacity) {
+		affords = max(1, load.Affords/float64(len(e.shards)))
+	}
+	e.affords.Store(affords)
 	return load
 }
 
@@ -70,7 +78,9 @@ type meter struct {
 	usage     capacity.Usage
 	cadence   capacity.Cadence
 	shedder   capacity.Shedder
-	rooms     []capacity.Room // in step with shard.active
+	lender    capacity.Lender
+	rooms     []capacity.Room          // in step with shard.active
+	places    map[*Room]capacity.Place // of those
 }
 
 // noteSleep counts a sleep that was to last until a time. Any longer was spent waiting for the processor.
@@ -90,25 +100,30 @@ func (s *shard) endWindow(now time.Duration) {
 	worked := used.thread - m.used.thread
 	s.shared.threadCPU.Store(float64(worked) / float64(elapsed))
 	s.shared.processCPU.Store(float64(used.process-m.used.process) / float64(elapsed))
+	priced := worked
 	if m.clocks.knowsQueueing() {
-		worked = capacity.Times{
+		times := capacity.Times{
 			Elapsed: elapsed, Awake: elapsed - m.slept, CPU: worked, Queued: used.queued - m.used.queued, Overslept: m.overslept,
 			Rivals: time.Duration(s.rivals() * float64(elapsed)),
-		}.Worked()
+		}
+		worked, priced = times.Worked(), times.Priced(s.engine.taken.Load())
 	}
 	ownCores, drops := s.engine.cores/float64(len(s.engine.shards)), s.stats.Counters[KernelDrops]
 	cpu := float64(worked) / float64(elapsed)
 	window := capacity.Measure{
 		Elapsed: elapsed, Ticks: m.ticks, Busy: max(1-float64(m.slept)/float64(elapsed), cpu/ownCores), Overflowed: drops != m.drops,
 	}
-	measured := capacity.Usage{CPU: cpu * capacity.Unbatched(window.Period())}
+	measured := capacity.Usage{CPU: float64(priced) / float64(elapsed) * capacity.Unbatched(window.Period())}
 	s.shared.lagging.Store(len(s.active) > 0 && window.Lagging())
+	affords := s.engine.affords.Load()
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
 		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit()}
+		seen.Place = m.lender.Follow(m.places[r], len(r.open), elapsed, affords > 0)
 		m.rooms = append(m.rooms, seen)
 		measured.Add(&seen, r.peers)
 	}
+	s.keepPlaces()
 	m.usage.Follow(measured, elapsed)
 	s.shared.cpu.Store(m.usage.CPU)
 	s.shared.carriedStreams.Store(m.usage.Streams)
@@ -116,10 +131,23 @@ func (s *shard) endWindow(now time.Duration) {
 	s.shared.carriedBooked.Store(m.usage.Booked)
 
 	m.cadence.Follow(cpu / ownCores)
+	if affords > 0 {
+		m.lender.Plan(affords, m.rooms)
+	}
 	m.shedder.Plan(window, m.rooms)
 	s.core.SetThrifty(m.shedder.Thrifty())
 	s.limitVideos(m.rooms)
 	m.from, m.used, m.drops, m.slept, m.overslept, m.ticks = now, used, drops, 0, 0, 0
+}
+
+func (s *shard) keepPlaces() {
+	m := &s.meter
+	if clear(m.places); m.places == nil {
+		m.places = map[*Room]capacity.Place{}
+	}
+	for i, r := range s.active {
+		m.places[r] = m.rooms[i].Place
+	}
 }
 
 // rivals is the cores that the process's other threads used, of those that may have run on this shard's.

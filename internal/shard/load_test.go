@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -33,6 +34,42 @@ func TestAShardWithoutTimePausesVideoKeepsAudioAndRecovers(t *testing.T) {
 	s.call(func() { crowding = false })
 	awaitEvent(VideoResumed)
 	r.until("the overload to end", func() bool { return !r.engine.Load().Overloaded })
+}
+
+func TestAClassThatGathersOnAnOverbookedRelayGetsSoundAndOnlyTheVideoThatFits(t *testing.T) {
+	r := newRig(t, 1)
+	room, s := r.room(false), r.engine.shards[0]
+	if r.engine.Load(); r.engine.affords.Load() != 0 {
+		t.Error("one room overbooks it")
+	}
+	for range 100 {
+		r.engine.OpenRoom(RoomConfig{Members: 8})
+	}
+	if r.engine.Load(); r.engine.affords.Load() == 0 {
+		t.Fatal("a hundred classes do not overbook it")
+	}
+	r.engine.affords.Store(0.1) // as if they had come
+	tutor := r.open(room, "tutor")
+	if err := tutor.negotiate(); err != nil {
+		t.Fatal(err)
+	}
+	tutor.connect()
+	var since time.Duration
+	r.until("the tutor to have waited", func() bool {
+		if tutor.speak(); since == 0 && s.shared.carriedBooked.Load() > 0 {
+			since = udp.Now()
+		}
+		return since != 0 && udp.Now()-since > capacity.GathersIn+2*capacity.Window
+	})
+	student := r.open(room, "student")
+	if err := errors.Join(student.negotiate(tutor), tutor.negotiate(student)); err != nil {
+		t.Fatal(err)
+	}
+	student.connect()
+	r.until("the video to pause", func() bool { return len(student.events) > 0 && (<-student.events).Kind == VideoPaused })
+	r.hears(student, tutor)
+	r.engine.affords.Store(0)
+	r.until("the video to resume", func() bool { return len(student.events) > 0 && (<-student.events).Kind == VideoResumed })
 }
 
 func TestAShardPastItsLimitRestsBetweenTicks(t *testing.T) {
@@ -120,7 +157,7 @@ func TestJoinsWaitWhileTheShardsHaveNoTime(t *testing.T) {
 		const window = 200 * time.Millisecond
 		s.shared.cpu.Store(r.engine.cores)
 		// A slow machine only makes these fewer.
-		most := 2 * float64(window) * capacity.Spare(r.engine.cores, 1, 0, r.engine.cores, 0)
+		most := 2 * float64(window) * capacity.Spare(r.engine.cores, r.engine.cores, 1, 0, r.engine.cores, 0)
 		if refused := passIn(window, false); float64(refused) > most/float64(DialPrice) {
 			t.Errorf("%d dials passed", refused)
 		}

@@ -21,8 +21,8 @@ const (
 // Pacer lets one kind of work begin only as fast as the shards leave time for it. The kernel
 // shares a core evenly among threads, so a crowd would otherwise take most of a shard's.
 type Pacer struct {
-	engine *Engine
-	price  time.Duration
+	spare func() float64 // cores
+	price time.Duration
 
 	mu      sync.Mutex
 	purse   capacity.Purse
@@ -36,7 +36,7 @@ type waiter struct {
 }
 
 // NewPacer returns a Pacer for work that takes about so much CPU time each.
-func (e *Engine) NewPacer(price time.Duration) *Pacer { return &Pacer{engine: e, price: price} }
+func (e *Engine) NewPacer(price time.Duration) *Pacer { return &Pacer{spare: e.spare, price: price} }
 
 // Joins paces new lessons. Each session that opens is charged to it, so whoever is let in has the time to finish.
 // Each dial also leaves a SessionPrice as a deposit, which its caller gives back once it is let in or refused.
@@ -59,7 +59,7 @@ func (p *Pacer) enqueue(w waiter) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := udp.Now()
-	if !p.serving && p.purse.Wait(now, p.engine.spare()) == 0 {
+	if !p.serving && p.purse.Wait(now, p.spare()) == 0 {
 		p.purse.Charge(p.price)
 		w.begin()
 		return
@@ -85,7 +85,7 @@ func (p *Pacer) serveAll() {
 // serve begins all the work that is paid for. It returns the wait for more, or zero if the line is empty.
 // It needs mu held.
 func (p *Pacer) serve() (wait time.Duration) {
-	for now, spare := udp.Now(), p.engine.spare(); ; {
+	for now, spare := udp.Now(), p.spare(); ; {
 		if wait = p.purse.Wait(now, spare); wait > 0 {
 			return wait
 		}
@@ -116,11 +116,16 @@ func (p *Pacer) Charge(price time.Duration) {
 	}
 }
 
-func (e *Engine) spare() float64 {
+func (e *Engine) spare() float64 { return e.spareOf(e.cores) }
+
+// spareForLessons leaves out what other processes take. On shared cores a crowd would otherwise be in before its price showed.
+func (e *Engine) spareForLessons() float64 { return e.spareOf(e.sharing.left(udp.Now(), e.cores)) }
+
+func (e *Engine) spareOf(left float64) float64 {
 	var pressure, cpu float64
 	for _, s := range e.shards {
 		pressure += s.shared.pressure.Load()
 		cpu += s.shared.cpu.Load()
 	}
-	return capacity.Spare(e.cores, len(e.shards), pressure, cpu, e.queueing.delay(udp.Now()))
+	return capacity.Spare(e.cores, left, len(e.shards), pressure, cpu, e.queueing.delay(udp.Now()))
 }

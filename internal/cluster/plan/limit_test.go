@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func TestTheSlackForADeathLeavesTheMargin(t *testing.T) {
@@ -43,12 +43,12 @@ func TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack(t *testing.
 		f.placer.reported(id)
 	}
 	seat(4, 1)
-	expect("while the others may be just behind their tutors", "a", ErrFull)
+	expect("while the others may be just behind their tutors", "a", ErrSpaceSoon)
 	f.run(gathersIn)
 	expect("while the tutors wait", "b", nil)
-	seat(6, 1)
+	seat(6, 2)
 	f.run(gathersIn)
-	expect("when the classes would not fit if all came", "c", ErrFull)
+	expect("when lessons that have begun would not fit if all came", "c", ErrFull)
 	f.Remove(f.now, "4", 100)
 	f.Remove(f.now, "5", 100)
 	seat(4, 8)
@@ -68,11 +68,79 @@ func TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome(t *testing.T) {
 	for range 10 * time.Minute / UpkeepEvery {
 		f.upkeep()
 	}
-	knownbug.Expect(t, "waiting-tutors-close-cluster", func(t testing.TB) {
-		if _, err := f.admit(room.Room{ID: "pair", Members: make([]room.Member, 2)}); err != nil {
-			t.Errorf("a relay that has forwarded nothing for ten minutes answers: %v", err)
+	if _, err := f.admit(room.Room{ID: "pair", Members: make([]room.Member, 2)}); err != nil {
+		t.Errorf("a relay that has forwarded nothing for ten minutes answers: %v", err)
+	}
+}
+
+// seatTutors offers n0 rooms of eight, one after another, and returns how many it took.
+func (f *fixture) seatTutors(rooms int, apart time.Duration) (seated int) {
+	f.upkeep()
+	for i := range rooms {
+		r := room.Room{ID: fmt.Sprint("class", i), Members: make([]room.Member, 8)}
+		if f.Admit(f.now, noon, &r, []string{"tutor"}, false) == nil && r.Owner == "n0" {
+			f.write(r)
+			seated++
 		}
-	})
+		for range apart / UpkeepEvery {
+			f.upkeep()
+		}
+	}
+	return seated
+}
+
+func TestTutorsWhoWaitAreAdmittedWhileTheSoundOfAllClassesWouldFit(t *testing.T) {
+	const class, carried = 56, 6
+	for _, c := range []struct {
+		apart       time.Duration
+		bound, want int
+	}{{3 * time.Second, 0, 3*carried - 2}, {3 * time.Second, carried * class, carried}} {
+		f := newFixture(1)
+		f.health.Capacity, f.self.Capacity = carried*class+1, c.bound
+		if seated := f.seatTutors(30, c.apart); seated != c.want {
+			t.Errorf("%+v: %d tutors got in", c, seated)
+		}
+	}
+}
+
+func TestALessonWaitsToSeeWhetherThoseBeforeItStayAlone(t *testing.T) {
+	const class, carried = 56, 6
+	f := newFixture(1)
+	f.health.Capacity = carried * class
+	f.seatTutors(carried, 0)
+	ask := func(patient bool) error {
+		return f.Admit(f.now, noon, &room.Room{ID: "next", Members: make([]room.Member, 8)}, []string{"tutor"}, patient)
+	}
+	if err := ask(true); !errors.Is(err, ErrSpaceSoon) {
+		t.Errorf("just after the tutors: %v", err)
+	}
+	if err := ask(false); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("when its patience ends before that is known: %v", err)
+	}
+	for i := range carried {
+		r := f.room(fmt.Sprint("class", i))
+		r.Clients = append(r.Clients, "student")
+		f.write(r)
+	}
+	if err := ask(false); !errors.Is(err, ErrFull) {
+		t.Errorf("once their lessons have begun: %v", err)
+	}
+}
+
+func TestNoLessonIsRefusedForGoodForRoomsWhoseTutorsAreOnTheirWay(t *testing.T) {
+	const class, carried = 56, 6
+	f := newFixture(1)
+	f.health.Capacity = carried * class
+	f.upkeep()
+	for i := range carried {
+		r := running(fmt.Sprint(i), 8, "n0")
+		r.Clients = nil
+		f.write(r)
+	}
+	r := room.Room{ID: "next", Members: make([]room.Member, 8)}
+	if err := f.Admit(f.now, noon, &r, []string{"tutor"}, false); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAStarvedOwnerThatMostlyRunsGetsNoneOfTheMargin(t *testing.T) {
@@ -146,11 +214,31 @@ func TestRoomsStayWithAnOwnerThatIsSlowedAlikeBeforeItCanSaySo(t *testing.T) {
 	f.report("n1", func(r *detect.Report) { r.Saturated = true })
 	delete(f.reports, "n1")
 	taken := f.takeFor(1200*time.Millisecond, nil)
-	knownbug.Expect(t, "time-that-others-take", func(t testing.TB) {
-		if taken > 0 {
-			t.Errorf("a relay that lags took %d rooms from one whose pongs were 1.2 s late", taken)
+	if taken > 0 {
+		t.Errorf("a relay that lags took %d rooms from one whose pongs were 1.2 s late", taken)
+	}
+}
+
+func TestNoRoomStaysForGoodWithAnOwnerThatLagsAndMissesItsClients(t *testing.T) {
+	for _, c := range []struct {
+		saturated bool // or else it only waits for a processor now and then
+		borne     time.Duration
+	}{{true, lagBorneFor}, {false, shedsAloneFor}} {
+		f := newFixture(3)
+		f.standBy(5)
+		f.health.Saturated = c.saturated
+		f.report("n1", func(r *detect.Report) { r.Deaf, r.People, r.Saturated, r.Lagging = true, 10, true, true })
+		began := f.now
+		for taken := 0; taken == 0 && f.now-began < 2*lagBorneFor; {
+			f.now += 2 * leastAbsence
+			f.run(3 * detect.PingEvery)
+			f.Complained(f.now, "0")
+			taken = f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}}))
 		}
-	})
+		if waited := f.now - began; waited < c.borne-time.Second || waited > c.borne+2*shedsWithin {
+			t.Errorf("%+v: it waited %v", c, waited)
+		}
+	}
 }
 
 func TestMembersWhoStayAwayDoNotKeepRoomsOnARelayThatMustGiveThemUp(t *testing.T) {
@@ -175,5 +263,16 @@ func TestMembersWhoStayAwayDoNotKeepRoomsOnARelayThatMustGiveThemUp(t *testing.T
 				t.Errorf("%s, with %d of 8 present: it took %d", why, present, taken)
 			}
 		}
+	}
+}
+
+func TestAPeersLastWordThatItLagsIsNotBelievedThroughALongSilence(t *testing.T) {
+	f := newFixture(3)
+	f.health.Saturated = true
+	f.report("n1", func(r *detect.Report) { r.Saturated, r.Lagging = true, true })
+	delete(f.reports, "n1")
+	early := f.awaitsShedding(f.now, "n1")
+	if f.run(alikeDeadAfter); !early || f.awaitsShedding(f.now, "n1") {
+		t.Errorf("it waited at first: %v, and after the silence: %v", early, f.awaitsShedding(f.now, "n1"))
 	}
 }

@@ -22,6 +22,7 @@ const (
 func (p *Planner) choosePeers(now time.Duration) {
 	p.chosenAt = now
 	p.noteSilences(now)
+	p.noteLags(now)
 	for _, name := range p.neighbours {
 		p.Peers.Enlist(now, name)
 	}

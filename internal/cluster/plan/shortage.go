@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,7 +21,10 @@ const (
 	// shedsWithin lets a relay whose socket overflows make three cuts, and leaves a real cut from its clients the time
 	// to be cured within 3 s. A peer gets that wait once in awaitedEvery.
 	shedsWithin, awaitedEvery = 1200 * time.Millisecond, 10 * time.Second
-	// alikeDeadAfter is how long a relay that lags bears the silence of one that lagged too. It still leaves a real death half of its 3 s.
+	// A peer that lags without a break for longer than shedding takes will not cure itself. A standby that has
+	// time to spare leaves it its rooms for shedsAloneFor, and one that has none for lagBorneFor.
+	lagBorneFor = 30 * time.Second
+	// alikeDeadAfter is how long a relay that lags bears the silence of one that was short of CPU too. It still leaves a real death half of its 3 s.
 	alikeDeadAfter = 1500 * time.Millisecond
 
 	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
@@ -49,6 +53,8 @@ type shortage struct {
 	// The last tick, and the last with starvation, with shed video, and with starvation or lasting shedding.
 	tickAt, starvedAt, shedAt, graveAt                   time.Duration
 	saturatedAt, laggedAt, sheddingSince, keepsTimeSince time.Duration
+
+	peersLagSince map[string]time.Duration
 }
 
 func (s *shortage) tick(now time.Duration, health Health) {
@@ -115,15 +121,36 @@ func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 
 // slowedAlike reports whether a peer's silence may be the same shortage that this relay has.
 func (p *Planner) slowedAlike(now time.Duration, peer string) bool {
-	return p.shortage.lagging(now) && p.Peers.LastReport(peer).Lagging && p.Peers.Silence(now, peer) < alikeDeadAfter
+	r := p.Peers.LastReport(peer) // it may have been slowed before it could say that it lags
+	return p.shortage.lagging(now) && (r.Saturated || r.Halting) && p.Peers.Silence(now, peer) < alikeDeadAfter
+}
+
+// noteLags keeps the start of each peer's unbroken lag.
+func (p *Planner) noteLags(now time.Duration) {
+	var lags map[string]time.Duration
+	for _, name := range p.Peers.Watched() {
+		if p.Peers.LastReport(name).Lagging {
+			if lags == nil {
+				lags = map[string]time.Duration{}
+			}
+			lags[name] = cmp.Or(p.shortage.peersLagSince[name], now)
+		}
+	}
+	p.shortage.peersLagSince = lags
+}
+
+// bearsLag reports whether this relay is short of CPU itself, and a peer has not lagged for too long.
+func (p *Planner) bearsLag(now time.Duration, peer string) bool {
+	lasted := now - cmp.Or(p.shortage.peersLagSince[peer], now)
+	return p.shortage.saturated(now) && lasted < lagBorneFor || p.shortage.halting(now) && lasted < shedsAloneFor
 }
 
 // awaitsShedding reports whether to wait before taking rooms from a peer that misses its clients. If it and this relay are both past their
 // limits, and one sheds video, its socket may only be overflowing, and its rooms would do the same to this one's.
-// While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read.
+// While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read, or its lag lasts.
 func (p *Planner) awaitsShedding(now time.Duration, peer string) bool {
 	r := p.Peers.LastReport(peer) // its pongs may be late too
-	if r.Lagging && (p.shortage.saturated(now) || p.shortage.halting(now)) {
+	if r.Lagging && p.Peers.Silence(now, peer) < alikeDeadAfter && p.bearsLag(now, peer) {
 		return true
 	}
 	if !r.Saturated || !p.shortage.saturated(now) || r.Limit > 0 && !p.shortage.present(now) {

@@ -1,0 +1,34 @@
+package capacity
+
+import (
+	"testing"
+	"testing/fstest"
+	"time"
+)
+
+func TestIdleTimeIsThatOfTheProcessorsThatTheProcessMayUse(t *testing.T) {
+	const stat = "cpu  9 9 9 1111 2222 9\ncpu0 9 9 9 1 2 9\ncpu1 9 9 9 10 20 9\ncpu2 9 9 9 100 200 9\ncpu3 9 9 9 1000 2000 9\nintr 1 2 3 4 5 6\n"
+	for allowed, ticks := range map[string]int{"0-3": 3333, "1": 30, "0,2-3": 3303, "7": 0, "": 0} {
+		root := fstest.MapFS{"proc/stat": {Data: []byte(stat)}, "proc/self/status": {Data: []byte("Cpus_allowed:\tf\nCpus_allowed_list:\t" + allowed + "\nMems_allowed:\t1\n")}}
+		if idle, known := Idle(root); idle != time.Duration(ticks)*clockTick || known != (ticks > 0) {
+			t.Errorf("%q: %v, %v", allowed, idle, known)
+		}
+	}
+	if _, known := Idle(fstest.MapFS{}); known {
+		t.Error("it is known without /proc")
+	}
+}
+
+func TestTimeThatOthersTakeIsNotSpareForACrowd(t *testing.T) {
+	const shard = 0.1
+	alone, amongThree := Spare(1, Left(1, 0.3, 0.7), 1, shard, shard, 0), Spare(1, Left(1, 0.3, 0), 1, shard, shard, 0)
+	if alone < 0.8 || amongThree > 0.3-shard || amongThree < leastSpare {
+		t.Errorf("%.2f is spare on a core of its own, and %.2f on one that is full", alone, amongThree)
+	}
+}
+
+func TestARelayThatHasItsCoresOrCouldHaveThemLetsACrowdInAtFullPace(t *testing.T) {
+	if busy, idle, squeezed := Left(4, 4, 0), Left(4, 0.1, 28), Left(4, 0.1, 0); busy != 4 || idle != 4 || squeezed != 1 {
+		t.Errorf("%v, %v and %v cores are left", busy, idle, squeezed)
+	}
+}
