@@ -14,5 +14,13 @@
 
 **Cost.** None.
 
-**What failed.** Nothing was built. [The window for an external etcd](external-etcd-collapses.md) should cover it, but slow disks and elections narrow that too,
-and the tests of those faults have not been run with it.
+**What failed.** [The window for an external etcd](external-etcd-collapses.md) was switched on for embedded members too, and taken out again. It eases the collapse, but slow disks narrow it as well, and those are the more ordinary fault.
+These are joins stored in `BenchmarkStore`, one run each:
+
+| | Offered | Without the window | With it |
+| --- | --- | --- | --- |
+| Three members and 40 relays on one core, 1,000 a second | 10,000 | 2,725 | 7,682 |
+| The same, 4,000 a second | 40,000 | 687 | 5,631 |
+| Three relays, 90 a second, and every `fdatasync` delayed by 200 ms | 1,350 | 1,077 | 391 |
+
+A change's time does not show whether it queued or waited for a disk. How fast a member answers a call that needs no disk might, and is untried.
