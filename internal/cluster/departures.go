@@ -30,15 +30,53 @@ type leaver struct{ room, client string }
 type heldWord struct {
 	room.Departure
 	due time.Time
+	// onlyCopy says that no other relay has been given it.
+	onlyCopy bool
 }
 
 // Left implements signal.Directory.
 func (c *Cluster) Left(d room.Departure, delay time.Duration) {
-	c.departures.mu.Lock()
-	defer c.departures.mu.Unlock()
+	c.departures.hold(heldWord{d, time.Now().Add(delay), d.Below == room.EveryEpoch && delay > 0})
+}
+
+func (ds *departures) hold(d heldWord) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
 	who := leaver{d.Room, d.Client}
-	if held := c.departures.words[who]; held.Below < d.Below || held.Below != room.EveryEpoch && held.Identity != d.Identity {
-		c.departures.words[who] = heldWord{d, time.Now().Add(delay)}
+	if held := ds.words[who]; held.Below < d.Below || held.Below != room.EveryEpoch && held.Identity != d.Identity {
+		ds.words[who] = d
+	}
+}
+
+// toCopy returns, once, each word of which this relay has the only copy.
+func (ds *departures) toCopy() (words []room.Departure) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for who, held := range ds.words {
+		if held.onlyCopy {
+			held.onlyCopy = false
+			ds.words[who], words = held, append(words, held.Departure)
+		}
+	}
+	return words
+}
+
+// copyLeaves has a peer hold them too, since none can be stored before signal.MediaLifetime has passed.
+func (c *Cluster) copyLeaves(leaves []room.Departure) {
+	for _, peer := range ask(c, (*plan.Planner).LivePeers) {
+		ctx, cancel := context.WithTimeout(context.Background(), tellWithin)
+		_, err := c.tell(ctx, tell{addressee: addressee{peer}, Leaves: leaves})
+		if cancel(); err == nil {
+			return
+		}
+	}
+	c.count("leaves_not_copied", len(leaves))
+}
+
+// holdCopies counts their time from now, which is later than they were said.
+func (c *Cluster) holdCopies(leaves []room.Departure) {
+	for _, d := range leaves {
+		c.departures.hold(heldWord{Departure: d, due: time.Now().Add(signal.MediaLifetime)})
 	}
 }
 
@@ -64,7 +102,7 @@ func (ds *departures) settle(d room.Departure, result store.Result) {
 	case result.Err == nil && !d.Matters(result.Room), errors.Is(result.Err, store.ErrNotFound), errors.Is(result.Err, store.ErrUnreadable):
 		delete(ds.words, who)
 	default:
-		ds.words[who] = heldWord{d, time.Now().Add(departureAgainAfter)}
+		ds.words[who] = heldWord{Departure: d, due: time.Now().Add(departureAgainAfter)}
 	}
 }
 
@@ -75,6 +113,9 @@ func (ds *departures) any() bool {
 }
 
 func (c *Cluster) storeDepartures(ctx context.Context) {
+	if leaves := append(c.config.Hub.LeavesToCopy(), c.departures.toCopy()...); len(leaves) > 0 {
+		go c.copyLeaves(leaves)
+	}
 	ripe := c.departures.ripe()
 	var rooms []room.Room
 	for id := range ripe {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/signal"
 )
@@ -32,21 +31,26 @@ func TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt(t *testing.T) {
 	t.Parallel()
 	l := startLessonOn(t, 6, true)
 	l.owner.Kill()
-	for member, s := range l.atStandby {
+	for member := range l.atStandby {
 		l.switchOver(member)
-		s.send(protocol.Message{Type: protocol.TypeLeave})
 	}
+	l.atStandby["ann"].send(protocol.Message{Type: protocol.TypeLeave})
+	bob := l.joins["bob"]
+	post := must(http.NewRequestWithContext(t.Context(), http.MethodPost, l.standby.URL+"/v1/signal?client="+bob.Client, strings.NewReader(bob.Token)))
+	answer, err := http.DefaultClient.Do(post)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer.Body.Close()
 	time.Sleep(time.Second) // It has heard them.
 	l.standby.Kill()
-	knownbug.Expect(t, "lost-leave", func(t testing.TB) {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*signal.MediaLifetime)
-		defer cancel()
-		for err := l.removeBob(ctx); err != nil; err = l.removeBob(ctx) {
-			if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
-				t.Fatalf("the removal is not acknowledged: %v", err)
-			}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*signal.MediaLifetime)
+	defer cancel()
+	for err := l.removeBob(ctx); err != nil; err = l.removeBob(ctx) {
+		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("the removal is not acknowledged: %v", err)
 		}
-	})
+	}
 }
 
 func TestALeaveWithAnExpiredTokenCountsForATakeoverThatComesLater(t *testing.T) {

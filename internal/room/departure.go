@@ -10,11 +10,11 @@ const EveryEpoch = math.MaxUint64
 
 // Departure is a client's word that it publishes to no epoch below one, and never will.
 type Departure struct {
-	Room string
+	Room string `json:"room"`
 	// Identity is that of the record whose epochs are meant. A word on EveryEpoch needs none.
-	Identity string
-	Client   string
-	Below    uint64
+	Identity string `json:"identity,omitempty"`
+	Client   string `json:"client"`
+	Below    uint64 `json:"below"`
 }
 
 func (d Departure) ends(r Room, client string, epoch uint64) bool {

@@ -19,8 +19,9 @@ const (
 
 // departure is the lesson's part of a room.Departure.
 type departure struct {
-	below uint64
-	at    time.Time
+	below  uint64
+	at     time.Time
+	copied bool // see LeavesToCopy
 }
 
 // switched takes that message. A client may hear of a standby's takeover from another node before the standby does.
@@ -41,7 +42,7 @@ func (l *lesson) departed(s *session, below uint64) {
 	if len(known) > 0 && known[len(known)-1].below >= below || !l.mayMatter(client, below) {
 		return
 	}
-	l.departures[client] = append(known[:min(len(known), maxDepartures-1)], departure{below, time.Now()})
+	l.departures[client] = append(known[:min(len(known), maxDepartures-1)], departure{below: below, at: time.Now()})
 	l.after(MediaLifetime+ownerStoresWithin, func() { l.passOn(client, below) })
 }
 
@@ -84,4 +85,21 @@ func (h *Hub) HoldsDepartures() bool {
 		h.with(id, func(l *lesson) { holds = len(l.departures) > 0 })
 		return holds
 	})
+}
+
+// LeavesToCopy returns, once, each "leave" that a room waits for after a takeover. Its client has gone, so a crash of this
+// relay would lose it for good. A client that has said "switched" says it again to the next owner.
+func (h *Hub) LeavesToCopy() (leaves []room.Departure) {
+	for _, id := range h.lessonIDs() {
+		h.with(id, func(l *lesson) {
+			for client, said := range l.departures {
+				last := &said[len(said)-1]
+				awaited := slices.ContainsFunc(l.record.Former, func(f room.Former) bool { return slices.Contains(f.Clients, client) })
+				if awaited && last.below == room.EveryEpoch && !last.copied {
+					last.copied, leaves = true, append(leaves, l.word(client, last.below))
+				}
+			}
+		})
+	}
+	return leaves
 }

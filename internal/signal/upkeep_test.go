@@ -41,7 +41,7 @@ func TestWhatWasKnownOfARoomDoesNotCountForTheNextOfItsID(t *testing.T) {
 				l.mu.Lock()
 				defer l.mu.Unlock()
 				l.apply(first, protocol.Route{})
-				l.departures["ann/laptop"], l.histories["ann"] = []departure{{2, time.Now().Add(-MediaLifetime)}}, &history{}
+				l.departures["ann/laptop"], l.histories["ann"] = []departure{{below: 2, at: time.Now().Add(-MediaLifetime)}}, &history{}
 				test.next(l, first)
 				if words := l.presence().LeftBelow; len(words) != test.words || len(l.histories) != test.histories {
 					t.Errorf("clients have left %v, and %d members have a history", words, len(l.histories))

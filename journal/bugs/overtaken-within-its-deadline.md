@@ -4,7 +4,7 @@
 
 **Found by.** The project's own reading of the guard against copies.
 
-**How it showed.** An addition with a deadline lay unread at a paused node. Its caller repeated it elsewhere with a new deadline, as after a proxy's twin was answered `unavailable`, and then removed the member. The first copy added them again.
+**How it showed.** An addition with a deadline lay unread at a paused node. Its caller repeated it elsewhere with a new deadline, as after a proxy's twin was answered `unavailable`, and then removed the member. The first copy added them again (1 of 1 on the programs of 4f52032, with `curl` and SIGSTOP).
 
 **Cause.** Only calls with no deadline were refused for being overtaken. One with a deadline was refused only if its twin was on record, and a twin that is answered `unavailable` is not.
 
