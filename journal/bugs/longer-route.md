@@ -15,3 +15,5 @@
 **Cost.** A queue that appears between two packets and then stays that level passes for a route, until it drains. A route that grows by over 400 ms in small steps, or with more jitter than a fifth, still passes for a queue, for a second for each millisecond over 400.
 
 **What failed.** The test first asked for 500 kbit/s within 10 s. With 100 ms of jitter, two of four viewers had only 380 and 440, so it asks for 300.
+
+A later attempt took a queue of 0.4 to 1.2 s for a route once its least wait had stayed level for 2 s, and gave back the estimate that a download would leave. It took that guess back if a fifth of the wait drained. In `sim` the small steps then had 1.2 Mbit/s from the fifth second, and every bound held. But on real processes, fifty students behind one buffer of 500 ms kept it full: 20 to 30% of their sound was on time in four runs of four, against 100% in seven without it. Ruling the guess out above 3% of loss, as two of those runs did, was no help, and why was not traced. It was taken out. The crowds in `sim` did not show this.

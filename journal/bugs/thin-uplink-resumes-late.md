@@ -25,3 +25,5 @@
 | The last two together | 3.4 to 3.5 |
 
 Giving up the backlog without the lower limit left 9 to 33 of 300 late. The lower limit without it left 4.
+
+On real relays, with two pauses and a kill, twelve such pairs resumed in 2.1 s at worst, against 4.1 s before.
