@@ -1,8 +1,8 @@
 # Relays counted processor time that others had taken
 
-**State.** Partly fixed. Shared cores were once called fixed, and were not: a later run had 92% of its frames on time, and others admitted up to 148 people where the core carries about 105. They now admit 50 to 68, in six runs of six.
-With all relays slowed alike no room moved in four runs of four; the 15 moves of one earlier run were never seen again, so their cause is not proved.
-**Open:** after a death on slow cores, one run of five still paused 16 of 156 videos for 4 s. The host had slowed that core further, beyond anything that it had shown while lessons were admitted. All runs were on a machine with a load of 40 to 120 on 32 cores.
+**State.** Partly fixed. Shared cores were once called fixed, and were not: a later run had 92% of its frames on time, and others admitted up to 148 people where the core carries about 105. They now admit 50 to 68, and three runs of three were right.
+With all relays slowed alike no room moved in six runs of six; the 15 moves of one earlier run were never seen again, so their cause is not proved.
+**Open:** after a death on slow cores, one run of six still paused 16 of 156 videos for 4 s. The host had slowed that core further, beyond anything that it had shown while lessons were admitted. All runs were on a machine with a load of 40 to 120 on 32 cores.
 
 **Found by.** A model-run outside test of faults under load.
 
@@ -20,8 +20,8 @@ A relay says when it lags, and a standby that is short too leaves it its rooms [
 `TestWhatIsAdmittedInAFastSpell…` in `internal/capacity` is expected to fail. Its core is steady while lessons come, and then loses 58% of its speed as a neighbour dies. No measure can foresee that. Only planning for 45% in place of 58% would pass, and every cluster would admit a fifth less again.
 
 **Cost.** A cluster admits 27 to 30% fewer lessons: it fills to 39% with three relays in place of 55%, and to 55% with seventeen in place of 75%. The peak of tutoring needs 35 machines in place of 26.
-Cores whose speed swings admit less again, by a fifth at most: 150 to 156 people in place of 160 to 184 on a busy host. Steady cores and a lone relay admit as before.
-The store's member is another process, so what it takes counts too: in one run of `overload` on one core, the slowest refusal took 10.7 s in place of 6.1.
+Cores whose speed swings admit less again, by about a fifth at most: 132 to 156 people in place of 160 to 184 on a busy host. Steady cores and a lone relay admit as before.
+The store's member is another process, so what it takes counts too: in one run of `overload` on one core, the slowest refusal took 10.7 s in place of 6.1, and in `on-the-hour` 6 to 13 s in place of 7 to 8.
 When a relay lags and its peer was short of CPU, a real death is noticed 0.75 s later, and a real cut only once the owner has shed enough.
 
 **What failed.** While such a price took 10 s to be believed, three relays on one core admitted up to 126 people, and 7% of the frames were late, in two runs of four. Slowing the line alone still admitted 85 to 114, and counting every wait as well 66 to 114.
