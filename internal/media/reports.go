@@ -94,11 +94,7 @@ func (p *Peer) sendReports(now time.Duration) {
 	}
 	packet := p.beginCompound(blocks)
 	if len(p.up.videos) > 0 {
-		ssrcs := make([]uint32, 0, track.MaxStreams)
-		for _, s := range p.up.videos {
-			ssrcs = append(ssrcs, s.ssrc)
-		}
-		packet = wire.AppendREMB(packet, wire.RelaySSRC, int64(limit), ssrcs...)
+		packet = p.up.appendLimit(packet, limit)
 	}
 	p.sendRTCP(now, p.appendSenderReports(now, packet))
 }

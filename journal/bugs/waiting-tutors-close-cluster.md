@@ -1,6 +1,6 @@
 # Tutors who waited alone closed an idle cluster
 
-**State.** Fixed up to three times the classes that the relays carry, which is 25 rooms of eight a core. Past that a lesson is still refused on an idle relay, since not even the sound of those who are awaited would fit. `--capacity` is never passed.
+**State.** Partly fixed: up to three times the classes that the relays carry, which is 25 rooms of eight a core. Past that a lesson is still refused on an idle relay, since not even the sound of those who are awaited would fit. `--capacity` is never passed.
 
 **Found by.** A model-run outside test of faults under load, and `bench`.
 
@@ -13,6 +13,7 @@ A room whose first member waits alone is booked for its sound. A lesson that onl
 gets only the video that earlier lessons leave time for (`Lender` in `internal/capacity`), and the relay offers rooms to its standbys.
 
 **Test.** `TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome`, `TestTutorsWhoWait…` and `TestALessonWaitsToSee…` in `internal/cluster/plan`; `lend_test.go` in `internal/capacity`; `TestAClassThatGathers…` in `internal/shard`.
+`TestAPairIsAdmittedBesideAnyNumberOfTutorsWhoWait` plays what is left, and is expected to fail.
 The scenario `early-tutors` brings 18 classes and 20 pairs to one core. In two runs on a busy host nobody was refused, the shard stayed near 75% busy, and 0 and 0.45% of the pairs' frames were late.
 Neither met all of its bounds. The core lost half of its speed, so the four classes that began first gave up video to the others' sound: 9 and 55% of their frames. In the second, 1.4% of all sound was late.
 

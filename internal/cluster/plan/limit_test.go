@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -56,10 +57,11 @@ func TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack(t *testing.
 	expect("once all have come", "d", ErrFull)
 }
 
-func TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome(t *testing.T) {
-	const class, tutors = 56, 6
+// pairBesideTutors offers a pair to a relay that carries six classes, where so many tutors have waited alone for ten minutes.
+func pairBesideTutors(t testing.TB, tutors int) {
+	const class = 56
 	f := newFixture(1)
-	f.health.Capacity = tutors * class
+	f.health.Capacity = 6 * class
 	for i := range tutors {
 		r := running(fmt.Sprint(i), 8, "n0")
 		r.Clients = r.Clients[:1]
@@ -71,6 +73,12 @@ func TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome(t *testing.T) {
 	if _, err := f.admit(room.Room{ID: "pair", Members: make([]room.Member, 2)}); err != nil {
 		t.Errorf("a relay that has forwarded nothing for ten minutes answers: %v", err)
 	}
+}
+
+func TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome(t *testing.T) { pairBesideTutors(t, 6) }
+
+func TestAPairIsAdmittedBesideAnyNumberOfTutorsWhoWait(t *testing.T) {
+	knownbug.Expect(t, "waiting-tutors-close-cluster", func(t testing.TB) { pairBesideTutors(t, 24) })
 }
 
 // seatTutors offers n0 rooms of eight, one after another, and returns how many it took.
