@@ -17,6 +17,8 @@ const BUFFERED_FRAMES = 4;
 /** @type {WeakMap<RTCRtpReceiver, number>} */
 const numbers = new WeakMap();
 let lastNumber = 0;
+/** Chromium does not end a receiver's frames when its connection closes, so the worker is told when to forget it. */
+const gone = new FinalizationRegistry((number) => worker?.postMessage(number));
 
 /**
  * Has the worker note when each of a video's frames is whole, which Chromium's decoded frames do not say. It must come before the answer.
@@ -25,6 +27,7 @@ let lastNumber = 0;
 export function timeArrivals(receiver) {
   if (!worker || receiver.transform) return;
   numbers.set(receiver, ++lastNumber);
+  gone.register(receiver, lastNumber);
   receiver.transform = new RTCRtpScriptTransform(worker, lastNumber);
 }
 

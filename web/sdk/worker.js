@@ -42,12 +42,23 @@ function serve(makeCopier, newest, makeMerger) {
   /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
   /** @type {Map<number | undefined, Map<number, number>>} for each video receiver, when its last frames were whole, by RTP timestamp */
   const arrivals = new Map();
+  /** Chromium may collect a new transformer that nothing refers to, and then no frame ever passes. @type {Map<unknown, object>} */
+  const transformers = new Map();
 
   /** @param {Transform} event */
-  function transformFrames({ transformer: { readable, writable, options } }) {
+  function transformFrames({ transformer }) {
+    const { readable, writable, options } = transformer;
+    const key = typeof options === "number" ? options : transformer;
+    transformers.set(key, transformer);
     const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : copyAdder(options);
     readable.pipeThrough(new TransformStream({ transform: (frame, out) => (take(frame), out.enqueue(frame)) })).pipeTo(writable)
-      .catch(() => {}).finally(() => arrivals.delete(Number(options)));
+      .catch(() => {}).finally(() => forget(key));
+  }
+
+  /** @param {unknown} key of a transformer whose frames have ended, or a receiver's number */
+  function forget(key) {
+    transformers.delete(key);
+    if (typeof key === "number") arrivals.delete(key);
   }
 
   /** @param {number} receiver */
@@ -79,8 +90,8 @@ function serve(makeCopier, newest, makeMerger) {
     if (frame.getMetadata().payloadType === RED_PAYLOAD_TYPE) frame.data = newest(new Uint8Array(frame.data)).frame.buffer;
   }
 
-  /** @param {MessageEvent<import("./cover.js").CoverJob>} event */
-  function cover({ data: { large, small, timed, out, port } }) {
+  /** @param {import("./cover.js").CoverJob} job */
+  function cover({ large, small, timed, out, port }) {
     const writer = out.getWriter();
     /** @type {number | undefined} the longer side of the large picture, which a small one is shown at */
     let side;
@@ -133,6 +144,7 @@ function serve(makeCopier, newest, makeMerger) {
 
   // If a bundler has made these lean on helpers of its own, they fail here, and not in the middle of the sound.
   makeCopier(newest)(Uint8Array.of(0, 0), 0, [0]);
-  Object.assign(globalThis, { onrtctransform: transformFrames, onmessage: cover });
+  const onmessage = (/** @type {MessageEvent} */ { data }) => (typeof data === "number" ? forget(data) : cover(data));
+  Object.assign(globalThis, { onrtctransform: transformFrames, onmessage });
   postMessage("running");
 }

@@ -1,0 +1,91 @@
+// Frames pass the SDK's worker, whenever it collects garbage.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor } from "./lib/fixtures.js";
+import { until, WEB } from "./lib/support.js";
+
+/** Runs in the worker, after the SDK's code. */
+function collectAfterEachTransform() {
+  /** @type {WeakRef<object>[]} */
+  const transformers = [];
+  const [collect, channel] = [/** @type {NodeJS.GCFunction} */ (globalThis.gc), new BroadcastChannel("transformers")];
+  addEventListener("rtctransform", (event) => transformers.push(new WeakRef(Reflect.get(event, "transformer"))));
+  setInterval(async () => {
+    await collect({ type: "major", execution: "async" });
+    channel.postMessage({ made: transformers.length, kept: transformers.filter((each) => each.deref()).length });
+  }, 20);
+}
+
+/**
+ * Runs in a page, and sends itself sound and video through the worker.
+ * @param {string} addition to the worker's script
+ */
+async function callItself(addition) {
+  window.Blob = class extends Blob {
+    /** @param {ConstructorParameters<typeof Blob>} args */
+    constructor(...[parts = [], options]) {
+      super([...parts, `;(${addition})()`], options);
+    }
+  };
+  const helper = await import(`${location.origin}/sdk/worker.js`);
+  const { timeArrivals } = await import(`${location.origin}/sdk/cover.js`);
+  helper.startWorker();
+  while (!helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
+  let transformers = {};
+  const channel = Object.assign(new BroadcastChannel("transformers"), { onmessage: (/** @type {MessageEvent} */ { data }) => (transformers = data) });
+  const stream = await navigator.mediaDevices.getUserMedia({ audio: true, video: true });
+  const peers = [new RTCPeerConnection(), new RTCPeerConnection()];
+  const [from, to] = peers; // no function refers to these two, so that they can be collected
+  peers.forEach((peer, i) => (peer.onicecandidate = ({ candidate }) => candidate && peers[1 - i].addIceCandidate(candidate)));
+  const microphone = from.addTrack(stream.getAudioTracks()[0]);
+  from.addTrack(stream.getVideoTracks()[0]);
+  /** The page's thread has a long task, so the worker collects before the page has wired the transform up. */
+  const stayBusy = () => {
+    for (const end = performance.now() + 500; performance.now() < end; );
+  };
+  const { port2 } = new MessageChannel();
+  microphone.transform = new RTCRtpScriptTransform(helper.worker, port2, [port2]);
+  stayBusy();
+  await from.setLocalDescription();
+  await to.setRemoteDescription(/** @type {RTCSessionDescription} */ (from.localDescription));
+  timeArrivals(to.getReceivers()[1]);
+  stayBusy();
+  await to.setLocalDescription();
+  await from.setRemoteDescription(/** @type {RTCSessionDescription} */ (to.localDescription));
+  Object.assign(window, { remote: {
+    channel,
+    async passed() {
+      const received = [...(await peers[1].getStats()).values()].filter(({ type }) => type === "inbound-rtp");
+      return received.filter(({ kind, packetsReceived, framesReceived }) => (kind === "audio" ? packetsReceived : framesReceived) > 0).map(({ kind }) => kind).sort().join();
+    },
+    close() {
+      for (const peer of peers.splice(0)) peer.close();
+      setInterval(() => globalThis.gc?.(), 200);
+    },
+    transformers: () => transformers,
+  } });
+}
+
+test("the worker keeps each transform while its connection needs it", async (t) => {
+  const server = createServer(async ({ url = "" }, response) => {
+    if (url.startsWith("/sdk/")) response.setHeader("Content-Type", "text/javascript").end(await readFile(join(WEB, url)));
+    else response.setHeader("Content-Type", "text/html").end();
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const page = await (await browserFor(t, chromium({ args: ["--js-flags=--expose-gc"] }))).newPage();
+  await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}/`);
+  await page.evaluate(callItself, String(collectAfterEachTransform));
+  const call = (/** @type {string} */ name) => page.evaluate((name) => Reflect.get(window, "remote")[name](), name);
+
+  await until("sound and video", () => call("passed"), (kinds) => kinds === "audio,video");
+  assert.equal((await until("a collection", () => call("transformers"), ({ made }) => made === 2)).kept, 2);
+  await call("close");
+  await until("the receiver's to be let go", () => call("transformers"), ({ kept }) => kept < 2);
+});
