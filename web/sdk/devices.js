@@ -19,6 +19,23 @@ const PROBLEMS = {
   OverconstrainedError: "missing",
 };
 
+/** The page's track in place of the camera, such as a blur. It may hide what the person does not want seen. */
+class Mask {
+  /** The page has stopped the track, which is how it asks for the bare camera. */
+  dropped = false;
+
+  /** @param {MediaStreamTrack} track */
+  constructor(track) {
+    this.track = track;
+    // A track that is piped from the camera ends with it. Nothing then shows whether the page has stopped it too.
+    const { stop } = track;
+    track.stop = () => {
+      this.dropped = true;
+      stop.call(track);
+    };
+  }
+}
+
 /** The microphone, the camera or the screen. Each call notes the wish at once, and what is open follows it. */
 export class Device {
   /** @type {MediaStreamTrack | null} what to publish */
@@ -30,8 +47,10 @@ export class Device {
   #unset = true;
   /** @type {Choice} */
   #choice = { id: "" };
-  /** @type {Choice | undefined} what has worked since it was switched on, to go back to */
+  /** @type {Choice & {sourceLost?: boolean} | undefined} what has worked since it was switched on, to go back to unless the device under it has closed */
   #working;
+  /** @type {Mask | undefined} until something else is on the air */
+  #mask;
   /** @type {{id: string, track: MediaStreamTrack} | undefined} the device that we opened */
   #opened;
   #request = 0;
@@ -65,6 +84,7 @@ export class Device {
     }
     if (source === true && this.#kind === "screen") this.#choice = { id: "" }; // it is picked anew each time
     else if (source === true && this.track?.readyState === "live") return;
+    else if (source === true && (!this.#on || before.own)) this.#keepMask();
     const choice = this.#choice;
     this.#on = true;
     try {
@@ -83,9 +103,7 @@ export class Device {
 
   /** Switches off if the track has ended. Call it now and then, as a track that the page stops fires no event. */
   noticeEnd() {
-    if (this.track?.readyState !== "ended") return;
-    this.#stop();
-    this.#switchOff(this.#kind === "screen" ? undefined : new LessonError(`${this.#kind}_missing`, `the ${this.#kind} stopped`));
+    if (this.track?.readyState === "ended") this.#lose();
   }
 
   release() {
@@ -105,6 +123,25 @@ export class Device {
     if (source.readyState === "ended") throw new LessonError(`${this.#kind}_missing`, `the ${this.#kind}'s track has ended`);
   }
 
+  /** An unmute never shows the bare camera in place of the page's track, whatever has become of that. */
+  #keepMask() {
+    if (!this.#mask || this.#mask.dropped) return;
+    const own = this.#mask.track;
+    if (own.readyState === "ended") throw new LessonError("camera_missing", "your track for the camera has ended: give another, or call its stop() to open the bare camera");
+    this.#choice = { id: this.#choice.id, own };
+  }
+
+  #lose() {
+    this.#stop();
+    this.#switchOff(this.#kind === "screen" ? undefined : new LessonError(`${this.#kind}_missing`, `the ${this.#kind} stopped`));
+  }
+
+  /** The device that we opened was unplugged. A track that the page makes from it may not end, but has nothing more to show. */
+  #unplugged() {
+    if (this.track) this.#lose();
+    else if (this.#working?.own) this.#working.sourceLost = true;
+  }
+
   /** @param {LessonError} [lost] */
   #switchOff(lost) {
     [this.#on, this.#working] = [false, undefined];
@@ -120,8 +157,10 @@ export class Device {
   async #goBack(request) {
     const back = this.#working;
     if (back) this.#choice = back;
-    if (back && !this.track && back.own?.readyState !== "ended") await this.#start(back, true, request).catch(() => {});
-    if (!this.track && request === this.#request) this.#switchOff();
+    if (back && !this.track && !back.sourceLost && back.own?.readyState !== "ended") await this.#start(back, true, request).catch(() => {});
+    if (this.track || request !== this.#request) return;
+    if (back) this.#lose();
+    else this.#switchOff();
   }
 
   /**
@@ -133,25 +172,44 @@ export class Device {
     if (own?.readyState === "live") {
       // The page may make its track from ours, as a blur does. One that is a capture itself needs no other.
       const { groupId, displaySurface } = own.getSettings();
-      if (own !== this.#opened?.track && (groupId || displaySurface)) this.#stop();
+      const isOurs = own === this.#opened?.track;
+      if (!isOurs && (groupId || displaySurface)) this.#stop();
+      if (own !== this.#mask?.track) this.#mask = this.#kind === "camera" && !isOurs && !groupId ? new Mask(own) : undefined;
       return this.#air(own, { id, own });
     }
     let opened = this.#opened;
     if (this.#kind === "screen" || opened?.id !== id || opened.track.readyState !== "live") {
       if (this.#kind !== "screen") {
-        this.#stop(); // phones cannot open two cameras at once
+        // Phones cannot open two cameras at once. But a track that the page has made from ours cannot be made again, should the other fail.
+        if (own || !this.#working?.own) this.#stop();
         this.#use(null);
       }
-      // Chromium ignores an id that is merely preferred.
-      opened = await this.#open(id).catch((error) => {
-        if (exact || !id || !error.code.endsWith("_missing") || request !== this.#request) throw error;
-        return this.#open("");
-      });
+      opened = await this.#open(id).catch((error) => this.#openAfter(error, id, exact, request));
       if (request !== this.#request) return opened.track.stop();
       this.#stop();
       this.#opened = opened;
+      if (this.#kind !== "screen") opened.track.addEventListener("ended", ({ target }) => target === this.#opened?.track && this.#unplugged());
     }
+    this.#mask = undefined;
     this.#air(opened.track, { id: opened.id });
+  }
+
+  /**
+   * The second try, if there is one to make.
+   * @param {LessonError} error of the first
+   * @param {string} id
+   * @param {boolean} exact
+   * @param {number} request
+   */
+  #openAfter(error, id, exact, request) {
+    if (request !== this.#request) throw error;
+    // Chromium ignores an id that is merely preferred.
+    if (!exact && id && error.code.endsWith("_missing")) return this.#open("");
+    // On a phone or a tablet, it may be our own that keeps the other busy.
+    if (error.code !== "camera_busy" || !this.#opened || !this.#working || !navigator.maxTouchPoints) throw error;
+    this.#working.sourceLost = true;
+    this.#stop();
+    return this.#open(id);
   }
 
   /**
@@ -187,7 +245,7 @@ export class Device {
    * @param {LessonError} [lost]
    */
   #use(track, lost) {
-    if (track === this.track) return;
+    if (track === this.track && !lost) return;
     this.track?.removeEventListener("ended", this.#onEnded);
     this.track = track;
     track?.addEventListener("ended", this.#onEnded);

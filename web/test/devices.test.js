@@ -27,6 +27,9 @@ class FakeTrack extends EventTarget {
   }
 }
 
+/** As the browser ends a track whose source has gone. @param {unknown} track */
+const end = (track) => void Object.assign(/** @type {FakeTrack} */ (track), { readyState: "ended" }).dispatchEvent(new Event("ended"));
+
 const ownTrack = (device = "screen") => /** @type {MediaStreamTrack} */ (/** @type {unknown} */ (new FakeTrack("own", device === "microphone" ? "audio" : "video")));
 const unplugged = new Set(["gone"]);
 
@@ -37,10 +40,22 @@ Object.defineProperty(globalThis, "navigator", { value: { mediaDevices: {
   async getUserMedia({ audio, video }) {
     const track = new FakeTrack((audio ?? video).deviceId?.exact ?? "default", audio ? "audio" : "video");
     if (unplugged.has(track.label)) throw new DOMException("", "OverconstrainedError");
+    const isSecondOnPhone = navigator.maxTouchPoints && opened.some(({ readyState }) => readyState === "live");
+    if (track.label === "busy" || isSecondOnPhone) throw new DOMException("", "NotReadableError");
     opened.push(track);
     return { getTracks: () => [track] };
   },
 } } });
+
+/** A device that sends a track which the page has made from it. @param {"microphone" | "camera"} kind */
+async function withEffect(kind) {
+  opened.length = 0;
+  /** @type {string[]} */
+  const errors = [];
+  const [device, own] = [new Device(kind, (lost) => lost && errors.push(lost.code)), ownTrack(kind)];
+  for (const source of [true, own]) await device.set(source);
+  return { device, raw: opened[0], own, errors };
+}
 
 for (const kind of /** @type {const} */ (["microphone", "camera"])) {
   /** @type {Record<string, (device: Device) => Promise<unknown>>} */
@@ -134,6 +149,26 @@ for (const kind of /** @type {const} */ (["microphone", "camera"])) {
     assert.deepEqual([device.track?.label, device.track?.readyState], ["default", "live"]);
   });
 
+  test(`a ${kind} that cannot be opened leaves the page's track on the air, and the device under it open`, async () => {
+    const { device, raw, own, errors } = await withEffect(kind);
+    for (const [id, problem] of [["gone", "missing"], ["busy", "busy"]]) {
+      await assert.rejects(device.set(id), { code: `${kind}_${problem}` });
+      assert.deepEqual([device.track === own, raw.readyState, errors], [true, "live", []]);
+    }
+    await device.set("second");
+    assert.deepEqual([device.track?.label, raw.readyState], ["second", "ended"]);
+  });
+
+  test(`a ${kind} that is unplugged under the page's track goes off, and says so`, async () => {
+    for (const switching of [false, true]) {
+      const { device, raw, errors } = await withEffect(kind);
+      const switched = switching && assert.rejects(device.set("gone"));
+      end(raw);
+      await switched;
+      assert.deepEqual([device.track, errors], [null, [`${kind}_missing`]]);
+    }
+  });
+
   test(`what is no source of a ${kind} is refused, and switches nothing on`, async () => {
     const device = new Device(kind, () => {});
     for (const source of [undefined, 0, {}, ownTrack(kind === "camera" ? "microphone" : "camera")]) {
@@ -164,4 +199,39 @@ test("a picker that is cancelled leaves the page's own screen shared, and is not
   await device.set(track);
   await assert.rejects(device.set(true), { code: "screen_denied" });
   assert.deepEqual([pickers, device.track === track], [1, true]);
+});
+
+test("a blur that has ended with the camera gives way to the bare camera only once the page has stopped it", async () => {
+  for (const muted of [true, false]) {
+    const { device, own } = await withEffect("camera");
+    if (muted) await device.set(false);
+    end(own);
+    for (const id of ["", "second"]) {
+      await device.set(id);
+      await assert.rejects(device.set(true), { code: "camera_missing" });
+      assert.deepEqual([device.track, opened.length], [null, 1]);
+    }
+    own.stop();
+    await device.set(true);
+    assert.equal(device.track?.label, "second");
+  }
+});
+
+test("a blur outlasts a camera that is picked while it is off, or that never came on", async () => {
+  for (const calls of [[false, "second", true], ["gone", false, true], ["gone", "busy", false, true]]) {
+    const { device, own } = await withEffect("camera");
+    await Promise.allSettled(calls.map((source) => device.set(source)));
+    assert.equal(device.track, own, String(calls));
+  }
+});
+
+test("a phone switches cameras under a blur, and says so if that has cost the old one", async (t) => {
+  Object.assign(navigator, { maxTouchPoints: 5 });
+  t.after(() => Object.assign(navigator, { maxTouchPoints: 0 }));
+  const switched = await withEffect("camera");
+  await switched.device.set("second");
+  assert.deepEqual([switched.device.track?.label, switched.errors], ["second", []]);
+  const failed = await withEffect("camera");
+  await assert.rejects(failed.device.set("busy"), { code: "camera_busy" });
+  assert.deepEqual([failed.device.track, failed.errors], [null, ["camera_missing"]]);
 });
