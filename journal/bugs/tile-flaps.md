@@ -16,4 +16,4 @@
 
 **What failed:** Nothing.
 
-Its test failed once on a crowded machine, with more than two changes. It had begun to count without waiting for the join's own change to the large encoding, which is the likely cause. It now waits for that, with the same bound.
+Its test failed once on a crowded machine, with more than two changes. It had begun to count without waiting for the join's own change to the large encoding, and now waits for that, with the same bound. The cause was [another](tile-measured-between-pictures.md).

@@ -15,7 +15,8 @@ export class Tile {
   /** It has been in the page at some time. Until then, the page may be using the frames in another way. */
   #placed = false;
   #small = false;
-  #box = { width: 0, height: 0 };
+  /** It has shown a picture since its video last stopped. */
+  #hadPicture = false;
   /** What its box has shown under its present style: the width at which it followed its picture, and the last box that did not. */
   #learnt = { style: "", followsAt: Infinity, styledBox: "" };
   /** When it was hidden, and when it was scrolled away. */
@@ -31,8 +32,7 @@ export class Tile {
     this.#element = element;
     this.#observers = [
       new ResizeObserver((entries) => {
-        this.#box = entries[entries.length - 1].contentRect;
-        this.#measure();
+        this.#measure(entries[entries.length - 1].contentRect);
         changed();
       }),
       new IntersectionObserver((entries) => {
@@ -64,11 +64,12 @@ export class Tile {
 
   /** What it shows has stopped, so the page may hide it until the next picture. */
   emptied() {
+    this.#hadPicture = false;
     this.#hiddenAt = Infinity;
   }
 
   close() {
-    for (const observer of this.#observers) observer.disconnect();
+    for (const observer of this.#observers.splice(0)) observer.disconnect();
   }
 
   get #style() {
@@ -81,13 +82,21 @@ export class Tile {
     this.#measureAfterLayout();
   }
 
+  /** Only in the observer's call are the box and the picture of the same moment, so it is made to call again. */
   #measureAfterLayout() {
-    requestAnimationFrame(() => setTimeout(() => this.#measure()));
+    requestAnimationFrame(() => {
+      const [resizes] = this.#observers;
+      resizes?.unobserve(this.#element);
+      resizes?.observe(this.#element);
+    });
   }
 
-  #measure() {
-    const [{ width, height }, { videoWidth, videoHeight }] = [this.#box, this.#element];
-    if (width === 0 || height === 0) return;
+  /** @param {DOMRectReadOnly} contentRect */
+  #measure({ width, height }) {
+    const { videoWidth, videoHeight } = this.#element;
+    // Between two encodings it has no picture, and its box does not say what the next one needs.
+    if (width === 0 || height === 0 || (this.#hadPicture && !videoWidth)) return;
+    this.#hadPicture = videoWidth > 0;
     // An element that takes its size from its picture would stay small once it had a small one.
     const [learnt, box] = [this.#learnt, `${Math.round(width)} ${Math.round(height)}`];
     const unsized = box === `${videoWidth || DEFAULT.width} ${videoHeight || DEFAULT.height}` && box !== learnt.styledBox;

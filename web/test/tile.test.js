@@ -1,0 +1,34 @@
+// What size a tile asks for, with the browser's layout played by the test.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Tile } from "../sdk/tile.js";
+
+/** @type {((entries: object[]) => void)[]} */
+const observers = [];
+class Observer {
+  /** @param {(entries: object[]) => void} callback */
+  constructor(callback) {
+    observers.push(callback);
+  }
+
+  observe() {}
+}
+const document = {};
+Object.assign(globalThis, { document, devicePixelRatio: 1, ResizeObserver: Observer, IntersectionObserver: Observer, requestAnimationFrame() {} });
+
+test("a tile keeps its size between two pictures", () => {
+  const element = Object.assign(new EventTarget(), { isConnected: true, ownerDocument: document, getAttribute: () => null });
+  const tile = new Tile(/** @type {any} */ (element), () => {});
+  tile.size();
+  /** @type {(picture: number[], box: number[]) => unknown} */
+  const layOut = ([videoWidth, videoHeight], [width, height]) => {
+    Object.assign(element, { videoWidth, videoHeight });
+    observers[0]([{ contentRect: { width, height } }]);
+    return tile.size();
+  };
+  // This is `max-width: 100%` in a column of 380 pixels.
+  const [large, none, small] = [[[640, 360], [380, 214]], [[0, 0], [300, 150]], [[320, 180], [320, 180]]];
+  const sizes = [large, none, small, none, large].map(([picture, box]) => layOut(picture, box));
+  assert.deepEqual(sizes, ["small", "small", "large", "large", "large"]);
+});
