@@ -8,7 +8,7 @@
 
 **Cause:** The SDK only took the track off its sender. Firefox keeps the last frame, repeats it once a second, and sends it first when it starts again.
 
-**Fix:** An encoding with no device is inactive. Outside Chromium its sender is also given a blank track, which replaces the kept frame. [The relay forwards nothing that is off](relay-forwards-what-is-off.md).
+**Fix:** An encoding with no device is inactive. Outside Chromium its sender is also given a blank track, which replaces the kept frame, and [must move](firefox-floods-after-off.md). [The relay forwards nothing that is off](relay-forwards-what-is-off.md).
 
 **Test:** `web/test/choice.test.js` counts the frames sent. `web/test/withdrawn.test.js` has a Firefox sender whose next source is slow to start.
 

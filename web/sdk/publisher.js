@@ -1,6 +1,7 @@
+import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
-import { blankTrack } from "./withdrawn.js";
+import { MAY_KEEP_PICTURES } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
@@ -71,6 +72,8 @@ export class Publisher {
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
+  /** @type {Blank | undefined} */
+  #blank;
   /** The last microphone, and while it is muted a clone that is disabled. @type {{of: MediaStreamTrack, silence?: MediaStreamTrack} | undefined} */
   #microphone;
   /** @type {MessagePort | undefined} tells the worker which copies to add to the sound */
@@ -144,6 +147,7 @@ export class Publisher {
   close() {
     this.#output = undefined;
     this.#cloneOf(null);
+    this.#blank = void this.#blank?.stop();
     this.#microphone?.silence?.stop();
     this.#copies?.close();
   }
@@ -151,15 +155,25 @@ export class Publisher {
   /** Rejects if a track cannot be sent. Settings that the browser refuses are tried again at the next call. */
   #apply() {
     const tracks = [...this.#lines.values()].map((line) => {
-      let track = line.rank > 0 ? this.#cloneOf(this.#sent(line)) : this.#source(line);
-      if (line.source === "microphone") track = this.#orSilence(track);
-      else if (line.track) track ??= blankTrack();
+      const track = line.source === "microphone" ? this.#orSilence(this.#source(line)) : this.#videoTrack(line);
       return track === line.track ? undefined : line.sender.replaceTrack((line.track = track));
     });
+    if (![...this.#lines.values()].some(({ track }) => track === this.#blank?.track)) this.#blank = void this.#blank?.stop();
     this.#applying = this.#applying.then(async () => {
       await Promise.allSettled([...this.#lines.values()].map((line) => this.#set(line)));
     });
     return Promise.all([...tracks, this.#applying]);
+  }
+
+  /**
+   * Once Firefox's sender has had a track, it needs frames even while it is inactive: its device's, or else a Blank's.
+   * @param {Line} line
+   */
+  #videoTrack(line) {
+    const fed = MAY_KEEP_PICTURES && line.track && this.#output && globalThis.document;
+    const device = fed || line.rank === 0 ? this.#source(line) : this.#sent(line);
+    const track = line.rank > 0 ? this.#cloneOf(device) : device;
+    return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
   }
 
   /** @param {Line} line */

@@ -2,26 +2,12 @@
 // of a share that has stopped, or of the person who had the m-line before. See journal/withdrawn-pictures.md.
 
 /** Chromium keeps no picture, so waiting for a frame would only lose it, and a still screen may send no other. */
-const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
+export const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
 /** A frame is listed among the receiver's sources a little before it is on the track, and before its wait in the buffer. */
 const REACHES_TRACK_MS = 50;
 
 /** @type {WeakMap<RTCRtpReceiver, {frame?: number, replacedAt?: number}>} */
 const withdrawn = new WeakMap();
-
-/** @type {MediaStreamTrack | undefined} */
-let blank;
-
-/** What a video sender gets in place of no track. Firefox's would keep the last picture, and send it when it next starts. */
-export function blankTrack() {
-  if (!MAY_KEEP_PICTURES || !globalThis.document) return null;
-  if (!blank) {
-    const canvas = document.createElement("canvas");
-    canvas.getContext("2d")?.fillRect(0, 0, canvas.width, canvas.height);
-    blank = Object.assign(canvas.captureStream().getTracks()[0], { enabled: false });
-  }
-  return blank;
-}
 
 /** @typedef {{carries: string, ended: boolean}} Lease the time in which a receiver carries one encoding of one stay */
 /** @type {WeakMap<RTCRtpReceiver, Lease>} */

@@ -25,10 +25,11 @@ function watchDevices() {
   };
 }
 
-/** Runs in a page. The kinds of the tracks that it gives to its senders. */
+/** Runs in a page. The kinds of the tracks that it gives to its senders, but for Firefox's blank one, which is a canvas's and so has no label. */
 function sent() {
   const connections = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ signalingState }) => signalingState !== "closed");
-  return [...new Set(connections.flatMap((connection) => connection.getSenders()).flatMap(({ track }) => (track?.enabled ? track.kind : [])))].sort().join();
+  const tracks = connections.flatMap((connection) => connection.getSenders()).flatMap(({ track }) => (track?.enabled ? track : []));
+  return [...new Set(tracks.filter(({ kind, label }) => kind === "audio" || label !== "").map(({ kind }) => kind))].sort().join();
 }
 
 /** @type {(tab: Tab, type: string, kind: "audio" | "video", field: string) => Promise<number>} */
@@ -61,6 +62,7 @@ test("a person's choice", async (t) => {
     await tutor.plays(1);
 
     await t.test(`${name} sends no frame once its camera is off`, async () => {
+      assert.equal(await student.page.evaluate(sent), "audio,video");
       for (const button of ["#microphone", "#camera"]) await student.click(button);
       await staysOff();
       await stops("its frames", () => total(student, "outbound-rtp", "video", "framesSent"));
