@@ -53,6 +53,7 @@ The same model read every other line that was changed or removed in an existing 
 | --- | --- |
 | `TestCrowdOnATightLinkDoesNotTakeItselfForADownload` | For the product, yes: its bounds, workload and seeds are the same. Its control is weaker. It asked that 40% of frames be late without the shared time of day, and now that sharing it saves 15% of the early late frames. |
 | The audit's `rebuild N` | Yes. A restore that is pending on that node counts from its answer, which is sooner than an acknowledgement. It took a wait for any relay for that, and now needs that node's name. |
+| The audit's `budget`, after `rebuild N` | As strict as the promise. It [took a pending restore for an acknowledged one](bugs/two-buckets-in-a-rebuild.md). A device that is left on the awaited relay is now judged by itself, until a later change is acknowledged. This row is by the change's author. |
 | `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | Yes. Its stand-in for a node follows the API's new `run`, and counts as before if the command sends none. The assertions are the same. |
 | `TestAHandshakeClosedJustAsItFinishesEnds` | Not in one respect. It no longer forces one race inside pion, whose `DetachedConn` is no longer used. It closes at four stages instead, and fails on any goroutine that is left. |
 | TURN's connections past the limit | Yes. The limit moved to `connlimit`, and is tested there and through TURN. |

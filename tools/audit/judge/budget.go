@@ -13,6 +13,7 @@ const largestPacket = 1500
 // charge is what one packet does to a person's budget.
 type charge struct {
 	at            record.Time
+	session       *record.Session
 	media, resent int
 }
 
@@ -24,7 +25,7 @@ func (t *trial) budget() *Check {
 	for _, session := range t.Sessions {
 		eachCopy(session, func(packet *record.Packet, resend bool) {
 			// What the real network lost may all have been media.
-			next := charge{at: packet.At, media: int(packet.Unseen) * largestPacket}
+			next := charge{at: packet.At, session: session, media: int(packet.Unseen) * largestPacket}
 			unseen += int(packet.Unseen)
 			if resend {
 				next.resent = int(packet.Size)
@@ -40,27 +41,46 @@ func (t *trial) budget() *Check {
 		slices.SortStableFunc(all, func(a, b charge) int { return cmp.Compare(a.at, b.at) })
 		writes := t.writes[register{who.Room, record.BudgetKey}]
 		for i, write := range writes {
-			budget, span := write.Value.Budget, t.inForce(writes, i)
-			// excess is the most by which any window that ends here is over the ratio.
-			excess := 0.0
+			span := t.inForce(writes, i)
 			first, _ := slices.BinarySearchFunc(all, span.From, func(c charge, at record.Time) int { return cmp.Compare(c.at, at) })
+			// excesses are, for each bucket, the most by which any window that ends here is over the ratio.
+			excesses := map[bool]float64{}
+			budget, spell := write.Value.Budget, t.pendingRestore(writes, i)
 			for _, next := range all[first:] {
 				if next.at > span.To {
 					break
 				}
-				excess = max(0, excess-budget.Ratio*float64(next.media)) + float64(next.resent)
-				if next.resent == 0 {
+				bucket := next.leftBehind(spell)
+				excess := max(0, excesses[bucket]-budget.Ratio*float64(next.media)) + float64(next.resent)
+				if excesses[bucket] = excess; next.resent == 0 {
 					continue
 				}
 				c.Checked++
 				closest = max(closest, excess/float64(max(budget.Burst, 1)))
 				if excess > float64(budget.Burst)+1e-6 {
-					c.fail(next.at, "%v was resent %.0f bytes above the ratio of %+v, acknowledged at %v", who, excess, budget, write.Acked)
-					excess = 0
+					c.fail(next.at, "%v was resent %.0f bytes above the ratio of %+v, acknowledged at %v, the last by %s",
+						who, excess, budget, write.Acked, next.session.Relay)
+					excesses[bucket] = 0
 				}
 			}
 		}
 	}
 	c.Note = fmt.Sprintf("; at most %.1f%% of a burst used; %d packets unseen", 100*closest, unseen)
 	return c
+}
+
+// pendingRestore gives the spell of the relay for which writes[i] stayed pending, if that is a rebuild's restore.
+func (t *trial) pendingRestore(writes []record.Write, i int) record.Spell {
+	for _, spell := range t.Awaited {
+		if i > 0 && writes[i-1].Began < spell.From && spell.From <= writes[i].Began && writes[i].Began <= spell.To {
+			return spell
+		}
+	}
+	return record.Spell{}
+}
+
+// leftBehind reports whether the awaited relay sent this to a device from before the rebuild. No acknowledged
+// change has ended that device's stay, so it has a bucket there beside its member's in the restored room.
+func (c charge) leftBehind(awaited record.Spell) bool {
+	return c.session.Relay == awaited.Node && c.session.Since < awaited.From && c.at <= awaited.To
 }
