@@ -122,7 +122,7 @@ func (k *Keys) ClientTLS() *tls.Config {
 	}
 }
 
-// ReadSecrets reads a file of one or more keys, one a line.
+// ReadSecrets reads a file of one or more keys, one a line. A # begins a comment, unless it is inside a key.
 func ReadSecrets(path string) ([]string, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -132,9 +132,17 @@ func ReadSecrets(path string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	secrets := strings.Fields(text)
+	var secrets []string
+	for line := range strings.Lines(strings.ReplaceAll(text, "\r", "\n")) {
+		for word := range strings.FieldsSeq(line) {
+			if strings.HasPrefix(word, "#") {
+				break
+			}
+			secrets = append(secrets, word)
+		}
+	}
 	if len(secrets) == 0 {
-		return nil, fmt.Errorf("%s is empty", path)
+		return nil, fmt.Errorf("%s is empty, or has only comments", path)
 	}
 	for i, secret := range secrets {
 		if len(secret) < token.MinKeyLength {

@@ -110,3 +110,18 @@ func TestKeyFilesAsEditorsSaveThem(t *testing.T) {
 		}
 	}
 }
+
+func TestACommentIsNoKey(t *testing.T) {
+	path := generate(t).Path(APIKeyFile)
+	old, key := strings.Repeat("o", token.MinKeyLength), strings.Repeat("k#", token.MinKeyLength)
+	for text, want := range map[string]string{
+		"#" + old + "\n" + key: key, " # " + old + "\r\n" + key: key, key + " # was " + old: key, "#" + old + "\r" + key: key, "#" + old: "",
+	} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadSecrets(path); strings.Join(got, " ") != want || (err != nil) != (want == "") {
+			t.Errorf("%q: %q, %v", text, got, err)
+		}
+	}
+}
