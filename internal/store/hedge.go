@@ -25,7 +25,17 @@ const (
 	suspicionLasts = 100 * time.Millisecond
 )
 
-var errOverloaded = fmt.Errorf("%w: it has more changes than it can take", ErrUnavailable)
+// refusal is an ErrUnavailable of a store that does answer, so it has words of its own.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+func (refusal) Unwrap() error   { return ErrUnavailable }
+
+const (
+	errOverloaded refusal = "the store has more changes than it can take"
+	errFull       refusal = "the store is full: it has reached its quota"
+	errCorrupt    refusal = "the store has raised etcd's alarm for corrupt data"
+)
 
 // hedgeDelay follows how long answers take. Copies help when one member is slow.
 // When all are, copies would multiply their load and keep them so.
@@ -126,6 +136,10 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				return a.value, nil
 			}
 			if err := final(a.err); err != nil {
+				if errors.Is(err, ErrUnavailable) {
+					s.counters.unavailable.Add(1)
+					s.warning.Do(func() { s.log.Warn("the store refuses calls", "reason", err) })
+				}
 				return a.value, err
 			}
 			lastRefusal = a.err
@@ -158,8 +172,10 @@ func final(err error) error {
 	switch known := rpctypes.Error(err); {
 	case errors.Is(known, rpctypes.ErrCompacted), errors.Is(known, rpctypes.ErrFutureRev):
 		return ErrCompacted
-	case errors.Is(known, rpctypes.ErrNoSpace), errors.Is(known, rpctypes.ErrCorrupt):
-		return fmt.Errorf("%w: %w", ErrUnavailable, known)
+	case errors.Is(known, rpctypes.ErrNoSpace):
+		return errFull
+	case errors.Is(known, rpctypes.ErrCorrupt):
+		return errCorrupt
 	}
 	if code := status.Code(err); code == codes.InvalidArgument || code == codes.PermissionDenied {
 		return fmt.Errorf("store: %w", err)
