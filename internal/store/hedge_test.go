@@ -46,10 +46,20 @@ type front struct {
 	wokenAt atomic.Int64
 	// lastDrop is the last request that deleted receipts.
 	lastDrop atomic.Pointer[pb.TxnRequest]
+	// cluster, unless zero, is the cluster ID in its answers, as after etcd's restore from a snapshot.
+	cluster atomic.Uint64
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
 	refuseWatches chan struct{}
+}
+
+func (f *front) renameCluster(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	response, err := handle(ctx, request)
+	if id := f.cluster.Load(); err == nil && id != 0 {
+		response.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader().ClusterId = id
+	}
+	return response, err
 }
 
 func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -133,7 +143,7 @@ func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
 	if f.secured {
 		security = credentials.NewTLS(c.Keys.ServerTLS())
 	}
-	listener, server := listen(t), grpc.NewServer(grpc.Creds(security), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	listener, server := listen(t), grpc.NewServer(grpc.Creds(security), grpc.UnaryInterceptor(f.renameCluster), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		if f.cut.Load() {
 			return nil, status.Error(codes.Unavailable, "cut")
 		}

@@ -18,13 +18,27 @@ import (
 // label is the record that identifies a store. It is compared as it is stored.
 type label string
 
-// identity is a label, with the name under which other nodes know it.
-type identity struct {
+// origin tells which store has given an answer.
+type origin struct {
 	label label
-	name  string
+	// cluster is an external etcd's own ID. A copy from a snapshot has the same label, and may have any revision.
+	cluster uint64
 }
 
-func (l label) identity() *identity { return &identity{l, member.ParseLabel([]byte(l)).ID} }
+func (s *Store) originOf(l label, header *pb.ResponseHeader) origin {
+	if !s.isExternal() { // embedded members keep out such a copy by themselves
+		return origin{label: l}
+	}
+	return origin{l, header.GetClusterId()}
+}
+
+// identity is an origin, with the name under which other nodes know it.
+type identity struct {
+	origin
+	name string
+}
+
+func (o origin) identity() *identity { return &identity{o, member.ParseLabel([]byte(o.label)).ID} }
 
 // Identity names the store that most endpoints first answered for, and is empty until they have.
 // Revisions mean nothing across stores, so no answer of another is ever returned.
@@ -68,13 +82,13 @@ func (s *Store) Abandon(reason error) {
 	}
 }
 
-// knownLabel waits until the store is identified.
-func (s *Store) knownLabel(ctx context.Context) (label, error) {
+// knownOrigin waits until the store is identified.
+func (s *Store) knownOrigin(ctx context.Context) (origin, error) {
 	select {
 	case <-s.identified:
-		return s.identity.Load().label, nil
+		return s.identity.Load().origin, nil
 	case <-ctx.Done():
-		return "", s.giveUp()
+		return origin{}, s.giveUp()
 	}
 }
 
@@ -110,12 +124,12 @@ func (s *Store) keepIdentified(ctx context.Context, hold time.Duration) {
 
 // claim is what one endpoint says of its store.
 type claim struct {
-	label    label
+	origin   origin
 	wentBack bool
 }
 
 // identify goes by what most endpoints say, since any one may belong to another store. It adopts
-// their label, or fails the Store unless theirs is the one that has answered so far.
+// their origin, or fails the Store unless theirs is the one that has answered so far.
 func (s *Store) identify(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -133,7 +147,7 @@ func (s *Store) identify(ctx context.Context) {
 			answers <- answer{response, e, err}
 		})
 	}
-	votes := map[claim]int{}
+	votes, revisions := map[claim]int{}, map[claim]int64{}
 	var refusals error
 	for range s.endpoints {
 		a := <-answers
@@ -141,12 +155,13 @@ func (s *Store) identify(ctx context.Context) {
 			refusals = errors.Join(refusals, a.err)
 			continue
 		}
-		said := claim{labelIn(a.TxnResponse), a.Header.Revision < floor}
+		said := claim{s.originOf(labelIn(a.TxnResponse), a.Header), a.Header.Revision < floor}
 		votes[said]++
+		revisions[said] = max(revisions[said], a.Header.Revision)
 		// Of an even number, half will do at the start if their store is as large as the list.
 		margin := 2*votes[said] - len(s.endpoints)
 		if margin > 0 || margin == 0 && s.identity.Load() == nil && a.from.countMembers(ctx) >= len(s.endpoints) {
-			s.accept(said, floor, a.Header.Revision)
+			s.accept(said, floor, revisions[said])
 			return
 		}
 	}
@@ -159,13 +174,17 @@ func (s *Store) identify(ctx context.Context) {
 }
 
 func (s *Store) accept(said claim, floor, revision int64) {
-	found := said.label.identity()
+	found := said.origin.identity()
 	s.identity.CompareAndSwap(nil, found)
 	switch {
 	case found.label != s.identity.Load().label:
 		s.ReplacedBy(found.name)
+	case found.cluster != s.identity.Load().cluster:
+		s.Abandon(errors.New("it is now another etcd cluster, as after a restore from a snapshot, so it was replaced: restart this node"))
 	case said.wentBack:
 		s.Abandon(fmt.Errorf("it went back from revision %d to %d, so it was replaced: restart this node", floor, revision))
+	default:
+		raise(&s.latest, revision) // or a node that has just started would believe any endpoint's past
 	}
 }
 
@@ -225,12 +244,12 @@ func labelIn(response *pb.TxnResponse) (found label) {
 func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	known, err := s.knownLabel(ctx)
+	known, err := s.knownOrigin(ctx)
 	if err != nil {
 		return err
 	}
 	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Label), Serializable: true})
-	if err != nil || len(found.Kvs) > 0 && label(found.Kvs[0].Value) == known {
+	if err != nil || len(found.Kvs) > 0 && s.originOf(label(found.Kvs[0].Value), found.Header) == known {
 		return err
 	}
 	return s.doubt()

@@ -21,7 +21,7 @@ func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRe
 // node may have seen nothing later. With viaLog a read goes through raft's log, as a write does.
 func (s *Store) confirm(ctx context.Context, request *pb.TxnRequest, viaLog bool) (*pb.TxnResponse, error) {
 	began := time.Since(s.opened)
-	response, err := s.sendLabelled(ctx, request, s.latest.Load(), viaLog)
+	response, err := s.sendLabelled(ctx, request, s.latest.Load, viaLog)
 	if err != nil {
 		return nil, err
 	}
@@ -31,14 +31,15 @@ func (s *Store) confirm(ctx context.Context, request *pb.TxnRequest, viaLog bool
 }
 
 // sendLabelled takes an answer of another store, or from before the floor, for that endpoint's refusal.
-func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor int64, viaLog bool) (*pb.TxnResponse, error) {
+func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floorNow func() int64, viaLog bool) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	known, err := s.knownLabel(ctx)
+	known, err := s.knownOrigin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	labelled := known.labelled(request)
+	floor := floorNow() // only now, since identifying the store sets the first
+	labelled := known.label.labelled(request)
 	if viaLog && len(labelled.Compare) == 0 { // with nothing to compare, this branch is never taken
 		labelled.Failure = []*pb.RequestOp{deleteOp(layout.Receipts)}
 	}
@@ -47,7 +48,7 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floor 
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)
-		if err == nil && (labelIn(response) != known || response.Header.Revision < floor) {
+		if err == nil && (s.originOf(labelIn(response), response.Header) != known || response.Header.Revision < floor) {
 			return nil, s.doubt()
 		}
 		return response, err
@@ -121,7 +122,7 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 		op.GetRequestRange().Serializable = true
 	}
 	floor := s.latest.Load()
-	response, err := s.sendLabelled(ctx, request, 0, false) // a member that lags is no cause for doubt
+	response, err := s.sendLabelled(ctx, request, func() int64 { return 0 }, false) // a member that lags is no cause for doubt
 	if err == nil && response.Header.Revision < floor {
 		return nil, ErrUnavailable
 	}

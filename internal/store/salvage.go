@@ -31,6 +31,6 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	relays := append(registeredIn(found.Responses[1].GetResponseRange().Kvs), decodeLeftOut(firstIn(found.Responses[2]), ignore).Awaited...)
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: &Origin{labelIn(found).identity().name, relays},
+		Origin: &Origin{origin{label: labelIn(found)}.identity().name, relays},
 	}, slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...)))), nil
 }
