@@ -33,7 +33,7 @@ func (refusal) Unwrap() error   { return ErrUnavailable }
 
 const (
 	errOverloaded refusal = "the store has more changes than it can take"
-	errFull       refusal = "the store is full: it has reached its quota"
+	errFull       refusal = "the store is at its quota: database space exceeded"
 	errCorrupt    refusal = "the store has raised etcd's alarm for corrupt data"
 )
 
