@@ -19,6 +19,8 @@ const (
 	laggingAfter = 3 * time.Second
 	// stuckReads fail in a row with nothing committed before the streams are blamed. An election or a slow sync is over sooner.
 	stuckReads = 2
+	// unansweredReads do the same while commits still arrive, since one stream may bring those while another is stalled.
+	unansweredReads = 3
 	// A leader is slow if slowReads of its last 8 reads took over slowRead. One stall does not count.
 	// An API call is several such round trips, and must end within 2.5 s.
 	slowRead  = 200 * time.Millisecond
@@ -29,14 +31,12 @@ const (
 // still sends enough heartbeats to keep the lead, and holds up every call, so it resigns.
 func (m *server) keepPace(ctx context.Context, etcd *running) {
 	var p pace
-	var stuck int
+	var failed failedReads
 	for began := time.Now(); wait.Sleep(ctx, readPause); began = time.Now() {
 		led, committed := etcd.leads(), etcd.CommittedIndex()
-		if stuck++; etcd.read(ctx) == nil || etcd.CommittedIndex() > committed {
-			stuck = 0
-		}
-		if stuck == stuckReads {
-			stuck = 0
+		if etcd.read(ctx) == nil {
+			failed = failedReads{}
+		} else if failed.blameStreams(committed, etcd.CommittedIndex(), etcd.AppliedIndex()) {
 			go m.renewStreams(ctx, etcd)
 		}
 		p.note(time.Since(began)-readPause, led && etcd.leads(), func() bool {
@@ -50,6 +50,25 @@ func (m *server) keepPace(ctx context.Context, etcd *running) {
 			return true
 		})
 	}
+}
+
+// failedReads counts the failures in a row that a stalled stream could explain.
+type failedReads struct{ stuck, unanswered int }
+
+// blameStreams notes a failure, given the commit index before and after it, and reports whether to renew the streams.
+func (f *failedReads) blameStreams(before, after, applied uint64) bool {
+	f.stuck, f.unanswered = f.stuck+1, f.unanswered+1
+	if after > before {
+		f.stuck = 0
+	}
+	if applied < before { // the read waited for this member's own backlog
+		f.unanswered = 0
+	}
+	if f.stuck < stuckReads && f.unanswered < unansweredReads {
+		return false
+	}
+	*f = failedReads{}
+	return true
 }
 
 // isSpare reports whether enough others serve to make a quorum. If not, every write waits for this member whoever leads.

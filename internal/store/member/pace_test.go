@@ -35,3 +35,26 @@ func TestALeaderResignsOnceInASpellOfSlowReads(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedReadsRenewTheStreamsUnlessTheMemberIsOnlyBehindInApplying(t *testing.T) {
+	for name, c := range map[string]struct {
+		commits, backlog uint64 // during each read, and at its end
+		want             int
+	}{
+		"nothing arrives":             {0, 0, 3},
+		"commits arrive, but no read": {5, 0, 2},
+		"it works through a backlog":  {5, 100, 0},
+	} {
+		var failed failedReads
+		var got int
+		for read := range uint64(6) {
+			before := 1000 + read*c.commits
+			if failed.blameStreams(before, before+c.commits, before+c.commits-c.backlog) {
+				got++
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: %d renewals in 6 reads", name, got)
+		}
+	}
+}
