@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
@@ -34,7 +35,8 @@ func (p *Planner) Draining() bool { return p.stopping || p.self.Draining || p.Un
 // Drained reports whether a relay may exit after Stop: no room names it, or no other relay is
 // left to take them. Without the store, it waits only for its sessions.
 func (p *Planner) Drained(now time.Duration, sessions int) bool {
-	if !p.anyPeer(now, func(r detect.Report) bool { return !r.Draining }) {
+	lastResort := func(name string) bool { return p.lastResort(now, name) }
+	if !p.anyPeer(now, func(r detect.Report) bool { return !r.Draining }) && !slices.ContainsFunc(p.Peers.Watched(), lastResort) {
 		return sessions == 0 || now-p.heirSeen > detect.DeadAfter
 	}
 	p.heirSeen = now
