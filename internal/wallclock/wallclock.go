@@ -33,6 +33,8 @@ type Clock struct {
 
 	mu    sync.Mutex
 	peers map[string]reading
+	// tieBreaker is a peer that has left, but whose vote counts until another can decide between this node and its one peer.
+	tieBreaker string
 	// own is this node's clock when it was last looked at. Jump is what it has gained on the monotonic clock
 	// up to jumpedAt, and no peer has yet explained: it was set, or the machine was suspended.
 	own      reading
@@ -60,6 +62,12 @@ func (c *Clock) Observe(peer string, said time.Time, roundTrip time.Duration) {
 	}
 	c.explainJump(peer, said)
 	c.peers[peer] = reading{said, time.Now()}
+	if peer == c.tieBreaker {
+		c.tieBreaker = ""
+	} else if c.tieBreaker != "" && len(c.peers) > 2 {
+		delete(c.peers, c.tieBreaker)
+		c.tieBreaker = ""
+	}
 	if len(c.peers) > maxPeers {
 		delete(c.peers, c.oldest())
 	}
@@ -115,11 +123,22 @@ func (c *Clock) oldest() (name string) {
 	return name
 }
 
-// Retain drops the votes of peers that have left for good.
+// Retain drops the votes of peers that have left for good. If one peer stays, so does the latest of those votes, since two clocks cannot outvote a wrong one.
 func (c *Clock) Retain(isPeer func(string) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.peers, func(peer string, _ reading) bool { return !isPeer(peer) })
+	var name string
+	var latest reading
+	for peer, r := range c.peers {
+		if !isPeer(peer) {
+			if delete(c.peers, peer); r.at.After(latest.at) {
+				name, latest = peer, r
+			}
+		}
+	}
+	if c.tieBreaker = ""; name != "" && len(c.peers) == 1 {
+		c.tieBreaker, c.peers[name] = name, latest
+	}
 }
 
 // Alone reports whether no peer has voted.

@@ -58,6 +58,26 @@ func TestSilentPeersOutvoteAWrongClockUntilTheyAreForgotten(t *testing.T) {
 	})
 }
 
+func TestAForgottenPeerBreaksATieUntilAnotherVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := New(func() time.Time { return time.Now().Add(time.Hour) })
+		clock.Observe("a", time.Now(), 0)
+		clock.Observe("gone", time.Now(), 0)
+		for range 2 {
+			clock.Retain(func(peer string) bool { return peer != "gone" })
+			time.Sleep(2 * rememberFor)
+			clock.Observe("a", time.Now(), 0)
+			if lead := time.Until(clock.Now()); lead != 0 {
+				t.Errorf("beside one peer, it is %v ahead", lead)
+			}
+		}
+		clock.Observe("new", time.Now(), 0)
+		if _, agreeing := clock.Vote(); agreeing != 2 {
+			t.Errorf("%d clocks agree, of two peers", agreeing)
+		}
+	})
+}
+
 func TestTwoClocksThatDifferBySecondsCorroborateEachOther(t *testing.T) {
 	clock := New(time.Now)
 	clock.Observe("a", time.Now().Add(-30*time.Second), 0)
