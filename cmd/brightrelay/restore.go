@@ -33,20 +33,24 @@ func (c *restoreCommand) Run() error {
 		return fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err)
 	}
 	var total api.RestoreResult
-	var pending error
+	var unconfirmed []api.BackupPage
 	for rooms := range slices.Chunk(sound.Rooms, api.MaxRestoreRooms) {
-		result, err := c.restorePage(api.BackupPage{Rooms: rooms})
-		if api.CodeOf(err) == api.CodePending { // one relay must not keep the other pages from the store
-			pending = api.JoinPending(pending, err)
-		} else if err != nil {
+		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
+		page := api.BackupPage{Rooms: rooms, Run: rand.Text(), NoWait: len(unconfirmed) > 0}
+		result, isPending, err := c.storePage(page)
+		if err != nil {
 			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
+		}
+		if isPending {
+			unconfirmed = append(unconfirmed, page)
 		}
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 		total.Unreadable = append(total.Unreadable, result.Unreadable...)
 	}
-	if anyLeftOut { // waited for once, and not with every page
-		_, err := c.restorePage(originPage(sound.Origin))
-		if api.CodeOf(err) == api.CodePending {
+	pending := c.confirm(unconfirmed...)
+	if anyLeftOut {
+		err := c.confirm(originPage(sound.Origin))
+		if api.CodeOf(err) == api.CodePending && api.CodeOf(pending) == api.CodePending {
 			pending = api.JoinPending(pending, err)
 		} else {
 			pending = errors.Join(pending, err)
@@ -82,20 +86,30 @@ func (c *restoreCommand) giveOrigin(origin *store.Origin) (anyLeftOut bool, _ er
 	})
 }
 
-// restorePage counts a room as restored whichever of its tries stored it.
-func (c *restoreCommand) restorePage(page api.BackupPage) (api.RestoreResult, error) {
-	page.Run = rand.Text()
-	var stored api.RestoreResult
-	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+// storePage returns once a page is stored, though relays may have yet to confirm it.
+func (c *restoreCommand) storePage(page api.BackupPage) (_ api.RestoreResult, isPending bool, _ error) {
+	result, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 		result, err := client.Restore(ctx, page)
-		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Stored != nil && !page.Stored {
-			stored, page.Stored = *pending.Stored, true
-		}
-		if page.Stored {
-			result = stored
+		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Code == api.CodePending {
+			isPending = true
+			return *cmp.Or(pending.Stored, &result), nil
 		}
 		return result, err
 	})
+	return result, isPending, err
+}
+
+// confirm waits until stored pages are in force. It gives up at the first that outlasts --wait.
+func (c *restoreCommand) confirm(pages ...api.BackupPage) error {
+	for _, page := range pages {
+		page.Stored, page.NoWait = true, false
+		if _, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+			return client.Restore(ctx, page)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readBackup returns the rooms that can be restored, and says why each other cannot.

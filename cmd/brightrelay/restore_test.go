@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,11 +55,49 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: time.Second}, File: filepath.Join(t.TempDir(), "rooms.json")}
 	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
 
-	if result, _ := c.restorePage(api.BackupPage{Rooms: rooms[:2]}); result.Restored != 2 || result.Kept != 0 {
-		t.Errorf("its tries add up to %+v", result)
+	if result, _, _ := c.storePage(api.BackupPage{Rooms: rooms[:2], Run: "earlier"}); result.Restored != 2 || result.Kept != 0 {
+		t.Errorf("it counts %+v", result)
 	}
 	if err := c.Run(); api.CodeOf(err) != api.CodePending || len(stored) != len(rooms) {
 		t.Errorf("%d rooms are stored: %v", len(stored), err)
+	}
+}
+
+func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
+	for want, confirms := range map[string]bool{"store 0, hurry 1, hurry 2, wait 0": false, "store 0, hurry 1, hurry 2, wait 0, wait 1, wait 2": true} {
+		var calls []string
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
+			var page api.BackupPage
+			if json.NewDecoder(r.Body).Decode(&page) != nil {
+				w.WriteHeader(http.StatusNoContent) // it asks for the time
+				return
+			}
+			kind := "store"
+			if r.URL.Query().Has("wait") {
+				kind = "hurry"
+			} else if r.URL.Query().Has("stored") {
+				kind = "wait"
+			}
+			calls = append(calls, kind+" "+page.Rooms[0].ID[:1])
+			if kind == "wait" && confirms {
+				_ = json.NewEncoder(w).Encode(api.RestoreResult{})
+				return
+			}
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodePending, Stored: &api.RestoreResult{}})
+		}))
+		var rooms []room.Room
+		for i := range 2*api.MaxRestoreRooms + 1 {
+			rooms = append(rooms, room.New(fmt.Sprint(i/api.MaxRestoreRooms, "-", i), time.Now()))
+		}
+		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: 300 * time.Millisecond}, File: filepath.Join(t.TempDir(), "rooms.json")}
+		must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
+		err := c.Run()
+		node.Close()
+		if got := strings.Join(slices.Compact(calls), ", "); got != want || (err == nil) != confirms {
+			t.Errorf("got %s and %v, want %s", got, err, want)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
@@ -139,6 +140,31 @@ func TestAChangeStaysPendingUntilItIsApplied(t *testing.T) {
 		wantCode(t, "a removal after the "+name, r.RemoveMember(ctx, "a", "nobody"), CodePending)
 		r.cluster.stuck.Store(false)
 		must(t, change())
+	}
+}
+
+func TestAChangeThatIsNotStoredIsNotPending(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	r.lesson("a")
+	r.cluster.stuck.Store(true)
+	wantCode(t, "deletion", r.DeleteRoom(ctx, "a"), CodePending)
+	wantCode(t, "an addition", errOf(r.PutMember(ctx, "a", Member{ID: "late"})), CodeNotFound)
+	wantCode(t, "a budget", errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.01)})), CodeNotFound)
+
+	must(t, r.stores.Stores[0].AwaitRelaysOf(ctx, store.Origin{Relays: []string{"elder"}}))
+	err := errOf(r.PutMember(ctx, "missing", Member{ID: "late"}))
+	if CodeOf(err) != CodeUnavailable || !strings.Contains(err.Error(), "relays forget elder") {
+		t.Errorf("an addition to a room that an earlier store may have: %v", err)
+	}
+}
+
+func TestARestoreThatDoesNotWaitIsStoredAndNeverAcknowledged(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	page := BackupPage{Rooms: []room.Room{room.New("a", time.Now())}, NoWait: true}
+	wantCode(t, "restore", errOf(r.Restore(ctx, page)), CodePending)
+	must(t, errOf(r.Room(ctx, "a")))
+	if r.cluster.applied.Load() != 0 {
+		t.Error("it waited for the relays")
 	}
 }
 

@@ -91,6 +91,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
 	}
 	run, stored := r.URL.Query().Get("run"), r.URL.Query().Get("stored") == "true"
+	noWait := r.URL.Query().Get("wait") == "false"
 	c := callOf(r)
 	c.part = "" // of each room
 	ofRun := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: c.noted(s.Clock.Now()).Sent}
@@ -126,16 +127,18 @@ func (s *server) restore(r *http.Request) (any, error) {
 		default:
 			result.Restored++
 		}
-		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
+		if outcome.Err == nil && !noWait { // a kept room too, as this call may repeat one that was pending
 			applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), outcome.Room) })
 		}
 	}
-	var leftOut error
-	if page.Origin != nil {
-		leftOut = s.awaitLeftOut(r.Context())
+	var ofPage error
+	if noWait {
+		ofPage = Pending()
+	} else if page.Origin != nil {
+		ofPage = s.awaitLeftOut(r.Context())
 	}
 	applying.Wait()
-	if pending := JoinPending(append(waits, leftOut)...); pending != nil {
+	if pending := JoinPending(append(waits, ofPage)...); pending != nil {
 		pending.Stored = &result
 		return nil, pending
 	}

@@ -143,6 +143,9 @@ func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, e
 	if page.Stored {
 		query.Set("stored", "true")
 	}
+	if page.NoWait {
+		query.Set("wait", "false")
+	}
 	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?"+query.Encode(), page)
 }
 

@@ -72,11 +72,20 @@ func RelayAlive(sign string) *Error {
 
 // Pending is the answer to a change that these relays have yet to confirm.
 func Pending(relays ...string) *Error {
-	sentences := []string{"the change is stored, but a relay that may carry the room has not applied it yet; repeat the call"}
+	return waitingFor(relays, CodePending, "the change is stored, but a relay that may carry the room has not applied it yet; repeat the call")
+}
+
+// mayBeCarried is the answer to a change of a missing room, while these relays of an earlier store are not back.
+func mayBeCarried(relays []string) *Error {
+	return waitingFor(relays, CodeUnavailable, "this store has no such room, but a relay of the earlier store may carry it; repeat the call")
+}
+
+func waitingFor(relays []string, code Code, why string) *Error {
+	sentences := []string{why}
 	for _, relay := range relays {
 		sentences = append(sentences, fmt.Sprintf("It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay))
 	}
-	return &Error{Code: CodePending, Message: strings.Join(sentences, ". "), Relays: relays}
+	return &Error{Code: code, Message: strings.Join(sentences, ". "), Relays: relays}
 }
 
 // JoinPending makes one of the errors that are pending, which names all their relays. It is nil if none is.

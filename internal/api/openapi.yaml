@@ -159,6 +159,7 @@ paths:
       parameters:
         - {name: run, in: query, description: Any text that is new for each restore. A repeat with the same text counts what an earlier try stored as restored., schema: {type: string}}
         - {name: stored, in: query, description: For the repeat of a pending restore. It then only waits and adds no room., schema: {type: boolean}}
+        - {name: wait, in: query, description: With false the answer is pending as soon as the rooms are stored., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
       responses:

@@ -104,7 +104,7 @@ func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
 // deleteRoom keeps the record, closed, until its relays have applied that. So a
 // repeat after "pending" still knows whom to wait for.
 func (s *server) deleteRoom(r *http.Request) (any, error) {
-	closed, err := s.update(r, func(record *room.Room) error {
+	closed, err := s.remove(r, func(record *room.Room) error {
 		record.Close()
 		record.NoteRemoval(room.AnyoneElse, s.Clock.Now())
 		return nil
@@ -142,7 +142,7 @@ func (s *server) putMember(r *http.Request) (any, error) {
 }
 
 func (s *server) removeMember(r *http.Request) (any, error) {
-	_, err := s.update(r, func(record *room.Room) error {
+	_, err := s.remove(r, func(record *room.Room) error {
 		record.RemoveMember(r.PathValue("member"))
 		record.NoteRemoval(r.PathValue("member"), s.Clock.Now())
 		return nil
@@ -206,8 +206,29 @@ func (s *server) openRoom(r *http.Request) (room.Room, error) {
 
 // update changes the room that the path names, and waits until that is in force.
 // It waits even if nothing changed, as the call may repeat one that was pending.
-// For the same reason a closed room is "not found" only once its media has ended.
+// Nothing is stored for a room that is closed or missing, so that is never pending.
 func (s *server) update(r *http.Request, change store.Change, adds ...Member) (room.Room, error) {
+	record, err := s.upsert(r, func(record *room.Room) error {
+		if record.Revision == 0 || record.Closed {
+			return store.ErrNotFound
+		}
+		s.touch(record)
+		return change(record)
+	}, adds...)
+	if err == nil {
+		return record, s.awaitApplied(r.Context(), record)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		if pending := JoinPending(s.awaitLeftOut(r.Context())); pending != nil {
+			return record, mayBeCarried(pending.Relays)
+		}
+	}
+	return record, err
+}
+
+// remove is update for a change that a room's absence fulfils. Callers take "not found"
+// for done, so it is pending until the room's media has ended.
+func (s *server) remove(r *http.Request, change store.Change) (room.Room, error) {
 	var wasClosed bool
 	record, err := s.upsert(r, func(record *room.Room) error {
 		if record.Revision == 0 {
@@ -218,7 +239,7 @@ func (s *server) update(r *http.Request, change store.Change, adds ...Member) (r
 		}
 		s.touch(record)
 		return change(record)
-	}, adds...)
+	})
 	if err == nil {
 		err = s.awaitApplied(r.Context(), record)
 	} else if errors.Is(err, store.ErrNotFound) { // an earlier store may have had the room

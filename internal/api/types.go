@@ -147,6 +147,8 @@ type BackupPage struct {
 	Run string `json:"-"`
 	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.
 	Stored bool `json:"-"`
+	// NoWait has the answer be pending as soon as the rooms are stored. A node of 4f52032 or earlier waits all the same.
+	NoWait bool `json:"-"`
 }
 
 // RestoreResult counts the rooms of a BackupPage that were restored, and those
