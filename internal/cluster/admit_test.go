@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/pki"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -39,7 +40,7 @@ func TestAnOwnerTurnsNobodyAwayByARecordThatTheStoreHasNotConfirmed(t *testing.T
 
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	_, _, err := owner.Admit(ctx, token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, "tab")
+	_, _, err := owner.Admit(ctx, token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, "tab", protocol.Seen{})
 	if refusal := new(protocol.Error); errors.As(err, &refusal) || !errors.Is(err, store.ErrUnavailable) {
 		t.Errorf("a member is told: %v", err)
 	}
@@ -62,5 +63,32 @@ func TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile(t *testing.
 	j := &joiner{claims: token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, client: "tab"}
 	if r, err := c.join(t.Context(), []*joiner{j}, room.Room{}); err != nil || r.Owner != "other" {
 		t.Errorf("got %v, on %q", err, r.Owner)
+	}
+}
+
+func TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun(t *testing.T) {
+	keys, err := pki.Generate(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := New(Config{Keys: keys, Clock: wallclock.New(time.Now)})
+	stored := room.Room{Epoch: 5, Revision: 50, Owner: "owner", Clients: []string{"tab"}}
+	for _, seen := range []protocol.Seen{{}, {Epoch: 4, Revision: 99}, {Epoch: 5, Revision: 50}} {
+		if r := stored.Clone(); c.outrun(&r, seen) != nil || r.Tenure() != stored.Tenure() {
+			t.Errorf("%v has moved the room, or was refused", seen)
+		}
+	}
+	for _, seen := range []protocol.Seen{{Epoch: 5, Revision: 51}, {Epoch: 900, Revision: 1}} {
+		r := stored.Clone()
+		if refusal := c.outrun(&r, seen); refusal != nil || r.Epoch <= seen.Epoch || r.Owner != "" || !r.IsFormer("owner") {
+			t.Errorf("%v: got %v, and %+v", seen, refusal, r)
+		}
+		r.Owner = "next"
+		if refusal := c.outrun(&r, protocol.Seen{Epoch: r.Epoch, Revision: 51}); refusal == nil || !refusal.Final || r.Owner != "next" {
+			t.Errorf("a second time: got %v, and %+v", refusal, r)
+		}
+	}
+	if r := stored.Clone(); c.outrun(&r, protocol.Seen{Epoch: 1 << 60}) == nil || r.Tenure() != stored.Tenure() {
+		t.Errorf("an epoch beyond the clock gives %+v", r)
 	}
 }

@@ -12,6 +12,7 @@ import (
 type joiner struct {
 	claims  token.Claims
 	client  string
+	seen    protocol.Seen
 	refusal *protocol.Error // by the record as it was last read
 }
 

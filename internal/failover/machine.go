@@ -55,6 +55,11 @@ func New(now time.Duration, urls []string, random func() float64) *Machine {
 // Route is the route in force. Its owner has no ID until a node has answered.
 func (m *Machine) Route() protocol.Route { return m.route }
 
+// Seen is the highest route that a relay has sent. Each dial names it.
+func (m *Machine) Seen() protocol.Seen {
+	return protocol.Seen{Epoch: m.told.Epoch, Revision: m.told.Revision}
+}
+
 // Assumes reports whether that route is a guess, which no relay has confirmed yet.
 func (m *Machine) Assumes() bool { return m.assumed }
 

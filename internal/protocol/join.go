@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -52,6 +53,26 @@ type Join struct {
 	Connection string
 	// Unreached names an owner that the client has tried in vain.
 	Unreached string
+	// Seen is the highest route that a relay has sent during this stay, if any.
+	Seen Seen
+}
+
+// Seen is a route's place in the order of routes.
+type Seen struct {
+	Epoch    uint64
+	Revision int64
+}
+
+// After reports whether a client that has seen this ignores a route.
+func (s Seen) After(route Route) bool {
+	return Route{Epoch: s.Epoch, Revision: s.Revision}.After(route)
+}
+
+func parseSeen(text string) (Seen, error) {
+	before, after, _ := strings.Cut(cmp.Or(text, "0.0"), ".")
+	epoch, badEpoch := strconv.ParseUint(before, 10, 64)
+	revision, badRevision := strconv.ParseInt(after, 10, 64)
+	return Seen{epoch, revision}, cmp.Or(badEpoch, badRevision)
 }
 
 // URL returns the address to dial at the node with the given http or https base URL.
@@ -75,6 +96,9 @@ func (j Join) URL(base string) string {
 	}
 	if j.Unreached != "" {
 		query.Set("unreached", j.Unreached)
+	}
+	if j.Seen != (Seen{}) {
+		query.Set("seen", fmt.Sprintf("%d.%d", j.Seen.Epoch, j.Seen.Revision))
 	}
 	if rest, ok := strings.CutPrefix(base, "http"); ok {
 		base = "ws" + rest
@@ -123,5 +147,8 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "age must be a whole number of milliseconds")
 	}
 	join.Age = time.Duration(age) * time.Millisecond
+	if join.Seen, err = parseSeen(query.Get("seen")); err != nil {
+		return Join{}, NewError(CodeBadMessage, "seen must be a route's epoch and revision, such as 3.120")
+	}
 	return join, nil
 }

@@ -16,7 +16,7 @@ func handshake(query, subprotocols string) *http.Request {
 }
 
 func TestAJoinSurvivesTheHandshake(t *testing.T) {
-	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera", Features: Features{Adaptive: true, Copies: true}}
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera", Features: Features{Adaptive: true, Copies: true}, Seen: Seen{3, 120}}
 	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
 	if address != "wss://relay.example.com/v1/signal" {
 		t.Errorf("address = %s", address)
@@ -38,6 +38,7 @@ func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
 		{"client=12345678&tracks=screen,screen,screen", offered, "bad_message: tracks: a screen has at most 2"},
 		{"client=12345678&tracks=camera&presets=1", offered, "bad_message: presets"},
 		{"client=12345678&features=red", offered, "bad_message: features"},
+		{"client=12345678&seen=3", offered, "bad_message: seen"},
 		{"client=12345678&age=1.5", offered, "bad_message: age"},
 	} {
 		_, refusal := ParseJoin(handshake(test.query, test.subprotocols))

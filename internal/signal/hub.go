@@ -43,7 +43,7 @@ type Directory interface {
 	// Admit returns the room as the store has it now, after passing it to
 	// Hub.Apply. If this relay is the owner, the client is stored in it.
 	// A *protocol.Error goes to the client as it is.
-	Admit(ctx context.Context, claims token.Claims, client string) (room.Room, protocol.Route, error)
+	Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
 	// Complained says that a room's Presence has a complaint.
 	Complained(roomID string)
 	// Searched says that it has a member who is searching.

@@ -172,6 +172,11 @@ export class Failover {
     return this.#actions;
   }
 
+  /** The highest route that a relay has sent, as each dial names it. */
+  get seen() {
+    return this.#told === NO_ROUTE ? "" : `${this.#told.epoch}.${this.#told.revision}`;
+  }
+
   get #owner() {
     return this.#route.owner;
   }

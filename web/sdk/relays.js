@@ -227,7 +227,8 @@ export class Relays {
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
     const age = String(this.#age.ms);
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached });
+    const { seen } = this.#machine;
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {

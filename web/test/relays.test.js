@@ -149,6 +149,14 @@ test("each dial is older than the last, though the clock is set back, and counts
   assert.ok(ages[0] < ages[1] && ages[1] < 10_000 && ages[2] > 3_600_000, String(ages));
 });
 
+test("each dial names the highest route so far", async (t) => {
+  const world = await joined(t);
+  await world.socket("a").say({ ...ROUTE, route: { ...ROUTE.route, revision: 7 } }, ROUTE);
+  world.socket("a").dispatchEvent(new Event("close"));
+  await world.tick(20);
+  assert.deepEqual([world.sockets[0], world.socket("a")].map(({ url }) => url.searchParams.get("seen")), [null, "1.7"]);
+});
+
 test("state and views go once on every socket, a later one too", async (t) => {
   const world = await joined(t);
   const views = /** @type {const} */ ({ member: "ann", track: "camera", size: "off" });
