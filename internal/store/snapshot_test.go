@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -74,5 +75,29 @@ func TestAnEtcdFromASnapshotEndsANodeWhateverItsRevision(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 		return len(s.Failed()) > 0
+	})
+}
+
+func TestOneEndpointFromACopyWithTheSameClusterIDAndALaterRevision(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	put(t, c.Stores[0], "saved", "old", "")
+	stale := runCopy(t, c)
+	put(t, c.Stores[0], "saved", "new", "")
+	for range 10 {
+		put(t, stale.Stores[0], "foreign", "", "")
+	}
+	// The copy has no part in the vote, so that every run is alike.
+	lone := &front{}
+	lone.cut.Store(true)
+	s := external(t, lone.serve(t, stale), (&front{}).serve(t, c), (&front{}).serve(t, c))
+	storetest.AwaitReady(t, s)
+	lone.cut.Store(false)
+	s.PreferEndpoint(0)
+	got := get(t, s, "saved")
+	knownbug.Expect(t, "one-endpoint-from-a-snapshot", func(t testing.TB) {
+		if got.Owner != "new" {
+			t.Errorf("it reads %+v", got)
+		}
 	})
 }

@@ -13,6 +13,7 @@ The node then releases the room, as it does one whose relays are dead, and place
 That happens to a room once in a node's run, so a liar cannot keep it moving. A second such claim, or one beyond the clock, gets the final `bad_token`.
 
 **Test.** `TestALessonPlaysAgainAfterAStoreOfOneStartsFromAnOldDisk` in `internal/lab/control`, `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/cluster`, and "each dial names the highest route so far" in `web/test/relays.test.js`.
+`TestAClientThatNamesNoRouteIsSentAHigherOneAfterAnOldDisk` in `internal/node` plays an earlier client, and is expected to fail.
 
 **Cost.** One more query parameter, which older relays ignore. A member who lies can make their own lesson reconnect once after each start of a node.
 
