@@ -2,32 +2,45 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 // An external etcd that is restored from a snapshot goes back in the same way.
 func TestALessonPlaysAgainAfterAStoreOfOneStartsFromAnOldDisk(t *testing.T) {
-	s := startShell(t, 1)
-	node := s.local.Nodes[0]
+	s := startShell(t, 2)
+	member, other := s.local.Nodes[0], s.local.Nodes[1]
+	must(t, s.insist(t.Context(), func(ctx context.Context, node *api.Client) error {
+		_, err := node.PutRoom(ctx, "lesson", api.RoomChange{Members: []api.Member{{ID: "tutor", Role: room.Tutor}, {ID: "pupil"}}})
+		return err
+	}))
+	must(t, member.SaveDisk())
 	lesson, err := startCall(t.Context(), s.target, "lesson")
 	defer lesson.end()
 	must(t, err)
-	must(t, node.SaveDisk())
-	for i := range 400 { // more than the clients' dials could make up for
+
+	ownerOtherThan := func(name string) (owner string) {
 		must(t, s.insist(t.Context(), func(ctx context.Context, node *api.Client) error {
-			_, err := node.PutRoom(ctx, fmt.Sprint("other", i), api.RoomChange{})
+			r, err := node.Room(ctx, "lesson")
+			if owner = r.Owner; err == nil && (owner == name || owner == "") {
+				err = notYet("the owner is %q", owner)
+			}
 			return err
 		}))
+		return owner
 	}
-	// After the first restart, the clients have a route of a later revision.
-	for _, disk := range []harness.Disk{harness.KeptDisk, harness.OldDisk} {
-		must(t, node.Restart(disk))
-		must(t, node.AwaitReady(t.Context()))
-		must(t, lesson.awaitAudio(t.Context()))
-	}
+	first := ownerOtherThan("")
+	s.expect("relays drain "+first, "")
+	ownerOtherThan(first)
+	must(t, lesson.awaitAudio(t.Context()))
+
+	other.Kill()
+	must(t, member.Restart(harness.OldDisk))
+	must(t, other.Restart(harness.KeptDisk))
+	s.awaitReady()
+	must(t, lesson.awaitAudio(t.Context()))
 	must(t, lesson.removePupil(t.Context()))
 }
