@@ -166,6 +166,6 @@ func (c *claim) upkeep(now time.Duration) {
 			c.OnStarvedKeyframe(sub.repair.Opening())
 		}
 	}
-	c.Regain(c.down.repair.Underfunded())
+	c.Regain(c.down.repair.NeedsSmallKeyframes())
 	c.cast(now)
 }

@@ -15,6 +15,8 @@ The `removed` check knew this, but `budget` took the answer for an acknowledgeme
 **Fix:** under a restore that is pending on a relay, what that relay sends to devices from before the rebuild is held to the same budget by itself. All else shares one bucket as before,
 and so do those devices once a later change is acknowledged. Of four kept records, three failed before. All pass now, with the same count of resends checked, and up to 100.0% of a burst used.
 
+Two new rounds pass, of which the earlier judge fails one.
+
 **Test:** `TestOnlyADeviceThatAPendingRestoreLeftBehindHasItsOwnBucket` in `tools/audit/judge`. Seven of its eight cases are real violations, which must still fail.
 
 **Cost:** none. A person who uses both devices at such a time does have a burst on each.

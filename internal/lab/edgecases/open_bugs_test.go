@@ -25,6 +25,7 @@ rooms: [{name: pairs, count: 4, people: [{link: policed}, {link: clean, camera: 
 func TestPicturesResumeInTimeWhereKeyframesOftenFail(t *testing.T) {
 	for bug, file := range map[string]string{
 		"small-budget-resumes-late": underfundedPairs, // whose publishers follow no limit
+		"small-burst-and-short-age": hurriedClasses,   // the same
 		"slides-on-lossy-links-resume-late": `
 media: {client: sdk, adapts: true}
 rooms: [{name: class, count: 24, people: [{link: mobile15, screen: true}, {link: mobile15, count: 2}]}]`,

@@ -16,6 +16,12 @@ budget: {ratio: 0.08, burst_bytes: 1400}
 links: {far: {loss: 0.15, burst: 0ms, delay: 50ms}}
 rooms: [{name: pairs, count: 30, people: [{count: 2, link: far}]}]`
 
+// hurriedClasses have a ratio above their loss, but three packets of burst and the time for one try.
+const hurriedClasses = `
+budget: {ratio: 0.25, burst_bytes: 4000, max_age: 150ms}
+links: {far: {loss: 0.15, burst: 15ms, delay: 37ms}}
+rooms: [{name: class, count: 12, people: [{count: 3, link: far}]}]`
+
 // worstResume moves every room of a scenario, and returns milliseconds.
 func worstResume(t *testing.T, file string) float64 {
 	t.Helper()
@@ -39,5 +45,14 @@ rooms: [{name: pairs, count: 30, people: [{link: thin}, {link: clean, camera: fa
 				t.Errorf("the worst resume took %v ms", worst)
 			}
 		})
+	}
+}
+
+// At their full rate, these pictures stand for 85% of the time.
+func TestKeyframesShrinkWhereTokensCannotBeEarnedInTime(t *testing.T) {
+	t.Parallel()
+	frozen := playWith(t, "duration: 15s\nwarmup: 5s\nmedia: {adapts: true}"+hurriedClasses, sim.Options{}).Total.Frozen
+	if frozen == 0 || frozen > 0.76 {
+		t.Errorf("pictures stood for %.2f of the time", frozen)
 	}
 }

@@ -13,17 +13,31 @@ import (
 // frames late. journal/first-keyframe.md has the measurements.
 const smallRatio = 0.4
 
-// Underfunded reports whether a camera's usual keyframe would seldom arrive whole on this link, and the budget
+const (
+	usualKeyframe = 30_000 // bytes, of a camera
+	luckyLoss     = 0.04   // With less, such a keyframe often arrives whole.
+)
+
+// NeedsSmallKeyframes reports whether the budget cannot repair a camera's usual keyframe on this link. A ratio that
+// would pay for it is no help if the age limit leaves no time to earn it. The burst alone then has to, and
+// a keyframe often loses twice the mean.
+func (l *Link) NeedsSmallKeyframes() bool {
+	loss := l.path.Down.Expected()
+	return l.underfunded() ||
+		loss > luckyLoss && keyframe.TooFewTries(loss, l.path.RTT(), l.budget.MaxAge) && float64(l.budget.BurstBytes) < 2*loss*usualKeyframe
+}
+
+// underfunded reports whether a camera's usual keyframe would seldom arrive whole on this link, and the budget
 // could not repair it either: from what it may save up, or from what is earned until the age limit.
-func (l *Link) Underfunded() bool {
-	const usualKeyframe, keyframesEarned, luckyLoss = 30_000, 3, 0.04
+func (l *Link) underfunded() bool {
+	const keyframesEarned = 3
 	loss, ratio := l.path.Down.Expected(), l.budget.Ratio
 	return loss > luckyLoss && ratio < min(loss, smallRatio) && min(float64(l.budget.BurstBytes)/usualKeyframe, keyframesEarned*ratio) < loss
 }
 
 // KeepForKeyframe takes the size of the largest keyframe that would make a picture appear, or zero.
 func (l *Link) KeepForKeyframe(bytes int) {
-	l.openingTokens, l.keepsAll = 0, l.Underfunded() && !l.CarriesSmall
+	l.openingTokens, l.keepsAll = 0, l.underfunded() && !l.CarriesSmall
 	switch {
 	case l.keepsAll:
 		l.openingTokens = min(bytes, l.bucket.Depth())

@@ -1,0 +1,28 @@
+# A small burst with a short age limit leaves pictures standing
+
+**State:** partly fixed: for publishers that follow the relay's limit. It stays open for those that follow none, as the audit's do.
+
+**Found by:** the audit, in seed 740170.
+
+**How it showed:** two pictures stood for 4.0 and 3.3 s under `drop 12 A udp`, and in an earlier round one stood for 13.8 s.
+
+**Cause:** not that fault. The room had moved 2.5 s before the first freeze, and its relay was sound. It had a ratio of 0.25, a burst of 4,000 bytes and an age limit of 150 ms, with cameras at 1.5 Mbit/s.
+A keyframe there has about 25 packets. At 10 or 15% loss, the bucket holds three resends, and there is time for one try.
+
+- In the first freeze, five keyframes in a row failed. The publisher's allowance was then used up, so the last three requests came a second apart.
+- In the second, two failed, and the next came after 2.5 s. That fits [the limit on one viewer's requests](long-freeze-on-a-sound-relay.md), which has gained a reserve since. The record has no RTCP to prove it.
+- The 13.8 s have no record. By the script's times they ran on through two restarts of every node.
+
+The relay [slows a publisher](small-budget-resumes-late.md) whose keyframes it cannot repair, but did so only for a ratio below the loss. A higher ratio is no help if the tokens come after the age limit.
+
+**Fix:** it also does so where the age limit is under three round trips, and the burst is under twice what a usual keyframe loses (`Link.NeedsSmallKeyframes`).
+In `sim`, with that budget and twelve classes of three at 15% loss, runs with a resume over 3 s fell from 8 of 36 to 1, and the worst from 5.0 to 3.1 s.
+Pictures stand for 68% of the time, against 85%, and at 10% loss for 38%, against 55%. So such a budget is still a bad one.
+
+**Test:** `TestKeyframesShrinkWhereTokensCannotBeEarnedInTime` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
+Seed 740170 still shows it with the fix, at 3.1 and 3.6 s. The audit reports it under `resume` or `freezes`, since its rule for `unrepaired` takes this budget for just enough.
+
+**Cost:** such a viewer gets a little over half the video that they did. With publishers that follow no limit, 13 runs of 36 had a late resume, against 9. That may be chance.
+
+**What failed:** slowing for a small burst at any age limit took up to half of the rate at 400 ms, where resumes were in time anyway.
+Keeping every token for the first picture too gained nothing. At a round trip of 180 ms and an age limit of 400 ms, 2 runs of 10 are late with the fix, as without it.
