@@ -46,8 +46,7 @@ type subscription struct {
 
 func (c *claim) newSubscription(s *stream) *subscription {
 	d := c.down
-	earlier := d.peer.config.Numbering.viewed[s.ssrc]
-	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer(), index: earlier.index, decoded: earlier.decoded}
+	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer()}
 	sub.repair = d.repair.NewTrack(repair.Stream{
 		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Screen: s.isScreen(), Numbered: d.numbers(sub),
 	}, sub)

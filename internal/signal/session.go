@@ -22,7 +22,6 @@ type session struct {
 	// mirrored says that the owner negotiates the client's sessions on the standbys.
 	// Such a session does not end with its socket.
 	mirrored bool
-	keeps    bool // its client keeps the connection through a move
 	presets  bool
 	layout   track.Layout
 	features protocol.Features
@@ -48,8 +47,6 @@ type session struct {
 	paused       []pause
 	needs        *track.Needs // nil until the packet path has said
 	active       bool         // it is the owner's, not a standby's
-	served       bool         // it has been, in an earlier epoch
-	spare        bool         // it is kept, and the room has not named this relay since
 	connected    bool
 	ended        bool
 	identity     string // of its room
@@ -154,9 +151,6 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.Failed:
 		l.mediaFailed(s, event.Err)
 	case shard.VideoPaused:
-		if !s.active {
-			return // the room has moved since
-		}
 		s.paused = append(s.paused, video)
 		s.send(video.message(protocol.TypePaused))
 	case shard.VideoResumed:

@@ -1,6 +1,5 @@
 import { merger } from "./merge.js";
 import { Player } from "./player.js";
-import { trackOf } from "./reuse.js";
 
 /** @type {boolean | undefined} */
 let supported;
@@ -61,14 +60,14 @@ export class CanvasCover {
  * @param {RTCRtpReceiver} receiver
  * @param {(video: HTMLVideoElement, rtpTimestamp: number, receivedAt?: number) => void} onFrame
  */
-function play(receiver, onFrame) {
+function play({ track }, onFrame) {
   const player = new Player("video");
   const video = player.element;
   video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
     video.requestVideoFrameCallback(presented);
     if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp, receiveTime);
   });
-  player.set(trackOf(receiver));
+  player.set(track);
   return player;
 }
 

@@ -1,7 +1,6 @@
 import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
-import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
@@ -28,7 +27,7 @@ export class Encodings {
   wantsCover = false;
   /** @type {Cover | CanvasCover | undefined} */
   #cover;
-  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, at: number, since: number}[]} */
+  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, lease?: Lease, at: number, since: number}[]} */
   #frames = [];
   #lookedAt = 0;
   #source;
@@ -49,17 +48,17 @@ export class Encodings {
    * @param {Link} link
    */
   update(receivers, size, { loss, smallOffset, pageMs }) {
-    if (receivers.length !== this.#frames.length || this.#frames.some(({ track, lease }, i) => track !== trackOf(receivers[i]) || lease?.ended)) {
+    if (receivers.length !== this.#frames.length || this.#frames.some(({ receiver, lease }, i) => receiver !== receivers[i] || lease?.ended)) {
       this.close();
-      this.#frames = receivers.map((receiver) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
+      this.#frames = receivers.map((receiver) => ({ receiver, lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
       this.receiver = undefined;
     }
     const coverable = size === "large" && this.#source === "camera" && receivers.length > 1;
     const Maker = coverable && (loss || this.#cover) && (worker ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && loss);
-    const played = this.#frames.find(({ receiver, at }) => receiver === this.receiver && at > -Infinity)?.receiver;
+    const played = this.receiver;
     this.#choose(size);
-    // The picture that an unplayed one may have kept is old by the time it is played again. The first of all to come is played at once.
+    // The picture that an unplayed one may have kept is old by the time it is played again.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
     // A cover outlasts the loss, since each change of the element's track costs a gap.
     const [large] = this.#frames;
@@ -86,7 +85,7 @@ export class Encodings {
     const unseenMs = performance.now() - this.#lookedAt;
     this.#lookedAt += unseenMs;
     for (const frames of this.#frames) {
-      const at = latestSource(frames.receiver)?.timestamp ?? frames.at;
+      const at = frames.receiver.getSynchronizationSources()[0]?.timestamp ?? frames.at;
       if (at - frames.at > PAUSE_MS + unseenMs) frames.since = at;
       frames.at = at;
     }

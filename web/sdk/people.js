@@ -1,4 +1,3 @@
-import { latestSource } from "./reuse.js";
 import { assign, Seat } from "./seat.js";
 
 /** @import { Connection, Receivers } from "./connection.js" */
@@ -128,5 +127,5 @@ export class People {
 
 /** @param {Receivers} [receivers] */
 function isPlaying(receivers = {}) {
-  return Object.values(receivers).flat().some(latestSource);
+  return Object.values(receivers).flat().some((receiver) => receiver.getSynchronizationSources().length);
 }

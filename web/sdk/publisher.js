@@ -2,7 +2,7 @@ import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { MAY_KEEP_PICTURES } from "./withdrawn.js";
-import { IS_CHROMIUM, redStripper, worker } from "./worker.js";
+import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -18,7 +18,6 @@ import { IS_CHROMIUM, redStripper, worker } from "./worker.js";
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
- * @property {number} [bytesSent] as last seen
  * @property {string} [codec] the MIME type that it sends, since the last answer
  * @property {string} [applied] what it was last set to
  */
@@ -70,7 +69,6 @@ export class Publisher {
   #plain = false;
   #opening = true;
   #thin = false;
-  #resting = false;
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
@@ -116,33 +114,9 @@ export class Publisher {
    * @param {Output} output
    */
   send(output) {
-    this.#thin = this.#output && !this.#resting ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
+    this.#thin = this.#output ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
     this.#output = output;
-    this.#setResting(false);
     return this.#apply();
-  }
-
-  /**
-   * Sends nothing until the next `send`, which opens as on a new connection.
-   * @param {Devices} [devices] if they have changed
-   */
-  rest(devices) {
-    this.#output &&= { ...this.#output, devices: devices ?? this.#output.devices };
-    this.#opening = true;
-    this.#setResting(true);
-    return this.#apply();
-  }
-
-  /**
-   * Firefox sends a muted microphone's silence, of which a relay that has been left must get none.
-   * @param {boolean} resting
-   */
-  #setResting(resting) {
-    if (resting === this.#resting) return;
-    this.#resting = resting;
-    for (const { source, sender } of this.#lines.values()) {
-      if (source === "microphone" && redStripper) sender.transform = resting ? new RTCRtpScriptTransform(redStripper, "drop") : null;
-    }
   }
 
   /**
@@ -162,8 +136,7 @@ export class Publisher {
       const line = this.#lines.get(mid);
       if (!line) continue;
       // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
-      if (bytesSent > (line.bytesSent ?? 0)) this.#opening = false;
-      line.bytesSent = bytesSent;
+      if (bytesSent > 0) this.#opening = false;
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
@@ -198,7 +171,7 @@ export class Publisher {
    */
   #videoTrack(line) {
     const fed = MAY_KEEP_PICTURES && line.track && this.#output && globalThis.document;
-    const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
+    const device = fed || line.rank === 0 ? this.#source(line) : this.#sent(line);
     const track = line.rank > 0 ? this.#cloneOf(device) : device;
     return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
   }
@@ -252,16 +225,8 @@ export class Publisher {
   }
 
   /** @param {Line} line */
-  #device({ source }) {
+  #source({ source }) {
     return this.#carried(this.#output?.devices ?? NO_DEVICES)[source];
-  }
-
-  /**
-   * The device that an m-line may send.
-   * @param {Line} line
-   */
-  #source(line) {
-    return this.#resting ? null : this.#device(line);
   }
 
   /**
@@ -279,8 +244,7 @@ export class Publisher {
    */
   #orSilence(track) {
     const last = this.#microphone;
-    const mayBeSilent = this.#output && (!this.#resting || IS_CHROMIUM || redStripper);
-    if (!track && mayBeSilent && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
+    if (!track && this.#output && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
     last?.silence?.stop(); // it must not hold a device that has been released
     this.#microphone = track ? { of: track } : undefined;
     return track;

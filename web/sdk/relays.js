@@ -20,8 +20,6 @@ const TICK_MS = 100;
 const READ_STANDBYS_EVERY_MS = 250;
 /** A swamped device needs seconds to answer an offer. One that takes longer than this is stuck. */
 const LONGEST_ANSWER_MS = 10_000;
-/** These browsers are known to show an announced epoch. In another, a kept connection would need TCP for a takeover. */
-const KEEPS = /Chrome\/|Firefox\//.test(globalThis.navigator?.userAgent ?? "");
 
 /**
  * @typedef {object} RelayHooks
@@ -77,7 +75,6 @@ export class Relays {
    */
   constructor({ urls, token, forceTurn }, hooks) {
     this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
-    if (KEEPS) this.#machine.keepConnections();
     this.#token = token;
     this.#hooks = hooks;
     this.#reach = new Reach(forceTurn);
@@ -108,7 +105,6 @@ export class Relays {
     this.#devices = devices;
     this.#cameraBps = cameraBps;
     this.#tell(); // first, since a relay forwards no track that it takes for off
-    for (const connection of this.#connections.values()) connection.rest(devices);
     this.owner?.publish(this.#output);
     for (const socket of this.#sockets.values()) if (switched && this.#connections.get(socket.relay ?? "")?.id) socket.confirm();
   }
@@ -157,7 +153,7 @@ export class Relays {
     this.#age.advance();
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
-    for (const connection of this.#connections.values()) if (all || connection === this.owner || connection.straying) connection.read();
+    for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
     for (const socket of this.#sockets.values()) socket.showWork(now);
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
@@ -172,7 +168,7 @@ export class Relays {
     const actions = this.#machine.step(performance.now() - this.answeringMs, event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
     for (const action of actions) {
-      if (action.kind !== "use" || actions.some((other) => other.kind === "keep" && other.relay === action.relay)) continue;
+      if (action.kind !== "use") continue;
       this.#demand.moved();
       this.#connections.get(action.relay)?.publish(this.#output);
     }
@@ -204,10 +200,6 @@ export class Relays {
       case "close":
         this.#close(action);
         break;
-      case "keep":
-        if (this.owner?.relay === action.relay) this.owner = undefined;
-        this.#connections.get(action.relay)?.keep();
-        break;
       case "use":
         this.owner = this.#connections.get(action.relay);
         this.owner?.publish(this.#output);
@@ -234,9 +226,9 @@ export class Relays {
 
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
-    const [age, keeps] = [String(this.#age.ms), KEEPS ? "1" : ""];
+    const age = String(this.#age.ms);
     const { seen } = this.#machine;
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, connection, unreached, seen });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
@@ -255,10 +247,10 @@ export class Relays {
    * @param {RTCIceServer[]} [iceServers]
    */
   #open({ relay, connection: id }, iceServers = []) {
-    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause, epoch) => {
+    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause) => {
       if (kind === "heard" || kind === "up") this.#heardAt = performance.now();
       if (kind === "quiet") this.#standbysDue = 0;
-      this.#report({ kind, relay, epoch }, cause);
+      this.#report({ kind, relay }, cause);
       if (kind === "quiet" && this.#reach.addressLost(this.#heardAt)) this.#startOver();
     }));
   }

@@ -1,5 +1,3 @@
-import { latestSource } from "./reuse.js";
-
 /** About -35 dBov, which is above a quiet room. */
 const SPEAKING_LEVEL = 0.02;
 /** Bridges the gaps between words. */
@@ -25,7 +23,7 @@ export class Voice {
    * @param {number} now
    */
   listen(receiver, now) {
-    const { rtpTimestamp, audioLevel = 0 } = (receiver && latestSource(receiver)) ?? {};
+    const { rtpTimestamp, audioLevel = 0 } = receiver?.getSynchronizationSources()[0] ?? {};
     const level = rtpTimestamp === this.#packet ? 0 : audioLevel;
     if (level >= SPEAKING_LEVEL) this.#spokeAt = now;
     if (level > 0 && now - this.#soundedAt < RUN_MS) this.#soundedAfter = this.#lookedAt;

@@ -10,7 +10,7 @@ const START_WITHIN_MS = 3000;
 
 /** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
 export let worker;
-/** The same in a browser that cannot play RED, where it only strips the copies from the sound, or drops it. @type {Worker | undefined} */
+/** The same in a browser that cannot play RED, where it only strips the copies from the sound. @type {Worker | undefined} */
 export let redStripper;
 /** @type {Promise<void> | undefined} */
 let starting;
@@ -39,7 +39,7 @@ export function startWorker() {
  * @param {typeof merger} makeMerger
  */
 function serve(makeCopier, newest, makeMerger) {
-  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | "drop" | number}}} Transform */
+  /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
   /** @type {Map<number | undefined, Map<number, number>>} for each video receiver, when its last frames were whole, by RTP timestamp */
   const arrivals = new Map();
   /** Chromium may collect a new transformer that nothing refers to, and then no frame ever passes. @type {Map<unknown, object>} */
@@ -50,7 +50,6 @@ function serve(makeCopier, newest, makeMerger) {
     const { readable, writable, options } = transformer;
     const key = typeof options === "number" ? options : transformer;
     transformers.set(key, transformer);
-    if (options === "drop") return void readable.pipeTo(new WritableStream()).catch(() => {}).finally(() => forget(key));
     const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : copyAdder(options);
     readable.pipeThrough(new TransformStream({ transform: (frame, out) => (take(frame), out.enqueue(frame)) })).pipeTo(writable)
       .catch(() => {}).finally(() => forget(key));
