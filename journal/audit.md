@@ -376,3 +376,20 @@ The last runs with the list of faults, on 1bb331e and 431b0c3, each on 8 virtual
 | 402: all, on 431b0c3 | 30 | 804 | 0.38 s | 1.31 s | Pass |
 
 With four runs on slightly earlier builds, 6 of 317 `hurried` faults had a late resume.
+
+## Rounds with the excuses taken out
+
+Of the first 35 rounds with the stricter judge, on builds from 59cd8ac to a378329, 29 passed. One showed [the small budget's bug](bugs/small-budget-resumes-late.md), two [a mistake in the judge](loosened-checks.md), and three were stalled.
+They were too few to give a rate. On a quiet machine, 27 of 180 rounds on 4f52032 failed.
+
+| Check | Seeds, less 740000 |
+| --- | --- |
+| `unrepaired` | 1, 3, 9, 20, 24, 26, 29, 34, 38, 49, 59, 75, 78, 81, 91, 106, 136, 151, 177 |
+| `freezes` | 63, 70, 84, 94, 177 |
+| `resume` | 37, 43, 70, 170 |
+| `budget` | 170 |
+| `recovery` | 122 |
+| Inconclusive | 8, 46 |
+
+The `budget` violation came in 6 of 30 rounds once its episode was played alone, with other seeds for the links. The failures of `resume` in 37, 43 and 70 were not traced.
+Seed 740301 once had both direct clients play nothing of a reconnected member for 11 s, after a cut of 18 s. TCP's back-off is a guess.

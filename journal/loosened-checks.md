@@ -61,3 +61,16 @@ The same model read every other line that was changed or removed in an existing 
 | `TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf` | No video may pause, as before. Its floor on the load that is admitted fell from 0.55 to 0.5, with a fix that admits fewer lessons. The test is newer than ce391a4. |
 | A `state` with no body, and the roster's word on an absent microphone | The expected answers changed with the product's. Another malformed `state` is still refused. |
 | The rate of the stand-in's audio | Yes. It is timed by the video's stamps, since audio has none now, against the same bound. |
+
+## Tests that changed since 4f52032
+
+Models that wrote none of these changes read them, and did not run them. Changes that are not listed here are as strict, or stricter.
+
+| Test | How it differs |
+| --- | --- |
+| `TestAMemberThatIsCutOffDuringARebuildYields` | It no longer founds a store with a member absent, which [the new rule](bugs/four-blank-disks.md) forbids. Its assertions are the same. |
+| `TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt` | It must now pass, but one of its two leaves is posted and no longer said on a socket. |
+| `reach_test.go` in `internal/node` | It must now pass, with the same 10 s for a join. The relay may take several rounds of lessons to become unfit, where it had one. |
+| `TestEveryFastFlapIsFoundOutInTime` | It must now pass, on more links and phases. A proof by silences counts too. |
+| `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` | It seats two members in place of one, since a tutor alone is [now booked for sound only](bugs/waiting-tutors-close-cluster.md). |
+| The stand-ins' measure of a resume | A stall that ends on the camera's other encoding is no longer charged to a resume. Figures from before cc7a9ea cannot be compared with later ones. |

@@ -36,5 +36,22 @@ The relay's side held. A model-run tester saw no repeated index in 1.42 million 
    empties the tile because the kept track is still live, and the player attaches at once because it is not muted.
 3. A reused connection resumed about 0.7 s later than a new standby's in Firefox. The cause is unknown.
 
-The second hurts every failover to cure a rare one, so the change is out until those are mended. It would also leave the bug open where the next relay has restarted or is new to the room, as is usual with four relays or more, and for members on TURN.
+The second hurts every failover to cure a rare one, so the change was taken out. It would also leave the bug open where the next relay has restarted or is new to the room, as is usual with four relays or more, and for members on TURN.
 The audit's clients do not ask for kept connections, and would have to.
+
+## The second attempt, also taken out
+
+It is 899ec60, and the commit after it takes it out. This file, as of that commit, has its rules, tests and costs.
+
+All three bugs above were mended, each with a browser test. The flood was [an older bug](firefox-floods-after-off.md), and its fix stays. The black picture came from tracks that outlived their epoch, and the late one from
+the earlier epoch's frames, which made the SDK grow its buffer too soon. `npm run faults -- --moment after-takeover` then had 0 of 28 resumes over 3 s, with Firefox and hidden tabs.
+
+Two more bugs followed:
+
+4. With five nodes split two from three, a former owner that had not heard of the move went on sending for 15 s: 8,299 of 246,197 packets. Closing a kept connection that still brings packets mended that (0 of 530,505).
+5. **Not mended.** A model-run outside test found that Firefox's audio timestamps go back on a kept connection, under the same SSRC: by 16 s in one trace. Listeners drop packets that are up to about 5 s behind.
+   On clean links, sound came back after up to 6.5 s in 5 of 6 reuses when the microphone had been switched meanwhile. It took 3.8 s in one run with no switch, an epoch of 11 s and a rest of 8.6 s. Without kept connections it takes 0.7 s at most.
+   Firefox probably makes its send stream anew when `#setResting` changes the transform, or `#orSilence` the track.
+
+The fifth breaks on clean links the very promise that the change is for. Two cures are untried: Firefox does not ask for kept connections, or its audio sender keeps one transform and one track for life.
+Mixed releases, and members who come or go between two epochs, were not tested.
