@@ -32,3 +32,20 @@ func TestARelayThatHasItsCoresOrCouldHaveThemLetsACrowdInAtFullPace(t *testing.T
 		t.Errorf("%v, %v and %v cores are left", busy, idle, squeezed)
 	}
 }
+
+func TestTimeOfLowerPriorityWorkIsLeftToARelay(t *testing.T) {
+	// In a second, the relay used a tenth of the core and a job with a positive nice value all but a tick of the rest.
+	const used, stat = 0.1, "cpu0 5 89 5 1 0 0\n"
+	times := Times{Elapsed: Window, Awake: Window / 10, CPU: Window / 10, Queued: Window / 10, Overslept: Window / 10, Rivals: Window / 10}
+	for nice, yields := range map[string]bool{"0": true, "-10": true, "5": false, "unknown": false} {
+		idle, _ := Idle(fstest.MapFS{
+			"proc/stat":        {Data: []byte(stat)},
+			"proc/self/status": {Data: []byte("Cpus_allowed_list:\t0\n")},
+			"proc/self/stat":   {Data: []byte("7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 5 5 0 0 20 " + nice + " 9 0 100\n")},
+		})
+		left := Left(1, used, idle.Seconds())
+		if priced := times.Priced(1 - left); (left > 0.99) != yields || (priced == times.CPU) != yields {
+			t.Errorf("a relay at nice %s is left %.2f of the core, and pays %v for %v", nice, left, priced, times.CPU)
+		}
+	}
+}
