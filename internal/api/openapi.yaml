@@ -340,6 +340,7 @@ components:
           properties:
             store: {type: string}
             relays: {type: array, items: {$ref: "#/components/schemas/ID"}}
+            urls: {type: object, additionalProperties: {type: string}, description: By relay. One that still answers there cannot be forgotten.}
     RestoreResult:
       type: object
       additionalProperties: false

@@ -95,7 +95,11 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err != nil {
 		return err
 	}
-	entry := store.Relay{Name: relay}
+	url, err := c.config.Store.LeftOutURL(ctx, relay)
+	if err != nil {
+		return err
+	}
+	entry := store.Relay{Name: relay, URL: url}
 	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
 		entry = entries[i]
 	} else if len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {

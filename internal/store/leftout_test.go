@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -22,9 +23,10 @@ func TestARelayOfAnotherStoreIsAwaitedOnceAndTheNextBackupNamesIt(t *testing.T) 
 	expect("after a backup of this store")
 
 	earlier := store.Origin{Store: "earlier", Relays: []string{"back", "gone", "away"}}
+	earlier.URLs = map[string]string{"back": "https://old", "gone": "https://gone", "away": "https://away"}
 	must(t, s.AwaitRelaysOf(ctx, earlier))
 	expect("after a backup of another", "away", "back", "gone")
-	_, err := s.UpdateRelay(ctx, "back", func(*store.Relay) error { return nil })
+	_, err := s.UpdateRelay(ctx, "back", func(r *store.Relay) error { r.URL = "https://new"; return nil })
 	must(t, err)
 	must(t, s.StopAwaiting(ctx, "gone"))
 	must(t, s.AwaitRelaysOf(ctx, earlier))
@@ -37,6 +39,9 @@ func TestARelayOfAnotherStoreIsAwaitedOnceAndTheNextBackupNamesIt(t *testing.T) 
 	for _, origin := range []store.Origin{live, *salvaged.Origin} {
 		if origin.Store != s.Identity() || !slices.Equal(origin.Relays, []string{"back", "away"}) {
 			t.Errorf("a backup has %+v", origin)
+		}
+		if !maps.Equal(origin.URLs, map[string]string{"back": "https://new", "away": "https://away"}) {
+			t.Errorf("a backup has the URLs %v", origin.URLs)
 		}
 	}
 }

@@ -28,9 +28,9 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	}
 	ignore := func(error) {} // badKeys has them
 	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
-	relays := append(registeredIn(found.Responses[1].GetResponseRange().Kvs), decodeLeftOut(firstIn(found.Responses[2]), ignore).Awaited...)
+	registry, awaited := found.Responses[1].GetResponseRange().Kvs, decodeLeftOut(firstIn(found.Responses[2]), ignore)
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: &Origin{origin{label: labelIn(found)}.identity().name, relays},
+		Origin: new(originOf(origin{label: labelIn(found)}.identity().name, registry, awaited)),
 	}, slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...)))), nil
 }

@@ -13,6 +13,6 @@ If the fifth comes back with rooms, all wait for the operator, who salvages it. 
 
 **Test:** `TestFourEmptyDisksDoNotOutvoteTheAbsentFifth` in `internal/store`, and `TestOnlyTheFirstFoundsAStoreAndOnlyIfAllArePresent` in `internal/store/member`.
 
-**Cost:** the first start and the rebuild of five members wait for all five. A machine that is gone is replaced under its name, or left out of a new `--store-members`.
+**Cost:** the first start and the rebuild of five members wait for all five. A machine that is gone is replaced under its name, or all get a new `--store-members`, which must have 1, 3 or 5 names.
 
 **What failed:** we had thought that this rule would keep a rebuild waiting for good. But a rebuild empties every disk, so it is free to change the list of members.
