@@ -170,3 +170,25 @@ func TestAClientsOwnBadLinkMakesNoProofAndFewProbes(t *testing.T) {
 		}
 	}
 }
+
+// With one queue, the standby's probes share the losses of the media's flow. A queue for each flow serves them first.
+func TestAClientsOwnFullQueueMakesNoProofIfItsRouterQueuesByFlow(t *testing.T) {
+	const dropped = 0.3
+	play := func(t testing.TB, toStandby func(seed uint64) link) {
+		for seed := range uint64(10) {
+			p := ordinary(loses(dropped, seed), toStandby(seed))
+			p.silencesCount, p.seed = true, seed
+			if after, _ := p.play(10 * time.Second); after > 0 {
+				t.Errorf("seed %d: a sound owner is proven to fail after %v", seed, after)
+			}
+		}
+	}
+	t.Run("one queue", func(t *testing.T) {
+		play(t, func(seed uint64) link { return loses(dropped, seed+100) })
+	})
+	t.Run("a queue for each flow", func(t *testing.T) {
+		knownbug.Expect(t, "router-that-queues-by-flow", func(t testing.TB) {
+			play(t, func(seed uint64) link { return loses(0, seed) })
+		})
+	})
+}
