@@ -354,3 +354,21 @@ func TestAnOvertakenDeletionLeavesAnUnreadableRoomAlone(t *testing.T) {
 	}
 	held.expect("its repeat", held.call("DELETE rooms/a", ""), http.StatusNoContent)
 }
+
+func TestAnOvertakenCallUndoesNothingOnceItsRivalIsForgotten(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	paused := r.listen()
+	held := r.connect(paused)
+	held.deadline = time.Now().Add(time.Hour).Format(time.RFC3339)
+	held.write(held.text("PUT rooms/a/members/late", ""))
+	time.Sleep(2 * together)
+	must(t, errOf(r.PutMember(t.Context(), "a", Member{ID: "late"})))
+	must(t, r.RemoveMember(t.Context(), "a", "late"))
+	for i := range 2 * room.MaxMembers {
+		r.setRatio("a", float64(i+1)/100)
+	}
+	paused.Start()
+	held.expect("the held addition", held.status(), http.StatusServiceUnavailable)
+	held.expect("its repeat", held.call("PUT rooms/a/members/late", ""), http.StatusCreated)
+}

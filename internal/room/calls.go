@@ -23,6 +23,8 @@ type Call struct {
 	Refused bool `json:"refused,omitempty"`
 }
 
+func (c Call) changed() bool { return !c.Refused }
+
 func (c Call) mayUndo(other Call) bool {
 	return c.ID != other.ID && !other.Refused && (c.Part == other.Part || c.Part == "" || other.Part == "")
 }
@@ -36,13 +38,27 @@ func (calls *Calls) Note(call Call, now time.Time) {
 		call.Sent = (*calls)[i].Sent
 	}
 	call.Sent = call.Sent.UTC()
+	forgotten := calls.forgottenUntil()
 	kept := append(slices.DeleteFunc(*calls, func(c Call) bool { return c.ID == call.ID || now.Sub(c.Sent) > keepRemovalsFor }), call)
 	alike := func(c Call) bool { return c.Refused == call.Refused }
 	if len(slices.DeleteFunc(slices.Clone(kept), func(c Call) bool { return !alike(c) })) > maxCalls {
 		oldest := slices.IndexFunc(kept, alike)
 		kept = slices.Delete(kept, oldest, oldest+1)
 	}
+	// Changes are not always stored in the order of their dates, and the oldest must stand for all that went before it.
+	if i := slices.IndexFunc(kept, Call.changed); i >= 0 && between(forgotten, kept[i].Sent, now.Add(MaxSkew)) {
+		kept[i].Sent = forgotten
+	}
 	*calls = kept
+}
+
+// forgottenUntil is the latest date that a change which was pushed out can have had. It is zero while the list has room.
+func (calls Calls) forgottenUntil() time.Time {
+	changes := slices.DeleteFunc(slices.Clone(calls), func(c Call) bool { return c.Refused })
+	if len(changes) < maxCalls {
+		return time.Time{}
+	}
+	return changes[0].Sent
 }
 
 // Has reports whether a call with this ID is remembered.
@@ -50,9 +66,10 @@ func (calls Calls) Has(id string) bool {
 	return slices.ContainsFunc(calls, func(c Call) bool { return c.ID == id })
 }
 
-// RivalBetween reports whether a call that this one may undo was sent in that time.
+// RivalBetween reports whether a call that this one may undo was sent in that time. Any forgotten change may have been one.
 func (calls Calls) RivalBetween(call Call, from, to time.Time) bool {
-	return slices.ContainsFunc(calls, func(c Call) bool { return call.mayUndo(c) && between(c.Sent, from, to) })
+	return between(calls.forgottenUntil(), from, to) ||
+		slices.ContainsFunc(calls, func(c Call) bool { return call.mayUndo(c) && between(c.Sent, from, to) })
 }
 
 // CopyBetween reports whether a copy of this call was sent in that time, and was either

@@ -29,3 +29,21 @@ func TestRefusalsAndChangesDoNotPushEachOtherOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAForgottenChangeStillBarsEarlierCalls(t *testing.T) {
+	now := time.Now()
+	removed, held := now.Add(-2*time.Second), Call{ID: "held", Part: "members/ann"}
+	for name, sent := range map[string]time.Time{"later": now.Add(-time.Second), "held too": now.Add(-4 * time.Second)} {
+		var calls Calls
+		calls.Note(Call{ID: "removal", Part: held.Part, Sent: removed}, now)
+		for i := range 3 * maxCalls {
+			calls.Note(Call{ID: fmt.Sprint(i % (maxCalls + i/(2*maxCalls))), Part: "budget", Sent: sent}, now)
+			if !calls.RivalBetween(held, removed.Add(-time.Second), now) {
+				t.Fatalf("after %d changes that were %s, the removal can be undone", i+1, name)
+			}
+		}
+		if calls.RivalBetween(held, now.Add(-time.Second/2), now) {
+			t.Errorf("changes that were %s bar a call that followed them all", name)
+		}
+	}
+}

@@ -12,6 +12,6 @@
 
 **Test.** `TestAnOvertakenCallUndoesNothingWithinItsDeadline` in `internal/api`.
 
-**Cost.** Of two callers who change the same thing at about the same time, the earlier may get one `unavailable`.
+**Cost.** Of two callers who change the same thing at about the same time, the earlier may get one `unavailable`. A model-run outside test counted such refusals of plain calls with deadlines: 1.4% with 3 writers of one budget, 23% with 24, and 10% with 7 writers of members beside a `PUT` of the room that changes nothing. 4f52032 refused none. That was one run, on busy cores.
 
 **What failed.** Noting the twin cannot be the cure, since it is most often `unavailable` because nothing could be stored. A copy that is still on its way to the machine looks like a new call, so the manual says to wait for the deadline there too.
