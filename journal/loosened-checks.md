@@ -74,3 +74,6 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | `TestEveryFastFlapIsFoundOutInTime` | It must now pass, on more links and phases. A proof by silences counts too. |
 | `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` | It seats two members in place of one, since a tutor alone is [now booked for sound only](bugs/waiting-tutors-close-cluster.md). |
 | The stand-ins' measure of a resume | A stall that ends on the camera's other encoding is no longer charged to a resume. Figures from before cc7a9ea cannot be compared with later ones. |
+| `sent()` in `web/test/choice.test.js` | It ignores video tracks with no label, so it would miss a canvas that is left on a Firefox sender. It now first asserts that real devices are seen. |
+| `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | It counts one try, where it summed several, and nothing checks the command's printed total. |
+| The audit's `budget` | A device that a pending restore left behind has [its own bucket](bugs/two-buckets-in-a-rebuild.md). That is as strict as the promise. |

@@ -1,11 +1,11 @@
 # A direct client lacked a voice 25 s after the faults had ended
 
-**State:** open, and not traced. It was seen once and no record was kept, so no test plays it.
+**State:** open, and not traced. It was seen twice and no record was kept, so no test plays it.
 
 **Found by:** the audit, in seed 740122 on 4f52032.
 
 **How it showed:** `room4/m2 (lacks a voice; the owner last spoke at 64.8s)`, at 66.7 s. The wait had begun after a flapping `drop * R` with `chg`, or after the `remake` that follows it.
-One replay passed, and so did the first half of the script on 30 seeds.
+One replay passed, and so did the first half of the script on 30 seeds. On 028fd79, seed 750003 had the same message for room1/m2 and room1/m3. Whether those are direct clients was not checked.
 
 **Cause:** unknown. In that lesson m1 and m2 are [direct clients](../../docs/protocol.md#direct-sessions-with-the-standby). The message says that m2 had media connections with the owner and the standby,
 that its socket was alive 1.9 s before, and that nobody else lacked anything at that look. There are two guesses:

@@ -45,9 +45,11 @@ let latestRefresh = 0;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 
+class Unanswered extends Error {}
+
 /** @param {string} path */
 async function get(path) {
-  const unanswered = () => Promise.reject(new Error("This node does not answer. Try another node's page."));
+  const unanswered = () => Promise.reject(new Unanswered("This node does not answer. Try another node's page."));
   // No key has a character that a header cannot carry.
   const response = /^[ -~]+$/.test(key)
     && (await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` }, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) }).catch(unanswered));
@@ -61,13 +63,14 @@ async function get(path) {
 }
 
 /**
- * For a failed refresh: takes away the figures that it would have replaced.
+ * For a failed refresh: takes away the figures that it would have replaced. If the node has stopped answering, those from its last answer are old too.
  * @param {string[]} selectors
  */
 function clearing(...selectors) {
   const mine = latestRefresh;
   return (/** @type {Error} */ error) => {
-    if (mine === latestRefresh) for (const selector of selectors) find(selector, HTMLElement).replaceChildren();
+    const old = error instanceof Unanswered ? [...selectors, "#relays", "#rooms"] : selectors;
+    if (mine === latestRefresh) for (const selector of old) find(selector, HTMLElement).replaceChildren();
     throw error;
   };
 }
