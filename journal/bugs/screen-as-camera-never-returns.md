@@ -1,16 +1,16 @@
-# The camera does not come back after a captured screen in its place has ended
+# The camera did not come back after a captured screen in its place had ended
 
-**State:** open. It came with 39171ae, which keeps a blur in place of the bare camera.
+**State:** fixed. It came with 39171ae, which keeps a blur in place of the bare camera, and was in no release.
 
 **Found by:** a model-run outside test of the fix that it names.
 
-**How it showed:** in Chromium, `setCamera(displayTrack)`, the captured tab is closed, and every `setCamera(true)` rejects with `camera_missing` (3 of 3; 0 of 2 before). `setScreen` is not affected.
+**How it showed:** in Chromium, `setCamera(displayTrack)`, the captured tab is closed, and every `setCamera(true)` rejected with `camera_missing` (3 of 3; 0 of 2 before). `setScreen` was not affected.
 
-**Cause:** `web/sdk/devices.js` takes any track with no `groupId` for the page's own effect, also one with a `displaySurface`.
+**Cause:** `web/sdk/devices.js` asked twice whether a track is itself a capture, and the second time forgot `displaySurface`. So it took a screen for the page's own effect.
 
-**Fix:** none yet. Untried: leave out tracks with a `displaySurface`. Calling the ended track's `stop()` first avoids it.
+**Fix:** it asks once.
 
-**Test:** none yet.
+**Test:** "the camera comes back after a capture that stood in for it has ended" in `web/test/devices.test.js`.
 
 **Cost:** none.
 

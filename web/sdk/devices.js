@@ -172,9 +172,9 @@ export class Device {
     if (own?.readyState === "live") {
       // The page may make its track from ours, as a blur does. One that is a capture itself needs no other.
       const { groupId, displaySurface } = own.getSettings();
-      const isOurs = own === this.#opened?.track;
-      if (!isOurs && (groupId || displaySurface)) this.#stop();
-      if (own !== this.#mask?.track) this.#mask = this.#kind === "camera" && !isOurs && !groupId ? new Mask(own) : undefined;
+      const [isOurs, isCapture] = [own === this.#opened?.track, Boolean(groupId || displaySurface)];
+      if (!isOurs && isCapture) this.#stop();
+      if (own !== this.#mask?.track) this.#mask = this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own) : undefined;
       return this.#air(own, { id, own });
     }
     let opened = this.#opened;

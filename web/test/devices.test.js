@@ -217,6 +217,16 @@ test("a blur that has ended with the camera gives way to the bare camera only on
   }
 });
 
+test("the camera comes back after a capture that stood in for it has ended", async () => {
+  for (const settings of [{ displaySurface: "browser" }, { groupId: "usb" }]) {
+    const [device, own] = [new Device("camera", () => {}), Object.assign(ownTrack("camera"), { getSettings: () => settings })];
+    await device.set(own);
+    end(own);
+    await device.set(true);
+    assert.equal(device.track?.label, "default", JSON.stringify(settings));
+  }
+});
+
 test("a blur outlasts a camera that is picked while it is off, or that never came on", async () => {
   for (const calls of [[false, "second", true], ["gone", false, true], ["gone", "busy", false, true]]) {
     const { device, own } = await withEffect("camera");
