@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"os"
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
@@ -23,7 +23,7 @@ func (s *sharing) left(now time.Duration, cores float64) float64 {
 	defer s.mu.Unlock()
 	if elapsed := now - s.at; elapsed >= capacity.Window {
 		used := readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
-		idle, known := capacity.Idle(os.DirFS("/"))
+		idle, known := capacity.Idle(procfs.DefaultMountPoint)
 		if s.taken = 0; known && s.at != 0 {
 			s.taken = cores - capacity.Left(cores, float64(used-s.used)/float64(elapsed), float64(idle-s.idle)/float64(elapsed))
 		}
