@@ -12,14 +12,19 @@ import { Tab } from "./lib/tab.js";
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
+/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string}} Options */
 
 /**
- * Runs in a page, and joins. Its camera draws the time as 24 bars.
- * @param {{urls: string[], token: string, camera?: boolean, hint?: string, policy?: string}} options
+ * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars. AV1 now and then leaves a block
+ * as it was (journal/bugs/av1-wrong-blocks.md), so each row has the bits in other places, and most rows decide.
+ * @param {{urls: string[], token: string, epoch: number} & Options} options
  */
-async function join({ urls, token, camera = false, hint = "detail", policy }) {
+async function join({ urls, token, epoch, camera = false, hint = "detail", rows = 5, policy }) {
   const [BITS, WIDTH, HEIGHT] = [24, 480, 270];
-  const time = () => Date.now() % 2 ** BITS;
+  const time = () => Date.now() - epoch;
+  /** @type {(bit: number, row: number) => number} */
+  const column = (bit, row) => (bit + 5 * row) % BITS;
+  const upTo = (/** @type {number} */ length) => Array.from({ length }, (_, i) => i);
   const newPen = (/** @type {number} */ width, /** @type {number} */ height) =>
     /** @type {CanvasRenderingContext2D} */ (Object.assign(document.createElement("canvas"), { width, height }).getContext("2d", { willReadFrequently: true }));
   if (policy) document.head.append(Object.assign(document.createElement("meta"), { httpEquiv: "Content-Security-Policy", content: policy }));
@@ -70,26 +75,29 @@ async function join({ urls, token, camera = false, hint = "detail", policy }) {
   };
   /** @type {Shown[]} */
   const shown = [];
-  const reader = newPen(BITS * 4, 1);
+  const reader = newPen(BITS * 4, rows);
   /** @param {CanvasImageSource} picture */
   function captureTime(picture) {
-    reader.drawImage(picture, 0, 0, BITS * 4, 1);
-    const { data } = reader.getImageData(0, 0, BITS * 4, 1);
-    return Array.from({ length: BITS }, (_, bit) => Number(data[16 * bit + 8] > 128) << bit).reduce((a, b) => a + b);
+    reader.drawImage(picture, 0, 0, BITS * 4, rows);
+    const { data } = reader.getImageData(0, 0, BITS * 4, rows);
+    const votes = (/** @type {number} */ bit) => upTo(rows).filter((row) => data[16 * (BITS * row + column(bit, row)) + 8] > 128).length;
+    return upTo(BITS).reduce((sum, bit) => sum + (Number(votes(bit) > rows / 2) << bit), 0);
   }
-  /** @param {MediaStreamTrack} track */
+  /** @type {Map<MediaStreamTrack, object>} */
+  const processors = new Map();
+  /** Reads a track afresh, since frames that are still queued from before it was taken up were never shown. @param {MediaStreamTrack} track */
   async function watch(track) {
-    for await (const frame of new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 }).readable) {
-      const inPlay = /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id);
+    const processor = new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track, maxBufferSize: 30 });
+    processors.set(track, processor);
+    for await (const frame of processor.readable) {
+      const outdated = processors.get(track) !== processor;
+      const inPlay = !outdated && /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id) && !video().paused;
       if (inPlay) shown.push({ captured: captureTime(frame), lines: frame.visibleRect.height, width: frame.displayWidth });
       frame.close();
+      if (outdated) return;
     }
   }
-  const watched = new Set();
-  lesson.on("track", ({ track }) => {
-    if (track.kind === "video" && "MediaStreamTrackGenerator" in window && !watched.has(track)) watch(track);
-    watched.add(track);
-  });
+  lesson.on("track", ({ track }) => track.kind === "video" && "MediaStreamTrackGenerator" in window && watch(track));
   lesson.on("joined", ({ role, video }) => role === "tutor" && document.body.replaceChildren(video));
   const video = () => /** @type {HTMLVideoElement} */ (document.querySelector("body > video"));
   const pen = newPen(WIDTH, HEIGHT);
@@ -99,8 +107,10 @@ async function join({ urls, token, camera = false, hint = "detail", policy }) {
     setInterval(() => {
       const now = time();
       drawn.push(now);
-      for (let bit = 0; bit < BITS; bit++) {
-        Object.assign(pen, { fillStyle: (now >> bit) & 1 ? "white" : "black" }).fillRect((bit * WIDTH) / BITS, 0, WIDTH / BITS, HEIGHT);
+      const [width, height] = [WIDTH / BITS, HEIGHT / rows];
+      for (const bit of upTo(BITS)) {
+        pen.fillStyle = (now >> bit) & 1 ? "white" : "black";
+        for (const row of upTo(rows)) pen.fillRect(column(bit, row) * width, row * height, width, height);
       }
     }, 50);
     // The SDK sends a generated track as it is, like a real camera's.
@@ -210,11 +220,12 @@ function hears(listener, speaker, copies) {
 
 test("loss and tiles", async (t) => {
   const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
-  /** @type {(browser: Browser, member: Member, options?: {camera?: boolean, hint?: string, policy?: string}, cores?: number) => Promise<Tab>} */
+  const epoch = Date.now();
+  /** @type {(browser: Browser, member: Member, options?: Options, cores?: number) => Promise<Tab>} */
   async function enter(browser, { urls, token }, options, cores) {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
-    await tab.page.evaluate(join, { urls, token, ...options });
+    await tab.page.evaluate(join, { urls, token, epoch, ...options });
     return tab;
   }
   const [clean, lossy] = [{ name: "clean" }, { name: "wifi8" }];
@@ -271,6 +282,8 @@ test("loss and tiles", async (t) => {
       await until("a wrong offset", () => call(student, "skew", ms));
       await isCovered();
     }
+    const drawn = new Set(await call(tutor, "drawn"));
+    assert.deepEqual(shown.filter(({ captured }) => !drawn.has(captured)), [], "times that were never drawn");
     const stepsBack = shown.flatMap(({ captured }, i) => (captured < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : []));
     assert.deepEqual(stepsBack, [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
@@ -281,7 +294,7 @@ test("loss and tiles", async (t) => {
 
   await t.test("a camera in AV1 with no content hint shows only what was drawn", knownBug("av1-wrong-blocks"), async (t) => {
     const { members } = await cluster.room({}, {});
-    const [tutor, student] = [await enter(chrome, members[0], { camera: true, hint: "" }, CORES.AV1), await enter(chrome, members[1])];
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true, hint: "", rows: 1 }, CORES.AV1), await enter(chrome, members[1], { rows: 1 })];
     t.after(() => closeWithoutErrors([tutor, student]));
     await plays(student, "AV1");
     let frames = 0;
