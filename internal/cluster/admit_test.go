@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -66,29 +67,66 @@ func TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile(t *testing.
 	}
 }
 
-func TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun(t *testing.T) {
+// nodeBeside returns a node that has just started, in a cluster with these relays.
+func nodeBeside(t *testing.T, others ...store.Relay) *Cluster {
 	keys, err := pki.Generate(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := New(Config{Keys: keys, Clock: wallclock.New(time.Now)})
-	stored := room.Room{Epoch: 5, Revision: 50, Owner: "owner", Clients: []string{"tab"}}
+	c.planner.SetRelays(others)
+	return c
+}
+
+func expectRelease(t *testing.T, c *Cluster, r room.Room, seen protocol.Seen) room.Room {
+	t.Helper()
+	r, owner := r.Clone(), r.Owner
+	if refusal := c.outrun(&r, seen); refusal != nil || r.Epoch <= seen.Epoch || r.Owner != "" || !r.IsFormer(owner) {
+		t.Errorf("%v: got %v, and %+v", seen, refusal, r)
+	}
+	return r
+}
+
+func expectRetry(t *testing.T, c *Cluster, stored room.Room, seen protocol.Seen) {
+	t.Helper()
+	r := stored.Clone()
+	if refusal := c.outrun(&r, seen); refusal == nil || refusal.Final || !reflect.DeepEqual(r, stored) {
+		t.Errorf("%v: got %v, and %+v", seen, refusal, r)
+	}
+}
+
+var playing = room.Room{Epoch: 5, Revision: 50, Owner: "owner", Clients: []string{"tab"}}
+
+func TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun(t *testing.T) {
+	c := nodeBeside(t)
 	for _, seen := range []protocol.Seen{{}, {Epoch: 4, Revision: 99}, {Epoch: 5, Revision: 50}} {
-		if r := stored.Clone(); c.outrun(&r, seen) != nil || r.Tenure() != stored.Tenure() {
+		if r := playing.Clone(); c.outrun(&r, seen) != nil || r.Tenure() != playing.Tenure() {
 			t.Errorf("%v has moved the room, or was refused", seen)
 		}
 	}
 	for _, seen := range []protocol.Seen{{Epoch: 5, Revision: 51}, {Epoch: 900, Revision: 1}} {
-		r := stored.Clone()
-		if refusal := c.outrun(&r, seen); refusal != nil || r.Epoch <= seen.Epoch || r.Owner != "" || !r.IsFormer("owner") {
-			t.Errorf("%v: got %v, and %+v", seen, refusal, r)
-		}
-		r.Owner = "next"
-		if refusal := c.outrun(&r, protocol.Seen{Epoch: r.Epoch, Revision: 51}); refusal == nil || !refusal.Final || r.Owner != "next" {
-			t.Errorf("a second time: got %v, and %+v", refusal, r)
-		}
+		r := expectRelease(t, c, playing, seen)
+		r.Owner, r.Clients = "next", playing.Clients
+		again := protocol.Seen{Epoch: r.Epoch, Revision: 51}
+		expectRetry(t, c, r, again)
+		expectRelease(t, nodeBeside(t), r, again)
 	}
-	if r := stored.Clone(); c.outrun(&r, protocol.Seen{Epoch: 1 << 60}) == nil || r.Tenure() != stored.Tenure() {
-		t.Errorf("an epoch beyond the clock gives %+v", r)
+	expectRetry(t, c, playing, protocol.Seen{Epoch: 1 << 60})
+}
+
+func TestARoomThatWasRestoredInANodesRunStillOutrunsARoute(t *testing.T) {
+	c := nodeBeside(t)
+	for _, ahead := range []time.Duration{0, time.Hour} { // of the clock
+		r, now := playing.Clone(), time.Now()
+		r.Restore(playing, now, uint64(now.Add(ahead).UnixMilli()))
+		r.Owner, r.Clients = playing.Owner, playing.Clients
+		expectRelease(t, c, r, protocol.Seen{Epoch: r.Epoch, Revision: r.Revision + 1})
 	}
+}
+
+func TestTheRouteOfAClaimThatIsNotStoredYetReleasesNoRoom(t *testing.T) {
+	c := nodeBeside(t, store.Relay{Name: "bcdecc3", TwoStandbys: true, Started: time.Now()})
+	expectRetry(t, c, playing, protocol.Seen{Epoch: 6, Revision: 50})
+	expectRetry(t, c, playing, protocol.Seen{Epoch: 7, Revision: 48})
+	expectRelease(t, c, playing, protocol.Seen{Epoch: 6, Revision: 51}) // no claim has a revision of its own
 }

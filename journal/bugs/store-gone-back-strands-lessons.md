@@ -10,7 +10,7 @@
 
 **Fix.** Each dial names the highest route that the client has seen. Routes are stored before they are sent, so one above the record proves that the store went back.
 The node then releases the room, as it does one whose relays are dead, and places it at an epoch from the clock, as a restore does. The client's number is never stored.
-That happens to a room once in a node's run, so a liar cannot keep it moving. A second such claim, or one beyond the clock, gets the final `bad_token`.
+That happens to a room once in a node's run, so a liar cannot keep it moving. A second such claim, or one beyond the clock, gets [`unavailable`](honest-seen-beside-bcdecc3.md).
 
 **Test.** `TestALessonPlaysAgainAfterAStoreOfOneStartsFromAnOldDisk` in `internal/lab/control`, `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/cluster`, and "each dial names the highest route so far" in `web/test/relays.test.js`.
 `TestAClientThatNamesNoRouteIsSentAHigherOneAfterAnOldDisk` in `internal/node` plays an earlier client, and is expected to fail.
