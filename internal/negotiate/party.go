@@ -125,6 +125,9 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	return first, nil
 }
 
+// Answered reports whether the party has answered an offer, and so is trying to connect or has done so.
+func (p *Party) Answered() bool { return p.first != nil }
+
 // continues reports whether a later answer is of the same connection. It may
 // leave a track out, as a muted client does.
 func continues(first, later *transport.Answer) bool {

@@ -154,6 +154,20 @@ func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) 
 	}
 }
 
+func TestADrainWaitsUntilTheClientsReachTheOtherRelay(t *testing.T) {
+	t.Parallel()
+	s, media := newSite(t), netip.MustParseAddrPort(freeAddress(t))
+	g, owner := newGate(t, media.String()), s.start("first")
+	joinWithMedia(t, []string{owner.url}, makeRoom(t, owner.api, "maths", "ann")["ann"])
+	s.start("closed", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
+	before := awaitRoom(t, owner.api, "maths", "get a standby", func(r api.Room) bool { return r.Standby == "closed" })
+	eventually(t, "drain", func(ctx context.Context) error { return owner.api.Drain(ctx, "first", true) })
+	time.Sleep(5 * time.Second) // a drain waits 3 s for clients of whom nothing is known
+	awaitRoom(t, owner.api, "maths", "stay", func(r api.Room) bool { return r.Epoch == before.Epoch })
+	g.openToAll.Store(true)
+	awaitRoom(t, owner.api, "maths", "move", func(r api.Room) bool { return r.Owner == "closed" })
+}
+
 func TestTheUnfitOneOfTwoRelaysTakesNoLessons(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -80,5 +81,20 @@ func TestDrainedRelaysTakeALessonThatHasBegunAndNoNewOne(t *testing.T) {
 	r.Attend(noon)
 	if err := f.Admit(f.now, noon, &r, []string{"ann"}, false); err != nil || r.Owner == "" {
 		t.Errorf("a lesson that has begun is on %q: %v", r.Owner, err)
+	}
+}
+
+func TestDrainedRelaysStandByForAStoppingOwnerWhoseClientsReachNoOther(t *testing.T) {
+	for _, cold := range [][]string{nil, {"n1"}} {
+		f, r := newFixture(3), running("a", 2, "n0", "n1")
+		f.write(r)
+		f.drainOnly("n2")
+		f.Stop(f.now)
+		for range 12 {
+			f.upkeepWith(map[string]room.Presence{"a": {Epoch: r.Epoch, Clients: r.Clients, Ready: r.Clients, Cold: cold}}, false)
+		}
+		if want := [][]string{{"n1"}, {"n2", "n1"}}[len(cold)]; !slices.Equal(f.room("a").Standbys(), want) {
+			t.Errorf("with %v cold, the standbys are %v", cold, f.room("a").Standbys())
+		}
 	}
 }
