@@ -31,11 +31,12 @@ func (f *fixture) takesWithin(d time.Duration, present room.Presence) bool {
 func TestAMoveThatCanWaitLeavesOutNoClientThatHasTriedInVain(t *testing.T) {
 	for name, owner := range canWait {
 		f, pair := standingBy(owner)
-		if f.takesWithin(2*shunFor, room.Presence{Clients: pair, Unreached: pair}) {
+		switch {
+		case f.takesWithin(2*shunFor, room.Presence{Clients: pair, Unreached: pair}):
 			t.Errorf("%s: it took a room whose clients do not reach it", name)
-		} else if f.takesWithin(time.Minute, room.Presence{Clients: pair[:1], Ready: pair[:1]}) {
+		case f.takesWithin(time.Minute, room.Presence{Clients: pair[:1], Ready: pair[:1]}):
 			t.Errorf("%s: it took the room between two tries of a client", name)
-		} else if !f.takesWithin(time.Second, room.Presence{Clients: pair, Ready: pair}) {
+		case !f.takesWithin(time.Second, room.Presence{Clients: pair, Ready: pair}):
 			t.Errorf("%s: it did not take the room once they had come", name)
 		}
 	}
@@ -55,11 +56,12 @@ func TestARelayThatClientsHaveLatelyMissedTakesARoomOnlyOnProof(t *testing.T) {
 	for name, owner := range canWait {
 		f, pair := standingBy(owner)
 		f.Answer(f.now, 0, Ping{Unreached: true})
-		if f.takesWithin(10*time.Second, room.Presence{}) {
+		switch {
+		case f.takesWithin(10*time.Second, room.Presence{}):
 			t.Errorf("%s: it took a room with no client here", name)
-		} else if f.takesWithin(10*time.Second, room.Presence{Clients: pair, Ready: pair, Unproven: true}) || len(f.ToProve()) == 0 {
+		case f.takesWithin(10*time.Second, room.Presence{Clients: pair, Ready: pair, Unproven: true}) || len(f.ToProve()) == 0:
 			t.Errorf("%s: it trusted idle connections, or did not probe them", name)
-		} else if !f.takesWithin(time.Second, room.Presence{Clients: pair, Ready: pair}) {
+		case !f.takesWithin(time.Second, room.Presence{Clients: pair, Ready: pair}):
 			t.Errorf("%s: it did not take the room once they had answered", name)
 		}
 	}
