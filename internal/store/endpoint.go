@@ -33,6 +33,7 @@ type endpoint struct {
 	conn *grpc.ClientConn
 	// suspectedAt is when its node last seemed dead, or nil.
 	suspectedAt atomic.Pointer[time.Time]
+	vetted      atomic.Pointer[vetting]
 }
 
 func (s *Store) addEndpoint(name, address string, config *tls.Config, options ...grpc.DialOption) error {

@@ -115,7 +115,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		sent := time.Now()
 		i := plan.take(sent, s.hedgeDelay())
 		go func() {
-			value, err := call(ctx, pb.NewKVClient(s.endpoints[i].conn))
+			value, err := call(ctx, s.kvOf(s.endpoints[i]))
 			select {
 			case answers <- answer{value, err, i, time.Since(sent)}:
 			case <-ctx.Done():

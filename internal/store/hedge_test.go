@@ -31,6 +31,7 @@ import (
 type front struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
+	pb.UnimplementedClusterServer
 	member *grpc.ClientConn
 	// secured has it speak TLS, as a member does.
 	secured bool
@@ -48,6 +49,8 @@ type front struct {
 	lastDrop atomic.Pointer[pb.TxnRequest]
 	// cluster, unless zero, is the cluster ID in its answers, as after etcd's restore from a snapshot.
 	cluster atomic.Uint64
+	// members, unless nil, are the IDs that it lists.
+	members atomic.Pointer[[]uint64]
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -64,6 +67,18 @@ func (f *front) renameCluster(ctx context.Context, request any, _ *grpc.UnarySer
 
 func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	return pb.NewKVClient(f.member).Range(ctx, request)
+}
+
+func (f *front) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	ids := f.members.Load()
+	if ids == nil {
+		return f.UnimplementedClusterServer.MemberList(ctx, request)
+	}
+	list := &pb.MemberListResponse{Header: &pb.ResponseHeader{}}
+	for _, id := range *ids {
+		list.Members = append(list.Members, &pb.Member{ID: id})
+	}
+	return list, nil
 }
 
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -151,6 +166,7 @@ func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
 	}))
 	pb.RegisterKVServer(server, f)
 	pb.RegisterWatchServer(server, f)
+	pb.RegisterClusterServer(server, f)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Stop(); f.member.Close() })
 	return listener.Addr().String()

@@ -18,27 +18,27 @@ import (
 // label is the record that identifies a store. It is compared as it is stored.
 type label string
 
-// origin tells which store has given an answer.
-type origin struct {
+// source tells which store has given an answer.
+type source struct {
 	label label
 	// cluster is an external etcd's own ID. A copy from a snapshot has the same label, and may have any revision.
 	cluster uint64
 }
 
-func (s *Store) originOf(l label, header *pb.ResponseHeader) origin {
+func (s *Store) sourceOf(l label, header *pb.ResponseHeader) source {
 	if !s.isExternal() { // embedded members keep out such a copy by themselves
-		return origin{label: l}
+		return source{label: l}
 	}
-	return origin{l, header.GetClusterId()}
+	return source{l, header.GetClusterId()}
 }
 
-// identity is an origin, with the name under which other nodes know it.
+// identity is a source, with the name under which other nodes know it.
 type identity struct {
-	origin
+	source
 	name string
 }
 
-func (o origin) identity() *identity { return &identity{o, member.ParseLabel([]byte(o.label)).ID} }
+func (s source) identity() *identity { return &identity{s, member.ParseLabel([]byte(s.label)).ID} }
 
 // Identity names the store that most endpoints first answered for, and is empty until they have.
 // Revisions mean nothing across stores, so no answer of another is ever returned.
@@ -82,13 +82,13 @@ func (s *Store) Abandon(reason error) {
 	}
 }
 
-// knownOrigin waits until the store is identified.
-func (s *Store) knownOrigin(ctx context.Context) (origin, error) {
+// knownSource waits until the store is identified.
+func (s *Store) knownSource(ctx context.Context) (source, error) {
 	select {
 	case <-s.identified:
-		return s.identity.Load().origin, nil
+		return s.identity.Load().source, nil
 	case <-ctx.Done():
-		return origin{}, s.giveUp()
+		return source{}, s.giveUp()
 	}
 }
 
@@ -124,12 +124,13 @@ func (s *Store) keepIdentified(ctx context.Context, hold time.Duration) {
 
 // claim is what one endpoint says of its store.
 type claim struct {
-	origin   origin
+	source   source
+	members  string // a membership, in a form that can be compared
 	wentBack bool
 }
 
 // identify goes by what most endpoints say, since any one may belong to another store. It adopts
-// their origin, or fails the Store unless theirs is the one that has answered so far.
+// their source, or fails the Store unless theirs is the one that has answered so far.
 func (s *Store) identify(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -137,14 +138,18 @@ func (s *Store) identify(ctx context.Context) {
 	defer cancel()
 	type answer struct {
 		*pb.TxnResponse
-		from *endpoint
-		err  error
+		members membership
+		err     error
 	}
 	floor, answers := s.latest.Load(), make(chan answer, len(s.endpoints))
 	for _, e := range s.endpoints {
 		asking.Go(func() {
 			response, err := e.askLabel(ctx)
-			answers <- answer{response, e, err}
+			var members membership
+			if err == nil && s.isExternal() {
+				members, err = e.askMembership(ctx)
+			}
+			answers <- answer{response, members, err}
 		})
 	}
 	votes, revisions := map[claim]int{}, map[claim]int64{}
@@ -155,12 +160,13 @@ func (s *Store) identify(ctx context.Context) {
 			refusals = errors.Join(refusals, a.err)
 			continue
 		}
-		said := claim{s.originOf(labelIn(a.TxnResponse), a.Header), a.Header.Revision < floor}
+		said := claim{s.sourceOf(labelIn(a.TxnResponse), a.Header), fmt.Sprint(a.members), a.Header.Revision < floor}
 		votes[said]++
 		revisions[said] = max(revisions[said], a.Header.Revision)
 		// Of an even number, half will do at the start if their store is as large as the list.
 		margin := 2*votes[said] - len(s.endpoints)
-		if margin > 0 || margin == 0 && s.identity.Load() == nil && a.from.countMembers(ctx) >= len(s.endpoints) {
+		if margin > 0 || margin == 0 && s.identity.Load() == nil && len(a.members) >= len(s.endpoints) {
+			s.membership.Store(&a.members)
 			s.accept(said, floor, revisions[said])
 			return
 		}
@@ -174,7 +180,7 @@ func (s *Store) identify(ctx context.Context) {
 }
 
 func (s *Store) accept(said claim, floor, revision int64) {
-	found := said.origin.identity()
+	found := said.source.identity()
 	s.identity.CompareAndSwap(nil, found)
 	switch {
 	case found.label != s.identity.Load().label:
@@ -211,12 +217,6 @@ func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	}
 }
 
-// countMembers is zero if the endpoint does not answer.
-func (e *endpoint) countMembers(ctx context.Context) int {
-	list, _ := pb.NewClusterClient(e.conn).MemberList(ctx, &pb.MemberListRequest{})
-	return len(list.GetMembers())
-}
-
 // labelled returns a request that also reads the label, last, and writes to no other store.
 func (l label) labelled(request *pb.TxnRequest) *pb.TxnRequest {
 	read := getOp(layout.Label)
@@ -244,12 +244,12 @@ func labelIn(response *pb.TxnResponse) (found label) {
 func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	known, err := s.knownOrigin(ctx)
+	known, err := s.knownSource(ctx)
 	if err != nil {
 		return err
 	}
 	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Label), Serializable: true})
-	if err != nil || len(found.Kvs) > 0 && s.originOf(label(found.Kvs[0].Value), found.Header) == known {
+	if err != nil || len(found.Kvs) > 0 && s.sourceOf(label(found.Kvs[0].Value), found.Header) == known {
 		return err
 	}
 	return s.doubt()

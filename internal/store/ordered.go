@@ -34,7 +34,7 @@ func (s *Store) confirm(ctx context.Context, request *pb.TxnRequest, viaLog bool
 func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floorNow func() int64, viaLog bool) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	known, err := s.knownOrigin(ctx)
+	known, err := s.knownSource(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floorN
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)
-		if err == nil && (s.originOf(labelIn(response), response.Header) != known || response.Header.Revision < floor) {
+		if err == nil && (s.sourceOf(labelIn(response), response.Header) != known || response.Header.Revision < floor) {
 			return nil, s.doubt()
 		}
 		return response, err

@@ -31,6 +31,6 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	registry, awaited := found.Responses[1].GetResponseRange().Kvs, decodeLeftOut(firstIn(found.Responses[2]), ignore)
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: new(originOf(origin{label: labelIn(found)}.identity().name, registry, awaited)),
+		Origin: new(originOf(source{label: labelIn(found)}.identity().name, registry, awaited)),
 	}, slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...)))), nil
 }

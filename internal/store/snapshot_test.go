@@ -3,9 +3,11 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"sync"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -25,10 +27,13 @@ func TestOneEndpointFromASnapshotAnswersNoNodeThatStarts(t *testing.T) {
 	t.Parallel()
 	for name, copied := range map[string]struct {
 		cluster uint64
+		members []uint64
 		writes  int
 	}{
-		"behind, with the same cluster ID": {},
-		"ahead, with another":              {cluster: 7, writes: 100},
+		"behind, with the same cluster ID":   {},
+		"ahead, with another":                {cluster: 7, writes: 100},
+		"ahead, and forced to run alone":     {members: []uint64{1}, writes: 100},
+		"ahead, and forced into a new three": {members: []uint64{1, 8, 9}, writes: 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,9 +47,11 @@ func TestOneEndpointFromASnapshotAnswersNoNodeThatStarts(t *testing.T) {
 			for i := range copied.writes {
 				put(t, stale.Stores[0], fmt.Sprint("foreign", i), "", "")
 			}
-			lone := &front{}
-			lone.cluster.Store(copied.cluster)
-			addresses := []string{lone.serve(t, stale), (&front{}).serve(t, c), (&front{}).serve(t, c)}
+			lone := listing(1, 2, 3)
+			if lone.cluster.Store(copied.cluster); copied.members != nil {
+				lone.members.Store(&copied.members)
+			}
+			addresses := []string{lone.serve(t, stale), listing(1, 2, 3).serve(t, c), listing(1, 2, 3).serve(t, c)}
 			for _, firstCall := range []func(*store.Store){
 				func(s *store.Store) {
 					if got := get(t, s, "saved"); got.Owner != "new" {
@@ -78,26 +85,73 @@ func TestAnEtcdFromASnapshotEndsANodeWhateverItsRevision(t *testing.T) {
 	})
 }
 
+func listing(members ...uint64) *front {
+	f := &front{}
+	f.members.Store(&members)
+	return f
+}
+
+// switchboard passes connections on to an address. Giving it another ends them, as a restart does.
+func switchboard(t *testing.T, first string) (address string, restartAs func(string)) {
+	var mu sync.Mutex
+	var open []net.Conn
+	listener, to := listen(t), first
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			mu.Lock()
+			if far, err := net.Dial("tcp", to); err == nil {
+				open = append(open, near, far)
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				go func() { _, _ = io.Copy(near, far); near.Close() }()
+			}
+			mu.Unlock()
+		}
+	}()
+	return listener.Addr().String(), func(next string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, conn := range open {
+			conn.Close()
+		}
+		open, to = nil, next
+	}
+}
+
 func TestOneEndpointFromACopyWithTheSameClusterIDAndALaterRevision(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)
 	put(t, c.Stores[0], "saved", "old", "")
 	stale := runCopy(t, c)
 	put(t, c.Stores[0], "saved", "new", "")
-	for range 10 {
+	for range 30 {
 		put(t, stale.Stores[0], "foreign", "", "")
 	}
-	// The copy has no part in the vote, so that every run is alike.
-	lone := &front{}
-	lone.cut.Store(true)
-	s := external(t, lone.serve(t, stale), (&front{}).serve(t, c), (&front{}).serve(t, c))
+	lone, others := listing(1), listing(1, 2, 3)
+	first, restartAs := switchboard(t, listing(1, 2, 3).serve(t, c))
+	second, _ := switchboard(t, others.serve(t, c))
+	third, _ := switchboard(t, second)
+	s := external(t, first, second, third)
 	storetest.AwaitReady(t, s)
-	lone.cut.Store(false)
+	others.cut.Store(true)
+	get(t, s, "saved") // so the first endpoint has been believed
+
+	restartAs(lone.serve(t, stale))
+	if got, err := s.Get(t.Context(), "saved"); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("while only the copy answers, it reads %+v, %v", got, err)
+	}
+	others.cut.Store(false)
 	s.PreferEndpoint(0)
-	got := get(t, s, "saved")
-	knownbug.Expect(t, "one-endpoint-from-a-snapshot", func(t testing.TB) {
-		if got.Owner != "new" {
-			t.Errorf("it reads %+v", got)
-		}
-	})
+	if got := get(t, s, "saved"); got.Owner != "new" || len(s.Failed()) > 0 {
+		t.Errorf("it reads %+v", got)
+	}
+}
+
+func TestANodeFollowsAnEtcdWhoseMembersAreAllReplaced(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	address, restartAs := switchboard(t, listing(1, 2, 3).serve(t, c))
+	s := external(t, address)
+	put(t, s, "room", "", "")
+	restartAs(listing(4, 5, 6).serve(t, c))
+	patiently(t, func() (room.Room, error) { return s.Get(t.Context(), "room") })
 }

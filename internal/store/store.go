@@ -76,8 +76,9 @@ type Store struct {
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
 	identity          atomic.Pointer[identity]
-	identified        chan struct{} // closed once calls may begin
-	doubts            chan struct{} // asks for another look at the identity
+	membership        atomic.Pointer[membership] // of an external etcd, as most endpoints last gave it
+	identified        chan struct{}              // closed once calls may begin
+	doubts            chan struct{}              // asks for another look at the identity
 	roster            string
 	replaced          atomic.Bool // from then on no call is made
 	opened            time.Time

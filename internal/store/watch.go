@@ -113,7 +113,7 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 		return err
 	}
 	// A stream that outlasts this check is on the member that passed it. Any other store would resume at the same revision.
-	if err := w.store.checkEndpoint(ctx, pb.NewKVClient(e.conn)); err != nil {
+	if err := w.store.checkEndpoint(ctx, w.store.kvOf(e)); err != nil {
 		return err
 	}
 	if e.name != "" { // older external etcds may report progress ahead of their events
