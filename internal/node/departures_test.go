@@ -29,27 +29,36 @@ func TestALeaveIsStoredThoughItsRelayStopsRightAfterIt(t *testing.T) {
 
 func TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt(t *testing.T) {
 	t.Parallel()
-	l := startLessonOn(t, 6, true)
-	l.owner.Kill()
-	for member := range l.atStandby {
-		l.switchOver(member)
-	}
-	l.atStandby["ann"].send(protocol.Message{Type: protocol.TypeLeave})
-	bob := l.joins["bob"]
-	post := must(http.NewRequestWithContext(t.Context(), http.MethodPost, l.standby.URL+"/v1/signal?client="+bob.Client, strings.NewReader(bob.Token)))
-	answer, err := http.DefaultClient.Do(post)
-	if err != nil {
-		t.Fatal(err)
-	}
-	answer.Body.Close()
-	time.Sleep(time.Second) // It has heard them.
-	l.standby.Kill()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*signal.MediaLifetime)
-	defer cancel()
-	for err := l.removeBob(ctx); err != nil; err = l.removeBob(ctx) {
-		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
-			t.Fatalf("the removal is not acknowledged: %v", err)
-		}
+	for name, leave := range map[string]func(*lesson, string){
+		"on a socket": func(l *lesson, member string) { l.atStandby[member].send(protocol.Message{Type: protocol.TypeLeave}) },
+		"posted": func(l *lesson, member string) {
+			join := l.joins[member]
+			post := must(http.NewRequestWithContext(l.t.Context(), http.MethodPost, l.standby.URL+"/v1/signal?client="+join.Client, strings.NewReader(join.Token)))
+			answer, err := http.DefaultClient.Do(post)
+			if err != nil {
+				l.t.Fatal(err)
+			}
+			answer.Body.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLessonOn(t, 6, true)
+			l.owner.Kill()
+			for member := range l.atStandby {
+				l.switchOver(member)
+				leave(l, member)
+			}
+			time.Sleep(time.Second) // It has heard them.
+			l.standby.Kill()
+			ctx, cancel := context.WithTimeout(t.Context(), 3*signal.MediaLifetime)
+			defer cancel()
+			for err := l.removeBob(ctx); err != nil; err = l.removeBob(ctx) {
+				if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+					t.Fatalf("the removal is not acknowledged: %v", err)
+				}
+			}
+		})
 	}
 }
 
