@@ -205,23 +205,17 @@ func (s *server) openRoom(r *http.Request) (room.Room, error) {
 }
 
 // update changes the room that the path names, and waits until that is in force.
-// It waits even if nothing changed, as the call may repeat one that was pending.
 // Nothing is stored for a room that is closed or missing, so that is never pending.
 func (s *server) update(r *http.Request, change store.Change, adds ...Member) (room.Room, error) {
-	record, err := s.upsert(r, func(record *room.Room) error {
-		if record.Revision == 0 || record.Closed {
+	record, isMissing, err := s.changeExisting(r, func(record *room.Room) error {
+		if record.Closed {
 			return store.ErrNotFound
 		}
 		s.touch(record)
 		return change(record)
 	}, adds...)
-	if err == nil {
-		return record, s.awaitApplied(r.Context(), record)
-	}
-	if errors.Is(err, store.ErrNotFound) {
-		if pending := JoinPending(s.awaitLeftOut(r.Context())); pending != nil {
-			return record, mayBeCarried(pending.Relays)
-		}
+	if pending := JoinPending(err); isMissing && pending != nil {
+		err = mayBeCarried(pending.Relays)
 	}
 	return record, err
 }
@@ -230,25 +224,35 @@ func (s *server) update(r *http.Request, change store.Change, adds ...Member) (r
 // for done, so it is pending until the room's media has ended.
 func (s *server) remove(r *http.Request, change store.Change) (room.Room, error) {
 	var wasClosed bool
-	record, err := s.upsert(r, func(record *room.Room) error {
-		if record.Revision == 0 {
-			return store.ErrNotFound
-		}
+	record, _, err := s.changeExisting(r, func(record *room.Room) error {
 		if wasClosed = record.Closed; wasClosed {
 			return nil
 		}
 		s.touch(record)
 		return change(record)
 	})
-	if err == nil {
-		err = s.awaitApplied(r.Context(), record)
-	} else if errors.Is(err, store.ErrNotFound) { // an earlier store may have had the room
-		err = cmp.Or(s.awaitLeftOut(r.Context()), err)
-	}
 	if err == nil && wasClosed {
 		err = store.ErrNotFound
 	}
 	return record, err
+}
+
+// changeExisting waits even if nothing changed, as the call may repeat one that was pending.
+// It waits for a missing room too, since an earlier store may have had it.
+func (s *server) changeExisting(r *http.Request, change store.Change, adds ...Member) (_ room.Room, isMissing bool, _ error) {
+	record, err := s.upsert(r, func(record *room.Room) error {
+		if record.Revision == 0 {
+			return store.ErrNotFound
+		}
+		return change(record)
+	}, adds...)
+	if errors.Is(err, store.ErrNotFound) {
+		return record, true, cmp.Or(s.awaitLeftOut(r.Context()), err)
+	}
+	if err == nil {
+		err = s.awaitApplied(r.Context(), record)
+	}
+	return record, false, err
 }
 
 // touch puts off the room's expiry.
