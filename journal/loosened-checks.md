@@ -69,11 +69,11 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | Test | How it differs |
 | --- | --- |
 | `TestAMemberThatIsCutOffDuringARebuildYields` | It no longer founds a store with a member absent, which [the new rule](bugs/four-blank-disks.md) forbids. Its assertions are the same. |
-| `TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt` | It must now pass, but one of its two leaves is posted and no longer said on a socket. |
+| `TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt` | It must now pass. For a while one of its two leaves was posted. It has its first form again, with both on sockets, and a second case posts both. |
 | `reach_test.go` in `internal/node` | It must now pass, with the same 10 s for a join. The relay may take several rounds of lessons to become unfit, where it had one. |
 | `TestEveryFastFlapIsFoundOutInTime` | It must now pass, on more links and phases. A proof by silences counts too. |
 | `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` | It seats two members in place of one, since a tutor alone is [now booked for sound only](bugs/waiting-tutors-close-cluster.md). |
 | The stand-ins' measure of a resume | A stall that ends on the camera's other encoding is no longer charged to a resume. Figures from before cc7a9ea cannot be compared with later ones. |
 | `sent()` in `web/test/choice.test.js` | It ignores video tracks with no label, so it would miss a canvas that is left on a Firefox sender. It now first asserts that real devices are seen. |
-| `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | It counts one try, where it summed several, and nothing checks the command's printed total. |
+| `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | For a while it counted one try. Now each page's first try is stored and answered `unavailable`, and the command's printed total is checked after that and the waits. |
 | The audit's `budget` | A device that a pending restore left behind has [its own bucket](bugs/two-buckets-in-a-rebuild.md). That is as strict as the promise. |

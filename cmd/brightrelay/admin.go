@@ -86,9 +86,17 @@ func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (a
 		return err
 	})
 	if refusal != nil && a.JSON {
-		return answer, errors.Join(refusal, json.NewEncoder(os.Stdout).Encode(refusal))
+		return answer, a.report(refusal)
 	}
 	return answer, err
+}
+
+// report returns an error, after printing the API's refusal in it if JSON is wanted.
+func (a *admin) report(err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && a.JSON {
+		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(refusal))
+	}
+	return err
 }
 
 // askAndShow is ask, and then show.

@@ -48,6 +48,7 @@ func (c *backupCommand) Run() error {
 			"a removed member or a deleted room may be back",
 			c.File, badKeys, path)
 	}
+	api.StampOrigin(found.Rooms, found.Origin)
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
 	if err := backup.write(path); err != nil {
 		return errors.Join(incomplete, err)

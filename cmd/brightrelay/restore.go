@@ -28,34 +28,23 @@ func (c *restoreCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
-	anyLeftOut, err := c.giveOrigin(sound.Origin)
+	unconfirmed, err := c.giveOrigin(sound.Origin)
 	if err != nil {
 		return fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err)
 	}
+	api.StampOrigin(sound.Rooms, sound.Origin) // the file's own may have been edited
 	var total api.RestoreResult
-	var unconfirmed []api.BackupPage
 	for rooms := range slices.Chunk(sound.Rooms, api.MaxRestoreRooms) {
 		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
-		page := api.BackupPage{Rooms: rooms, Run: rand.Text(), NoWait: len(unconfirmed) > 0}
-		result, isPending, err := c.storePage(page)
+		result, pending, err := c.storePage(api.BackupPage{Rooms: rooms, Run: rand.Text(), NoWait: len(unconfirmed) > 0})
 		if err != nil {
 			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
 		}
-		if isPending {
-			unconfirmed = append(unconfirmed, page)
-		}
+		unconfirmed = append(unconfirmed, pending...)
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 		total.Unreadable = append(total.Unreadable, result.Unreadable...)
 	}
-	pending := c.confirm(unconfirmed...)
-	if anyLeftOut {
-		err := c.confirm(originPage(sound.Origin))
-		if api.CodeOf(err) == api.CodePending && api.CodeOf(pending) == api.CodePending {
-			pending = api.JoinPending(pending, err)
-		} else {
-			pending = errors.Join(pending, err)
-		}
-	}
+	pending := c.confirm(unconfirmed)
 	if len(total.Unreadable) > 0 {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
 			"the rooms %q were not restored, because their records in the store cannot be read: delete them, and restore again", total.Unreadable))
@@ -65,51 +54,63 @@ func (c *restoreCommand) Run() error {
 	}))
 }
 
-func originPage(origin *store.Origin) api.BackupPage {
-	return api.BackupPage{Rooms: []room.Room{}, Origin: origin}
+// pendingPage is stored, and was answered as pending on some relays.
+type pendingPage struct {
+	api.BackupPage
+	relays []string
 }
 
-// giveOrigin makes changes wait for the backup's relays, and reports whether any is not back.
-func (c *restoreCommand) giveOrigin(origin *store.Origin) (anyLeftOut bool, _ error) {
+// giveOrigin makes changes wait for the backup's relays.
+func (c *restoreCommand) giveOrigin(origin *store.Origin) ([]pendingPage, error) {
 	if origin == nil {
-		return false, nil
+		return nil, nil
 	}
-	return ask(&c.Admin, func(ctx context.Context, client *api.Client) (bool, error) {
-		_, err := client.Restore(ctx, originPage(origin))
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "origin" {
-			fmt.Fprintln(os.Stderr, "this node is of an earlier release, and will not wait for the backup's relays: make sure that none still runs on the earlier store")
-			return false, nil
-		} else if api.CodeOf(err) == api.CodePending {
-			return true, nil
-		}
-		return false, err
-	})
+	_, pending, err := c.storePage(api.BackupPage{Rooms: []room.Room{}, Origin: origin})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "origin" {
+		fmt.Fprintln(os.Stderr, "this node is of an earlier release, and will not wait for the backup's relays: make sure that none still runs on the earlier store")
+		return nil, nil
+	}
+	return pending, err
 }
 
 // storePage returns once a page is stored, though relays may have yet to confirm it.
-func (c *restoreCommand) storePage(page api.BackupPage) (_ api.RestoreResult, isPending bool, _ error) {
+func (c *restoreCommand) storePage(page api.BackupPage) (_ api.RestoreResult, unconfirmed []pendingPage, _ error) {
 	result, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 		result, err := client.Restore(ctx, page)
 		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Code == api.CodePending {
-			isPending = true
+			unconfirmed = []pendingPage{{page, pending.Relays}}
 			return *cmp.Or(pending.Stored, &result), nil
 		}
 		return result, err
 	})
-	return result, isPending, err
+	return result, unconfirmed, err
 }
 
-// confirm waits until stored pages are in force. It gives up at the first that outlasts --wait.
-func (c *restoreCommand) confirm(pages ...api.BackupPage) error {
+// confirm waits until stored pages are in force. Once one has outlasted --wait,
+// it gives one try to each page that may wait for yet another relay, so that it can name them all.
+func (c *restoreCommand) confirm(pages []pendingPage) error {
+	var pending error
+	var named []string
 	for _, page := range pages {
+		if pending != nil && !slices.ContainsFunc(page.relays, func(relay string) bool { return !slices.Contains(named, relay) }) {
+			continue
+		}
 		page.Stored, page.NoWait = true, false
-		if _, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
-			return client.Restore(ctx, page)
-		}); err != nil {
-			return err
+		flags := c.Admin
+		if flags.JSON = false; pending != nil {
+			flags.Wait = 0
+		}
+		_, err := ask(&flags, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+			return client.Restore(ctx, page.BackupPage)
+		})
+		if api.CodeOf(err) == api.CodePending {
+			joined := api.JoinPending(pending, err)
+			pending, named = joined, slices.Concat(named, joined.Relays, page.relays)
+		} else if err != nil {
+			return c.Admin.report(errors.Join(pending, err))
 		}
 	}
-	return nil
+	return c.Admin.report(pending)
 }
 
 // readBackup returns the rooms that can be restored, and says why each other cannot.

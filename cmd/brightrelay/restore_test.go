@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -23,7 +24,7 @@ import (
 
 func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	stored := map[string]string{} // the run that stored each room
-	runs := map[string]bool{}
+	tries := map[string]int{}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
 		var page api.BackupPage
@@ -32,19 +33,22 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 			return
 		}
 		var result api.RestoreResult
-		if run := r.URL.Query().Get("run"); runs[run] != r.URL.Query().Has("stored") {
-			t.Errorf("a try is %s, where an earlier one has stored the page: %v", r.URL, runs[run])
-		} else {
-			runs[run] = true
+		run := r.URL.Query().Get("run")
+		if tries[run]++; tries[run] > 2 != r.URL.Query().Has("stored") {
+			t.Errorf("try %d is %s", tries[run], r.URL)
 		}
 		for _, saved := range page.Rooms {
-			if run := r.URL.Query().Get("run"); cmp.Or(stored[saved.ID], run) != run || run == "" {
+			if cmp.Or(stored[saved.ID], run) != run || run == "" {
 				result.Kept++
 			} else {
 				stored[saved.ID], result.Restored = run, result.Restored+1
 			}
 		}
 		w.WriteHeader(http.StatusServiceUnavailable)
+		if tries[run] == 1 { // it has stored the rooms, and cannot tell
+			_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodeUnavailable})
+			return
+		}
 		_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodePending, Stored: &result})
 	}))
 	defer node.Close()
@@ -55,12 +59,51 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: time.Second}, File: filepath.Join(t.TempDir(), "rooms.json")}
 	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
 
-	if result, _, _ := c.storePage(api.BackupPage{Rooms: rooms[:2], Run: "earlier"}); result.Restored != 2 || result.Kept != 0 {
-		t.Errorf("it counts %+v", result)
-	}
+	stored[rooms[0].ID], stored[rooms[api.MaxRestoreRooms].ID] = "earlier", "earlier"
+	output := captureOutput(t)
 	if err := c.Run(); api.CodeOf(err) != api.CodePending || len(stored) != len(rooms) {
 		t.Errorf("%d rooms are stored: %v", len(stored), err)
 	}
+	if most := slices.Max(slices.Collect(maps.Values(tries))); len(tries) != 2 || most < 3 {
+		t.Errorf("the pages had %v tries", tries)
+	}
+	if printed, _ := os.ReadFile(output); string(printed) != "restored 500 rooms, whose members need new tokens; kept 2 that exist\n" {
+		t.Errorf("it printed %q", printed)
+	}
+}
+
+func TestAPendingRestoreNamesTheRelaysOfEveryPage(t *testing.T) {
+	awaited := []string{"a", "a", "b", "b", "c"} // by page
+	var waits []int
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
+		var page api.BackupPage
+		if json.NewDecoder(r.Body).Decode(&page) != nil {
+			w.WriteHeader(http.StatusNoContent) // it asks for the time
+			return
+		}
+		number := int(page.Rooms[0].ID[0] - '0')
+		if r.URL.Query().Has("stored") {
+			waits = append(waits, number)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(api.Pending(awaited[number]))
+	}))
+	defer node.Close()
+	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
+	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: pagesOfRooms(4*api.MaxRestoreRooms + 1)}.write(c.File))
+	pending := api.JoinPending(c.Run())
+	if pending == nil || !slices.Equal(pending.Relays, []string{"a", "b", "c"}) || !slices.Equal(waits, []int{0, 2, 4}) {
+		t.Errorf("after waits for the pages %v: %v", waits, pending)
+	}
+}
+
+// pagesOfRooms begins each ID with the number of its page.
+func pagesOfRooms(count int) (rooms []room.Room) {
+	for i := range count {
+		rooms = append(rooms, room.New(fmt.Sprint(i/api.MaxRestoreRooms, "-", i), time.Now()))
+	}
+	return rooms
 }
 
 func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
@@ -87,10 +130,7 @@ func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodePending, Stored: &api.RestoreResult{}})
 		}))
-		var rooms []room.Room
-		for i := range 2*api.MaxRestoreRooms + 1 {
-			rooms = append(rooms, room.New(fmt.Sprint(i/api.MaxRestoreRooms, "-", i), time.Now()))
-		}
+		rooms := pagesOfRooms(2*api.MaxRestoreRooms + 1)
 		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: 300 * time.Millisecond}, File: filepath.Join(t.TempDir(), "rooms.json")}
 		must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
 		err := c.Run()

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,12 +41,13 @@ func (s *server) backup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	origin, err := s.Store.Origin(r.Context())
+	origin, err := s.Store.Origin(r.Context(), found.Revision)
 	page := BackupPage{Unreadable: found.Unreadable, Origin: &origin}
 	if found.More {
 		page.Next = s.instant(found.Revision) + "/" + found.Rooms[len(found.Rooms)-1].ID
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
+	StampOrigin(page.Rooms, page.Origin)
 	return page, err
 }
 
@@ -73,10 +73,16 @@ func (s *server) restore(r *http.Request) (any, error) {
 			ids, saved[record.ID] = append(ids, record.ID), record
 		}
 	}
+	origins, err := page.origins()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if err := s.takeOrigin(ctx, page.Origin); err != nil { // first, so that no change to a restored room misses it
-		return nil, err
+	for _, origin := range origins { // first, so that no change to a restored room misses it
+		if err := s.Store.AwaitRelaysOf(ctx, origin); err != nil {
+			return nil, err
+		}
 	}
 	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
 	epoch, err := s.Store.NextEpoch(ctx, uint64(s.Clock.Now().UnixMilli()))
@@ -91,14 +97,12 @@ func (s *server) restore(r *http.Request) (any, error) {
 		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
 	}
 	run, stored := r.URL.Query().Get("run"), r.URL.Query().Get("stored") == "true"
-	noWait := r.URL.Query().Get("wait") == "false"
 	c := callOf(r)
 	c.part = "" // of each room
 	ofRun := room.Call{ID: digest(cmp.Or(run, rand.Text())), Sent: c.noted(s.Clock.Now()).Sent}
 	kept := map[string]bool{}
 	var result RestoreResult
-	var applying sync.WaitGroup
-	waits := make([]error, len(ids))
+	var written []room.Room
 	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
 		if record.Revision == 0 && stored {
 			return store.ErrNotFound
@@ -127,32 +131,37 @@ func (s *server) restore(r *http.Request) (any, error) {
 		default:
 			result.Restored++
 		}
-		if outcome.Err == nil && !noWait { // a kept room too, as this call may repeat one that was pending
-			applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), outcome.Room) })
+		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
+			written = append(written, outcome.Room)
 		}
 	}
-	var ofPage error
-	if noWait {
-		ofPage = Pending()
-	} else if page.Origin != nil {
-		ofPage = s.awaitLeftOut(r.Context())
+	if err := s.dropForgotten(ctx, origins, written, func(id string) bool { return !kept[id] }); err != nil {
+		return nil, err
 	}
-	applying.Wait()
-	if pending := JoinPending(append(waits, ofPage)...); pending != nil {
+	if pending := s.awaitRestored(r, written, len(origins) > 0); pending != nil {
 		pending.Stored = &result
 		return nil, pending
 	}
 	return result, nil
 }
 
-func (s *server) takeOrigin(ctx context.Context, origin *store.Origin) error {
-	if origin == nil {
-		return nil
-	}
-	for i, relay := range origin.Relays {
-		if err := room.ValidateID(fmt.Sprintf("origin.relays[%d]", i), relay); err != nil { // it could never be forgotten
-			return err
+// awaitRestored returns nil once a page is in force. If it is not to wait, it names the relays that a wait would be likely to end on.
+func (s *server) awaitRestored(r *http.Request, rooms []room.Room, hasOrigin bool) *Error {
+	if r.URL.Query().Get("wait") == "false" {
+		var carriers []string
+		for _, record := range rooms {
+			carriers = append(carriers, record.Carriers()...)
 		}
+		return JoinPending(Pending(silentOf(r.Context(), s.Cluster, carriers)...))
 	}
-	return s.Store.AwaitRelaysOf(ctx, *origin)
+	var applying sync.WaitGroup
+	waits := make([]error, len(rooms)+1)
+	for i, record := range rooms {
+		applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), record) })
+	}
+	if hasOrigin {
+		waits[len(rooms)] = s.awaitLeftOut(r.Context())
+	}
+	applying.Wait()
+	return JoinPending(waits...)
 }

@@ -83,6 +83,11 @@ func mayBeCarried(relays []string) *Error {
 func waitingFor(relays []string, code Code, why string) *Error {
 	sentences := []string{why}
 	for _, relay := range relays {
+		if relay == store.UnknownRelays {
+			sentences = append(sentences, "A record that named relays of an earlier store could not be read: "+
+				"once you are sure that no relay runs on an earlier store, run `brightrelay relays forget "+relay+"`")
+			continue
+		}
 		sentences = append(sentences, fmt.Sprintf("It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay))
 	}
 	return &Error{Code: code, Message: strings.Join(sentences, ". "), Relays: relays}

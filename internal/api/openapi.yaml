@@ -334,11 +334,12 @@ components:
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}
         origin:
           type: object
-          description: The store that was backed up. Once another store is given this, all its changes are pending until each of these relays has registered with it or is forgotten.
+          description: The store that was backed up. Once another store is given this, all its changes are pending until each of these relays has joined its cluster or is forgotten. Some of the rooms carry a copy, which counts for a page that has none.
           additionalProperties: false
           required: [store, relays]
           properties:
             store: {type: string}
+            revision: {type: integer}
             relays: {type: array, items: {$ref: "#/components/schemas/ID"}}
             urls: {type: object, additionalProperties: {type: string}, description: By relay. One that still answers there cannot be forgotten.}
     RestoreResult:

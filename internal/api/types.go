@@ -141,7 +141,7 @@ type BackupPage struct {
 	Next  string      `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
-	// Origin is on every page. A restore that is given it makes all changes wait for those relays.
+	// Origin is on every page, and in some of its rooms. A restore that is given either makes all changes wait for those relays.
 	Origin *store.Origin `json:"origin,omitempty"`
 	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
 	Run string `json:"-"`

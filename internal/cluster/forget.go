@@ -76,7 +76,7 @@ func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string)
 		registered = append(registered, relay.Name)
 	}
 	carriers, _ = c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
-	leftOut, _ = c.config.Store.LeftOut(ctx)
+	leftOut, _, _ = api.LeftOut(ctx, c.config.Store, c)
 	return carriers, leftOut
 }
 
@@ -91,15 +91,11 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err != nil {
 		return err
 	}
-	leftOut, err := c.config.Store.LeftOut(ctx)
+	leftOut, urls, err := c.config.Store.LeftOut(ctx)
 	if err != nil {
 		return err
 	}
-	url, err := c.config.Store.LeftOutURL(ctx, relay)
-	if err != nil {
-		return err
-	}
-	entry := store.Relay{Name: relay, URL: url}
+	entry := store.Relay{Name: relay}
 	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
 		entry = entries[i]
 	} else if len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
@@ -108,7 +104,13 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if !c.hasJoined() {
 		return errStarting
 	}
-	if err := errors.Join(c.expectSilence(ctx, entry), ctx.Err()); err != nil {
+	if err := errors.Join(c.expectSilence(ctx, entry, urls[relay]), ctx.Err()); err != nil {
+		return err
+	}
+	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
+		return err
+	}
+	if rooms, err = c.config.Store.Assigned(ctx, relay); err != nil { // again, for those that a restore has stored meanwhile
 		return err
 	}
 	var ids []string
@@ -118,9 +120,6 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	failed := c.write(ctx, ids, func(r *room.Room) { plan.Forget(r, relay, c.config.Clock.Now()) })
 	if failed > 0 {
 		return store.ErrUnavailable
-	}
-	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
-		return err
 	}
 	return c.config.Store.DeleteRelay(ctx, relay)
 }
@@ -133,15 +132,18 @@ func (c *Cluster) hasUnreadableEntry(ctx context.Context, relay string) bool {
 
 // expectSilence listens for a relay in every way that this node can, and says how it was heard.
 // One that is only cut off from the cluster looks dead to its peers, and still serves its clients.
-func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay) error {
+func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, listenFor)
 	defer cancel()
 	ways, ctx := errgroup.WithContext(ctx)
-	for sign, heard := range map[string]func() bool{
+	signs := map[string]func() bool{
 		"it answers heartbeats":           func() bool { return c.answersPeers(ctx, relay.Name) },
-		"it answers at " + relay.URL:      func() bool { return answersClients(ctx, relay) },
 		"its member of the store answers": func() bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
-	} {
+	}
+	for _, url := range []string{relay.URL, backupsURL} {
+		signs["it answers at "+url] = func() bool { return answersClients(ctx, relay.Name, url) }
+	}
+	for sign, heard := range signs {
 		ways.Go(func() error {
 			if heard() {
 				return api.RelayAlive(sign)
@@ -159,8 +161,8 @@ func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
 	})
 }
 
-func answersClients(ctx context.Context, relay store.Relay) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, relay.URL+"/healthz", nil)
+func answersClients(ctx context.Context, relay, url string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/healthz", nil)
 	if err != nil {
 		return false
 	}
@@ -171,5 +173,5 @@ func answersClients(ctx context.Context, relay store.Relay) bool {
 		return false
 	}
 	defer response.Body.Close()
-	return response.Header.Get(RelayHeader) == relay.Name
+	return response.Header.Get(RelayHeader) == relay
 }

@@ -2,13 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // backUpRunningCluster leaves its relays "first" and "elder" running. Another site reaches them only at their URLs.
@@ -52,29 +53,82 @@ func TestARestoreByAnEarlierCommandWaitsForTheBackupsRelays(t *testing.T) {
 	backup, _ := backUpRunningCluster(t)
 	n := newSite(t).start("first")
 	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: backup.Rooms})
-	knownbug.Expect(t, "old-command-drops-origin", func(t testing.TB) {
-		if err == nil && n.api.RemoveMember(t.Context(), "maths", "ann") == nil {
-			t.Error("a removal was acknowledged while a relay of the backup ran on the earlier store")
-		}
-	})
+	expectAnswer(t, err, api.CodePending, "relays forget elder")
+	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, "relays forget elder")
+	expectAnswer(t, n.api.ForgetRelay(t.Context(), "elder"), api.CodeRelayAlive, "answers at http")
+}
+
+// carriedBy is a page with one room, whose lesson ran on a relay.
+func carriedBy(relay, id string, origin *store.Origin) api.BackupPage {
+	carried := room.New(id, time.Now())
+	carried.Owner, carried.Clients = relay, []string{"ann/laptop"}
+	page := api.BackupPage{Rooms: []room.Room{carried}}
+	api.StampOrigin(page.Rooms, origin)
+	return page
 }
 
 func TestARelayThatIsForgottenDuringARestoreStaysForgotten(t *testing.T) {
 	t.Parallel()
-	n := newSite(t).start("first")
-	origin := &store.Origin{Store: "earlier", Relays: []string{"elder"}}
-	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{}, Origin: origin, NoWait: true})
-	expectAnswer(t, err, api.CodePending, "")
-	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
+	for _, of := range []string{"another store", "this store"} {
+		t.Run(of, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			n, origin := s.start("first"), &store.Origin{Store: "earlier", Relays: []string{"elder"}}
+			if of == "this store" {
+				elder := s.start("elder")
+				origin = must(n.api.Backup(t.Context(), "")).Origin
+				elder.stop()
+			}
+			_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{}, Origin: origin, NoWait: true})
+			expectAnswer(t, err, api.CodePending, "")
+			eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
+			eventually(t, "restore the next page", func(ctx context.Context) error {
+				_, err := n.api.Restore(ctx, carriedBy("elder", "maths", origin))
+				return err
+			})
 
-	carried := room.New("maths", time.Now())
-	carried.Owner, carried.Clients = "elder", []string{"ann/laptop"}
-	if err := carried.SetMember("ann", "", room.Student); err != nil {
-		t.Fatal(err)
+			other := carriedBy("elder", "of-another-backup", nil)
+			other.NoWait = true
+			_, err = n.api.Restore(t.Context(), other)
+			expectAnswer(t, err, api.CodePending, "relays forget elder")
+		})
 	}
-	knownbug.Expect(t, "forget-during-a-restore", func(t testing.TB) {
-		if _, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{carried}}); err != nil {
-			t.Errorf("the next page: %v", err)
+}
+
+// A store that is brought back has an entry of each relay that has since run on a later one.
+func TestAnOldEntryInTheRegistryDoesNotEndTheWaitForARelay(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	s.start("elder").stop()
+	eventually(t, "see it down", func(ctx context.Context) error {
+		list, err := n.api.RelayList(ctx)
+		if len(list.Relays) != 2 || list.Relays[0].Alive {
+			return fmt.Errorf("%+v, %w", list, err)
 		}
+		return nil
 	})
+	backup, stopElder := backUpRunningCluster(t)
+	_, err := n.api.Restore(t.Context(), backup)
+	expectAnswer(t, err, api.CodePending, "relays forget elder")
+	expectAnswer(t, n.api.ForgetRelay(t.Context(), "elder"), api.CodeRelayAlive, "answers at http")
+	stopElder()
+	s.start("elder")
+	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
+}
+
+func TestChangesWaitForTheOperatorIfTheListOfLeftOutRelaysCannotBeRead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	makeRoom(t, n.api, "maths", "ann")
+	s.garble(layout.LeftOut)
+	const advice = "relays forget " + store.UnknownRelays
+	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, advice)
+
+	// This writes the record anew, and need not be the backup that named the lost relays.
+	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: "other", Relays: []string{"first"}}})
+	expectAnswer(t, err, api.CodePending, advice)
+	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, store.UnknownRelays) })
+	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
 }

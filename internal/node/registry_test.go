@@ -12,14 +12,19 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 )
 
+// garble stores a record that cannot be read.
+func (s *site) garble(key string) {
+	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
+	defer conn.Close()
+	must(pb.NewKVClient(conn).Put(s.t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(`{"v":1,"na`)}))
+}
+
 func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	n := s.start("first")
-	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
-	defer conn.Close()
 	for _, name := range []string{"returns", "gone"} {
-		must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("brightrelay/relays/" + name), Value: []byte(`{"v":1,"na`)}))
+		s.garble("brightrelay/relays/" + name)
 	}
 	s.start("returns")
 	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "gone") })

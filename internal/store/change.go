@@ -132,13 +132,14 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 		return room.Room{}, nil, ErrNotFound
 	}
 	before := room.New(id, time.Now())
+	var err error
 	if current == nil {
-		recall(&before, stored.calls)
+		err = recall(&before, stored.calls)
 	} else {
-		var err error
-		if before, err = decodeRoomOf(id, current); err != nil {
-			return room.Room{}, nil, err
-		}
+		before, err = decodeRoomOf(id, current)
+	}
+	if err != nil {
+		return room.Room{}, nil, err
 	}
 	holders := before.Relays()
 	stored.handOver(&before)

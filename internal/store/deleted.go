@@ -29,12 +29,16 @@ func missingOps(r room.Room) ([]*pb.RequestOp, error) {
 	return append(writes, putOp(layout.Calls+r.ID, value)), err
 }
 
-// recall takes a value of layout.Calls, or nil. One that cannot be read must not keep its room from being made.
-func recall(fresh *room.Room, stored *mvccpb.KeyValue) {
-	var kept storedCalls
-	if stored != nil && unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &kept) }) == nil {
-		fresh.Calls, fresh.Removed = kept.Calls, kept.Removed
+// recall takes a value of layout.Calls, or nil. One that cannot be read may have barred any call,
+// so it bars all until it is swept, or the room is deleted again.
+func recall(fresh *room.Room, stored *mvccpb.KeyValue) error {
+	if stored == nil {
+		return nil
 	}
+	var kept storedCalls
+	err := unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &kept) })
+	fresh.Calls, fresh.Removed = kept.Calls, kept.Removed
+	return err
 }
 
 // dropCalls deletes those that have not been written since a revision.

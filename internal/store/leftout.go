@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -16,80 +15,83 @@ import (
 // A relay that was cut off during a rebuild goes on serving the earlier store's records, of any room.
 // So a backup names its store's relays, and after a restore every change waits for those that are left out.
 
-// Origin is the store that a backup was made of.
-type Origin struct {
-	Store string `json:"store"`
-	// Relays may be serving that store's rooms.
-	Relays []string `json:"relays"`
-	// URLs says, by name, where to listen for a relay before it is forgotten.
-	URLs map[string]string `json:"urls,omitempty"`
-}
+// UnknownRelays stands for the relays whose names were in a record that cannot be read.
+// It is awaited, backed up and forgotten like any of them.
+const UnknownRelays = "unknown-relays"
+
+// maxRestores are remembered. To repeat an older one only begins its wait again.
+const maxRestores = 16
 
 // leftOut is the record under layout.LeftOut.
 type leftOut struct {
-	// Awaited have not been found registered with this store, nor been forgotten.
+	// Awaited have not been heard in this store's cluster, nor been forgotten.
 	Awaited []string `json:"awaited,omitempty"`
-	// Named holds, by store, all that were ever awaited. A repeated restore does not wait for them again.
-	Named map[string][]string `json:"named,omitempty"`
 	// URLs has those of the Awaited, as the latest restore gave them.
 	URLs map[string]string `json:"urls,omitempty"`
+	// Restores is written even if empty, since a checksum needs an object with a field.
+	Restores []restore `json:"restores"`
 }
 
-// decodeLeftOut takes a missing record for an empty one. So it does one that cannot be read, which names nobody to forget.
-func decodeLeftOut(kv *mvccpb.KeyValue, note func(error)) (record leftOut) {
-	if kv != nil {
-		if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
-			note(err)
-		}
+// restore keeps a repeat, or a later page, from waiting again for a relay that is forgotten.
+// That holds for one backup only: the relays that were forgotten to try a backup out may still be running.
+type restore struct {
+	Backup string `json:"backup"`
+	// Tracked are the backup's relays that this store has awaited, or has had as its own.
+	Tracked []string `json:"tracked,omitempty"`
+}
+
+// decodeLeftOut takes a missing record for an empty one.
+func decodeLeftOut(kv *mvccpb.KeyValue, note func(error)) leftOut {
+	record := leftOut{URLs: map[string]string{}}
+	if kv == nil {
+		return record
+	}
+	if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
+		note(err)
+		return leftOut{Awaited: []string{UnknownRelays}, URLs: map[string]string{}}
 	}
 	return record
 }
 
-// registeredIn goes by the keys, so that an entry that cannot be read counts too.
-func registeredIn(entries []*mvccpb.KeyValue) []string {
-	names := []string{}
-	for _, kv := range entries {
-		names = append(names, strings.TrimPrefix(string(kv.Key), layout.Relays))
+func (l leftOut) restoreOf(origin Origin) (restore, bool) {
+	backup := origin.digest()
+	if i := slices.IndexFunc(l.Restores, func(r restore) bool { return r.Backup == backup }); i >= 0 {
+		return l.Restores[i], true
 	}
-	return names
+	return restore{Backup: backup}, false
 }
 
-// originOf describes a store by its registry and by the relays that it still awaits.
-func originOf(identity string, registry []*mvccpb.KeyValue, record leftOut) Origin {
-	registered, urls := registeredIn(registry), map[string]string{}
-	maps.Copy(urls, record.URLs)
-	entries, _ := decodeAll(registry, decodeRelay, func(error) {}) // the others go by their names alone
-	for _, entry := range entries {
-		urls[entry.Name] = entry.URL
-	}
-	return Origin{Store: identity, Relays: append(registered, without(record.Awaited, registered)...), URLs: urls}
-}
-
-// Origin describes this store for a backup.
-func (s *Store) Origin(ctx context.Context) (Origin, error) {
-	record, err := s.readLeftOut(ctx)
-	if err != nil {
-		return Origin{}, err
-	}
-	registry, err := s.readPrefix(ctx, layout.Relays)
-	return originOf(s.Identity(), registry.GetKvs(), record), err
-}
-
-// AwaitRelaysOf makes a backup's relays LeftOut, unless it is of this store, whose own records show who may serve a room.
+// AwaitRelaysOf makes a backup's relays LeftOut, unless it is of this store's past, whose own records show who may serve a room.
 func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
+	registry, err := s.readPrefix(ctx, layout.Relays)
+	if err != nil {
+		return err
+	}
+	isOwn := origin.Store == s.Identity() && origin.Revision <= registry.Header.Revision
 	return s.editLeftOut(ctx, func(record *leftOut) (changed bool) {
-		for _, name := range origin.Relays {
-			if origin.Store != s.Identity() && !slices.Contains(record.Named[origin.Store], name) {
-				record.Named[origin.Store], record.Awaited = append(record.Named[origin.Store], name), append(record.Awaited, name)
-				changed = true
+		if begun, isRepeat := record.restoreOf(origin); !isRepeat {
+			if begun.Tracked = origin.Relays; !isOwn {
+				record.Awaited = sortedSet(record.Awaited, origin.Relays)
+			} else {
+				begun.Tracked = without(origin.Relays, without(origin.Relays, registeredIn(registry.Kvs)))
 			}
-			if slices.Contains(record.Awaited, name) && record.URLs[name] != origin.URLs[name] && origin.Store != s.Identity() {
+			record.Restores, changed = append(record.Restores[max(0, len(record.Restores)+1-maxRestores):], begun), true
+		}
+		for _, name := range origin.Relays {
+			if !isOwn && slices.Contains(record.Awaited, name) && record.URLs[name] != origin.URLs[name] {
 				record.URLs[name], changed = origin.URLs[name], true
 			}
 		}
-		record.Awaited = slices.Compact(slices.Sorted(slices.Values(record.Awaited)))
 		return changed
 	})
+}
+
+// Settled lists the relays of a backup that this store has tracked since AwaitRelaysOf, and does not await.
+// Each is in this store's registry, or has been forgotten.
+func (s *Store) Settled(ctx context.Context, origin Origin) ([]string, error) {
+	record, err := s.readLeftOut(ctx, s.transact)
+	begun, _ := record.restoreOf(origin)
+	return without(begun.Tracked, record.Awaited), err
 }
 
 // StopAwaiting is for relays whose processes of the earlier store have ended.
@@ -102,41 +104,22 @@ func (s *Store) StopAwaiting(ctx context.Context, relays ...string) error {
 	})
 }
 
-// LeftOut lists the relays that may still serve an earlier store's rooms. It is no older than this node's last call.
-func (s *Store) LeftOut(ctx context.Context) ([]string, error) {
+// LeftOut lists the relays that may still serve an earlier store's rooms, and the URLs that backups gave for them.
+// It is no older than this node's last call.
+func (s *Store) LeftOut(ctx context.Context) (relays []string, urls map[string]string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	record, err := s.readLeftOut(ctx)
-	awaited := record.Awaited
-	if len(awaited) == 0 {
-		return nil, err
-	}
-	registry, err := s.readPrefix(ctx, layout.Relays)
+	record, err := s.readLeftOut(ctx, s.readOneMember)
 	if err != nil {
-		return nil, err
+		record, err = s.readLeftOut(ctx, s.transact)
 	}
-	registered := registeredIn(registry.Kvs)
-	absent := without(awaited, registered)
-	if len(absent) < len(awaited) {
-		err = s.StopAwaiting(ctx, registered...)
-	}
-	return absent, err
+	return record.Awaited, record.URLs, err
 }
 
-// LeftOutURL is where a backup had a relay that is awaited. It is empty for any other.
-func (s *Store) LeftOutURL(ctx context.Context, relay string) (string, error) {
-	record, err := s.readLeftOut(ctx)
-	return record.URLs[relay], err
-}
-
-func (s *Store) readLeftOut(ctx context.Context) (leftOut, error) {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	found, _, err := readKeys(ctx, []string{layout.LeftOut}, s.readOneMember)
+func (s *Store) readLeftOut(ctx context.Context, transact transactor) (leftOut, error) {
+	found, _, err := readKeys(ctx, []string{layout.LeftOut}, transact)
 	if err != nil {
-		if found, _, err = readKeys(ctx, []string{layout.LeftOut}, s.transact); err != nil {
-			return leftOut{}, err
-		}
+		return leftOut{}, err
 	}
 	return decodeLeftOut(found[0], s.noteUnreadable), nil
 }
@@ -144,12 +127,6 @@ func (s *Store) readLeftOut(ctx context.Context) (leftOut, error) {
 func (s *Store) editLeftOut(ctx context.Context, edit func(*leftOut) (changed bool)) error {
 	_, err := s.swap(ctx, []string{layout.LeftOut}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		record := decodeLeftOut(current[0], s.noteUnreadable)
-		if record.Named == nil {
-			record.Named = map[string][]string{}
-		}
-		if record.URLs == nil {
-			record.URLs = map[string]string{}
-		}
 		if !edit(&record) {
 			return nil, nil
 		}
@@ -161,4 +138,8 @@ func (s *Store) editLeftOut(ctx context.Context, edit func(*leftOut) (changed bo
 
 func without(names, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
+}
+
+func sortedSet(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }

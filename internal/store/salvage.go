@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -29,8 +30,15 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	ignore := func(error) {} // badKeys has them
 	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
 	registry, awaited := found.Responses[1].GetResponseRange().Kvs, decodeLeftOut(firstIn(found.Responses[2]), ignore)
+	if slices.ContainsFunc(badKeys, mayNameRelays) { // such a record is missing, or has given way to the one before it
+		awaited.Awaited = append(awaited.Awaited, UnknownRelays)
+	}
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: new(originOf(source{label: labelIn(found)}.identity().name, registry, awaited)),
-	}, slices.Compact(slices.Sorted(slices.Values(append(badKeys, unreadable...)))), nil
+		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, awaited)),
+	}, sortedSet(badKeys, unreadable), nil
+}
+
+func mayNameRelays(key string) bool {
+	return key == layout.LeftOut || strings.HasPrefix(key, layout.Relays)
 }

@@ -19,12 +19,16 @@ func RoomOf(key string) string { return strings.TrimPrefix(key, layout.Rooms) }
 // CloseUnreadable puts a closed room in place of a record that cannot be read, so that it can be
 // deleted like any other. Its relays may still carry it by their own copies, so one of those says
 // whom the deletion must wait for. If none can be read, it waits for all who hold one.
+// Of a missing room, it drops the recent calls if those cannot be read.
 // A record that can be read is left as it is. So is one whose recent calls, as a copy has them, make admit refuse.
 func (s *Store) CloseUnreadable(ctx context.Context, id string, admit func(room.Calls) error) error {
 	key := layout.Rooms + id
 	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
-			return nil, nil
+			if recall(&room.Room{}, storedRoomOf(current).calls) == nil {
+				return nil, nil
+			}
+			return []*pb.RequestOp{deleteOp(layout.Calls + id), fenceOp(key)}, nil
 		}
 		if _, err := decodeRoom(current[0]); err == nil {
 			return nil, nil

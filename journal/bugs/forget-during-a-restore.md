@@ -1,17 +1,18 @@
-# A relay that is forgotten during a restore is awaited again
+# A relay that was forgotten during a restore was awaited again
 
-**State:** open. No answer is wrong, and a second `relays forget` ends the wait.
+**State:** fixed, for a backup that has an origin.
 
 **Found by:** a model-run outside test of 5cfdcbc.
 
 **How it showed:** `relays forget` exited 0 while `restore` ran. The rooms of later pages listed the relay again, and changes to them stayed `pending` (2 of 2).
 
-**Cause:** `Room.AwaitCarriers` is told only whether a relay is registered, not whether it was awaited and forgotten.
+**Cause:** a page of rooms did not say which backup it was of, so a node could not tell a forgotten relay from one that it had never known.
 
-**Fix:** none. A page of rooms does not say which store it is of, and a relay that was forgotten for one store may still run on another.
+**Fix:** every page [carries the origin](old-command-drops-origin.md), and the store remembers which of that backup's relays it has awaited or had as its own. After a page is stored, the node takes those that
+are no longer awaited off its rooms. `Forget` ends the wait first and lists the relay's rooms afterwards, so a page that is stored at the same moment is mended by one of the two.
 
-**Test:** `TestARelayThatIsForgottenDuringARestoreStaysForgotten` in `internal/node`, which is expected to fail.
+**Test:** `TestARelayThatIsForgottenDuringARestoreStaysForgotten` in `internal/node`, for a backup of another store and of the same. No test forces the two to overlap.
 
-**Cost:** none.
+**Cost:** three more reads for a page, and a second write for a room that listed a forgotten relay.
 
-**What failed:** nothing was tried.
+**What failed:** on paper, never listing a relay that the origin names. A node of 4f52032 waits only for those that a room lists.

@@ -13,10 +13,11 @@ A forced member also keeps the cluster's ID and its own.
 **Fix.** An external etcd's cluster ID is part of the vote, and of the check of every answer and watch. The majority's revision is the node's first floor.
 The vote also covers the list of members. An answer counts only if the member has listed most of those, on the same connection and in the same term (`internal/store/membership.go`).
 
-**Test.** `snapshot_test.go` in `internal/store`.
+**Test.** `snapshot_test.go` in `internal/store`. With three real members, the earlier program listed a removed member, and this one did not, while it ran or after nine restarts.
 
 **Cost.** Running nodes exit when their whole etcd gets another cluster ID. The manual already asked for that restart. Each connection and each election costs one more call.
 If an etcd that has lost its quorum is forced on from one member, running nodes wait until most of their endpoints belong to it, as starting ones always did.
+A forced member that keeps its peer address makes the other two exit (seen with etcd 3.4.16), and the nodes then answer `unavailable`.
 An etcd that refuses to list its members gets no such check.
 
 **What failed.** Raising the floor at the vote was not enough: a call that was waiting for the vote had already read a floor of zero. The test showed that.

@@ -9,7 +9,7 @@
 **Cause:** a restore dropped all that the backup knew of relays, so no change waited for any. The first fix waited only in the rooms whose lessons the backup showed, but the relay may have begun any other since.
 
 **Fix:** a backup has an `origin`: its store's identity, and every relay that is registered there or still awaited. A restore into another store first writes those names into one record (`internal/store/leftout.go`).
-Every change reads that record after its own write, and is `pending` until each relay has registered or is forgotten. That includes rooms that the backup lacks. The record remembers whom it has awaited, so a repeated restore does not begin the wait again.
+Every change reads that record after its own write, and is `pending` until each relay is heard in the new cluster or is forgotten. That includes rooms that the backup lacks. The record remembers whom it has awaited, so a repeated restore of one backup does not begin the wait again.
 A room whose lesson the backup shows also lists its relay as a former owner (`Room.AwaitCarriers`), which is all that an older backup allows.
 
 A relay that the backup does not list is in no record that the new store has. The new cluster gets the same packets whether or not it exists, so it would have to keep every change pending for ever.

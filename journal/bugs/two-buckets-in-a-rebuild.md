@@ -19,7 +19,7 @@ Two new rounds pass, of which the earlier judge fails one.
 
 **Test:** `TestOnlyADeviceThatAPendingRestoreLeftBehindHasItsOwnBucket` in `tools/audit/judge`. Seven of its eight cases are real violations, which must still fail.
 
-**Cost:** none. A person who uses both devices at such a time does have a burst on each.
+**Cost:** none. [The promise](../../docs/promises.md#2-budget) says what holds meanwhile. A person who uses both devices at such a time does have a burst on each.
 
 **What failed:** the product cannot do better, on paper. The cut-off relay keeps its whole burst, so the restored rooms could resend nothing until it was back.
 Two rounds tried for the same overlap under one fault, with `side R bbbb; cut R *; w 6; rejoin`. In neither did two devices of a member play at once, so they show nothing about that.
