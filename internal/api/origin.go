@@ -65,22 +65,22 @@ func (s *server) dropForgotten(ctx context.Context, origins []store.Origin, room
 	if !slices.ContainsFunc(rooms, mayList) {
 		return nil
 	}
-	var settled, ids []string
+	var forgotten, ids []string
 	for _, origin := range origins {
-		relays, err := s.Store.Settled(ctx, origin)
+		relays, err := s.Store.Forgotten(ctx, origin)
 		if err != nil {
 			return err
 		}
-		settled = append(settled, relays...)
+		forgotten = append(forgotten, relays...)
 	}
 	places := map[string]int{}
 	for i, record := range rooms {
-		if record = record.Clone(); mayList(record) && record.DropCarriers(settled) {
+		if record = record.Clone(); mayList(record) && record.DropCarriers(forgotten) {
 			ids, places[record.ID] = append(ids, record.ID), i
 		}
 	}
 	for _, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
-		if record.DropCarriers(settled); record.Revision == 0 {
+		if record.DropCarriers(forgotten); record.Revision == 0 {
 			return store.ErrNotFound
 		}
 		return nil

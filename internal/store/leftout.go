@@ -86,12 +86,15 @@ func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
 	})
 }
 
-// Settled lists the relays of a backup that this store has tracked since AwaitRelaysOf, and does not await.
-// Each is in this store's registry, or has been forgotten.
-func (s *Store) Settled(ctx context.Context, origin Origin) ([]string, error) {
+// Forgotten lists the relays of a backup that this store has tracked since AwaitRelaysOf, and now neither awaits nor has.
+func (s *Store) Forgotten(ctx context.Context, origin Origin) ([]string, error) {
 	record, err := s.readLeftOut(ctx, s.transact)
+	if err != nil {
+		return nil, err
+	}
+	registry, err := s.readPrefix(ctx, layout.Relays)
 	begun, _ := record.restoreOf(origin)
-	return without(begun.Tracked, record.Awaited), err
+	return without(without(begun.Tracked, record.Awaited), registeredIn(registry.GetKvs())), err
 }
 
 // StopAwaiting is for relays whose processes of the earlier store have ended.

@@ -9,10 +9,11 @@
 **Cause:** a page of rooms did not say which backup it was of, so a node could not tell a forgotten relay from one that it had never known.
 
 **Fix:** every page [carries the origin](old-command-drops-origin.md), and the store remembers which of that backup's relays it has awaited or had as its own. After a page is stored, the node takes those that
-are no longer awaited off its rooms. `Forget` ends the wait first and lists the relay's rooms afterwards, so a page that is stored at the same moment is mended by one of the two.
+are neither awaited nor registered off its rooms. `Forget` ends the wait first and lists the relay's rooms afterwards, so a page that is stored at the same moment is mended by one of the two.
 
 **Test:** `TestARelayThatIsForgottenDuringARestoreStaysForgotten` in `internal/node`, for a backup of another store and of the same. No test forces the two to overlap.
 
-**Cost:** three more reads for a page, and a second write for a room that listed a forgotten relay.
+**Cost:** up to four more reads for a page, and a second write for a room that listed a forgotten relay.
 
-**What failed:** on paper, never listing a relay that the origin names. A node of 4f52032 waits only for those that a room lists.
+**What failed:** the first fix also took registered relays off, so a restore over the pending deletion of an unreadable room ended that wait. `TestARestoreOverAPendingDeletionStillWaitsForARegisteredRelay` in `internal/api` covers that.
+And on paper, never listing a relay that the origin names. A node of 4f52032 waits only for those that a room lists.
