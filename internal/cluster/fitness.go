@@ -101,7 +101,25 @@ func (c *Cluster) checkTokenKeys(context.Context) {
 	c.keysDisputed.Store(ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Signer(now) != c.name || p.KeysDisputed(now) }))
 }
 
-// awaitKeysJudged keeps a starting relay from being ready on one peer's answer, which can only make a tie.
+// noteKeysInUse keeps the registry's word on the token keys up to date. A write that fails is due again.
+func (c *Cluster) noteKeysInUse(ctx context.Context) {
+	var word store.KeysInUse
+	var due bool
+	if c.with(func(p *plan.Planner, now time.Duration) { word, due = p.NewKeysInUse(now) }); !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	_, _ = c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
+		if !entry.Started.Equal(c.config.Self.Started) { // it was forgotten, or another process has its name
+			return store.ErrNotFound
+		}
+		entry.KeysInUse = word
+		return nil
+	})
+}
+
+// awaitKeysJudged keeps a starting relay from being ready on one peer's answer, which may not be the majority's.
 func (c *Cluster) awaitKeysJudged(ctx context.Context) {
 	for end := c.now() + keysJudgedWithin; ; {
 		var judged bool

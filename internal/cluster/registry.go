@@ -55,9 +55,9 @@ func (c *Cluster) checkURL(ctx context.Context) error {
 
 func (c *Cluster) register(ctx context.Context) error {
 	_, err := c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
-		calls := entry.Calls
+		earlier := *entry
 		*entry = c.config.Self
-		entry.Calls = calls
+		entry.Calls, entry.KeysInUse = earlier.Calls, earlier.KeysInUse
 		return nil
 	})
 	if errors.Is(err, store.ErrUnreadable) { // nothing of the old entry is kept, so the next try may start from none

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -94,14 +95,57 @@ func TestAFaultThatAllNodesShareMakesNoneUnfit(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	var nodes []*local
-	for i, name := range []string{"first", "second", "third", "fourth"} {
-		nodes = append(nodes, s.start(name, append(swallowedMedia(t), "--keys", s.copyKeys(3*i))...))
+	for _, name := range []string{"first", "second", "third", "fourth"} {
+		nodes = append(nodes, s.start(name, swallowedMedia(t)...))
 	}
 	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
 		for _, r := range must(nodes[0].api.Relays(t.Context())) {
 			if r.Unfit != "" {
 				t.Fatalf("%s: %s", r.Name, r.Unfit)
 			}
+		}
+	}
+}
+
+func TestTheKeysInUseWinThroughARestartUntilAllNodesHaveOthers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	same, newKeys := []string{"--url", "http://" + freeAddress(t), "--data-dir", t.TempDir()}, s.copyKeys(3)
+	first := s.start("first", same...)
+	expectUnfit := func(want map[string]bool) {
+		t.Helper()
+		eventually(t, fmt.Sprint("unfit: ", want), func(ctx context.Context) error {
+			relays, err := first.api.Relays(ctx)
+			if len(relays) != len(want) || slices.ContainsFunc(relays, func(r api.Relay) bool { return !r.Alive || (r.Unfit != "") != want[r.Name] }) {
+				return fmt.Errorf("the relays are %+v: %w", relays, err)
+			}
+			return nil
+		})
+	}
+	s.launch("second", "--keys", newKeys)
+	expectUnfit(map[string]bool{"first": false, "second": true})
+	first.stop()
+	first = s.start("first", same...)
+	expectUnfit(map[string]bool{"first": false, "second": true})
+	first.stop()
+	first = s.start("first", append(same, "--keys", newKeys)...)
+	expectUnfit(map[string]bool{"first": false, "second": false})
+}
+
+func TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first := s.start("first")
+	for i, name := range []string{"second", "third", "fourth"} {
+		s.launch(name, "--keys", s.copyKeys(3+3*i))
+		eventually(t, name+" is unfit", func(context.Context) error {
+			if !isUnfit(t, first, name, "token.key") {
+				return errors.New("it does not say so")
+			}
+			return nil
+		})
+		if isUnfit(t, first, "first", "token.key") {
+			t.Fatalf("the first has yielded to %s", name)
 		}
 	}
 }

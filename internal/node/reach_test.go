@@ -18,7 +18,6 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/knownbug"
 )
 
 // gate stands before a media port, as a firewall that is open to the other nodes alone. It knows
@@ -200,21 +199,13 @@ func TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons(t *testing.T) {
 	s := newSite(t)
 	sound := s.start("first")
 	faulty := s.launch("faulty", "--keys", s.copyKeys(3))
-	eventually(t, "it joins", func(ctx context.Context) error {
-		relays, err := sound.api.Relays(ctx)
-		if !slices.ContainsFunc(relays, func(r api.Relay) bool { return r.Name == "faulty" && r.Alive }) {
-			return fmt.Errorf("the relays are %+v: %w", relays, err)
+	eventually(t, "it says so", func(context.Context) error {
+		if !isUnfit(t, sound, "faulty", "token.key") {
+			return errors.New("it does not")
 		}
-		return nil
+		return expectStatus(s.http, faulty.url+"/readyz", http.StatusServiceUnavailable)
 	})
-	ids, failures := startLessons(t, "room", 10*time.Second, faulty, sound)
-	saysSo := isUnfit(t, sound, "faulty", "token.key")
-	knownbug.Expect(t, "unfit-one-of-two", func(t testing.TB) {
-		if len(failures) > 0 {
-			t.Errorf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
-		}
-		if !saysSo {
-			t.Error("the relay does not say that it is unfit")
-		}
-	})
+	if ids, failures := startLessons(t, "room", 10*time.Second, faulty, sound); len(failures) > 0 {
+		t.Errorf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
+	}
 }

@@ -32,6 +32,14 @@ type Relay struct {
 	StoreOnly time.Time `json:"store_only,omitzero"`
 	// Calls holds the latest drains and their ends.
 	Calls room.Calls `json:"calls,omitempty"`
+	// KeysInUse is this relay's last word on them, which outlasts its restarts.
+	KeysInUse KeysInUse `json:"keys_in_use,omitzero"`
+}
+
+// KeysInUse names the token keys that the cluster has been using. Of all the relays' words, that of the highest term holds.
+type KeysInUse struct {
+	IDs  string `json:"ids"`
+	Term uint64 `json:"term"`
 }
 
 // MayClaim reports whether the node runs the one release whose standbys could take a room without the store.

@@ -77,6 +77,12 @@ func (ids KeyIDs) Suit(others KeyIDs) bool {
 	return slices.Contains(ours, theirs[0]) && slices.Contains(theirs, ours[0])
 }
 
+// Follow reports whether these keys are one rotation after others.
+func (ids KeyIDs) Follow(earlier KeyIDs) bool {
+	ours, theirs := strings.Split(string(ids), " "), strings.Split(string(earlier), " ")
+	return len(ours) > 2 && len(theirs) > 1 && ours[0] == theirs[1] && ours[2] == theirs[0]
+}
+
 // IsCurrent reports whether a token that has been verified is of the key that now signs.
 func (k *Keyring) IsCurrent(text string) bool { return isOfKey(text, k.signingID) }
 

@@ -13,18 +13,20 @@ const (
 	// CheckTokenKeysEvery is how often CheckTokenKeys should be called.
 	CheckTokenKeysEvery = 500 * time.Millisecond
 
-	oddKeys = "its token.key is not the one that more of the other nodes have: copy theirs, and restart it"
+	oddKeys = "its token.key is not the one that the cluster uses: copy that from a ready node, and restart it"
 )
 
 // fitness is why this relay cannot carry lessons.
 type fitness struct {
 	portFault string
 	keys      token.KeyIDs
-	// signer is a peer whose keys more nodes share than this relay's, or empty.
+	// signer is a peer whose keys more nodes share than this relay's, or that wins a tie. Otherwise it is empty.
 	signer string
 	// peerKeys keeps a silent peer's vote while there is a signer, or its crash would make a tie of a majority.
 	// Such a vote makes no relay unfit, since a newcomer cannot count it.
 	peerKeys map[string]token.KeyIDs
+	// outdatedSince is when the keys in use ceased to be among the most widely shared, or zero.
+	outdatedSince time.Duration
 }
 
 // Unfit says why this relay cannot carry lessons, if it cannot. It then drains.
@@ -69,17 +71,18 @@ func (p *Planner) CheckTokenKeys(now time.Duration) {
 		_, registered := p.Relay(name)
 		return keys == "" || !registered || f.signer == "" && !slices.Contains(live, name)
 	})
-	f.signer = f.betterSigner(live)
+	if f.signer = f.betterSigner(live); f.signer == "" {
+		f.signer = p.tieWinner(now, live)
+	}
 }
 
-// betterSigner returns a peer that cannot exchange tokens with this relay, and can with more nodes than this one can.
-// So the nodes with the most widely shared keys never have one.
-func (f *fitness) betterSigner(live []string) (signer string) {
+// support returns a count of the nodes that can exchange tokens with one that has some keys.
+func (f *fitness) support() func(token.KeyIDs) int {
 	holders := map[token.KeyIDs]int{f.keys: 1}
 	for _, keys := range f.peerKeys {
 		holders[keys]++
 	}
-	support := func(keys token.KeyIDs) (nodes int) {
+	return func(keys token.KeyIDs) (nodes int) {
 		for others, count := range holders {
 			if keys.Suit(others) {
 				nodes += count
@@ -87,6 +90,12 @@ func (f *fitness) betterSigner(live []string) (signer string) {
 		}
 		return nodes
 	}
+}
+
+// betterSigner returns a peer that cannot exchange tokens with this relay, and can with more nodes than this one can.
+// So the nodes with the most widely shared keys never have one.
+func (f *fitness) betterSigner(live []string) (signer string) {
+	support := f.support()
 	most := support(f.keys)
 	for _, name := range live {
 		if keys, named := f.peerKeys[name]; named && !keys.Suit(f.keys) && support(keys) > most {
