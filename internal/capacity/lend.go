@@ -18,13 +18,16 @@ const (
 	// The allowance follows the estimate only out of this band. So its noise turns no video on and off,
 	// and a class that has its video rides out a slow spell on longer batches, as any lesson does.
 	lendsAtLeast, lendsAtMost = 0.9, 1.25
+	// repaidAfter outlasts a swing of the estimate. A class whose relay has had space for so long is like any other.
+	repaidAfter = time.Minute
 )
 
 // Place is a room's standing with a Lender. The zero value is that of a new room.
 type Place struct {
 	alone    time.Duration
 	gathered bool
-	turn     int // among the borrowers, or zero
+	turn     int           // among the borrowers, or zero
+	fits     time.Duration // for so long, the relay has not been overbooked
 }
 
 // Lender keeps the classes that gather on an overbooked shard from overloading it.
@@ -36,7 +39,12 @@ type Lender struct {
 
 // Follow returns a room's Place after a window in which so many people were there.
 func (l *Lender) Follow(p Place, people int, elapsed time.Duration, overbooked bool) Place {
+	if p.fits += elapsed; overbooked {
+		p.fits = 0
+	}
 	switch {
+	case p.gathered && p.fits >= repaidAfter:
+		p.turn = 0
 	case p.gathered:
 	case people <= 1:
 		p.alone += elapsed

@@ -86,3 +86,17 @@ func TestNoiseInTheEstimateTurnsNoBorrowersVideoOnAndOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAClassBorrowsNoMoreOnceItsRelayHasLongHadSpace(t *testing.T) {
+	for spells, want := range map[[2]time.Duration]int{{repaidAfter, 0}: 1, {repaidAfter / 2, repaidAfter / 2}: 0} {
+		var shard timetable
+		shard.gather(time.Minute, true)
+		place := &shard.rooms[0].Place
+		for _, spell := range spells {
+			*place = shard.Follow(shard.Follow(*place, 8, spell, false), 8, Window, true)
+		}
+		if _, whole := shard.plan(1); whole != want {
+			t.Errorf("after spells of %v with space, %d rooms have their video", spells, whole)
+		}
+	}
+}
