@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/signal"
 )
 
@@ -33,7 +34,7 @@ type stamp struct {
 func (c *Cluster) reportUnheard(context.Context) {
 	unheard, counts := c.config.Hub.Unheard(c.keepsUp(c.name))
 	c.reportFaint(counts)
-	shares := ask(c, func(p *plan.Planner, now time.Duration) map[string]map[string][]string {
+	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)
 	})
 	for standby, share := range shares {
@@ -49,14 +50,11 @@ func (c *Cluster) reportUnheard(context.Context) {
 type faint = map[string]map[string]signal.Count
 
 func (c *Cluster) reportFaint(counts faint) {
-	shares := map[string]faint{}
+	shares := room.ByRelay[map[string]signal.Count]{}
 	c.with(func(p *plan.Planner, now time.Duration) {
 		for id, members := range counts {
 			if standby := p.Faint(now, id); standby != "" {
-				if shares[standby] == nil {
-					shares[standby] = faint{}
-				}
-				shares[standby][id] = members
+				shares.Add(id, members, standby)
 			}
 		}
 	})

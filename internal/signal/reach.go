@@ -3,6 +3,8 @@ package signal
 import (
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 // A client that has never reached a relay's media makes no silence there, and its dials succeed. So that relay asks the room's
@@ -47,8 +49,8 @@ func (r *reach) proves(now time.Time, sinceHeard time.Duration) bool {
 }
 
 // Unreached returns the questions to ask, by relay and room. An owner asks its standbys, and a standby its owner if asStandby is set.
-func (h *Hub) Unreached(asStandby bool) map[string]map[string]Unreached {
-	questions := map[string]map[string]Unreached{}
+func (h *Hub) Unreached(asStandby bool) room.ByRelay[Unreached] {
+	questions := room.ByRelay[Unreached]{}
 	for _, id := range h.lessonIDs() {
 		h.with(id, func(l *lesson) {
 			if !l.owned() && !asStandby {
@@ -62,12 +64,7 @@ func (h *Hub) Unreached(asStandby bool) map[string]map[string]Unreached {
 			if l.owned() {
 				asked = l.record.Standbys()
 			}
-			for _, relay := range asked {
-				if questions[relay] == nil {
-					questions[relay] = map[string]Unreached{}
-				}
-				questions[relay][id] = question
-			}
+			questions.Add(id, question, asked...)
 		})
 	}
 	return questions

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
 )
 
 // KeepsUp reports whether a relay's short silences are its clients' paths'. A shortage of CPU makes them too, and is met in place.
@@ -13,8 +14,8 @@ func (p *Planner) KeepsUp(now time.Duration, name string) bool {
 }
 
 // Unheard takes the members with whom this relay has lost touch, by room. It returns what to tell each standby.
-func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[string]map[string][]string {
-	byStandby, silent := map[string]map[string][]string{}, 0
+func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) room.ByRelay[[]string] {
+	byStandby, silent := room.ByRelay[[]string]{}, 0
 	for id, members := range unheard {
 		silent += len(members)
 		h := p.rooms.held[id]
@@ -22,12 +23,7 @@ func (p *Planner) Unheard(now time.Duration, unheard map[string][]string) map[st
 			continue
 		}
 		h.unheardAt = now
-		for _, standby := range h.Standbys() { // both, since they may change places before the first has its proof
-			if byStandby[standby] == nil {
-				byStandby[standby] = map[string][]string{}
-			}
-			byStandby[standby][id] = members
-		}
+		byStandby.Add(id, members, h.Standbys()...) // both, since they may change places before the first has its proof
 	}
 	p.deaf = len(unheard) > 1 && 4*silent >= 3*p.health.People // one room's outage is no sign
 	return byStandby
