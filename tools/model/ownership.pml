@@ -12,6 +12,7 @@
  * DELETE_AT_ONCE   A closed room's record is removed before its relays have confirmed the closing.
  * REOPEN_AFRESH    A room that is made again, or restored, over a closed one forgets that one's former owners.
  * RESTORE_AT_ONCE  A restore is acknowledged as soon as it is stored.
+ * RELEASE_AFRESH   A released room does not list its owner as a former one.
  * STALE_CHORES     A relay gives up epochs by number, whichever record it had them from.
  * STALE_WORDS      A relay keeps what clients said about an earlier record's epochs.
  * LEAVE_FOR_ALL    One refused client's `leave` takes a former owner off the list.
@@ -128,7 +129,12 @@ inline retire() {
   w.epoch++
 }
 
-inline release() { retire(); w.owner = NONE; w.standbys = 0; w.clients = 0 }
+inline release() {
+#ifdef RELEASE_AFRESH
+  w.clients = 0;
+#endif
+  retire(); w.owner = NONE; w.standbys = 0; w.clients = 0
+}
 
 /* A new room, in a new record or over a closed one. */
 inline open() {
@@ -290,6 +296,13 @@ inline forget() {
 #endif
 }
 
+/* A relay releases a room whose relays it takes for dead. With SEEN, any does so at any time, on a client's word. */
+#ifdef SEEN
+#define MAY_RELEASE 1
+#else
+#define MAY_RELEASE !SERVES(stored[top], r)
+#endif
+
 proctype relay(byte r) {
 end:
   do :: atomic { if
@@ -303,8 +316,8 @@ end:
        w.standbys = w.standbys | BIT(w.owner);
 #endif
        w.owner = r; w.standbys = w.standbys & ~BIT(r); write() }
-  :: d_step { MAY_WRITE && stored[top].life && stored[top].owner != NONE && !SERVES(stored[top], r) && stored[top].epoch < EPOCHS ->
-       printf("relay %d takes the room's relays for dead, and releases it\n", r); copy(w, stored[top]); release(); write() }
+  :: d_step { MAY_WRITE && stored[top].life && stored[top].owner != NONE && MAY_RELEASE && stored[top].epoch < EPOCHS ->
+       printf("relay %d releases the room\n", r); copy(w, stored[top]); release(); write() }
 
   :: d_step { MAY_WRITE && SAME_RECORD -> tend() }
   :: LINEUP(0) :: LINEUP(1) :: LINEUP(2)
