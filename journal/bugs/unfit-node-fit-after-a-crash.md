@@ -12,6 +12,6 @@
 
 **Test.** `TestARelayWithOddKeysStaysUnfitWhenOthersDie` and `TestOnePeerWithOtherKeysSettlesNothingAndTheSecondDoesAtOnce` in `internal/cluster/plan`, and the table in `internal/cluster/fitness_test.go`.
 
-**Cost.** Nodes that start together may join 0.5 s later. A node that starts while one of three is down is in [a cluster of two](unfit-one-of-two.md).
+**Cost.** Nodes that start together may join 0.5 s later. A node that starts while one of three is down is judged as in [a cluster of two](unfit-one-of-two.md).
 
 **What failed.** Nothing.
