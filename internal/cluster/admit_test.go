@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -44,6 +45,19 @@ func TestAnOwnerTurnsNobodyAwayByARecordThatTheStoreHasNotConfirmed(t *testing.T
 	_, _, err := owner.Admit(ctx, token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, "tab", protocol.Seen{})
 	if refusal := new(protocol.Error); errors.As(err, &refusal) || !errors.Is(err, store.ErrUnavailable) {
 		t.Errorf("a member is told: %v", err)
+	}
+}
+
+func TestANodeThatIsStartingDoesNotBlameTheStore(t *testing.T) {
+	c := nodeBeside(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _, unadmitted := c.Admit(ctx, token.Claims{}, "tab", protocol.Seen{})
+	_, unsigned := c.SignToken(ctx, token.Claims{})
+	for _, err := range []error{unadmitted, unsigned} {
+		if !errors.Is(err, store.ErrUnavailable) || strings.Contains(err.Error(), "quorum") {
+			t.Errorf("a caller is told: %v", err)
+		}
 	}
 }
 

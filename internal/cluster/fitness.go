@@ -162,7 +162,7 @@ func (c *Cluster) SignToken(ctx context.Context, claims token.Claims) (string, e
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
 	if !c.hasJoined() && !received(ctx, c.joined) {
-		return "", fmt.Errorf("this node has not compared its token.key with the others' yet: %w", store.ErrUnavailable)
+		return "", store.UnavailableError("this node has not compared its token.key with the others' yet")
 	}
 	signer := ask(c, (*plan.Planner).Signer)
 	if signer == c.name {
@@ -170,7 +170,7 @@ func (c *Cluster) SignToken(ctx context.Context, claims token.Claims) (string, e
 	}
 	signed, err := call[string](ctx, c, signPath, signing{addressee{signer}, claims})
 	if err != nil {
-		return "", fmt.Errorf("this node's token.key is not the cluster's, and %s did not sign for it: %w", signer, store.ErrUnavailable)
+		return "", store.UnavailableError("this node's token.key is not the cluster's, and " + signer + " did not sign for it")
 	}
 	return signed, nil
 }

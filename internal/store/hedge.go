@@ -25,16 +25,16 @@ const (
 	suspicionLasts = 100 * time.Millisecond
 )
 
-// refusal is an ErrUnavailable of a store that does answer, so it has words of its own.
-type refusal string
+// UnavailableError is an ErrUnavailable whose cause is not a lost quorum, so it has words of its own.
+type UnavailableError string
 
-func (r refusal) Error() string { return string(r) }
-func (refusal) Unwrap() error   { return ErrUnavailable }
+func (u UnavailableError) Error() string { return string(u) }
+func (UnavailableError) Unwrap() error   { return ErrUnavailable }
 
 const (
-	errOverloaded refusal = "the store has more changes than it can take"
-	errFull       refusal = "the store is at its quota: database space exceeded"
-	errCorrupt    refusal = "the store has raised etcd's alarm for corrupt data"
+	errOverloaded UnavailableError = "the store has more changes than it can take"
+	errFull       UnavailableError = "the store is at its quota: database space exceeded"
+	errCorrupt    UnavailableError = "the store has raised etcd's alarm for corrupt data"
 )
 
 // hedgeDelay follows how long answers take. Copies help when one member is slow.

@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func TestDrainedRelaysTakeALessonThatHasBegunAndNoNewOne(t *testing.T) {
 	f.drainOnly("n0", "n1")
 	r := running("a", 2, "")
 	r.Clients = nil
-	if err := f.Admit(f.now, noon, &r, []string{"ann"}, false); !errors.Is(err, store.ErrUnavailable) {
+	if err := f.Admit(f.now, noon, &r, []string{"ann"}, false); !errors.Is(err, store.ErrUnavailable) || strings.Contains(err.Error(), "quorum") {
 		t.Errorf("a new lesson: %v", err)
 	}
 	r.Attend(noon)
