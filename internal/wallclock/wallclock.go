@@ -35,6 +35,8 @@ type Clock struct {
 	peers map[string]reading
 	// tieBreaker is a peer that has left, but whose vote counts until another can decide between this node and its one peer.
 	tieBreaker string
+	// confirmed is this node's clock when a peer's last roughly agreed with it.
+	confirmed reading
 	// own is this node's clock when it was last looked at. Jump is what it has gained on the monotonic clock
 	// up to jumpedAt, and no peer has yet explained: it was set, or the machine was suspended.
 	own      reading
@@ -44,6 +46,8 @@ type Clock struct {
 
 // reading is what a peer's clock said. It is carried forward on the monotonic clock.
 type reading struct{ said, at time.Time }
+
+func (r reading) now() time.Time { return r.said.Add(time.Since(r.at)) }
 
 // New returns a Clock that has only the given one to go by, until it hears of others.
 func New(system func() time.Time) *Clock { return &Clock{system: system, peers: map[string]reading{}} }
@@ -62,6 +66,9 @@ func (c *Clock) Observe(peer string, said time.Time, roundTrip time.Duration) {
 	}
 	c.explainJump(peer, said)
 	c.peers[peer] = reading{said, time.Now()}
+	if c.own.said.Sub(said).Abs() <= roughly {
+		c.confirmed = c.own
+	}
 	if peer == c.tieBreaker {
 		c.tieBreaker = ""
 	} else if c.tieBreaker != "" && len(c.peers) > 2 {
@@ -169,8 +176,7 @@ func (c *Clock) Now() time.Time {
 func (c *Clock) Vote() (now time.Time, agreeing int) {
 	now = c.System()
 	votes := c.votes(now)
-	// An even number of votes has two medians, and anything between them will do.
-	if low, high := votes[(len(votes)-1)/2], votes[len(votes)/2]; low.Sub(now) > maxOffset {
+	if low, high := c.medians(votes); low.Sub(now) > maxOffset {
 		now = low
 	} else if now.Sub(high) > maxOffset {
 		now = high
@@ -183,6 +189,18 @@ func (c *Clock) Vote() (now time.Time, agreeing int) {
 	return now, agreeing
 }
 
+// medians returns the middle of an even number of votes, where anything between the two will do, or the middle one twice.
+// If the only two clocks have parted, the time on which they last agreed shows which one was set.
+func (c *Clock) medians(votes []time.Time) (low, high time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(votes) == 2 && votes[1].Sub(votes[0]) > roughly && !c.confirmed.at.IsZero() {
+		votes = []time.Time{votes[0], votes[1], c.confirmed.now()}
+		slices.SortFunc(votes, time.Time.Compare)
+	}
+	return votes[(len(votes)-1)/2], votes[len(votes)/2]
+}
+
 // votes returns the time by each known clock, in order.
 func (c *Clock) votes(own time.Time) []time.Time {
 	c.mu.Lock()
@@ -192,7 +210,7 @@ func (c *Clock) votes(own time.Time) []time.Time {
 	}
 	votes := []time.Time{own}
 	for _, r := range c.peers {
-		votes = append(votes, r.said.Add(time.Since(r.at)))
+		votes = append(votes, r.now())
 	}
 	slices.SortFunc(votes, time.Time.Compare)
 	return votes

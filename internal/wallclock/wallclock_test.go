@@ -78,6 +78,34 @@ func TestAForgottenPeerBreaksATieUntilAnotherVotes(t *testing.T) {
 	})
 }
 
+func TestOfTwoClocksThatAgreedTheOneThatIsSetIsOutvoted(t *testing.T) {
+	const step = 7 * time.Hour
+	for name, c := range map[string]struct{ own, peer, want time.Duration }{
+		"its own, forward": {step, 0, 0},
+		"its own, back":    {-step, 0, 0},
+		"the peer's":       {0, step, 0},
+		"both alike":       {step, step, step},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var lead time.Duration
+			clock := New(func() time.Time { return time.Now().Add(lead) })
+			clock.Observe("a", time.Now(), 0)
+			time.Sleep(time.Second)
+			lead = c.own
+			if got := time.Until(clock.Now()); got != 0 {
+				t.Errorf("%s: before the peer answers, it is %v ahead", name, got)
+			}
+			for range 3 {
+				time.Sleep(rememberFor)
+				clock.Observe("a", time.Now().Add(c.peer), 0)
+				if got := time.Until(clock.Now()); got != c.want {
+					t.Errorf("%s: it is %v ahead", name, got)
+				}
+			}
+		})
+	}
+}
+
 func TestTwoClocksThatDifferBySecondsCorroborateEachOther(t *testing.T) {
 	clock := New(time.Now)
 	clock.Observe("a", time.Now().Add(-30*time.Second), 0)
