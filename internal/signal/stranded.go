@@ -3,7 +3,7 @@ package signal
 import "time"
 
 // Just after a move, a room's members may have no connection with the new standby to reply on. If the owner is then cut
-// off from them, they search, and are turned away here. Such a dial stands in for the replies: it shows that the member's
+// off from them, they search, and come here. Such a dial stands in for the replies: it shows that the member's
 // own link is up. Without it the room waits for three tries at the owner, which take over 10 s. See journal/browser-sdk.md.
 
 // strandedAfter is a dozen of the owner's probes, which a link that has just carried a dial would answer.
@@ -15,8 +15,8 @@ type stranding struct {
 	dialledAt  time.Time // first, within the spell
 }
 
-// turnedAway notes a member's dial that was told to go to the owner.
-func (s *stranding) turnedAway(now time.Time) {
+// searched notes a member's dial that was told to go to the owner, or their word on a socket that they are searching.
+func (s *stranding) searched(now time.Time) {
 	if s.dialledAt.IsZero() {
 		s.dialledAt = now
 	}

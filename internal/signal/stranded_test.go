@@ -32,7 +32,7 @@ func TestADialStandsInForRepliesOnlyWhileTheOwnerGoesOnHearingNobody(t *testing.
 		}
 		for _, step := range script {
 			if step == 'd' {
-				l.stranding.turnedAway(l.unheardAt)
+				l.stranding.searched(l.unheardAt)
 				continue
 			}
 			l.unheardAt = l.unheardAt.Add(UnheardEvery)
@@ -44,24 +44,30 @@ func TestADialStandsInForRepliesOnlyWhileTheOwnerGoesOnHearingNobody(t *testing.
 	}
 }
 
-func TestTheOwnersWordAndADialMakeAComplaintAtAStandbyWithNoConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		heard := &complaints{}
-		hub := &Hub{config: Config{Relay: "standby"}, Directory: heard}
-		l := &lesson{hub: hub, record: room.Room{Owner: "owner", Standby: "standby", Clients: []string{"1"}}, complaints: map[string]complaint{}}
-		hub.lessons = map[string]*lesson{"maths": l}
-		tellForASecond := func() {
-			for range time.Second / UnheardEvery {
-				time.Sleep(UnheardEvery)
-				hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}, true)
+func TestTheOwnersWordAndASearchMakeAComplaintAtAStandbyWithNoConnections(t *testing.T) {
+	for name, search := range map[string]func(*lesson){
+		"a dial that is turned away": func(l *lesson) { l.stranding.searched(time.Now()) },
+		// Its session has ended, which stops the search from being repeated.
+		"a search on a socket that is kept": func(l *lesson) { l.noteSearch(&session{ended: true}, nil) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			heard := &complaints{}
+			hub := &Hub{config: Config{Relay: "standby"}, Directory: heard}
+			l := &lesson{hub: hub, record: room.Room{Owner: "owner", Standby: "standby", Clients: []string{"1"}}, complaints: map[string]complaint{}}
+			hub.lessons = map[string]*lesson{"maths": l}
+			tellForASecond := func() {
+				for range time.Second / UnheardEvery {
+					time.Sleep(UnheardEvery)
+					hub.TellUnheard("owner", map[string][]string{"maths": {"ann"}}, true)
+				}
 			}
-		}
-		if tellForASecond(); heard.count > 0 {
-			t.Error("the owner's word alone made a complaint")
-		}
-		l.stranding.turnedAway(time.Now())
-		if tellForASecond(); heard.count == 0 {
-			t.Error("a second after the dial, there is no complaint")
-		}
-	})
+			if tellForASecond(); heard.count > 0 {
+				t.Error("the owner's word alone made a complaint")
+			}
+			search(l)
+			if tellForASecond(); heard.count == 0 {
+				t.Errorf("a second after %s, there is no complaint", name)
+			}
+		})
+	}
 }
