@@ -12,13 +12,44 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
+// answerTo repeats a call while the store is too busy for it.
+func answerTo[T any](t *testing.T, call func(context.Context) (T, error)) (value T, answer error) {
+	t.Helper()
+	eventually(t, "get an answer", func(ctx context.Context) error {
+		if value, answer = call(ctx); api.CodeOf(answer) == api.CodeUnavailable {
+			return answer
+		}
+		return nil
+	})
+	return value, answer
+}
+
+func (n *local) backUp(t *testing.T) api.BackupPage {
+	return must(answerTo(t, func(ctx context.Context) (api.BackupPage, error) { return n.api.Backup(ctx, "") }))
+}
+
+func (n *local) restore(t *testing.T, page api.BackupPage) error {
+	_, err := answerTo(t, func(ctx context.Context) (api.RestoreResult, error) { return n.api.Restore(ctx, page) })
+	return err
+}
+
+func (n *local) forgetElder(t *testing.T) error {
+	_, err := answerTo(t, func(ctx context.Context) (any, error) { return nil, n.api.ForgetRelay(ctx, "elder") })
+	return err
+}
+
+func (n *local) removeAnn(t *testing.T) error {
+	_, err := answerTo(t, func(ctx context.Context) (any, error) { return nil, n.api.RemoveMember(ctx, "maths", "ann") })
+	return err
+}
+
 // backUpRunningCluster leaves its relays "first" and "elder" running. Another site reaches them only at their URLs.
 func backUpRunningCluster(t *testing.T) (_ api.BackupPage, stopElder func()) {
 	t.Helper()
 	s := newSite(t)
 	first, elder := s.start("first"), s.start("elder")
 	makeRoom(t, first.api, "maths", "ann")
-	return must(first.api.Backup(t.Context(), "")), func() { elder.stop() }
+	return first.backUp(t), func() { elder.stop() }
 }
 
 func TestALeftOutRelayIsNotForgottenWhileItAnswersAtItsURL(t *testing.T) {
@@ -30,11 +61,10 @@ func TestALeftOutRelayIsNotForgottenWhileItAnswersAtItsURL(t *testing.T) {
 			n := newSite(t).start("first")
 			restore := func() {
 				backup.NoWait = true
-				_, err := n.api.Restore(t.Context(), backup)
-				expectAnswer(t, err, api.CodePending, "")
+				expectAnswer(t, n.restore(t, backup), api.CodePending, "")
 			}
 			restore()
-			expectAnswer(t, n.api.ForgetRelay(t.Context(), "elder"), api.CodeRelayAlive, "answers at http")
+			expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "answers at http")
 			if then == "it stops" {
 				stopElder()
 			} else {
@@ -52,10 +82,9 @@ func TestARestoreByAnEarlierCommandWaitsForTheBackupsRelays(t *testing.T) {
 	t.Parallel()
 	backup, _ := backUpRunningCluster(t)
 	n := newSite(t).start("first")
-	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: backup.Rooms})
-	expectAnswer(t, err, api.CodePending, "relays forget elder")
-	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, "relays forget elder")
-	expectAnswer(t, n.api.ForgetRelay(t.Context(), "elder"), api.CodeRelayAlive, "answers at http")
+	expectAnswer(t, n.restore(t, api.BackupPage{Rooms: backup.Rooms}), api.CodePending, "relays forget elder")
+	expectAnswer(t, n.removeAnn(t), api.CodePending, "relays forget elder")
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "answers at http")
 }
 
 // carriedBy is a page with one room, whose lesson ran on a relay.
@@ -76,11 +105,10 @@ func TestARelayThatIsForgottenDuringARestoreStaysForgotten(t *testing.T) {
 			n, origin := s.start("first"), &store.Origin{Store: "earlier", Relays: []string{"elder"}}
 			if of == "this store" {
 				elder := s.start("elder")
-				origin = must(n.api.Backup(t.Context(), "")).Origin
+				origin = n.backUp(t).Origin
 				elder.stop()
 			}
-			_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{}, Origin: origin, NoWait: true})
-			expectAnswer(t, err, api.CodePending, "")
+			expectAnswer(t, n.restore(t, api.BackupPage{Rooms: []room.Room{}, Origin: origin, NoWait: true}), api.CodePending, "")
 			eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
 			eventually(t, "restore the next page", func(ctx context.Context) error {
 				_, err := n.api.Restore(ctx, carriedBy("elder", "maths", origin))
@@ -89,8 +117,7 @@ func TestARelayThatIsForgottenDuringARestoreStaysForgotten(t *testing.T) {
 
 			other := carriedBy("elder", "of-another-backup", nil)
 			other.NoWait = true
-			_, err = n.api.Restore(t.Context(), other)
-			expectAnswer(t, err, api.CodePending, "relays forget elder")
+			expectAnswer(t, n.restore(t, other), api.CodePending, "relays forget elder")
 		})
 	}
 }
@@ -109,9 +136,8 @@ func TestAnOldEntryInTheRegistryDoesNotEndTheWaitForARelay(t *testing.T) {
 		return nil
 	})
 	backup, stopElder := backUpRunningCluster(t)
-	_, err := n.api.Restore(t.Context(), backup)
-	expectAnswer(t, err, api.CodePending, "relays forget elder")
-	expectAnswer(t, n.api.ForgetRelay(t.Context(), "elder"), api.CodeRelayAlive, "answers at http")
+	expectAnswer(t, n.restore(t, backup), api.CodePending, "relays forget elder")
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "answers at http")
 	stopElder()
 	s.start("elder")
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
@@ -124,11 +150,10 @@ func TestChangesWaitForTheOperatorIfTheListOfLeftOutRelaysCannotBeRead(t *testin
 	makeRoom(t, n.api, "maths", "ann")
 	s.garble(layout.LeftOut)
 	const advice = "relays forget " + store.UnknownRelays
-	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, advice)
+	expectAnswer(t, n.removeAnn(t), api.CodePending, advice)
 
 	// This writes the record anew, and need not be the backup that named the lost relays.
-	_, err := n.api.Restore(t.Context(), api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: "other", Relays: []string{"first"}}})
-	expectAnswer(t, err, api.CodePending, advice)
+	expectAnswer(t, n.restore(t, api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: "other", Relays: []string{"first"}}}), api.CodePending, advice)
 	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, store.UnknownRelays) })
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
 }

@@ -65,7 +65,7 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 			return image{}, errors.New("this member is not running")
 		}
 		disk, err := readStopped(dir)
-		if err != nil {
+		if m.inspection.checkAgainst(disk, err); err != nil {
 			return image{}, err
 		}
 		data, err := os.Open(disk.path)

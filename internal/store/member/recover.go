@@ -61,7 +61,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		}
 		d, err := decide(m.config.Name, m.names(), answers)
 		if err == nil && d.donor != "" {
-			err = m.stage(ctx, d)
+			err = m.stage(ctx, d, answers[d.donor].diskState)
 			// A running member's list may be damaged, so it takes two of them to show that this one's is wrong.
 			if d.live && errors.Is(err, errMisconfigured) && (misfitDonor == "" || misfitDonor == d.donor) {
 				misfitDonor, err = d.donor, fmt.Errorf("%w of %s: %s", errBadCopy, d.donor, err.Error())
@@ -71,7 +71,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			}
 		}
 		if err == nil {
-			return m.startFrom(d, answers[d.donor].Store)
+			return m.startFrom(d, answers)
 		}
 		if errors.Is(err, errMisconfigured) {
 			return err
@@ -100,8 +100,8 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 func (m *server) startAgain(ctx context.Context) (started bool, err error) {
 	if m.othersHaveQuorum(ctx) {
 		answers, _ := m.survey(ctx, "")
-		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d) == nil {
-			return true, m.startFrom(d, answers[d.donor].Store)
+		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d, answers[d.donor].diskState) == nil {
+			return true, m.startFrom(d, answers)
 		}
 	}
 	if disk, err := m.stopped(); err != nil || !m.config.Reached.isOn(disk) || disk.Term <= bootstrapTerm {
@@ -133,9 +133,16 @@ func (m *server) startAlone() error {
 	return m.startEtcd()
 }
 
-func (m *server) startFrom(d decision, store identity) error {
+func (m *server) startFrom(d decision, answers map[string]status) error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
+	disk, err := m.stopped()
+	if err != nil {
+		return err
+	}
+	if surveyed, ok := answers[m.config.Name]; ok && !d.live && disk != surveyed.diskState {
+		return errors.New("its disk has changed since the disks were compared")
+	}
 	if d.donor == "" {
 		m.log.Info("creating a new store")
 		if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
@@ -144,7 +151,7 @@ func (m *server) startFrom(d decision, store identity) error {
 		return m.startEtcd()
 	}
 	m.log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
-	if err := m.setAsideIfForeign(store); err != nil {
+	if err := m.setAsideIfForeign(disk, answers[d.donor].Store); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), durable.SyncDirs(m.config.Dir)); err != nil {
@@ -157,10 +164,9 @@ func (m *server) startFrom(d decision, store identity) error {
 }
 
 // setAsideIfForeign keeps a disk that yields to another store, since it may be the last of its own, and dates can be wrong.
-func (m *server) setAsideIfForeign(to identity) error {
-	disk, err := m.stopped()
-	if err != nil || disk.Store.Label.ID == "" || disk.Store.mayPrecede(to) {
-		return err
+func (m *server) setAsideIfForeign(disk diskState, to identity) error {
+	if disk.Store.Label.ID == "" || disk.Store.mayPrecede(to) {
+		return nil
 	}
 	aside := filepath.Join(m.config.Dir, "earlier")
 	if disk.Store.isLaterThan(to) {
@@ -200,8 +206,8 @@ func (m *server) finishReplacing() error {
 	return errors.Join(os.Rename(stagedDir(m.config.Dir), dataDir(m.config.Dir)), durable.SyncDirs(m.config.Dir))
 }
 
-// stage builds this member's next directory from the donor's state.
-func (m *server) stage(ctx context.Context, d decision) (err error) {
+// stage builds this member's next directory from the donor's state, which must hold all that it did in the survey.
+func (m *server) stage(ctx context.Context, d decision, surveyed diskState) (err error) {
 	dir := m.stagingDir()
 	defer func() {
 		if err != nil {
@@ -223,6 +229,9 @@ func (m *server) stage(ctx context.Context, d decision) (err error) {
 	}
 	if err := log.covers(db); err != nil {
 		return err
+	}
+	if !d.live && (log.diskState().Last.compare(surveyed.Last) < 0 || !surveyed.Store.mayPrecede(log.storeOf(db.Store))) {
+		return fmt.Errorf("the disk of %s has changed since the disks were compared", d.donor)
 	}
 	id, err := m.ownID(log, db)
 	if err != nil {

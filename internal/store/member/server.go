@@ -35,10 +35,10 @@ type server struct {
 
 	// disk is held for reading while the files are read, and for writing while
 	// they are replaced and etcd starts on them.
-	disk    sync.RWMutex
-	stopped func() (diskState, error) // the disk as it was found, which lasts until etcd starts
-	etcd    atomic.Pointer[running]
-	waiting atomic.Pointer[string]
+	disk       sync.RWMutex
+	inspection inspection
+	etcd       atomic.Pointer[running]
+	waiting    atomic.Pointer[string]
 }
 
 // running is a started etcd.
@@ -65,7 +65,6 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir())); err != nil {
 		return nil, err
 	}
-	m.stopped = sync.OnceValues(m.inspectDisk)
 	m.waiting.Store(new("starting"))
 	m.port = &http.Server{
 		Handler:           m.routes(),
