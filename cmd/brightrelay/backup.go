@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/durable"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
 const backupVersion = 1
@@ -50,6 +52,9 @@ func (c *backupCommand) Run() error {
 	}
 	api.StampOrigin(found.Rooms, found.Origin)
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
+	if err := keepIfOfAnotherStore(path, backup.store()); err != nil {
+		return errors.Join(incomplete, err)
+	}
 	if err := backup.write(path); err != nil {
 		return errors.Join(incomplete, err)
 	}
@@ -73,6 +78,33 @@ func (c *backupCommand) read() (all store.Backup, badKeys []string, err error) {
 		badKeys = append(badKeys, page.Unreadable...)
 	}
 	return all, badKeys, nil
+}
+
+// store is empty in a backup of an earlier release.
+func (b backupFile[Room]) store() string {
+	if b.Origin == nil {
+		return ""
+	}
+	return b.Origin.Store
+}
+
+// keepIfOfAnotherStore copies a backup that is about to be replaced. A store that was
+// founded after a loss is empty, and this file may be all that is left of the one before.
+func keepIfOfAnotherStore(path, store string) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return nil //nolint:nilerr // the write says what is wrong, if anything
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var earlier backupFile[struct{}]
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || earlier.store() == store {
+		return nil //nolint:nilerr // nothing could be restored from it
+	}
+	aside := path + earlier.Taken.UTC().Format(".20060102T150405.000Z")
+	fmt.Fprintf(os.Stderr, "%s may be of another store, so it is kept as %s\n", path, aside)
+	return durable.WritePrivate(aside, data)
 }
 
 // write leaves a file that only its owner can read, since it holds children's names.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -132,18 +133,42 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 	if backup.Version != backupVersion {
 		return sound, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
+	if backup.Rooms == nil { // which is also how a backup of none is written
+		if err := needFields(data, "rooms"); err != nil {
+			return sound, nil, err
+		}
+	}
 	sound.Origin = backup.Origin
 	var problems []error
+	firsts := map[string]json.RawMessage{}
 	for i, record := range backup.Rooms {
 		var r room.Room
 		err := json.Unmarshal(record, &r)
-		if err := cmp.Or(err, r.Validate()); err != nil {
+		err = cmp.Or(err, needFields(record, "ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
+		if first, twice := firsts[r.ID]; err == nil && twice && !bytes.Equal(first, record) {
+			err = errors.New("an earlier room has the same ID")
+		}
+		if err != nil {
 			var named struct{ ID string }
 			_ = json.Unmarshal(record, &named) // its place in the file will do
 			problems = append(problems, fmt.Errorf("room %d of the backup, %q, was not restored: %w", i+1, named.ID, err))
 		} else {
-			sound.Rooms = append(sound.Rooms, r)
+			sound.Rooms, firsts[r.ID] = append(sound.Rooms, r), record
 		}
 	}
 	return sound, errors.Join(problems...), nil
+}
+
+// needFields tells a field that was left out or misspelt from one that is zero.
+func needFields(object []byte, names ...string) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(object, &fields); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, ok := fields[name]; !ok {
+			return fmt.Errorf("it has no %q", name)
+		}
+	}
+	return nil
 }

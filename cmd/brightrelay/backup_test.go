@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func TestABackupOfANewStoreKeepsTheLastOfTheOneBefore(t *testing.T) {
+	c := storetest.NewCluster(t, 1)
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: c.Stores[0], Cluster: noRelays{}, APIKeys: c.Keys.APIKeys}))
+	defer node.Close()
+	captureOutput(t)
+	for of, copies := range map[*store.Origin]int{{Store: "lost"}: 1, nil: 1, {Store: c.Stores[0].Identity()}: 0} {
+		path := filepath.Join(t.TempDir(), "rooms.json")
+		must(t, backupFile[room.Room]{Version: backupVersion, Origin: of, Rooms: pagesOfRooms(2)}.write(path))
+		backup := backupCommand{Admin: admin{URL: node.URL, APIKey: c.Keys.APIKeys[0], Wait: time.Minute}, File: outputFile(path)}
+		must(t, backup.Run())
+		must(t, backup.Run())
+		kept, _ := filepath.Glob(path + ".*")
+		if len(kept) != copies {
+			t.Fatalf("over a backup of %v, it kept %v", of, kept)
+		}
+		for _, path := range kept {
+			if saved, _, err := readBackup(path); len(saved.Rooms) != 2 {
+				t.Errorf("%s has %d rooms, %v", path, len(saved.Rooms), err)
+			}
+		}
+	}
+}
+
+func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rooms.json")
+	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: pagesOfRooms(2)}.write(path))
+	clean, err := os.ReadFile(path)
+	must(t, err)
+	for _, slip := range []struct {
+		from, to, named string
+		rooms           int
+	}{
+		{`"ratio"`, `"ration"`, `no "ratio"`, 1},
+		{`"burst_bytes"`, `"burst-bytes"`, `no "burst_bytes"`, 1},
+		{`"0-1"`, `"0-0"`, "the same ID", 1},
+		{`"rooms"`, `"room"`, `no "rooms"`, 0},
+	} {
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(clean), slip.from, slip.to, 1)), 0o600))
+		if saved, unreadable, err := readBackup(path); len(saved.Rooms) != slip.rooms || !strings.Contains(fmt.Sprint(unreadable, err), slip.named) {
+			t.Errorf("with %s: %d rooms, %v, %v", slip.to, len(saved.Rooms), unreadable, err)
+		}
+	}
+	must(t, backupFile[room.Room]{Version: backupVersion}.write(path))
+	if _, unreadable, err := readBackup(path); unreadable != nil || err != nil {
+		t.Errorf("a backup of no rooms: %v, %v", unreadable, err)
+	}
+}
