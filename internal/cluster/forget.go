@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -154,10 +155,14 @@ func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsU
 	return ways.Wait()
 }
 
+// answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.
 func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
+	began := c.now()
 	return relay == c.name || until(ctx, func() bool {
 		c.probe(relay)
-		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Peers.HeardOf(now, relay) })
+		return ask(c, func(p *plan.Planner, now time.Duration) bool {
+			return now-began >= detect.DeadAfter && p.Peers.HeardOf(now, relay)
+		})
 	})
 }
 

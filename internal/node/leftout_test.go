@@ -157,3 +157,17 @@ func TestChangesWaitForTheOperatorIfTheListOfLeftOutRelaysCannotBeRead(t *testin
 	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, store.UnknownRelays) })
 	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
 }
+
+func TestARelayThatHasJustStoppedIsNotTakenForRunning(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	// A busy node may read a last heartbeat late, and must then refuse. Without the wait, every try is refused.
+	eventually(t, "forget at once", func(context.Context) error {
+		elder := s.start("elder")
+		expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "")
+		_, _ = n.api.RelayList(t.Context()) // which pings it
+		elder.stop()
+		return n.forgetElder(t)
+	})
+}

@@ -1,0 +1,17 @@
+# `relays forget` said that a relay ran which had just stopped
+
+**State:** fixed.
+
+**Found by:** a model-run outside test of the operator's tools.
+
+**How it showed:** right after a node's process had exited, the command was refused as `relay_alive` (11 of 15). A repeat passed.
+
+**Cause:** a heartbeat from the 300 ms before the call counted as a sign of life.
+
+**Fix:** only one from after the call's start does.
+
+**Test:** `TestARelayThatHasJustStoppedIsNotTakenForRunning` in `internal/node`.
+
+**Cost:** a refusal that rests on heartbeats alone comes 300 ms later.
+
+**What failed:** nothing.
