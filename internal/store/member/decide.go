@@ -49,7 +49,11 @@ func decide(self string, members []string, answers map[string]status) (decision,
 	case len(present) < needed:
 		return decision{}, fmt.Errorf("no quorum is running: waiting for %v, to compare disks", absent)
 	case slices.ContainsFunc(present, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }):
-		return compareDisks(self, present, answers, quorum)
+		d, err := compareDisks(self, present, answers, quorum)
+		if err != nil && len(absent) > 0 { // to restore now could lose what that disk would bring back
+			err = fmt.Errorf("waiting for %v, since the disks here are not enough to go by: if that machine is lost, start an empty one in its place", absent)
+		}
+		return d, err
 	case len(absent) > 0: // emptied disks look like a first start, and an absent one may hold all that was acknowledged
 		return decision{}, fmt.Errorf("no disk here holds a store, and a new one is founded only when every member runs: waiting for %v", absent)
 	}
