@@ -13,7 +13,7 @@ import (
 )
 
 // WritePrivate replaces a file whole or not at all, with one that only its owner can read.
-// It writes through a symbolic link, and keeps the owner of a file that root replaces.
+// It writes through a symbolic link, and keeps the owner of a file that root replaces. A file that was shared with its group alone stays so.
 func WritePrivate(path string, data []byte) error {
 	old, err := os.Stat(path)
 	switch _, noLink := os.Lstat(path); {
@@ -35,9 +35,8 @@ func WritePrivate(path string, data []byte) error {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // it only removes an incomplete file
-	if old != nil && os.Geteuid() == 0 {
-		owner := old.Sys().(*syscall.Stat_t)
-		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+	if old != nil {
+		if err := keepReaders(file.File, old); err != nil {
 			return err
 		}
 	}
@@ -48,6 +47,20 @@ func WritePrivate(path string, data []byte) error {
 		return err
 	}
 	return SyncDirs(dir)
+}
+
+// keepReaders lets a service go on reading a file that someone else replaces.
+func keepReaders(file *os.File, old fs.FileInfo) error {
+	owner := old.Sys().(*syscall.Stat_t)
+	if os.Geteuid() == 0 {
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+	}
+	if old.Mode()&0o044 != 0o040 {
+		return nil
+	}
+	return errors.Join(file.Chown(-1, int(owner.Gid)), file.Chmod(0o640))
 }
 
 // MkdirPrivate is os.MkdirAll for directories that only their owner can enter.

@@ -30,6 +30,19 @@ func TestAFileIsWrittenThroughItsLink(t *testing.T) {
 	}
 }
 
+func TestOnlyAFileThatWasSharedWithItsGroupAloneStaysShared(t *testing.T) {
+	for before, want := range map[os.FileMode]os.FileMode{0o600: 0o600, 0o640: 0o640, 0o440: 0o640, 0o644: 0o600} {
+		path := filepath.Join(t.TempDir(), "token.key")
+		must(t, WritePrivate(path, nil))
+		must(t, os.Chmod(path, before))
+		must(t, WritePrivate(path, nil))
+		file, err := os.Stat(path)
+		if must(t, err); file.Mode() != want {
+			t.Errorf("%v became %v", before, file.Mode())
+		}
+	}
+}
+
 func TestAFileThatRootReplacesKeepsItsOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")

@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -67,13 +65,13 @@ func parseSettings(data []byte) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var parsed map[string]setting
-	documents := yaml.NewDecoder(strings.NewReader(strings.ReplaceAll(text, "\t", "  ")))
-	if err := documents.Decode(&parsed); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	text, second := textfile.OneDocument(strings.ReplaceAll(text, "\t", "  "))
+	if second > 0 {
+		return nil, fmt.Errorf("line %d: the settings after --- would be ignored; remove that mark", second)
 	}
-	if more := map[string]any{}; documents.Decode(&more) == nil && len(more) > 0 {
-		return nil, errors.New("the settings after --- would be ignored; remove that line")
+	var parsed map[string]setting
+	if err := yaml.Unmarshal([]byte(text), &parsed); err != nil {
+		return nil, err
 	}
 	values := map[string]string{}
 	spellings := map[string]string{}

@@ -61,13 +61,14 @@ func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 	}
 	want := read(exampleFile)
 	for name, text := range map[string]string{
-		"CRLF":   strings.ReplaceAll(exampleFile, "\n", "\r\n"),
-		"BOM":    "\ufeff" + exampleFile,
-		"UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(exampleFile)),
-		"tabs":   strings.NewReplacer("  - ", "\t- ", ": ", ":\t").Replace(exampleFile),
-		"rulers": "---\n" + exampleFile + "---\n",
-		"a map":  strings.NewReplacer("- a=", "a: ", "- b=", "b: ").Replace(exampleFile),
-		"quotes": strings.NewReplacer("100", `"100"`, "5s", `'5s'`).Replace(exampleFile),
+		"CRLF":       strings.ReplaceAll(exampleFile, "\n", "\r\n"),
+		"BOM":        "\ufeff" + exampleFile,
+		"UTF-16":     must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(exampleFile)),
+		"tabs":       strings.NewReplacer("  - ", "\t- ", ": ", ":\t").Replace(exampleFile),
+		"rulers":     "---\n" + exampleFile + "---\n",
+		"two rulers": "%YAML 1.2\n---\n--- # ours\n" + exampleFile + "...\n---\n",
+		"a map":      strings.NewReplacer("- a=", "a: ", "- b=", "b: ").Replace(exampleFile),
+		"quotes":     strings.NewReplacer("100", `"100"`, "5s", `'5s'`).Replace(exampleFile),
 	} {
 		if got := read(text); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v", name, got)
@@ -98,6 +99,7 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		{"--turn-listen", []string{"--turn-advertise", "127.0.0.1:3478"}},
 		{"--peer-advertise", []string{"--peer-advertise", "127.0.0.1:99999"}},
 		{"---", []string{"--config", fileWith(t, "zone: a\n---\ncapacity: 5")}},
+		{"line 4", []string{"--config", fileWith(t, "zone: a\n---\n---\ncapacity: 5")}},
 		{"--plain-http", []string{"--listen", ":0"}},
 		{"--tls-cert", []string{"--url", "https://127.0.0.1:1", "--tls-cert", "missing.crt", "--tls-key", "missing.key"}},
 		{"--capacity", []string{"--capacity", "1"}},

@@ -156,6 +156,7 @@ func TestFilesAsPeopleSaveThemMeanTheSame(t *testing.T) {
 		"other units":    strings.NewReplacer("1.5Mbps", "1500kbit/s", "300ms", "0.3s", "true", "yes").Replace(example),
 		"quotes":         strings.NewReplacer("45s", `"45s"`, "seed: 7", `'seed': '7'`).Replace(example),
 		"document marks": "---\n" + example + "...\n",
+		"two marks":      "---\n---\n" + example,
 	} {
 		t.Run(name, func(t *testing.T) { equal(t, "scenario", comparable(text), comparable(example)) })
 	}

@@ -72,24 +72,22 @@ func parseYAML(data []byte) (value, error) {
 		}
 		lines[i] = strings.ReplaceAll(line, "\t", " ")
 	}
-	file, err := parser.ParseBytes([]byte(strings.Join(lines, "\n")), 0)
+	text, second := textfile.OneDocument(strings.Join(lines, "\n"))
+	if second > 0 {
+		return value{}, &Error{Line: second, Problem: "a file holds one scenario, and a second starts here"}
+	}
+	file, err := parser.ParseBytes([]byte(text), 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 		return value{}, &Error{Line: syntax.GetToken().Position.Line, Problem: syntax.GetMessage()}
 	} else if err != nil {
 		return value{}, &Error{Line: 1, Problem: err.Error()}
 	}
-	docs := slices.DeleteFunc(file.Docs, func(d *ast.DocumentNode) bool {
-		return d.Body == nil || d.Body.Type() == ast.DirectiveType
-	})
-	if len(docs) == 0 {
+	if len(file.Docs) == 0 || file.Docs[0].Body == nil {
 		return value{}, &Error{Line: 1, Problem: "the file is empty"}
 	}
-	if len(docs) > 1 {
-		return value{}, &Error{Line: docs[1].Body.GetToken().Position.Line, Problem: "a file holds one scenario, and a second starts here"}
-	}
 	doc := &document{anchors: map[string]ast.Node{}, aliases: map[*ast.AliasNode]ast.Node{}}
-	ast.Walk(doc, docs[0].Body)
-	return value{doc: doc, line: 1}.holding(docs[0].Body), nil
+	ast.Walk(doc, file.Docs[0].Body)
+	return value{doc: doc, line: 1}.holding(file.Docs[0].Body), nil
 }
 
 // holding returns v with the given node, through any anchor or alias.
