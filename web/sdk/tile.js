@@ -33,7 +33,8 @@ export class Tile {
     this.#observers = [
       new ResizeObserver((entries) => {
         this.#measure(entries[entries.length - 1].contentRect);
-        changed();
+        // A new track, or the page's listeners, may resize something. Within this call the browser reports that to the page as an error.
+        setTimeout(changed);
       }),
       new IntersectionObserver((entries) => {
         this.#awayAt = entries[entries.length - 1].isIntersecting ? Infinity : performance.now();
