@@ -14,6 +14,7 @@ export class CanvasCover {
     return supported && !document.hidden;
   }
 
+  /** As for a Cover. */
   showing = false;
   /** @type {number | undefined} the last that `align` was given */
   offset;
@@ -25,13 +26,14 @@ export class CanvasCover {
   /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
   constructor([large, small]) {
     const merge = merger({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
+    const madeAt = performance.now();
     this.#players = [
       play(large, (video, rtp, receivedAt) => {
         if (!merge.large(rtp, receivedAt)) return;
         const { videoWidth: width, videoHeight: height } = video;
         if (width !== this.#canvas.width || height !== this.#canvas.height) Object.assign(this.#canvas, { width, height });
         this.#draw(video);
-        this.showing = true;
+        this.showing ||= merge.isPast(madeAt);
       }),
       play(small, (video, rtp, receivedAt) => {
         const { offset } = this;

@@ -8,7 +8,7 @@ import { worker } from "./worker.js";
  * @property {ReadableStream<VideoFrame>} small
  * @property {(number | undefined)[]} timed the numbers under which the worker has their frames' arrivals
  * @property {WritableStream<VideoFrame>} out
- * @property {MessagePort} port says that a frame has been written, and is told the offset, or to end
+ * @property {MessagePort} port says when it is showing, and is told the offset, or to end
  */
 
 /** A decoder hands over several frames at once after a repair. */
@@ -35,7 +35,7 @@ export function timeArrivals(receiver) {
 export class Cover {
   /** @type {MediaStreamTrack & {writable: WritableStream<VideoFrame>}} */
   track = new (Reflect.get(globalThis, "MediaStreamTrackGenerator"))({ kind: "video" });
-  /** Frames have begun to come out of `track`. */
+  /** The frames that come out of `track` are newer than any that was played before it was made. */
   showing = false;
   /** @type {number | undefined} the last that `align` was given */
   offset;

@@ -25,6 +25,8 @@ export class Encodings {
   covered;
   /** Whether to ask the relay for the small encoding beside the large one. */
   wantsCover = false;
+  /** The large encoding is taking over from the small one, and may be behind it. */
+  #behind = false;
   /** @type {Cover | CanvasCover | undefined} */
   #cover;
   /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, lease?: Lease, at: number, since: number}[]} */
@@ -37,6 +39,11 @@ export class Encodings {
     this.#source = source;
   }
 
+  /** Whether to keep the picture still, since the next would be an older one. */
+  get catchingUp() {
+    return this.#behind && Boolean(this.#cover);
+  }
+
   /** @param {MediaStreamTrack | null} track */
   made(track) {
     return track === this.#cover?.track;
@@ -46,8 +53,9 @@ export class Encodings {
    * @param {RTCRtpReceiver[]} receivers the largest first
    * @param {Size} size
    * @param {Link} link
+   * @param {(track: MediaStreamTrack) => boolean} inPlay whether an element has a track. It takes the chosen one only with its next frame.
    */
-  update(receivers, size, { loss, smallOffset, pageMs }) {
+  update(receivers, size, { loss, smallOffset, pageMs }, inPlay) {
     if (receivers.length !== this.#frames.length || this.#frames.some(({ receiver, lease }, i) => receiver !== receivers[i] || lease?.ended)) {
       this.close();
       this.#frames = receivers.map((receiver) => ({ receiver, lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
@@ -57,17 +65,24 @@ export class Encodings {
     const Maker = coverable && (loss || this.#cover) && (worker ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && loss);
     const played = this.receiver;
-    this.#choose(size);
+    this.#choose(size, inPlay);
     // The picture that an unplayed one may have kept is old by the time it is played again.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
+    // The large encoding waits for its sound, so the small one by itself runs ahead. A new cover tells when the large one has caught up.
+    const [large, small] = this.#frames;
+    const leavesSmall = this.wantsCover && played === small.receiver && this.receiver !== played && inPlay(played.track);
+    if (leavesSmall && large.at - small.at <= BOTH_SENT.behindMs) {
+      this.close();
+      this.#behind = true;
+    }
     // A cover outlasts the loss, since each change of the element's track costs a gap.
-    const [large] = this.#frames;
     if (!Maker) this.close();
     else if (this.receiver === large.receiver && large.at > -Infinity && !holdsWithdrawn(large.receiver)) this.#cover ??= new Maker(receivers);
     if (smallOffset !== undefined) this.#cover?.align(smallOffset);
     // It is taken up only from the large encoding, whose time it keeps. Until the relay has said how the clocks differ, it can show no other.
     const aligned = this.#cover?.offset !== undefined;
     this.covered = this.#cover?.showing && (this.receiver === large.receiver || (aligned && this.covered)) ? this.#cover.track : undefined;
+    this.#behind &&= !this.covered && this.receiver === large.receiver;
     // A cover holds the small frames itself, and can still use one that comes late.
     receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && aligned && this.covered ? null : bufferFor(this.#source, loss, pageMs)));
   }
@@ -75,15 +90,20 @@ export class Encodings {
   close() {
     this.#cover?.close();
     this.#cover = this.covered = undefined;
+    this.#behind = false;
   }
 
-  /** @param {Size} size */
-  #choose(size) {
+  /**
+   * @param {Size} size
+   * @param {(track: MediaStreamTrack) => boolean} inPlay
+   */
+  #choose(size, inPlay) {
     const asked = this.#frames.at(size === "small" ? -1 : 0);
     this.receiver ??= asked?.receiver;
     if (this.#frames.length < 2 || size === "off") return; // each look waits for another of the browser's threads
     const unseenMs = performance.now() - this.#lookedAt;
     this.#lookedAt += unseenMs;
+    const largeWasAt = this.#frames[0].at;
     for (const frames of this.#frames) {
       const at = frames.receiver.getSynchronizationSources()[0]?.timestamp ?? frames.at;
       if (at - frames.at > PAUSE_MS + unseenMs) frames.since = at;
@@ -92,6 +112,8 @@ export class Encodings {
     const [playing, other] = this.receiver === this.#frames[0].receiver ? this.#frames : this.#frames.toReversed();
     const { behindMs, steadyMs } = this.wantsCover ? BOTH_SENT : ONE_SENT;
     const isBack = other === asked && other.at >= playing.at && other.at - other.since >= steadyMs;
-    if (isBack || other.at - playing.at > behindMs) this.receiver = other.receiver;
+    // The small one may be the older by now, so a large one that moves before the element has taken the small one is kept.
+    const stays = this.wantsCover && other === asked && other.at > largeWasAt && !this.covered && !inPlay(playing.receiver.track);
+    if (isBack || stays || other.at - playing.at > behindMs) this.receiver = other.receiver;
   }
 }

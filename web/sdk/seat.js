@@ -136,22 +136,24 @@ export class Seat {
     const stopped = (source) => source !== "microphone" && (!this.person.tracks[source].sending || (source === "camera" && this.#renamed));
     for (const { track } of receivers.microphone ?? []) track.enabled = !this.person.audioMuted; // whoever is shown as muted is not heard
     for (const [source, id] of this.#ids) if (stopped(source)) receivers[id]?.forEach(withdraw);
+    const inPlay = (/** @type {MediaStreamTrack} */ track) => this.#players.some((player) => player.track === track);
     for (const source of SOURCES) {
       const id = this.#ids.get(source);
       if (stopped(source)) for (const tile of this.#tilesOf(source)) tile.emptied();
-      this.#encodings[source].update((id && receivers[id]) || [], stopped(source) ? "off" : this.#size(source), link);
+      this.#encodings[source].update((id && receivers[id]) || [], stopped(source) ? "off" : this.#size(source), link, inPlay);
     }
     /**
      * @param {Player<"audio" | "video">} player
      * @param {TrackSource} source
      */
     const play = (player, source) => {
-      const [{ receiver: offered, covered }, size] = [this.#encodings[source], this.#size(source)];
+      const [{ receiver: offered, covered, catchingUp }, size] = [this.#encodings[source], this.#size(source)];
       if (player.lease?.ended || (player.shows && stopped(player.shows))) player.set(null);
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
       if (covered) return player.set(covered, source, leaseOf(offered));
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
       const showsThem = theirs.some(({ track }) => track === player.track) || this.#encodings.camera.made(player.track);
+      if (showsThem && catchingUp) return player.freeze();
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
       if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
       if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null, receiver && source, leaseOf(receiver));

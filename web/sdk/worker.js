@@ -102,6 +102,8 @@ function serve(makeCopier, newest, makeMerger) {
     const now = () => performance.now();
     const timestamp = () => Math.round(1000 * now());
     const merge = makeMerger({ now, wait: (then, ms) => void setTimeout(then, ms) });
+    const madeAt = now();
+    let showing = false;
     /** @param {VideoFrame} frame @returns {number} */
     const rtpTimestamp = (frame) => Reflect.get(frame, "metadata").call(frame).rtpTimestamp;
     /** @type {(frame: VideoFrame, rank: number) => number | undefined} */
@@ -111,8 +113,8 @@ function serve(makeCopier, newest, makeMerger) {
     function takeLarge(frame) {
       if (!merge.large(rtpTimestamp(frame), arrival(frame, 0))) return;
       write(new VideoFrame(frame, { timestamp: timestamp() }));
-      if (!side) port.postMessage("showing");
       side = Math.max(frame.displayWidth, frame.displayHeight);
+      if (!showing && (showing = merge.isPast(madeAt))) port.postMessage("showing");
     }
 
     /**

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { buffer, bufferFor, PageTimes } from "../sdk/buffer.js";
+import { CanvasCover } from "../sdk/canvas-cover.js";
 import { copier, newestFrame, SOUNDS } from "../sdk/copies.js";
 import { Demand } from "../sdk/demand.js";
 import { Encodings } from "../sdk/encodings.js";
@@ -125,10 +126,28 @@ test("the encoding that the relay sends is played, whichever was asked for", () 
   /** @type {(large: number, small: number) => number} */
   const played = (large, small) => {
     latest.splice(0, 2, large, small);
-    encodings.update(receivers, "large", { loss: 0 });
+    encodings.update(receivers, "large", { loss: 0 }, () => true);
     return receivers.indexOf(encodings.receiver);
   };
   assert.deepEqual([played(0, 0), played(0, 100), played(210, 200), played(300, 320), played(330, 440), played(330, 540)], [0, 1, 0, 0, 1, 1]);
+});
+
+test("on a lossy path, a large encoding that moves before the element has taken the small one is kept", (t) => {
+  t.mock.getter(CanvasCover, "usable", () => true);
+  for (const taken of [false, true]) {
+    const latest = [0, 100];
+    const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({
+      track: { kind: "video" }, getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank] }] : []),
+    })));
+    const encodings = new Encodings("camera");
+    const played = () => {
+      encodings.update(receivers, "large", { loss: 0.1 }, (track) => track === receivers[Number(taken)].track);
+      return receivers.indexOf(encodings.receiver);
+    };
+    assert.deepEqual([played(), played()], [1, 1]);
+    latest.splice(0, 2, 210, 220);
+    assert.equal(played(), Number(taken));
+  }
 });
 
 /**

@@ -140,8 +140,12 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
 
   const connected = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ connectionState }) => connectionState === "connected");
   const senders = () => connected().flatMap((connection) => connection.getSenders());
+  /** @type {string[]} unlike an exception, a ResizeObserver's error reaches only the page's own listeners */
+  const errors = [];
+  addEventListener("error", ({ message }) => errors.push(message));
   Object.assign(window, {
     remote: {
+      errors: () => errors,
       relay: () => lesson.relay,
       /** The frames since the last call. */
       shown: () => shown.splice(0),
@@ -149,6 +153,12 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       ageMs: () => time() - captureTime(video()),
       /** Whether the SDK has been told such an offset. */
       skew: (/** @type {number} */ ms) => (skewMs = ms) === skewed,
+      /** The track in play gets no buffer, whatever the SDK asks for. */
+      hurry() {
+        const [track] = /** @type {MediaStream} */ (video().srcObject).getTracks();
+        const [receiver] = connected().flatMap((connection) => connection.getReceivers()).filter((receiver) => receiver.track === track);
+        Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 0 }), "jitterBufferTarget", { value: 0, writable: true });
+      },
       drawn: () => drawn,
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
@@ -263,7 +273,15 @@ test("loss and tiles", async (t) => {
       await call(tutor, "fault", "none");
       await shows(LARGE);
     }
-    await call(student, "shown");
+    // A small tile plays the small encoding by itself, which is ahead of the large one when the tile grows.
+    await call(student, "style", "width: 160px");
+    await until("the small encoding by itself", async () => (await call(student, "shown")).at(-1)?.width === 320);
+    await call(student, "hurry");
+    await shows(SMALL);
+    await call(student, "style", "width: 600px");
+    await Promise.all([becomes(student, "covered", true), shows(LARGE)]);
+    assert.deepEqual(await call(student, "errors"), []);
+
     await (await student.page.browserContext().newPage()).bringToFront();
     await until("the tab to hide", () => student.page.evaluate(() => document.hidden));
     await isCovered();
