@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
 	"net"
+	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,4 +24,70 @@ func TestAClientsConnectionDoesNotBackOffWhileItIsThin(t *testing.T) {
 			t.Errorf("linear timeouts are %d: %v", on, err)
 		}
 	})
+}
+
+func TestWhatWasSentIntoALongCutArrivesSoonAfterIt(t *testing.T) {
+	t.Parallel()
+	const cut = 9 * time.Second
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server, err := thinListener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	if onSocket(server, func(fd int) error {
+		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+		return err
+	}) != nil {
+		t.Skip("this kernel cannot cap its timeouts")
+	}
+
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	if err := onSocket(client, func(fd int) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	}); err != nil {
+		t.Skipf("this kernel allows no filter: %v", err)
+	}
+	if _, err := server.Write([]byte("offer")); err != nil {
+		t.Fatal(err)
+	}
+	_ = client.SetReadDeadline(time.Now().Add(cut))
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the cut let something through: %v", err)
+	}
+	// The kernel's own timer is asked, since the test's clock would also count a busy machine.
+	if err := onSocket(server, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if wait := time.Duration(info.Rto) * time.Microsecond; info.Total_retrans == 0 || wait > longestRetry {
+			t.Errorf("after %d tries, the next waits %v", info.Total_retrans, wait)
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if err := onSocket(client, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) }); err != nil {
+		t.Fatal(err)
+	}
+	_ = client.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := client.Read(make([]byte, 1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func onSocket(conn net.Conn, do func(fd int) error) (failure error) {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	err = raw.Control(func(fd uintptr) { failure = do(int(fd)) })
+	return errors.Join(err, failure)
 }
