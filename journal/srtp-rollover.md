@@ -17,7 +17,7 @@ A stopped stream forwards one packet in 4,000, which gives eight tries before 32
 of 40,000.
 
 Behind both stands one check. If a stream's count is in doubt and 30 reports in a row confirm none of its packets, the
-client is told to reconnect.
+client is told to reconnect. One that decrypts nothing sends no such reports, so [its receiver reports count too](bugs/voice-lost-after-flaps.md).
 
 ## The decoder runs out of step too
 

@@ -90,7 +90,7 @@ func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 		d.core.count(counter.DroppedUnknownStream)
 		return
 	}
-	sub.index.onNACK()
+	sub.index.onNamed()
 	newest := sub.stream.packets.End() - 1
 	for seq := range nack.NACKed {
 		if reason, refused := sub.repair.OnNACK(now, wire.Extend(newest, seq)); refused {
@@ -98,6 +98,21 @@ func (d *downlink) onNACK(now time.Duration, nack wire.RTCP) {
 		}
 	}
 	d.watchRepairs()
+}
+
+// onReceptions takes a sender or receiver report, which shows the streams that the subscriber can decrypt.
+func (d *downlink) onReceptions(now time.Duration, report wire.RTCP) {
+	for block := range report.Receptions {
+		// pion writes a block of zeros for a stream of which it has had nothing.
+		if sub := d.subscriptionTo(block.SSRC); sub != nil && block.HighestSeq != 0 {
+			sub.index.onNamed()
+		}
+	}
+	for _, sub := range d.subscriptions {
+		if sub.role == chosen && sub.index.lostAfterReceiverReport(now, d.numbers(sub)) {
+			d.peer.desync()
+		}
+	}
 }
 
 func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {

@@ -1,6 +1,9 @@
 package media
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A receiver that has had no packet of a stream takes SRTP's rollover count for
@@ -20,6 +23,9 @@ const (
 	unheardReports = 30
 	// unheardRequests is the same for a receiver that sends no reports, in requests for a keyframe.
 	unheardRequests = 3
+	// A receiver that decrypts nothing sends no transport-wide report, and none covers audio without numbers. Its receiver
+	// reports may then leave a stream out for so long. A browser's reports on audio are up to 7.5 s apart.
+	unnamedFor, unnumberedUnnamedFor = 2 * time.Second, 10 * time.Second
 )
 
 // indexes are the SRTP indexes of one stream on one connection. Two packets under one
@@ -29,9 +35,10 @@ type indexes struct {
 	lastSent          int64 // zero before the first
 	lastConfirmed     int64 // the newest to arrive under the stream's own SSRC
 	unheard, requests int
-	// risky says that the first packet came just before the wrap, and that no NACK has shown one to be decrypted.
-	risky bool
-	rtx   uint64 // the next
+	risky             bool          // the first packet came just before the wrap
+	named             bool          // by a NACK or a receiver report, so some packet was decrypted
+	unnamedSince      time.Duration // the first receiver report that left it in doubt
+	rtx               uint64        // the next
 }
 
 func (x *indexes) started() bool { return x.lastSent != 0 }
@@ -83,11 +90,29 @@ func (x *indexes) lostAfterReport() bool {
 	return x.unheard > unheardReports
 }
 
-func (x *indexes) onNACK() { x.risky = false }
+func (x *indexes) onNamed() { x.named = x.started() }
+
+// wrappedUnseen reports that the numbers have wrapped, with no sign that the receiver has decrypted any packet.
+// If an outage took all that came before the wrap, it never will.
+func (x *indexes) wrappedUnseen() bool {
+	return x.lastConfirmed == 0 && !x.named && x.lastSent-x.base >= 1<<16
+}
+
+// lostAfterReceiverReport is lostAfterReport for a sender or receiver report.
+func (x *indexes) lostAfterReceiverReport(now time.Duration, numbered bool) bool {
+	if !x.wrappedUnseen() {
+		return false
+	}
+	x.unnamedSince = cmp.Or(x.unnamedSince, now)
+	if numbered {
+		return now-x.unnamedSince > unnamedFor
+	}
+	return now-x.unnamedSince > unnumberedUnnamedFor
+}
 
 // lostAfterRequest is lostAfterReport for a request for a keyframe.
 func (x *indexes) lostAfterRequest() bool {
-	if !x.risky || x.lastConfirmed != 0 || x.lastSent-x.base < 1<<16 {
+	if !x.risky || !x.wrappedUnseen() {
 		return false
 	}
 	x.requests++

@@ -172,9 +172,12 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 			}
 		case wire.KindSenderReport:
 			p.onSenderReport(arrival, packet.SenderReport())
+			p.down.onReceptions(arrival, packet)
+		case wire.KindReceiverReport:
+			p.down.onReceptions(arrival, packet)
 		case wire.KindExtendedReport:
 			p.onExtendedReport(arrival, packet)
-		case wire.KindReceiverReport, wire.KindREMB, wire.KindOther:
+		case wire.KindREMB, wire.KindOther:
 		}
 	}
 }

@@ -1,26 +1,25 @@
-# A direct client lacked a voice 25 s after the faults had ended
+# A member lacked a voice 25 s after the faults had ended
 
-**State:** open, and not traced. It was seen twice and no record was kept, so no test plays it.
+**State:** fixed.
 
-**Found by:** the audit, in seed 740122 on 4f52032.
+**Found by:** the audit, in seed 740122 on 4f52032 and seed 750003 on 028fd79.
 
-**How it showed:** `room4/m2 (lacks a voice; the owner last spoke at 64.8s)`, at 66.7 s. The wait had begun after a flapping `drop * R` with `chg`, or after the `remake` that follows it.
-One replay passed, and so did the first half of the script on 30 seeds. On 028fd79, seed 750003 had the same message for room1/m2 and room1/m3. Whether those are direct clients was not checked.
+**How it showed:** `room4/m2 (lacks a voice; the owner last spoke at 64.8s)`, at 66.7 s. No record was kept, and replays passed.
+Seed 2 of `nodes 3 3; whole; side R ffbb; cut R *; w 18; unside; heal; whole` showed it at once. In its record, two voices reach the tap for 44 s and are never played.
 
-**Cause:** unknown. In that lesson m1 and m2 are [direct clients](../../docs/protocol.md#direct-sessions-with-the-standby). The message says that m2 had media connections with the owner and the standby,
-that its socket was alive 1.9 s before, and that nobody else lacked anything at that look. There are two guesses:
+**Cause:** a new owner sent a voice to members who were cut from it, and its sequence numbers wrapped during the cut. A receiver takes the first packet that it gets for one from before any wrap, so it could decrypt none.
+Only a new connection cures that, and two mistakes kept the relay from asking for one:
 
-1. **An offer was held up by TCP's back-off.** A direct client has one socket to get it on. Seed 740301 of `nodes 3 3; whole; budget; w 1; whole; side R bbbb; cut R *; w 6; rejoin; w 12; heal; unside; ready` looks like that:
-   after a cut of 18 s, both direct clients played nothing of m3's new connection in the 11 s until the round ended. But `whole` excuses a socket that is silent for 3 s, and m2's was not.
-2. **SRTP's rollover count was lost in the audit's tap.** The tap reports a packet as arrived, and then hides it from pion if no offer has named its SSRC. The audit's sound wraps its numbers after 6 to 46 s.
-   If that passed before the offer came, pion could decrypt nothing more, and the relay would take all for delivered. But in eight kept records, no sound came a second before it was first played.
+1. **The audit's tap** sits ahead of the link, and so had the rollover count. It reported those packets as arrived, which no receiver would. This is what the audit saw.
+2. **The relay** noticed only from transport-wide reports on other streams. A member who can decrypt nothing sends none, and none covers the audio of a client that declines those numbers. Such a member stayed silent for good.
+   It takes a cut or an outage from a stream's first packet on that connection until its wrap.
 
-A record tells them apart: only in the second does the voice reach the tap.
+**Fix:** the relay also goes by receiver reports. If a stream has wrapped, and they leave it out for 2 s with no other sign that it was ever decrypted, the client is told to reconnect.
+For audio without transport-wide numbers that is 10 s. Firefox and Chromium named each voice within 5 s. The tap reports only what pion can decrypt.
 
-**Fix:** none.
+**Test:** `TestALessonPlaysAfterACutThatTookEveryPacketBeforeTheWrap` in `internal/lab/edgecases`, and `TestAListenerWhoseReportsNeverNameAVoiceThatHasWrappedIsToldToReconnect` in `internal/media`.
+With both fixes, seeds 2 and 3 of that script had four members lose the count. Each left that connection within 4 s of the cut's end.
 
-**Test:** the audit's `recovery` check. Play it with `--keep`, or keep the directory that a failed round names.
+**Cost:** a client that sends RTCP reports, but never names a stream in them, NACKs it or reports its arrival, is told to reconnect when that stream wraps. One that sends no RTCP is not helped.
 
-**Cost:** none.
-
-**What failed:** one round in which everyone lost TCP for 22 s while someone joined. It became whole.
+**What failed:** the first guesses were an offer that TCP held up, which is [another bug](offer-waits-out-back-off.md), and packets that came ahead of their offer. The relay sends no stream before its answer.

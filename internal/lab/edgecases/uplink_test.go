@@ -125,6 +125,25 @@ expect: {pair.late_frames: {max: 0}, pair.late_audio: {max: 0}}
 	}
 }
 
+func TestALessonPlaysAfterACutThatTookEveryPacketBeforeTheWrap(t *testing.T) {
+	const cutUntil = -4 * time.Second
+	played := 0
+	play(t, cleanPair+`
+duration: 3s
+warmup: 8s
+media: {first_seq: 65400}
+expect: {pair.late_frames: {max: 0}, pair.late_audio: {max: 0}}
+`, func(p sim.Packet) bool {
+		if p.At > 0 && p.Person == student && len(ofKind(wire.KindTransportFeedback, p.Data, p.RTCP)) > 0 {
+			played++
+		}
+		return p.Up || p.Person != student || p.At > cutUntil
+	})
+	if played == 0 {
+		t.Error("the student reports no packet")
+	}
+}
+
 func TestNewcomerWithNoBudgetGetsKeyframesUntilOneArrivesWhole(t *testing.T) {
 	const spoiled = 5 // more than the publisher's usual limit allows in the time
 	keyframes := 0

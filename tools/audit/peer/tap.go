@@ -49,6 +49,8 @@ type tap struct {
 	// offered has the SSRCs that an offer has named. early keeps RTX of others, by its place in the log, until one does.
 	offered map[uint32]bool
 	early   map[int][]byte
+	// inStep has the SSRCs of which pion has been given a packet that it can decrypt.
+	inStep map[uint32]bool
 }
 
 func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log record.Session) (*tap, error) {
@@ -70,7 +72,7 @@ func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log 
 	t := &tap{
 		PacketConn: socket, socket: socket, link: access, recorder: recorder, log: log,
 		inbox: packetio.NewBuffer(), codecs: codecs{repairs: map[uint32]uint32{}},
-		offered: map[uint32]bool{}, early: map[int][]byte{},
+		offered: map[uint32]bool{}, early: map[int][]byte{}, inStep: map[uint32]bool{},
 	}
 	go t.receive()
 	return t, nil
@@ -93,14 +95,15 @@ func (t *tap) receive() {
 			if lost {
 				return
 			}
-			if numbered {
+			offered := !record.IsRTP(datagram) || t.wasOffered(datagram)
+			if numbered && (!offered || t.opensBehindLink(datagram)) {
 				t.arrivals.add(ssrcOf(datagram), number, at+delay)
 			}
 			t.lastHeard.Store(int64(t.recorder.Now()))
 			if record.IsSecure(datagram) {
 				t.gotMedia.Store(true)
 			}
-			if !record.IsRTP(datagram) || t.wasOffered(datagram) {
+			if offered {
 				_, _ = t.inbox.Write(datagram, nil) // A closed session reads nothing more.
 			}
 		})
@@ -114,6 +117,21 @@ func (t *tap) wasOffered(packet []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.offered[ssrcOf(packet)]
+}
+
+// opensBehindLink reports whether pion can decrypt a packet that has crossed the link. A receiver reports no other. It may lack
+// a rollover count that the tap has, if the link took all of a stream's packets before their numbers wrapped.
+func (t *tap) opensBehindLink(packet []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if ssrc := ssrcOf(packet); !t.inStep[ssrc] {
+		fresh, err := t.keys.context(false)
+		if err == nil {
+			_, err = fresh.DecryptRTP(nil, packet, nil)
+		}
+		t.inStep[ssrc] = err == nil
+	}
+	return t.inStep[ssrcOf(packet)]
 }
 
 // learn takes the streams of an offer, and describes the RTX that came ahead of it. The caller holds the lock.
