@@ -1,6 +1,6 @@
 # A picture on a lossy link can freeze for over 3 s with no fault
 
-**State:** partly fixed: for a break that the relay knows of.
+**State:** partly fixed: for a break that the relay knows of, and for pion's NACKs. It stays open under [a small burst with a short age limit](small-burst-and-short-age.md).
 
 **Found by:** the audit, which counted such freezes and passed them. A model-run review of loosened checks listed that.
 
@@ -12,7 +12,11 @@
 
 **Fix:** a small reserve of keyframes, for a picture that has been broken for 0.6 s or whose keyframe has failed. In 40 lessons of a minute, freezes of 2 s or more fell from 10 to none. For a viewer whose NACKs are distrusted, as pion's are, they fell from 15 to 2, and those over 3 s from 4 to 1. In those, the report on the packet is lost, and so is the viewer's request for a keyframe, which it repeats only after 1.2 s.
 
-**Test:** `TestAViewerWhoKeepsNeedingKeyframesDoesNotWaitSecondsForEachTry` in `internal/lab/edgecases`. The audit's `freezes` check fails a round for what is left. `TestShortRoundsFindNothing` reports it as this bug, and fails on a freeze of 10 s, or one of 3 s that has not ended with the round.
+Seed 750056 showed a second cause, with six freezes in a round: a ratio of 0.6, a burst of 4,000 bytes and an age limit of 150 ms. pion goes on NACKing a packet that has come as RTX, so none of its NACKs was believed.
+Its reports come every 100 ms, which was often too late for a resend. False NACKs of resent packets now discredit only NACKs of such packets.
+With pion pairs at 15% loss under three such budgets, that alone took freezes over 3 s from 33 to 8 in 400 s of picture.
+
+**Test:** `TestFalseNACKsOfResentPacketsDiscreditOnlyTheirKind` in `internal/media/repair`, and `TestAViewerWhoKeepsNeedingKeyframesDoesNotWaitSecondsForEachTry` in `internal/lab/edgecases`. The audit's `freezes` check fails a round for what is left. `TestShortRoundsFindNothing` reports it as this bug, and fails on a freeze of 10 s, or one of 3 s that has not ended with the round.
 
 **Cost:** one viewer can cost the others 0.7 keyframes a second, against 0.5. In those lessons keyframes rose by 5%.
 

@@ -96,7 +96,7 @@ func (t *Track) risk(record *delivery, silent bool) float64 {
 	for range record.unknown.count() {
 		risk *= o.copyLoss
 	}
-	if record.unknown != 0 && t.link.trustsNACKs() {
+	if record.unknown != 0 && t.link.trustsNACKs(record) {
 		risk *= unnacked
 	}
 	if record.flying&record.suspected != 0 {

@@ -40,9 +40,10 @@ type Link struct {
 
 	odds          odds
 	nackTrust     nackTrust
-	openingTokens int  // kept for a picture that has yet to appear
-	keepsAll      bool // and from sound too, since no small encoding can appear in its place
-	pageTokens    int  // kept for a screen that has yet to appear
+	resentTrust   nackTrust // see trustFor
+	openingTokens int       // kept for a picture that has yet to appear
+	keepsAll      bool      // and from sound too, since no small encoding can appear in its place
+	pageTokens    int       // kept for a screen that has yet to appear
 	refusals      uint64
 }
 
@@ -56,6 +57,7 @@ func NewLink(b *budget.Budget, bucket *budget.Bucket, path *feedback.Path, count
 // Upkeep follows the path's. mediaBytes is all that the subscriber has been sent for the first time.
 func (l *Link) Upkeep(mediaBytes uint64) {
 	l.nackTrust.upkeep()
+	l.resentTrust.upkeep()
 	l.weighOdds(mediaBytes)
 }
 

@@ -26,7 +26,18 @@ func (t *nackTrust) upkeep() {
 	t.falseNACKs = min(t.falseNACKs, 4*maxFalseNACKs) * falseNACKMemory
 }
 
-func (l *Link) trustsNACKs() bool { return !l.nackTrust.distrusted || !l.path.Reports() }
+// trustsNACKs reports whether the subscriber's NACKs, or the lack of any, say what became of a packet.
+func (l *Link) trustsNACKs(record *delivery) bool {
+	return !l.path.Reports() || !l.nackTrust.distrusted && !l.trustFor(record).distrusted
+}
+
+// trustFor keeps packets that were resent apart. pion goes on NACKing one that has come as RTX, but is right about all others.
+func (l *Link) trustFor(record *delivery) *nackTrust {
+	if record.last > FirstCopy {
+		return &l.resentTrust
+	}
+	return &l.nackTrust
+}
 
 // OnNACK queues a resend, or says why not.
 func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, refused bool) {
@@ -42,7 +53,7 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 	case sent:
 		// With its report lost, only a NACK can save a first keyframe. Believing a false one costs little.
 		onlyWord := t.opens(seq) && record.flying == 0 && !late
-		if !t.link.trustsNACKs() && !onlyWord {
+		if !t.link.trustsNACKs(record) && !onlyWord {
 			if reason = counter.RefusedDistrusted; late && record.flying == 0 {
 				t.disputed = max(t.disputed, seq)
 			}
@@ -63,7 +74,7 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 		reason = counter.RefusedAwaited
 	case delivered:
 		reason = counter.RefusedDelivered
-		t.link.nackTrust.falseNACKs++
+		t.link.trustFor(record).falseNACKs++
 	case skipped:
 		reason = counter.RefusedUnsent
 	}

@@ -99,7 +99,7 @@ func (t *Track) hasWhole(span keyframe.Span) bool {
 			return false
 		}
 		// Its report was lost, but a NACK would have come.
-		unmissed := record.state == sent && record.flying == 0 && t.link.trustsNACKs()
+		unmissed := record.state == sent && record.flying == 0 && t.link.trustsNACKs(record)
 		if record.state != delivered && !unmissed {
 			return false
 		}

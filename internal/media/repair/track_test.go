@@ -77,6 +77,29 @@ func TestADistrustedNACKIsBelievedOnlyForAFirstKeyframeWhoseReportWasLost(t *tes
 	}
 }
 
+func TestFalseNACKsOfResentPacketsDiscreditOnlyTheirKind(t *testing.T) {
+	for _, falseOfResent := range []bool{false, true} {
+		for _, resent := range []bool{false, true} {
+			r := newRig()
+			r.opening = false
+			if falseOfResent {
+				r.OnSent(r.now, r.keyframe)
+			}
+			r.OnArrived(r.keyframe)
+			for range 2 * maxFalseNACKs {
+				r.OnNACK(r.now+100*ms, r.keyframe)
+			}
+			if r.link.Upkeep(0); resent {
+				r.OnSent(r.now, r.next)
+			}
+			_, refused := r.OnNACK(r.now+300*ms, r.next)
+			if believed := falseOfResent && !resent; refused == believed {
+				t.Errorf("the false ones were of a resent packet: %v; this is: %v; it is refused: %v", falseOfResent, resent, refused)
+			}
+		}
+	}
+}
+
 func TestOnlyAFirstKeyframeMaySpendTheReserve(t *testing.T) {
 	r := newRig()
 	r.link.Demand = unit.Mbps
