@@ -14,6 +14,10 @@ import (
 // comes after the age limit is forwarded once, and never resent.
 const coveredAskFor = 700 * ms
 
+// leastAskFor is the same for any video. A shorter age limit binds only resends to viewers, and a
+// packet that the uplink lacks would break the picture for all of them, also on clean links.
+const leastAskFor = 400 * ms
+
 // Patient reports whether the subscriber would rather wait for a repair than have a keyframe on a guess.
 func (sub *subscription) Patient() bool {
 	c := sub.claim
@@ -38,6 +42,9 @@ func (s *stream) askFor() time.Duration {
 	}
 	if s.video && s.patient() {
 		return max(maxAge, coveredAskFor)
+	}
+	if s.video {
+		return max(maxAge, leastAskFor)
 	}
 	return maxAge
 }

@@ -341,6 +341,8 @@ func TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken(t *testing.T) {
 	p.publish(true)
 	p.seq++
 	p.play(250 * ms)
+	camera := p.publisher.up.videos[0]
+	camera.giveUp(p.now, camera.gaps.Oldest()) // By itself it would ask until the keyframe is too old to start on.
 	late.viewAll(p.now, p.publisher)
 	p.play(100 * ms)
 	if asked := late.Stats().KeyframeRequests; viewed.mediaBytes != 0 || asked != 1 {
