@@ -156,6 +156,9 @@ func (c *claim) upkeep(now time.Duration) {
 	for _, sub := range c.subscriptions {
 		sub.upkeep(now)
 		starved := sub.repair.TakeStarved()
+		if sub.repair.OpensOnLuck() { // Waiting for proof would cost another large keyframe, which holds up the small ones.
+			starved = repair.StarvedKeyframe
+		}
 		if starved == repair.NotStarved || sub.role != chosen || sub.stream.small {
 			continue
 		}

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/counter"
@@ -8,6 +9,9 @@ import (
 )
 
 // This file is all the evidence that a picture needs a keyframe. keyframe.Policy decides on it.
+
+// luckyKeyframe is the bytes up to which one arrives whole every other time at the worst loss.
+const luckyKeyframe = 5000
 
 // watchPicture must follow whatever may leave a video stopped, and each upkeep.
 func (sub *subscription) watchPicture(now time.Duration) {
@@ -18,8 +22,14 @@ func (sub *subscription) watchPicture(now time.Duration) {
 		return
 	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || !sub.mayWaitForWrap(now) {
-		sub.need(now, keyframe.Need{Risk: keyframe.Certain, Stood: now - sub.stoppedAt, Again: sub.stream.keyframes.Has(sub.brokenAt)})
+		sub.need(now, keyframe.Need{Risk: keyframe.Certain, Stood: now - sub.stoppedAt, Again: sub.keyframeFailed()})
 	}
+}
+
+// keyframeFailed reports whether the picture broke in a keyframe, so that the last try showed nothing.
+func (sub *subscription) keyframeFailed() bool {
+	keyframes := &sub.stream.keyframes
+	return keyframes.Has(sub.brokenAt) || keyframes.Has(sub.keyframeLostAt) && sub.keyframeLostAt >= keyframes.Newest()
 }
 
 // watchOpening takes a picture that a newcomer has yet to see, at each upkeep.
@@ -28,7 +38,9 @@ func (sub *subscription) watchOpening(now time.Duration) {
 		return
 	}
 	up, down, maxAge := sub.stream.up.link, &sub.down.path, sub.down.peer.room.budget.MaxAge
-	if keyframe.TooFewTries(down.Down.Share(), down.RTT(), maxAge) || keyframe.TooFewTries(up.Up.Share(), up.RTT(), maxAge) {
+	// A budget that cannot repair a keyframe leaves too few tries as well, but only a small one is worth trying on luck.
+	tooFewTokens := sub.repair.OpensOnLuck() && sub.stream.keyframes.Bytes() < luckyKeyframe
+	if keyframe.TooFewTries(down.Down.Share(), down.RTT(), maxAge) || keyframe.TooFewTries(up.Up.Share(), up.RTT(), maxAge) || tooFewTokens {
 		sub.need(now, keyframe.Need{Risk: keyframe.Certain}) // Waiting to see each keyframe fail would halve the tries.
 	}
 }
@@ -69,6 +81,9 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 	}
 	if !d.peer.newcomer(now) {
 		need.Viewer = sub.viewer
+		need.Shared = slices.ContainsFunc(sub.stream.subscriptions, func(other *subscription) bool {
+			return other != sub && other.sought() && !other.flowing && !other.down.path.Dark()
+		})
 	}
 	switch sub.stream.need(now, need) {
 	case keyframe.Granted:

@@ -34,9 +34,10 @@ type subscription struct {
 
 	sentPackets, sentOctets uint32
 
-	claim    *claim
-	brokenAt int64 // the newest packet that the subscriber will never have
-	viewer   keyframe.Viewer
+	claim          *claim
+	brokenAt       int64 // the newest packet that the subscriber will never have
+	keyframeLostAt int64 // the same, of the packets of keyframes
+	viewer         keyframe.Viewer
 	// When it last took a role, started and stopped.
 	castAt, startedAt, stoppedAt time.Duration
 	// decoded is about the last number that the subscriber's decoder has had, or zero.
@@ -197,6 +198,9 @@ func (sub *subscription) skipTo(seq int64) {
 // Break takes note that the subscriber will never have seq. That spoils every
 // frame up to the next keyframe, so nothing more is spent on them.
 func (sub *subscription) Break(now time.Duration, seq int64) {
+	if sub.stream.keyframes.Has(seq) { // A later frame's break may have been known first.
+		sub.keyframeLostAt = max(sub.keyframeLostAt, seq)
+	}
 	if !sub.stream.video || seq <= sub.brokenAt {
 		return
 	}

@@ -10,12 +10,27 @@
 
 **Fix:** resending more would break the budget, so the keyframes get smaller. Where [the budget is too small for keyframes](../../docs/repair.md), one that goes unrepaired lowers the rate that its viewer asks of the publisher. A first picture gets every token, the sound's too. In `sim`, pairs over 3 s fell from 292 of 400 to 3.
 
+Three later changes shorten what is left:
+
+- The relay asks a publisher for a video packet for 400 ms, however short the age limit is. At 60 ms, a lossy publisher had cost a viewer on a clean link 71 keyframes a minute, and now costs 12.
+- A first picture has its publisher slowed as soon as the link shows such a loss, and its small keyframes come without waiting to see each fail. Of 48 runs of the test's 60 viewers, 6 have a resume over 2.55 s. Before, 13 of 24 had.
+- [The last keyframes of the allowance are kept for pictures that stand](small-burst-and-short-age.md).
+
+The audit once reported 39 s. That record is gone, but a replay of seed 750005 has a gap of 37 s. Its pair had a ratio of 0, and the script cut both from their relay for 30 s.
+The picture had stood for over 3 s before that cut, and the judge then counts the whole gap.
+
+With a ratio of 0, nothing may be resent. A keyframe of 25 packets arrives whole one time in five at 15% loss in bursts of three, so even nine tries in 3 s all fail one time in eight. No policy keeps the 3 s there.
+
 It stays open for a publisher that follows no limit, and for one such viewer among several others, whose picture is not spoilt for their sake. With the SDK the small encoding appears instead, and 2 to 3% of pairs are late, as before.
 
 **Test:** `TestPicturesResumeInTimeThoughTheirFirstKeyframesFail` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
+`TestAShortAgeLimitDoesNotEndTheRepairOfAnUplink` there has the lossy publisher.
 
 **Cost:** such a lesson runs at about 150 kbit/s, where it used to stand still. Its sound is not repaired until the picture has appeared.
 
 **What failed:** keeping the whole bucket for the first keyframe, keeping it from audio too, and asking for keyframes without waiting to see each fail. With each, and with all three, some picture of the test's 60 was still not back after 11.5 s on four seeds of four. Its publishers follow no limit, so the relay cannot make their keyframes smaller.
 
 Lowering the rate only until the picture appeared left half of the pairs frozen right after it. Lowering it for any ratio below the loss took a ratio of 0.1 with the default burst from 1,170 to 240 kbit/s, for no fewer freezes.
+
+Repairing a keyframe ahead of the frames after it, letting it spend the reserve, and insuring its resends changed nothing beyond chance.
+Three keyframes a second, in place of one, took freezes over 3 s at a ratio of 0 from 193 to 23 in 40 minutes of picture. That was not kept: it sends a link in trouble nearly its full rate for as long as the trouble lasts, and every other viewer pays too.

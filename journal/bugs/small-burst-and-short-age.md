@@ -19,10 +19,23 @@ The relay [slows a publisher](small-budget-resumes-late.md) whose keyframes it c
 In `sim`, with that budget and twelve classes of three at 15% loss, runs with a resume over 3 s fell from 8 of 36 to 1, and the worst from 5.0 to 3.1 s.
 Pictures stand for 68% of the time, against 85%, and at 10% loss for 38%, against 55%. So such a budget is still a bad one.
 
-**Test:** `TestKeyframesShrinkWhereTokensCannotBeEarnedInTime` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
-Seed 740170 still shows it with the fix, at 3.1 and 3.6 s. The audit reports it under `resume` or `freezes`, since its rule for `unrepaired` takes this budget for just enough.
+For any publisher, the last three keyframes of its allowance are now kept for a picture that has stood for 0.75 s or has lost its keyframe. Failed tries then follow each other at once, and no more are asked for in all.
+A viewer no longer pays double for a keyframe that another lacks too. In `sim`, at 15% loss with publishers that follow no limit, these were the freezes over 3 s in 150 s:
+
+| `ratio`, `burst_bytes`, `max_age_ms` | Eight pairs at 1.5 Mbit/s | Six classes of three at 300 kbit/s, on far links |
+| --- | --- | --- |
+| 0.6, 4,000, 150 | 54, now 10 | 82, now 18 |
+| 0.25, 4,000, 150 | 90, now 31 | 85, now 22 |
+| 0.08, 4,000, 400 | 77, now 23 | 59, now 38 |
+| 0.25, 4,000, 400 | 0, now 0 | 0, now 1 |
+
+[Believing pion's first NACK](long-freeze-on-a-sound-relay.md) helps the audit's clients further.
+
+**Test:** `TestKeyframesAreKeptForAPictureThatStands` and `TestKeyframesShrinkWhereTokensCannotBeEarnedInTime` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
+Seed 740170 still showed it with the first fix, at 3.1 and 3.6 s. The audit reports it under `resume` or `freezes`, since its rule for `unrepaired` takes this budget for just enough.
 
 **Cost:** such a viewer gets a little over half the video that they did. With publishers that follow no limit, 13 runs of 36 had a late resume, against 9. That may be chance.
+Where keyframes are needed about once a second and seldom fail, a picture waits longer for its first try: in the table's last row, the classes' freezes over 2 s rose from 2 to 24.
 
 **What failed:** slowing for a small burst at any age limit took up to half of the rate at 400 ms, where resumes were in time anyway.
 Keeping every token for the first picture too gained nothing. At a round trip of 180 ms and an age limit of 400 ms, 2 runs of 10 are late with the fix, as without it.

@@ -21,6 +21,10 @@ const (
 	// every viewer five frames' worth of bits. The burst is all the tries that a resume has time for.
 	keyframeBurst      = 7
 	keyframesPerSecond = 1
+	// Where pictures break faster than that, an empty allowance would leave a second between tries, and two failures would pass 3 s.
+	// So its last keptForStanding are for a picture that has stood for standingAfter, or has lost its keyframe.
+	keptForStanding = 3
+	standingAfter   = 750 * ms
 	// A viewer who keeps needing keyframes at others' cost pays double, and leaves keptForOthers.
 	keptForOthers = 1
 	// That is one keyframe in 2 s, so one failure would freeze the picture for over 3 s. A small reserve rescues a picture
@@ -72,6 +76,13 @@ type Need struct {
 	// Stood is how long the picture has been known to be broken. Again says that a keyframe for it has failed.
 	Stood time.Duration
 	Again bool
+	// Shared says that another viewer lacks the picture too, so the keyframe is not for this one alone.
+	Shared bool
+}
+
+// canWait reports a viewer's picture that has only just broken, or has yet to.
+func (n Need) canWait() bool {
+	return n.Viewer != 0 && !n.Unconfirmed && !n.Again && n.Stood <= standingAfter
 }
 
 // Answer is what became of a Need.
@@ -110,13 +121,16 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 	if p.wanted || need.Risk < min(Certain, earlyRisk*(1+float64(viewers-1)/earlyViewers)) {
 		return Needless
 	}
+	if need.canWait() && p.left(now) < keptForStanding {
+		return Refused
+	}
 	if need.Unconfirmed && need.Viewer != 0 && viewers > 1 {
 		if p.words.Refill(now, wordsPerSecond, wordBurst); p.words.Left() < 1 {
 			return Refused
 		}
 		p.words.Charge(1)
 	}
-	if need.Viewer != 0 && (need.Viewer == p.lastGranted && viewers > 1 || need.Unconfirmed) {
+	if need.Viewer != 0 && (need.Viewer == p.lastGranted && viewers > 1 && !need.Shared || need.Unconfirmed) {
 		switch {
 		case p.left(now) > keptForOthers+1:
 			p.allowance.Charge(1)

@@ -81,3 +81,10 @@ func TestRescuesAddLittleToAViewersShare(t *testing.T) {
 		t.Errorf("%d requests", count)
 	}
 }
+
+func TestAViewerDoesNotPayDoubleForAKeyframeThatAnotherLacksToo(t *testing.T) {
+	var p Policy
+	if count, _ := requests(&p, Need{Risk: Certain, Viewer: p.NewViewer(), Again: true, Shared: true}, 2); count < 60 || count > 67 {
+		t.Errorf("%d requests", count)
+	}
+}

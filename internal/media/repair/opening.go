@@ -65,6 +65,11 @@ func (t *Track) StillOpening(newcomer bool) bool {
 	return t.opening
 }
 
+// OpensOnLuck reports a picture that has yet to appear, on a link that has shown a loss which its budget cannot repair.
+func (t *Track) OpensOnLuck() bool {
+	return t.opening && t.link.path.Down.Share() > luckyLoss && t.link.NeedsSmallKeyframes()
+}
+
 // OpeningFailed reports a first keyframe that is past repair, and not known to be whole.
 func (t *Track) OpeningFailed(now time.Duration) bool {
 	return t.opening && now > t.link.budget.Deadline(t.stream.Keyframes.At())
