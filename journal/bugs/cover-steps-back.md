@@ -14,4 +14,6 @@
 
 **Cost:** While the clocks are apart, or large frames are queued, a change of encoding waits for as long as they differ. In Chromium each encoded video frame that is received visits the worker. The effects on frozen time and on CPU were not measured.
 
-**What failed:** The first version read `receiveTime` from a decoded frame's metadata, which in Chromium 156 has only `rtpTimestamp`. So it did nothing, and the browser test passed all the same, three times, though it held up a camera frame for 400 ms just before a stall. Only a wrong offset that the test injects showed that. Rewriting timestamps at the sender was not built, since its sender reports would then disagree with its frames.
+**What failed:** The bounds at first allowed a large frame 30 ms more on its way, and so could be 22 ms short. Between frames 33 ms apart that never shows, but a busy camera gave two 17 ms apart, and 1 of 62 runs stepped back by that. The earliest time now has no such allowance, and a large frame must be 30 ms further past the latest, which may skip one more at a return. `web/test/adapt.test.js` plays frames 10 ms apart.
+
+The first version read `receiveTime` from a decoded frame's metadata, which in Chromium 156 has only `rtpTimestamp`. So it did nothing, and the browser test passed all the same, three times, though it held up a camera frame for 400 ms just before a stall. Only a wrong offset that the test injects showed that. Rewriting timestamps at the sender was not built, since its sender reports would then disagree with its frames.

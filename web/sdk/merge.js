@@ -66,7 +66,7 @@ export function merger({ now, wait }) {
     const { large, small } = transits;
     if (large.length === 0 || small.length === 0) return { earliest: time, latest: time };
     return {
-      earliest: time + Math.min(0, quickest(small, TRANSITS.some) - quickest(large, TRANSITS.some) + SLOWER_MS),
+      earliest: time + Math.min(0, quickest(small, TRANSITS.some) - quickest(large, TRANSITS.some)),
       latest: time + Math.max(0, quickest(small, TRANSITS.few) - quickest(large, TRANSITS.many)),
     };
   }
@@ -112,7 +112,8 @@ export function merger({ now, wait }) {
      */
     large(rtp, receivedAt = NaN) {
       const time = followClock(rtp);
-      const newer = time > shown.latest + (shown.small ? SAME_MS : 0);
+      // Its slower way makes a small frame seem earlier than it is.
+      const newer = time > shown.latest + (shown.small ? SAME_MS + SLOWER_MS : 0);
       if (newer) shown = { time, latest: time, at: now(), small: false };
       if (lags.push(now() - time) > KEPT) lags.shift();
       note(transits.large, receivedAt - time);

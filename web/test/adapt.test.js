@@ -151,13 +151,14 @@ test("on a lossy path, a large encoding that moves before the element has taken 
 });
 
 /**
- * Plays 30 frames a second through a merger. The small encoding has every other one, 40 ms after its capture.
+ * Plays a camera through a merger. The small encoding has every other one, 40 ms after its capture.
  * @param {(captured: number) => number} arrival of a large frame
  * @param {number} error in the offset, in milliseconds
  * @param {number} jump in the timestamps, from 1 s on
  * @param {number} [bufferMs] what a large frame waits after it is received. With it, the merger is told when frames were.
+ * @param {number} [fps]
  */
-function merge(arrival, error = 0, jump = 0, bufferMs = NaN) {
+function merge(arrival, error = 0, jump = 0, bufferMs = NaN, fps = 30) {
   const start = 2 ** 32 - 90 * 2100; // the timestamps wrap in the stall
   /** @type {{at: number, then: () => void}[]} */
   const events = [];
@@ -165,8 +166,8 @@ function merge(arrival, error = 0, jump = 0, bufferMs = NaN) {
   const shown = [];
   let now = 0;
   const { large, small } = merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) });
-  for (let n = 0; n < 150; n++) {
-    const [captured, rtp] = [(n * 100) / 3, start + n * 3000 + (n < 30 ? 0 : jump)];
+  for (let n = 0; n < 5 * fps; n++) {
+    const [captured, rtp] = [(n * 1000) / fps, start + (n * 90_000) / fps + (n < fps ? 0 : jump)];
     events.push({ at: arrival(captured), then: () => large(rtp >>> 0, now - bufferMs) && shown.push({ at: now, captured, small: false }) });
     if (n % 2) events.push({ at: captured + 40, then: () => small(rtp - 90 * error, () => shown.push({ at: now, captured, small: true }), bufferMs ? now : NaN) });
   }
@@ -195,6 +196,21 @@ test("the picture does not step back, however far out the offset is", () => {
         const what = `a stall of ${stallMs} ms until ${late}, with the offset ${error} ms out`;
         assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], what);
         assert.deepEqual([stallMs < 700 || shown.some(({ small }) => small), shown.at(-1)?.small], [true, false], what);
+      }
+    }
+  }
+});
+
+test("nor does it between frames that are close together, as a busy camera's are, however long the large ones take to send", () => {
+  for (const error of [-350, -25, 25, 350]) {
+    for (const slowerMs of [0, 30]) {
+      for (let from = 2000; from < 2040; from += 10) {
+        for (const late of [from + 950, from + 960, Infinity]) {
+          const shown = merge((captured) => (captured > from && captured < from + 700 ? late : captured + 250), error, 0, 210 - slowerMs, 100);
+          const what = `a stall from ${from} until ${late}, with the offset ${error} ms out and large frames ${slowerMs} ms slower`;
+          assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], what);
+          assert.deepEqual([shown.some(({ small }) => small), shown.at(-1)?.small], [true, false], what);
+        }
       }
     }
   }
