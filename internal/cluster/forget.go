@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -28,6 +27,8 @@ const (
 	listenFor = time.Second
 	// awaitedAfter is well past a takeover, and the wait for the packets of the clients that followed it.
 	awaitedAfter = 10 * time.Second
+	// forgetPasses are for rooms that change meanwhile. Each pass has fewer.
+	forgetPasses = 5
 )
 
 // Awaited counts, by relay, the rooms whose changes wait for a peer that has long been silent. Its own count is zero.
@@ -96,10 +97,8 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err != nil {
 		return err
 	}
-	entry := store.Relay{Name: relay}
-	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == relay }); i >= 0 {
-		entry = entries[i]
-	} else if len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
+	entry := entryOf(entries, relay)
+	if entry.URL == "" && len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
 		return api.ErrNoRelay
 	}
 	if !c.hasJoined() {
@@ -111,18 +110,62 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
 		return err
 	}
-	if rooms, err = c.config.Store.Assigned(ctx, relay); err != nil { // again, for those that a restore has stored meanwhile
-		return err
+	for range forgetPasses {
+		if done, err := c.dropFromRooms(ctx, entry); err != nil {
+			return err
+		} else if done {
+			return c.config.Store.DeleteRelayIf(ctx, relay, func(now store.Relay) error { return sameProcess(entry, now) })
+		}
+	}
+	return store.ErrUnavailable
+}
+
+// dropFromRooms takes a relay's ended process out of its rooms. This node may have been paused since it listened, and the
+// relay's next process may carry lessons. So it changes a room only as that was before the registry last showed the ended one.
+func (c *Cluster) dropFromRooms(ctx context.Context, ended store.Relay) (done bool, _ error) {
+	rooms, err := c.config.Store.Assigned(ctx, ended.Name)
+	if err != nil {
+		return false, err
+	}
+	entries, err := c.config.Store.Relays(ctx)
+	if err != nil {
+		return false, err
+	}
+	if err := sameProcess(ended, entryOf(entries, ended.Name)); err != nil {
+		return false, err
 	}
 	var ids []string
+	var latest int64
 	for _, r := range rooms {
-		ids = append(ids, r.ID)
+		ids, latest = append(ids, r.ID), max(latest, r.Revision)
 	}
-	failed := c.write(ctx, ids, func(r *room.Room) { plan.Forget(r, relay, c.config.Clock.Now()) })
+	done = true
+	failed := c.write(ctx, ids, func(r *room.Room) {
+		if r.Revision > latest {
+			done = false
+			return
+		}
+		plan.Forget(r, ended.Name, c.config.Clock.Now())
+	})
 	if failed > 0 {
-		return store.ErrUnavailable
+		return false, store.ErrUnavailable
 	}
-	return c.config.Store.DeleteRelay(ctx, relay)
+	return done, nil
+}
+
+// entryOf has only the name of a relay that is not registered.
+func entryOf(entries []store.Relay, name string) store.Relay {
+	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == name }); i >= 0 {
+		return entries[i]
+	}
+	return store.Relay{Name: name}
+}
+
+func sameProcess(ended, now store.Relay) error {
+	if !now.Started.IsZero() && !now.Started.Equal(ended.Started) {
+		return api.RelayAlive("it has started again")
+	}
+	return nil
 }
 
 // hasUnreadableEntry writes nothing.
@@ -160,9 +203,7 @@ func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
 	began := c.now()
 	return relay == c.name || until(ctx, func() bool {
 		c.probe(relay)
-		return ask(c, func(p *plan.Planner, now time.Duration) bool {
-			return now-began >= detect.DeadAfter && p.Peers.HeardOf(now, relay)
-		})
+		return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Peers.HeardSince(began, relay) })
 	})
 }
 

@@ -2,21 +2,28 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
 // garble stores a record that cannot be read.
-func (s *site) garble(key string) {
+func (s *site) garble(key string) { s.put(key, `{"v":1,"na`) }
+
+func (s *site) put(key, value string) {
 	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
 	defer conn.Close()
-	must(pb.NewKVClient(conn).Put(s.t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(`{"v":1,"na`)}))
+	must(pb.NewKVClient(conn).Put(s.t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}))
 }
 
 func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {
@@ -31,4 +38,26 @@ func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {
 	if err := n.api.ForgetRelay(t.Context(), "gone"); api.CodeOf(err) != api.CodeOf(api.ErrNoRelay) {
 		t.Errorf("forgetting it again: %v", err)
 	}
+}
+
+// The node may be paused while it listens, for long enough that the relay returns, takes lessons and is cut off.
+func TestARelayThatStartsAgainDuringAForgetIsStillAwaited(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	register := func(url string) {
+		entry := fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, time.Now().Format(time.RFC3339Nano))
+		const key = "brightrelay/relays/elder"
+		s.put(key, string(checksum.Add([]byte(key), entry)))
+	}
+	// The node's call comes just when it listens, and the answer does not name the relay.
+	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { register("http://" + r.Host) }))
+	defer stranger.Close()
+	page := carriedBy("elder", "maths", nil)
+	page.NoWait = true
+	expectAnswer(t, n.restore(t, page), api.CodePending, "elder")
+	register(stranger.URL)
+
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again")
+	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
 }

@@ -85,8 +85,18 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 
 // DeleteRelay removes a relay's entry, if it has one.
 func (s *Store) DeleteRelay(ctx context.Context, name string) error {
+	return s.DeleteRelayIf(ctx, name, func(Relay) error { return nil })
+}
+
+// DeleteRelayIf is DeleteRelay, unless check refuses the entry. One that cannot be read is not checked.
+func (s *Store) DeleteRelayIf(ctx context.Context, name string, check func(Relay) error) error {
 	key := layout.Relays + name
-	_, err := s.swap(ctx, []string{key}, func([]*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] != nil {
+			if entry, err := decodeRelay(current[0]); err == nil && check(entry) != nil {
+				return nil, check(entry)
+			}
+		}
 		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
 	})
 	return err

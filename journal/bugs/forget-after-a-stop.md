@@ -12,6 +12,6 @@
 
 **Test:** `TestARelayThatHasJustStoppedIsNotTakenForRunning` in `internal/node`.
 
-**Cost:** a refusal that rests on heartbeats alone comes 300 ms later.
+**Cost:** none.
 
-**What failed:** nothing.
+**What failed:** the first fix waited 300 ms before it looked at heartbeats. Another sign of life then always came first, and `TestARelayThatCanStillBeHeardIsNotForgotten` failed.
