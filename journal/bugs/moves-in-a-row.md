@@ -55,3 +55,9 @@ Two more bugs followed:
 
 The fifth breaks on clean links the very promise that the change is for. Two cures are untried: Firefox does not ask for kept connections, or its audio sender keeps one transform and one track for life.
 Mixed releases, and members who come or go between two epochs, were not tested.
+
+## The third attempt, built and not merged
+
+Firefox starts its count of samples again when a sender gets its first transform. With one transform for life, from before the answer, and always a track, the fifth bug was gone:
+the outside test's three cases gave 0.5, 0.6 and 1.4 s. Splits, moves in a row and relays and clients of 4f52032 and ce391a4 had no packet against a promise in 2.6 million.
+With `--moment after-takeover`, 3 of 56 resumes took over 3 s, all in hidden Firefoxes, which had 2 of 14 without it. After a third to a half of the reuses, sound played about 0.25 s later, for an unknown cause.
