@@ -10,7 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
-// reachRequest asks a peer whether clients that have not reached this relay's media reach its own. An earlier release gives no answer.
+// reachRequest asks a peer whether clients that have not reached this relay's media or signalling reach its own. An earlier release gives no answer.
 type reachRequest struct {
 	addressee
 	From  string                      `json:"from"`
@@ -21,7 +21,7 @@ func (c *Cluster) onReach(asked reachRequest) ([]string, error) {
 	return c.config.Hub.TellUnreached(asked.From, asked.Rooms), nil
 }
 
-// checkReach finds the faults of this relay's media ports that only clients can see.
+// checkReach finds the faults of this relay's ports that only clients can see.
 func (c *Cluster) checkReach(ctx context.Context) {
 	shard, onTrial := c.reviewReach()
 	if onTrial {
@@ -42,10 +42,29 @@ func (c *Cluster) askReach(ctx context.Context, asked reachRequest) {
 	defer cancel()
 	proven, _ := call[[]string](ctx, c, reachPath, asked) // it is asked again
 	for _, id := range proven {
-		if question := asked.Rooms[id]; len(question.Reached) == 0 {
+		switch question := asked.Rooms[id]; {
+		case len(question.Unsignalled) > 0:
+			c.missSignalling(id)
+		case len(question.Reached) == 0:
 			c.with(func(p *plan.Planner, now time.Duration) { p.Missed(now, id, question.Shard) })
-			c.reviewReach()
 		}
+	}
+	if len(proven) > 0 {
+		c.reviewReach()
+	}
+}
+
+// missSignalling notes a room's miss, unless other clients do signal with this relay.
+func (c *Cluster) missSignalling(id string) {
+	if c.config.Hub.SinceSignalled() < signal.ProofTakes {
+		return
+	}
+	if ask(c, func(p *plan.Planner, now time.Duration) bool {
+		isNews := !p.Report(now).Unsignalled
+		p.Missed(now, id, plan.Signalling)
+		return isNews
+	}) {
+		c.config.Log.Warn("clients signal with other relays, but not with this one: check its --url, its proxy and the firewall", "url", c.config.Self.URL)
 	}
 }
 
@@ -53,6 +72,9 @@ func (c *Cluster) reviewReach() (shard int, onTrial bool) {
 	ports := c.config.Engine.Ports()
 	c.reviewFitness(func(p *plan.Planner, now time.Duration) {
 		shard, onTrial = p.ReviewReach(now, func(shard int) plan.Port {
+			if shard == plan.Signalling {
+				return plan.Port{SinceConnected: c.config.Hub.SinceSignalled()}
+			}
 			port := ports[shard]
 			return plan.Port{Advertised: port.Advertised, SinceConnected: udp.Now() - port.ConnectedAt}
 		})

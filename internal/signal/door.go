@@ -107,6 +107,10 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.mu.Lock()
 	isHere := h.lessons[roomID] != nil
 	h.mu.Unlock()
+	if roomID != "" && r.Header.Get("Upgrade") != "" { // a proxy may pass requests, and no WebSockets
+		h.noteDial(roomID)
+		defer h.noteDial(roomID)
+	}
 	if !h.door.pass(r.Context(), roomID, isHere, func() { admitted = h.accept(w, r, join, refusal) }) {
 		h.count("gave_up_waiting")
 	}

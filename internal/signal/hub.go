@@ -69,6 +69,7 @@ type Hub struct {
 	sessions    atomic.Int64
 	mirrors     atomic.Uint64 // sent so far
 	closed      atomic.Bool
+	signalled   moment
 	run         uint64 // tells this process from earlier ones
 
 	// mu is never held while a lesson's lock is taken.
@@ -85,11 +86,13 @@ func NewHub(config Config) *Hub {
 	for _, code := range protocol.Codes {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
-	return &Hub{
+	h := &Hub{
 		config: config, run: rand.Uint64(), turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
 		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
 		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
 	}
+	h.signalled.mark()
+	return h
 }
 
 // Apply makes a room's sessions and media follow its record, unless a later one

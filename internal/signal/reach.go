@@ -27,6 +27,9 @@ type Unreached struct {
 	Members []string `json:"members"`
 	Reached []string `json:"reached,omitempty"`
 	Shard   int      `json:"-"`
+	// Unsignalled, in place of those, have its media while nobody has a socket with it. No client at all has signalled there for Quiet.
+	Unsignalled []string      `json:"unsignalled,omitempty"`
+	Quiet       time.Duration `json:"quiet,omitempty"`
 }
 
 // reach is a relay's view of a run of such questions about one client.
@@ -48,16 +51,17 @@ func (r *reach) proves(now time.Time, sinceHeard time.Duration) bool {
 	return r.answered >= provingQuestions
 }
 
-// Unreached returns the questions to ask, by relay and room. An owner asks its standbys, and a standby its owner if asStandby is set.
+// Unreached returns the questions to ask, by relay and room. An owner asks its standbys, and a standby its owner:
+// about media only if asStandby is set.
 func (h *Hub) Unreached(asStandby bool) room.ByRelay[Unreached] {
 	questions := room.ByRelay[Unreached]{}
 	for _, id := range h.lessonIDs() {
 		h.with(id, func(l *lesson) {
-			if !l.owned() && !asStandby {
-				return
+			question := Unreached{Unsignalled: l.unsignalled(), Quiet: h.SinceSignalled()}
+			if len(question.Unsignalled) == 0 && (l.owned() || asStandby) {
+				question = l.unreached()
 			}
-			question := l.unreached()
-			if len(question.Members) == 0 {
+			if len(question.Members)+len(question.Unsignalled) == 0 {
 				return
 			}
 			asked := []string{l.record.Owner}
@@ -94,7 +98,7 @@ func (h *Hub) TellUnreached(from string, questions map[string]Unreached) (proven
 			if from != l.record.Owner && !l.owned() {
 				return
 			}
-			if members := l.reachedBy(question.Members); len(members) > 0 {
+			if members := append(l.reachedBy(question.Members), l.signalledBy(question)...); len(members) > 0 {
 				proven = append(proven, id)
 				l.weighReach(members, question.Reached)
 			}

@@ -54,3 +54,42 @@ func TestThoseWhoReachOnlyTheStandbyMakeOneComplaintAndLeaveNobodyOut(t *testing
 		t.Errorf("ann has just been heeded, and the complaints are %v", l.complaints)
 	}
 }
+
+func TestSignallingIsProvenOnlyByUnbrokenAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause, sinceHeard time.Duration
+		proven            bool
+	}{
+		"it goes on answering":       {0, 0, true},
+		"it replaces its socket":     {0, time.Second, true},
+		"its own link is down":       {0, 3 * time.Second, false},
+		"the asker hears it between": {unsignalledAfter, 0, false},
+	} {
+		g, now := &signalling{}, time.Now()
+		ask := func() (proven bool) {
+			for end := now.Add(ProofTakes * 2 / 3); now.Before(end); now = now.Add(UnreachedEvery) {
+				proven = g.proves(now, 0) || proven
+			}
+			return proven
+		}
+		if ask() {
+			t.Fatal("it is proven too soon")
+		}
+		now = now.Add(c.pause)
+		if g.proves(now, c.sinceHeard); ask() != c.proven {
+			t.Errorf("%s: proven is not %v", name, c.proven)
+		}
+	}
+}
+
+func TestOneMemberIsAWitnessOnlyAgainstARelayThatHasLongHeardNobody(t *testing.T) {
+	s := &session{claims: token.Claims{Member: "ann"}}
+	s.signalling.askedAt, s.signalling.answersSince = time.Now().Add(time.Hour), time.Now().Add(-ProofTakes)
+	l := &lesson{sessions: []*session{s}}
+	for quiet, want := range map[time.Duration]int{loneWitnessAfter / 2: 0, loneWitnessAfter: 1} {
+		s.signalling.heard.mark()
+		if proven := l.signalledBy(Unreached{Unsignalled: []string{"ann", "bob"}, Quiet: quiet}); len(proven) != want {
+			t.Errorf("after %v, the witnesses are %v", quiet, proven)
+		}
+	}
+}

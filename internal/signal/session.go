@@ -21,13 +21,14 @@ type session struct {
 	began  time.Time // when the client's stay did
 	// mirrored says that the owner negotiates the client's sessions on the standbys.
 	// Such a session does not end with its socket.
-	mirrored bool
-	presets  bool
-	layout   track.Layout
-	features protocol.Features
-	lesson   *lesson
-	endTurn  func()
-	listener listener // for Hub.Unheard alone
+	mirrored   bool
+	presets    bool
+	layout     track.Layout
+	features   protocol.Features
+	lesson     *lesson
+	endTurn    func()
+	listener   listener // for Hub.Unheard alone
+	signalling signalling
 
 	// The lesson's lock guards the rest.
 	socket       *socket   // may be nil

@@ -11,9 +11,11 @@ type Report struct {
 	Draining  bool          `json:"draining,omitempty"`
 	// Unfit says why it cannot carry lessons. It is then Draining.
 	Unfit string `json:"unfit,omitempty"`
-	// Missed says that clients who reach other relays' media have not reached its own. It is then Shunned.
+	// Missed says that clients who reach other relays have not reached it. It is then Shunned.
 	Missed bool `json:"missed,omitempty"`
-	// Trial, unless zero, asks each neighbour to have one room's clients try it again, as their last standby. It differs from one trial to the next.
+	// Unsignalled says that what they have missed is its signalling.
+	Unsignalled bool `json:"unsignalled,omitempty"`
+	// Trial, unless zero, asks each neighbour to have one room's clients try it again, as a standby. It differs from one trial to the next.
 	Trial int `json:"trial,omitempty"`
 	// TokenKeys are its token.KeyIDs.
 	TokenKeys string `json:"token_keys,omitempty"`

@@ -14,19 +14,25 @@ import (
 
 // A room whose clients reach another relay's media, and not this one's, is a miss. Members can feign one, but cannot feign that a
 // closed port is open. So any client's connection cancels the misses at its port, and a relay with several has other rooms' clients try it.
+// Signalling is one more port. A miss there means that no client at all is heard, so one makes the relay the last choice.
+
+// Signalling stands for the relay's URL, in place of a shard.
+const Signalling = -1
 
 const (
 	// enoughMisses, each in another room, make a relay the last choice for every duty.
 	enoughMisses = 3
 	// A trial lasts long enough for another miss. Meanwhile one room of each neighbour may lack a warm second standby.
 	trialFor, trialEvery = 6 * time.Second, 15 * time.Second
+	// Clients dial only their first standby, so a trial of signalling puts a room at more risk. It is the end of each period.
+	dialTrialFor, dialTrialEvery = 4 * time.Second, 30 * time.Second
 	// unfitFor after the last miss spans several trials. A cluster without lessons has nobody to show that a relay is mended.
 	unfitFor = time.Minute
 	// Misses make one relay unfit at a time, or one in unfitOneIn.
 	unfitOneIn = 4
 )
 
-// reach is what clients have shown of this relay's media ports.
+// reach is what clients have shown of this relay's ports.
 type reach struct {
 	misses []miss        // the latest last
 	since  time.Duration // they have been enough
@@ -40,12 +46,30 @@ type miss struct {
 	at    time.Duration
 }
 
-func (r *reach) missed() bool { return len(r.misses) >= enoughMisses }
+func (r *reach) missed() bool { return len(r.misses) >= enoughMisses || r.unsignalled() }
+
+func (r *reach) unsignalled() bool {
+	return slices.ContainsFunc(r.misses, func(m miss) bool { return m.shard == Signalling })
+}
+
+// trialDue numbers the trial that is due, or returns zero between two.
+func (r *reach) trialDue(now time.Duration) int {
+	lasted, every := now-r.since, trialEvery
+	isDue := lasted%every < trialFor
+	if r.unsignalled() {
+		every = dialTrialEvery
+		isDue = lasted%every >= every-dialTrialFor
+	}
+	if !isDue {
+		return 0
+	}
+	return 1 + int(lasted/every)
+}
 
 // Port describes one shard's.
 type Port struct {
 	Advertised []netip.AddrPort
-	// SinceConnected is the time since a client last made a connection there without TURN.
+	// SinceConnected is the time since a client last made a connection there without TURN, or said anything at Signalling.
 	SinceConnected time.Duration
 }
 
@@ -68,16 +92,18 @@ func (p *Planner) ReviewReach(now time.Duration, port func(shard int) Port) (sha
 		return 0, false
 	}
 	switch last := r.misses[len(r.misses)-1]; {
-	case now-last.at >= unfitFor || !p.canBeSpared(now):
+	case len(r.misses) < enoughMisses || now-last.at >= unfitFor || !p.canBeSpared(now):
 		r.fault = ""
+	case r.fault == "" && last.shard == Signalling:
+		r.fault = fmt.Sprintf("clients signal with other relays, but not with this one at %s: check --url, its proxy and the firewall", p.self.URL)
 	case r.fault == "":
 		r.fault = fmt.Sprintf("clients reach other relays' media ports, but not this one's at %v: check --media-advertise and the firewall", port(last.shard).Advertised)
 	}
-	lasted := now - r.since
-	if r.trial = 0; lasted%trialEvery < trialFor && !p.stopping && !p.self.Draining && p.fitness.fault() == "" {
-		r.trial = 1 + int(lasted/trialEvery)
+	if r.trial = 0; !p.stopping && !p.self.Draining && p.fitness.fault() == "" {
+		r.trial = r.trialDue(now)
 	}
-	return r.misses[0].shard, r.trial != 0
+	shard = r.misses[0].shard
+	return shard, r.trial != 0 && shard != Signalling
 }
 
 // canBeSpared reports whether misses may make this relay unfit: that moves no running lesson, and leaves most relays open.
@@ -112,6 +138,10 @@ func (l *lineup) trials(owned []*held, presence map[string]room.Presence) map[st
 			if with != nil && trials[h.ID] == nil && (standbys == nil || lot < lowest) {
 				drawn, standbys, lowest = h.ID, with, lot
 			}
+		}
+		// Its sockets are tried once it is warm, so that a fault meanwhile costs no media.
+		if len(standbys) > 1 && r.Unsignalled && l.p.rooms.held[drawn].Serves(name) && !slices.Contains(presence[drawn].Cold, name) {
+			slices.Reverse(standbys)
 		}
 		if standbys != nil {
 			if trials == nil {

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,5 +113,57 @@ func TestARelayOnTrialIsTheLastStandbyOfOneRoom(t *testing.T) {
 	}
 	if len(tried) < 2 {
 		t.Errorf("every trial was in %v", tried)
+	}
+}
+
+func TestOneMissOfSignallingShunsARelayAndThreeCloseIt(t *testing.T) {
+	f := newFixture(4)
+	f.Missed(f.now, "a", Signalling)
+	if r := f.review(0, 1); !r.Shunned || !r.Unsignalled || r.Unfit != "" || r.Trial != 0 {
+		t.Errorf("after one it says %+v", r)
+	}
+	f.Missed(f.now, "b", Signalling)
+	f.Missed(f.now, "c", Signalling)
+	if r := f.review(); !strings.Contains(r.Unfit, "proxy") {
+		t.Errorf("after three it says %+v", r)
+	}
+	var onTrial time.Duration
+	for end := f.now + 2*dialTrialEvery; f.now < end; {
+		if f.review().Trial != 0 {
+			onTrial += UpkeepEvery
+		}
+	}
+	if (onTrial - 2*dialTrialFor).Abs() > time.Second {
+		t.Errorf("its trials took %v", onTrial)
+	}
+	if r := f.review(Signalling); r.Shunned || r.Unsignalled || r.Unfit != "" {
+		t.Errorf("after a dial it says %+v", r)
+	}
+}
+
+func TestARelayWithoutSignallingIsAFirstStandbyOnlyOnTrial(t *testing.T) {
+	f := newFixture(3)
+	for i := range 6 {
+		f.write(running(fmt.Sprint(i), 2, "n0", "n1", "n2"))
+	}
+	for _, trial := range []int{0, 1, 0} {
+		f.tell("n1", func(r *detect.Report) { r.Missed, r.Unsignalled, r.Shunned, r.Trial = true, true, true, trial })
+		for range 8 {
+			f.upkeep()
+		}
+		if ids := f.Rooms(func(r *room.Room) bool { return r.Standby == "n1" }); len(ids) != trial || f.upkeep() > 0 {
+			t.Fatalf("in trial %d it is first for %v, or standbys keep changing", trial, ids)
+		}
+	}
+}
+
+func TestARelayWithoutSignallingDrainsNoLesson(t *testing.T) {
+	f, pair := standingBy(draining)
+	f.Missed(f.now, "other", Signalling)
+	if f.takesWithin(time.Minute, room.Presence{Clients: pair, Ready: pair}) {
+		t.Error("it took the room")
+	}
+	if f.review(Signalling); !f.takesWithin(time.Second, room.Presence{Clients: pair, Ready: pair}) {
+		t.Error("it did not take the room after a dial")
 	}
 }

@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/protocol"
+)
+
+// proxied is a node whose clients signal through a proxy, while their media goes past it.
+type proxied struct {
+	*local
+	silent   atomic.Bool // it passes nothing on, and closes nothing
+	attached sync.Map    // the tokens of dials that named a connection
+
+	mu    sync.Mutex
+	gates map[string]func() // by token: each ends that member's sockets, and refuses later ones
+	open  map[string]context.Context
+}
+
+func (s *site) startProxied(name string) *proxied {
+	p, listen := &proxied{gates: map[string]func(){}, open: map[string]context.Context{}}, freeAddress(s.t)
+	relay := httputil.NewSingleHostReverseProxy(must(url.Parse("http://" + listen)))
+	relay.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		join, _ := protocol.ParseJoin(r)
+		if join.Connection != "" {
+			p.attached.Store(join.Token, true)
+		}
+		open, _ := p.gate(join.Token)
+		relay.ServeHTTP(w, r.WithContext(open))
+	}))
+	s.t.Cleanup(server.Close)
+	front := must(link.ListenTCP("127.0.0.1:0", server.Listener.Addr().String(), link.Path{
+		Access: link.NewAccess(link.Config{}, link.Config{}, 1, 0),
+		Cut:    func() (up, down bool) { return p.silent.Load(), p.silent.Load() },
+	}))
+	s.t.Cleanup(func() { _ = front.Close() })
+	p.local = s.start(name, "--url", "http://"+front.Addr().String(), "--listen", listen)
+	p.api.URL = "http://" + listen
+	return p
+}
+
+func (p *proxied) gate(token string) (open context.Context, shut func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open[token] == nil {
+		p.open[token], p.gates[token] = context.WithCancel(context.Background())
+	}
+	return p.open[token], p.gates[token]
+}
+
+func (p *proxied) hasAttached(tokens []string) bool {
+	return !slices.ContainsFunc(tokens, func(token string) bool { _, has := p.attached.Load(token); return !has })
+}
+
+func (p *proxied) refuse(tokens ...string) {
+	for _, token := range tokens {
+		_, shut := p.gate(token)
+		shut()
+	}
+}
+
+// proxiedLesson has ann and bob in a room with a warm standby.
+type proxiedLesson struct {
+	t      *testing.T
+	api    *api.Client
+	nodes  map[string]*proxied
+	tokens []string
+	ann    *client.Client
+	before api.Room
+	// annIsMuted is what bob has been told.
+	annIsMuted atomic.Bool
+}
+
+func newProxiedLesson(t *testing.T) *proxiedLesson {
+	s, l := newSite(t), &proxiedLesson{t: t, nodes: map[string]*proxied{}}
+	var urls []string
+	for _, name := range []string{"first", "second", "third"} {
+		l.nodes[name] = s.startProxied(name)
+		urls = append(urls, l.nodes[name].url)
+	}
+	l.api = l.nodes["first"].api
+	tokens := makeRoom(t, l.api, "maths", "ann", "bob")
+	l.tokens, l.ann = []string{tokens["ann"], tokens["bob"]}, joinWithMedia(t, urls, tokens["ann"])
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	t.Cleanup(must(client.Join(ctx, client.Config{URLs: urls, Token: tokens["bob"], Audio: true, OnPeople: func(people []client.Person) {
+		l.annIsMuted.Store(slices.ContainsFunc(people, func(p client.Person) bool { return p.Member == "ann" && p.State.AudioMuted }))
+	}})).Close)
+	l.before = awaitRoom(t, l.api, "maths", "both connect to the standby", func(r api.Room) bool {
+		return r.Standby != "" && l.nodes[r.Standby].hasAttached(l.tokens)
+	})
+	return l
+}
+
+// expectNews has ann mute, and waits until bob knows.
+func (l *proxiedLesson) expectNews() {
+	l.ann.SetTrackState(client.TrackState{AudioMuted: true})
+	eventually(l.t, "bob learns that ann has muted", func(context.Context) error {
+		if !l.annIsMuted.Load() {
+			return errors.New("he does not")
+		}
+		return nil
+	})
+}
+
+func TestALessonLeavesARelayThatItsClientsCannotSignalWith(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*proxiedLesson, *proxied){
+		"its proxy refuses": func(l *proxiedLesson, p *proxied) { p.refuse(l.tokens...) },
+		"its proxy hangs":   func(_ *proxiedLesson, p *proxied) { p.silent.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newProxiedLesson(t)
+			fault(l, l.nodes[l.before.Owner])
+			awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner != l.before.Owner })
+			l.expectNews()
+		})
+	}
+}
+
+func TestARelayThatItsClientsCannotSignalWithIsNoFirstStandby(t *testing.T) {
+	t.Parallel()
+	l := newProxiedLesson(t)
+	l.nodes[l.before.Standby].refuse(l.tokens...)
+	awaitRoom(t, l.api, "maths", "change its standby", func(r api.Room) bool {
+		return r.Standby != "" && !slices.Contains([]string{r.Owner, r.Standby}, l.before.Standby)
+	})
+}
+
+func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
+	t.Parallel()
+	one, all := newProxiedLesson(t), newProxiedLesson(t)
+	one.nodes[one.before.Owner].refuse(one.tokens[0])
+	for _, n := range all.nodes {
+		n.silent.Store(true)
+	}
+	time.Sleep(12 * time.Second) // a move takes 9 s
+	for _, n := range all.nodes {
+		n.silent.Store(false)
+	}
+	for _, l := range []*proxiedLesson{one, all} {
+		l.expectNews()
+		if r := must(l.api.Room(t.Context(), "maths")); r.Epoch != l.before.Epoch {
+			t.Errorf("%+v became %+v", l.before, r)
+		}
+	}
+}
