@@ -1,6 +1,7 @@
 import { Age } from "./age.js";
 import { Connection } from "./connection.js";
 import { Demand } from "./demand.js";
+import { Dialler } from "./dialler.js";
 import { Failover } from "./failover.js";
 import { Paths } from "./paths.js";
 import { baseURL, SOURCES } from "./protocol.js";
@@ -47,6 +48,7 @@ export class Relays {
   #devices = NO_DEVICES;
   #cameraBps = VIDEO_BPS;
   #demand = new Demand();
+  #dialler = new Dialler();
   /** @type {View[]} */
   #views = [];
   /** @type {(() => void) | undefined} */
@@ -155,6 +157,7 @@ export class Relays {
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
     for (const socket of this.#sockets.values()) socket.showWork(now);
+    this.#dialler.tick();
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
     this.#hooks.changed();
@@ -235,6 +238,7 @@ export class Relays {
         message: (message) => this.#receive(socket, message),
         lost: (cause) => this.#report({ kind: "disconnected", url }, cause),
       });
+      this.#dialler.dial(socket);
       this.#sockets.set(url, socket);
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
@@ -330,6 +334,7 @@ export class Relays {
       case "quality":
         if (connection !== this.owner) break;
         connection.smallOffsets = new Map(Object.entries(message.quality.others ?? {}).map(([member, link]) => [member, link.small_offset]));
+        this.#dialler.learn(this.#routed); // not before, so that it slows no join
         this.paths.update(message.quality);
         this.#demand.settle();
         connection.publish(this.#output);

@@ -13,7 +13,12 @@ export class Socket {
   relay;
   /** While an offer is being answered, when it came or the relay was last pinged. */
   busySince = Infinity;
+  #credentials;
+  #hooks;
+  /** @type {WebSocket | undefined} */
   #socket;
+  /** @type {AbortController | undefined} ends that one's listeners */
+  #listening;
   /** @type {Map<string, string>} by type */
   #told = new Map();
   /** Since when a pong has been awaited. */
@@ -26,11 +31,26 @@ export class Socket {
    * @param {{token: string, query: URLSearchParams}} credentials
    * @param {{message: (message: Message) => void, lost: (cause: unknown) => void}} hooks
    */
-  constructor(url, { token, query }, { message, lost }) {
+  constructor(url, credentials, hooks) {
     this.url = url;
-    this.#socket = new WebSocket(`${url}/v1/signal?${query}`, [PROTOCOL, `token.${token}`]);
-    const { signal } = this.#closing;
-    this.#socket.addEventListener("close", () => lost(`no connection to ${url}`), { signal });
+    this.#credentials = credentials;
+    this.#hooks = hooks;
+  }
+
+  /**
+   * Opens the WebSocket. See dialler.js.
+   * @param {(opened: boolean) => void} settled told whether that succeeded, unless it is called off
+   */
+  connect(settled) {
+    const [{ token, query }, { message, lost }] = [this.#credentials, this.#hooks];
+    this.#socket = new WebSocket(`${this.url}/v1/signal?${query}`, [PROTOCOL, `token.${token}`]);
+    const { signal } = (this.#listening = new AbortController());
+    let opened = false;
+    this.#socket.addEventListener("open", () => settled((opened = true)), { signal });
+    this.#socket.addEventListener("close", () => {
+      if (!opened) settled(false);
+      this.fail();
+    }, { signal });
     this.#socket.addEventListener("message", ({ data }) => {
       try {
         const parsed = JSON.parse(data);
@@ -42,13 +62,31 @@ export class Socket {
     }, { signal });
   }
 
+  /** Closes the WebSocket without a report, so that another may be opened. */
+  withdraw() {
+    this.#listening?.abort();
+    this.#socket?.close();
+  }
+
+  fail() {
+    this.#hooks.lost(`no connection to ${this.url}`);
+  }
+
+  get connecting() {
+    return this.#socket?.readyState === WebSocket.CONNECTING;
+  }
+
   get open() {
-    return this.#socket.readyState === WebSocket.OPEN;
+    return this.#socket?.readyState === WebSocket.OPEN;
+  }
+
+  get closed() {
+    return this.#closing.signal;
   }
 
   /** @param {object} message */
   send(message) {
-    if (this.open) this.#socket.send(JSON.stringify(message));
+    if (this.open) this.#socket?.send(JSON.stringify(message));
   }
 
   /**
@@ -84,6 +122,6 @@ export class Socket {
 
   close() {
     this.#closing.abort();
-    this.#socket.close();
+    this.withdraw();
   }
 }

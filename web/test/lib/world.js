@@ -15,6 +15,8 @@ export class World {
   connections = [];
   /** @type {string[]} */
   refusals = [];
+  /** Answers each `fetch`. @type {(url: string) => Promise<{ok: boolean}>} */
+  fetch = () => Promise.reject(new TypeError("refused"));
   /** Stands in for the page's `window`. */
   window = new EventTarget();
   #timers;
@@ -25,6 +27,7 @@ export class World {
     this.#timers = t.mock.timers;
     t.mock.timers.enable({ apis: ["setInterval"] });
     t.mock.method(performance, "now", () => this.now);
+    t.mock.method(globalThis, "fetch", (/** @type {string} */ url) => this.fetch(url));
     Object.assign(globalThis, {
       addEventListener: this.window.addEventListener.bind(this.window),
       WebSocket: class extends FakeSocket {
@@ -82,6 +85,7 @@ export class World {
 }
 
 class FakeSocket extends EventTarget {
+  static CONNECTING = 0;
   static OPEN = 1;
   readyState = 1;
   /** @type {Record<string, unknown>[]} */
