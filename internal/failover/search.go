@@ -154,4 +154,10 @@ func (m *Machine) noteFailedTry() {
 	m.tries.othersAnswered = false
 }
 
+// shutOut reports whether the owner's media flows while no socket could bring a route. The room may have a standby that the
+// client has not heard of, and its dials show that one whether the owner is at fault.
+func (m *Machine) shutOut() bool {
+	return m.tries.failed >= enoughTries && m.ownerWorks() && m.socketWith(m.firstStandby().ID) == nil
+}
+
 func (m *Machine) unreached() bool { return m.tries.fair >= enoughTries && !m.ownerWorks() }

@@ -203,7 +203,7 @@ func (m *Machine) arrangeSockets() {
 		m.dial(owner.URL)
 	}
 	c := m.connectionWith(first.ID)
-	if first.ID != "" && m.socketWith(first.ID) == nil && (c != nil && c.up || m.unreached()) {
+	if first.ID != "" && m.socketWith(first.ID) == nil && (c != nil && c.up || m.unreached() || m.shutOut()) {
 		m.dial(first.URL)
 	}
 	lost := m.lost()
@@ -214,7 +214,7 @@ func (m *Machine) arrangeSockets() {
 			m.do(Action{Kind: SendSearching, URL: s.url})
 		}
 	}
-	if lost {
+	if lost || m.shutOut() {
 		m.search()
 		return
 	}

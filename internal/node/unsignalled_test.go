@@ -73,11 +73,13 @@ func (p *proxied) refuse(tokens ...string) {
 	}
 }
 
-// proxiedLesson has ann and bob in a room with a warm standby.
+// proxiedLesson has ann and bob in a room.
 type proxiedLesson struct {
 	t      *testing.T
+	site   *site
 	api    *api.Client
 	nodes  map[string]*proxied
+	urls   []string
 	tokens []string
 	ann    *client.Client
 	before api.Room
@@ -85,14 +87,28 @@ type proxiedLesson struct {
 	annIsMuted atomic.Bool
 }
 
+// newProxiedLesson returns one whose first standby is warm.
 func newProxiedLesson(t *testing.T) *proxiedLesson {
-	s, l := newSite(t), &proxiedLesson{t: t, nodes: map[string]*proxied{}}
-	var urls []string
-	for _, name := range []string{"first", "second", "third"} {
-		l.nodes[name] = s.startProxied(name)
-		urls = append(urls, l.nodes[name].url)
+	l := newProxiedNodes(t, "first", "second", "third")
+	l.join()
+	l.before = awaitRoom(t, l.api, "maths", "both connect to the standby", func(r api.Room) bool {
+		return r.Standby != "" && l.nodes[r.Standby].hasAttached(l.tokens)
+	})
+	return l
+}
+
+func newProxiedNodes(t *testing.T, names ...string) *proxiedLesson {
+	l := &proxiedLesson{t: t, site: newSite(t), nodes: map[string]*proxied{}}
+	for _, name := range names {
+		l.nodes[name] = l.site.startProxied(name)
+		l.urls = append(l.urls, l.nodes[name].url)
 	}
 	l.api = l.nodes["first"].api
+	return l
+}
+
+func (l *proxiedLesson) join() {
+	t, urls := l.t, l.urls
 	tokens := makeRoom(t, l.api, "maths", "ann", "bob")
 	l.tokens, l.ann = []string{tokens["ann"], tokens["bob"]}, joinWithMedia(t, urls, tokens["ann"])
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -100,10 +116,6 @@ func newProxiedLesson(t *testing.T) *proxiedLesson {
 	t.Cleanup(must(client.Join(ctx, client.Config{URLs: urls, Token: tokens["bob"], Audio: true, OnPeople: func(people []client.Person) {
 		l.annIsMuted.Store(slices.ContainsFunc(people, func(p client.Person) bool { return p.Member == "ann" && p.State.AudioMuted }))
 	}})).Close)
-	l.before = awaitRoom(t, l.api, "maths", "both connect to the standby", func(r api.Room) bool {
-		return r.Standby != "" && l.nodes[r.Standby].hasAttached(l.tokens)
-	})
-	return l
 }
 
 // expectNews has ann mute, and waits until bob knows.
@@ -131,6 +143,17 @@ func TestALessonLeavesARelayThatItsClientsCannotSignalWith(t *testing.T) {
 			l.expectNews()
 		})
 	}
+}
+
+func TestALessonWithoutSignallingMovesToAStandbyThatItsClientsHaveNotHeardOf(t *testing.T) {
+	t.Parallel()
+	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
+	l.urls = append(l.urls, later)
+	l.join()
+	l.nodes["first"].refuse(l.tokens...)
+	l.site.start("second", "--url", later)
+	awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner == "second" })
+	l.expectNews()
 }
 
 func TestARelayThatItsClientsCannotSignalWithIsNoFirstStandby(t *testing.T) {

@@ -595,7 +595,7 @@ export class Failover {
   #arrangeSockets() {
     const [owner, first] = [this.#owner, this.#firstStandby];
     if (owner.id && !this.#socketWith(owner.id)) this.#dial(owner.url);
-    if (first.id && !this.#socketWith(first.id) && (this.#connectionWith(first.id)?.up || this.#unreached())) this.#dial(first.url);
+    if (first.id && !this.#socketWith(first.id) && (this.#connectionWith(first.id)?.up || this.#unreached() || this.#shutOut())) this.#dial(first.url);
     const [lost, standby] = [this.#lost(), this.#socketWith(first.id)];
     // A standby that was down a moment ago may be all that is left.
     if (lost && !this.#wasLost) for (const { url } of this.#route.standbys) this.#node(url).due = 0;
@@ -605,7 +605,7 @@ export class Failover {
       standby.searching = lost;
       if (lost) this.#do({ kind: "searching", url: standby.url });
     }
-    if (lost) return this.#search();
+    if (lost || this.#shutOut()) return this.#search();
     for (const socket of this.#sockets) {
       if (socket.relay && socket.relay !== owner.id && socket.relay !== first.id) this.#hangUp(socket);
     }
@@ -692,6 +692,11 @@ export class Failover {
       if (socket) this.#hangUp(socket);
     }
     this.#tries.othersAnswered = false;
+  }
+
+  /** Whether the owner's media flows while no socket could bring a route. */
+  #shutOut() {
+    return this.#tries.failed >= ENOUGH_TRIES && this.#ownerWorks() && !this.#socketWith(this.#firstStandby.id);
   }
 
   #unreached() {
