@@ -8,7 +8,7 @@
 
 **Cause.** Firefox delays each WebSocket to a node that has failed, by 1.5 times more after each failure, up to 60 s. The SDK's steady redials wound that up.
 
-**Fix.** After three failures in a row, a dial in Firefox first fetches from that node, and opens its WebSocket only if that succeeds (`web/sdk/dialler.js`). It does so only for a node that has answered such a probe earlier in the stay, so a page that may not fetch goes on dialling.
+**Fix.** After three failures in a row, a dial in Firefox first fetches from that node, and opens its WebSocket only if that succeeds (`web/sdk/dialler.js`). It does so only for a node that has answered such a probe earlier in the stay, so a page that may not fetch goes on dialling. The same lesson was then back 2.1 s after the link.
 
 **Test.** `web/test/dialler.test.js`, in Firefox and in virtual time.
 
