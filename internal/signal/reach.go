@@ -101,6 +101,9 @@ func (h *Hub) TellUnreached(from string, questions map[string]Unreached) (proven
 			if members := append(l.reachedBy(question.Members), l.signalledBy(question)...); len(members) > 0 {
 				proven = append(proven, id)
 				l.weighReach(members, question.Reached)
+				if len(question.Unsignalled) > 0 && !l.owned() {
+					h.count("owner_unsignalled")
+				}
 			}
 		})
 	}

@@ -20,4 +20,4 @@ Behind real nginx, with Chromium and Firefox, the lesson moved about 8 s after t
 
 **Cost.** One WebSocket ping for each running room every 2 s, on its owner. A standby pings too while no client speaks to it. If an owner crashes during a trial, that room's pictures are stale until it moves again. A member who is alone on a relay, and whose own way to its URL is closed, moves their room after about 20 s: nothing tells that from a dead proxy.
 
-**What failed.** Nothing that was built. A client's `unreached` would have let one member's own blocked TCP move a room, also on released standbys. A relay that is only a second standby is not found out, since nobody dials it.
+**What failed.** A first test asked that no room move at all. On swamped cores it failed 2 times in 8, and counters then showed such moves to have other causes, mostly starvation. It now reads the counter of this complaint, `owner_unsignalled`. A client's `unreached` would have let one member's own blocked TCP move a room, also on released standbys. A relay that is only a second standby is not found out, since nobody dials it.
