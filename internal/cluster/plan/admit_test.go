@@ -29,7 +29,7 @@ func full() *fixture {
 func TestARefusalHoldsForTheRoomsOtherMembers(t *testing.T) {
 	f := full()
 	_, first := f.admit(room.Room{ID: "r"})
-	f.Remove(f.now, "first", 9)
+	f.Remove("first", 9)
 	f.run(10 * time.Second)
 	_, second := f.admit(room.Room{ID: "r"})
 	f.run(10 * time.Second)
@@ -96,7 +96,7 @@ func TestALessonThatHasBegunIsNotRefusedThroughADrainingRelay(t *testing.T) {
 
 func TestSpaceThatIsOnlyPromisedIsWaitedFor(t *testing.T) {
 	f := full()
-	f.Remove(f.now, "first", 9)
+	f.Remove("first", 9)
 	_, _ = f.admit(room.Room{ID: "slow"})
 	f.run(time.Second) // its write has not landed
 	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrSpaceSoon) {

@@ -16,7 +16,7 @@ func TestHoldingsIgnoreRecordsThatArriveLate(t *testing.T) {
 	if h.owned != 1 || h.standbys != 0 || h.reserved != 2 || h.partners["n1"] != 1 {
 		t.Errorf("after an older record: %+v", h)
 	}
-	f.Remove(f.now, "r", 6)
+	f.Remove("r", 6)
 	f.Put(f.now, owned)
 	if len(h.held) != 0 || h.reserved != 0 || h.largest() != 0 || len(h.partners) != 0 {
 		t.Errorf("a room that had gone came back: %+v", h)

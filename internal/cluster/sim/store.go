@@ -228,11 +228,11 @@ func (s *storeModel) put(r room.Room, by string) room.Room {
 	r = s.keep(r, by)
 	named := r.Relays()
 	for _, name := range named {
-		s.notify(name, func(p *process) { p.applyStored(r) })
+		s.notify(name, func(p *process) { p.applyStored(r); p.planner.Watched(r.Revision) })
 	}
 	for _, name := range holders {
 		if !slices.Contains(named, name) {
-			s.notify(name, func(p *process) { p.drop(r.ID, r.Revision) })
+			s.notify(name, func(p *process) { p.drop(r.ID, r.Revision); p.planner.Watched(r.Revision) })
 		}
 	}
 	return r
