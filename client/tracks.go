@@ -163,14 +163,28 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 		for _, view := range views {
 			c.views = withView(c.views, view)
 		}
-		// A room has far fewer tracks than this, so the oldest views are of people long gone.
-		c.views = c.views[max(0, len(c.views)-protocol.MaxViews):]
+		c.views = trimViews(c.views, c.people)
 		c.sayWishes()
 		for _, media := range c.connections {
 			media.subscribe()
 		}
 	})
 	return nil
+}
+
+// trimViews makes a list fit a message, at the cost of the oldest views of those who are not there. A room has far fewer tracks.
+func trimViews(views []protocol.View, present []Person) []protocol.View {
+	excess := len(views) - protocol.MaxViews
+	if excess <= 0 {
+		return views
+	}
+	return slices.DeleteFunc(slices.Clone(views), func(v protocol.View) bool {
+		if excess == 0 || slices.ContainsFunc(present, func(p Person) bool { return p.Member == v.Member }) {
+			return false
+		}
+		excess--
+		return true
+	})
 }
 
 // withView leaves a list as it is unless the view changes it. Large needs no entry.

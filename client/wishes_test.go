@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -115,5 +116,27 @@ func TestAnUnmuteThatIsNotConfirmedInASecondGetsANewSocket(t *testing.T) {
 		if all := said(); len(all) != 3 || all[2].Type != protocol.TypePing || all[2].ID != 1 {
 			t.Errorf("said %+v, want two states and a ping", all)
 		}
+	}
+}
+
+func TestAViewOfSomeoneWhoIsThereOutlastsAnyNumberOfOthers(t *testing.T) {
+	c, s := seated(t)
+	said := listenTo(t, s)
+	c.people = []Person{{Member: "ann"}}
+	_ = c.SetView("ann", Microphone, Off)
+	for i := range 2 * protocol.MaxViews {
+		_ = c.SetView(fmt.Sprint("absent", i), Microphone, Off)
+	}
+	for began, i := c.now, 0; i < 4; i++ {
+		c.Poll(began + time.Duration(i)*tickEvery)
+	}
+	var views []protocol.View
+	for _, m := range said() {
+		if m.Type == protocol.TypeView {
+			views = m.Views
+		}
+	}
+	if len(views) != protocol.MaxViews || views[0].Member != "ann" {
+		t.Errorf("%d views were said, which begin with %+v", len(views), views[:min(len(views), 1)])
 	}
 }
