@@ -14,7 +14,8 @@
 
 Seed 750056 showed a second cause, with six freezes in a round: a ratio of 0.6, a burst of 4,000 bytes and an age limit of 150 ms. pion goes on NACKing a packet that has come as RTX, so none of its NACKs was believed.
 Its reports come every 100 ms, which was often too late for a resend. False NACKs of resent packets now discredit only NACKs of such packets.
-With pion pairs at 15% loss under three such budgets, that alone took freezes over 3 s from 33 to 8 in 400 s of picture.
+With pion pairs at 15% loss under three such budgets, that alone took freezes over 3 s from 33 to 8 in 400 s of picture. With the other changes it was 9.
+Seed 750056 then passed once, and failed once with freezes of 3.0 and 4.7 s.
 
 **Test:** `TestFalseNACKsOfResentPacketsDiscreditOnlyTheirKind` in `internal/media/repair`, and `TestAViewerWhoKeepsNeedingKeyframesDoesNotWaitSecondsForEachTry` in `internal/lab/edgecases`. The audit's `freezes` check fails a round for what is left. `TestShortRoundsFindNothing` reports it as this bug, and fails on a freeze of 10 s, or one of 3 s that has not ended with the round.
 
