@@ -16,12 +16,16 @@ const answersWithin = 2 * time.Second
 var errGivenUp = protocol.NewError(protocol.CodeUnavailable, "this member has another connection, and this one does not answer")
 
 // settleRivals ends the member's present session, or refuses the new one, if the one that would stay has been given up.
-// It may release the lock for a while.
+// It also refuses a client that was replaced while it was away. It may release the lock for a while.
 func (l *lesson) settleRivals(s *session, k *socket) *protocol.Error {
 	for {
 		old := l.sessionOf(s.claims.Member)
 		switch {
-		case old == nil || old.client == s.client:
+		case old != nil && old.client == s.client:
+			return nil
+		case l.wasReplaced(s, k.join.Age):
+			return errReplaced
+		case old == nil:
 			return nil
 		case !s.began.Before(old.began):
 			if k.answered.Load() {

@@ -55,6 +55,7 @@ func (l *lesson) forgetSince(old room.Room) {
 		clear(l.departures)
 		clear(l.complaints)
 	}
+	l.forgetStays()
 	if l.record.Tenure() != old.Tenure() {
 		for _, s := range l.sessions {
 			s.doubt, s.doubtForAll, s.clearness = doubt{}, doubt{}, clearness{} // they are evidence against another owner
