@@ -130,10 +130,14 @@ func New(config Config, network Network) (*Client, error) {
 	if wake == nil {
 		wake = mailbox.Ring(work)
 	}
+	machine := failover.New(Now(), urls, mathrand.Float64)
+	if !conduct.NoStandby {
+		machine.KeepConnections()
+	}
 	return &Client{
 		config: config, network: network, conduct: conduct, published: published,
 		id: rand.Text(), began: Now(), token: config.Token,
-		machine: failover.New(Now(), urls, mathrand.Float64), sockets: map[string]*socket{},
+		machine: machine, sockets: map[string]*socket{},
 		mail: mailbox.Mailbox{Wake: wake}, work: work,
 		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),

@@ -61,7 +61,7 @@ type Config struct {
 	// OnStatus follows Client.Status.
 	OnStatus func(Status)
 	// OnRelay names the relay that media flows through, each time that it starts
-	// on a new connection. Streams have new SSRCs and numbers from then on. If the
+	// there. Streams start afresh then, and an earlier SSRC may come back. If the
 	// media outran the news of a takeover, the true epoch may be higher than this one.
 	OnRelay func(relay string, epoch uint64)
 }

@@ -40,6 +40,7 @@ type connection struct {
 	client    *Client
 	relay, id string
 	closed    bool
+	kept      bool // for a later epoch, so its endpoint stands still
 
 	local    transport.Answer
 	tracks   []track.Track
@@ -222,7 +223,10 @@ func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 	if err != nil {
 		return
 	}
-	if c != c.client.live {
+	if epoch, ok := announcedEpoch(plain); ok {
+		c.client.now = max(c.client.now, arrival)
+		c.client.step(failover.Event{Kind: failover.Announced, Relay: c.relay, Epoch: epoch})
+	} else if c != c.client.live {
 		c.client.now = max(c.client.now, arrival)
 		c.report(failover.Media)
 	}
@@ -232,6 +236,22 @@ func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 		c.endpoint.ReceiveRTCP(arrival, plain)
 	default:
 		c.endpoint.ReceiveRTP(arrival, plain)
+	}
+}
+
+func announcedEpoch(plain []byte) (uint64, bool) {
+	if !srtp.IsRTCP(plain) {
+		return 0, false
+	}
+	return wire.AnnouncedEpoch(plain)
+}
+
+// keep forgets all of this epoch's media, so that none of it is sent or played in another.
+func (c *connection) keep() {
+	if c.kept = true; c.endpoint != nil {
+		c.endpoint = c.endpoint.Successor()
+		clear(c.gates)
+		c.subscribe()
 	}
 }
 
@@ -258,7 +278,7 @@ func (c *connection) tick(now time.Duration) (next time.Duration) {
 	if len(c.flows) == 0 {
 		return now + tickEvery // it awaits its offer, or has closed
 	}
-	if c.endpoint == nil {
+	if c.endpoint == nil || c.kept {
 		return c.checkDue
 	}
 	return min(c.checkDue, c.endpoint.Tick(now))

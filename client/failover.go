@@ -63,8 +63,13 @@ func (c *Client) do(action failover.Action) {
 			c.noteFailure(action.Relay, errNoSetup)
 		}
 		c.disconnect(c.connectionWith(action.Relay))
+	case failover.Keep:
+		media := c.connectionWith(action.Relay)
+		media.keep()
+		c.stopUsing(media)
 	case failover.Use:
 		c.used = c.connectionWith(action.Relay)
+		c.used.kept = false
 		c.epoch++ // unless a relay has said which
 	case failover.SendSwitched:
 		c.sockets[action.URL].send(protocol.Message{Type: protocol.TypeSwitched, Epoch: action.Epoch})
@@ -105,6 +110,10 @@ func (c *Client) disconnect(media *connection) {
 	// Poll may be ranging over the old slice.
 	c.connections = slices.DeleteFunc(slices.Clone(c.connections), func(other *connection) bool { return other == media })
 	media.close()
+	c.stopUsing(media)
+}
+
+func (c *Client) stopUsing(media *connection) {
 	if media != c.used {
 		return
 	}

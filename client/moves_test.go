@@ -52,9 +52,9 @@ func watch(t *testing.T, cluster *harness.Cluster, join func(context.Context, cl
 	return b
 }
 
-// Only one node is at fault at a time. On a lossy link, such a stall of TCP comes by chance.
-func TestAFaultAfterTwoMovesInARowIsSurvivedThoughSignallingStalls(t *testing.T) {
-	cluster := startLesson(t, 3)
+// stallAfterJoining starts a lesson whose watcher has warm standbys, and from then on no signalling. On a lossy link, such a stall of TCP comes by chance.
+func stallAfterJoining(t *testing.T, nodes int) (*harness.Cluster, *guest) {
+	cluster := startLesson(t, nodes)
 	join(t, cluster, "a", true)
 	stall := new(sync.RWMutex)
 	b := watch(t, cluster, func(ctx context.Context, config client.Config) (*client.Client, error) {
@@ -62,20 +62,103 @@ func TestAFaultAfterTwoMovesInARowIsSurvivedThoughSignallingStalls(t *testing.T)
 	})
 	b.await(t, "video, for long enough that the standbys are warm", func() bool { return b.frames > 60 })
 	stall.Lock()
-	defer stall.Unlock()
+	t.Cleanup(stall.Unlock)
+	return cluster, b
+}
 
-	knownbug.Expect(t, "moves-in-a-row", func(t testing.TB) {
-		for fault := 1; fault <= 3; fault++ {
-			var failed string
-			b.locked(func() { failed = b.relay })
-			resume, resumed := cluster.Named(failed).Pause(), false
-			for began := time.Now(); !resumed && time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
-				b.locked(func() { resumed = b.relay != failed && b.frames > 0 })
+// survives does one fault after another to the guest's relay. Only one node is at fault at a time.
+func (g *guest) survives(t testing.TB, faults int, strike func(relay string) (heal func())) {
+	for fault := 1; fault <= faults; fault++ {
+		var failed string
+		g.locked(func() { failed = g.relay })
+		began, resumed := time.Now(), false
+		heal := strike(failed)
+		for ; !resumed && time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+			g.locked(func() { resumed = g.relay != failed && g.frames > 0 })
+		}
+		if heal(); !resumed {
+			t.Fatalf("no video within 3 s of fault %d", fault)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAFaultAfterTwoMovesInARowIsSurvivedThoughSignallingStalls(t *testing.T) {
+	cluster, b := stallAfterJoining(t, 3)
+	b.survives(t, 6, func(relay string) func() { return cluster.Named(relay).Pause() })
+}
+
+func TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls(t *testing.T) {
+	cluster, b := stallAfterJoining(t, 3)
+	restart := func(relay string) (heal func()) {
+		node := cluster.Named(relay)
+		node.Kill()
+		return func() {
+			if err := node.Restart(harness.KeptDisk); err != nil {
+				t.Fatal(err)
 			}
-			if resume(); !resumed {
-				t.Fatalf("no video within 3 s of fault %d", fault)
-			}
-			time.Sleep(time.Second)
+			must(t, node.AwaitReady)
+		}
+	}
+	b.survives(t, 2, restart)
+	knownbug.Expect(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 1, restart) })
+}
+
+// With five relays, a former owner is seldom the next standby.
+func TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls(t *testing.T) {
+	cluster, b := stallAfterJoining(t, 5)
+	pause := func(relay string) func() { return cluster.Named(relay).Pause() }
+	knownbug.Expect(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 5, pause) })
+}
+
+// counted is a path that counts the RTP which its client sends, and notes its own end.
+type counted struct {
+	client.Path
+	sent   *atomic.Int64
+	closed *atomic.Bool
+}
+
+func (p counted) Close() {
+	p.closed.Store(true)
+	p.Path.Close()
+}
+
+func (p counted) Send(datagram []byte) {
+	if transport.Classify(datagram) == transport.RTP {
+		p.sent.Add(1)
+	}
+	p.Path.Send(datagram)
+}
+
+// The former owner is cut from the cluster, so it goes on as the owner, and the clients still reach it.
+func TestAKeptConnectionCarriesNothingAndIsClosedWhileItsRelayHasNotHeardOfTheMove(t *testing.T) {
+	cluster := startLesson(t, 3)
+	join(t, cluster, "a", true)
+	var toFirst atomic.Int64
+	var closed atomic.Bool
+	var first sync.Once
+	b := watch(t, cluster, func(ctx context.Context, config client.Config) (*client.Client, error) {
+		config.Audio, config.Video = true, true
+		return client.JoinAs(ctx, config, clienthooks.Conduct{}, func(path client.Path) client.Path {
+			first.Do(func() { path = counted{path, &toFirst, &closed} })
+			return path
+		})
+	})
+	go b.publish()
+	var owner, next string
+	b.await(t, "video, for long enough that the standbys are warm", func() bool { owner = b.relay; return b.frames > 60 })
+	defer cluster.Named(owner).Isolate()()
+	b.await(t, "video from another relay", func() bool { next = b.relay; return next != owner && b.frames > 0 })
+	sent := toFirst.Load()
+	for began := time.Now(); !closed.Load(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 3*time.Second {
+			t.Fatalf("%s goes on sending, and its connection is still open", owner)
+		}
+	}
+	must(t, func(ctx context.Context) error { return cluster.Named(next).API().RemoveMember(ctx, roomID, "a") })
+	b.locked(func() {
+		if more := toFirst.Load() - sent; sent == 0 || more > 0 || b.relay == owner {
+			t.Errorf("it sent %d packets to %s, and %d more after the move, and is on %s", sent, owner, more, b.relay)
 		}
 	})
 }

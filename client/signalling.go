@@ -14,7 +14,7 @@ func (c *Client) dial(dial failover.Action) {
 	c.sockets[s.url] = s
 	join := protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
-		Tracks: c.layout(), Standbys: true, Connection: dial.Connection, Unreached: dial.Unreached, Seen: c.machine.Seen(),
+		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Connection: dial.Connection, Unreached: dial.Unreached, Seen: c.machine.Seen(),
 		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest},
 	}
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {

@@ -51,3 +51,5 @@ so the next packet looks 1.5 s late, and the listener's buffer grows to match. T
 
 The clone leaves a page's own track alone, and is what keeps a muted Firefox silent. Sending silence for only a few seconds would move the fault to a slightly longer mute.
 The sound now takes 80 ms before such a mute and 79 ms after it, against 124 and 694.
+
+[Kept connections](bugs/moves-in-a-row.md) must be silent, so the SDK's worker now drops Firefox's silence, in a mute too. With no microphone open, Firefox's silence is a clone of the m-line's own receiving track.

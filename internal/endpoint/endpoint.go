@@ -112,6 +112,17 @@ func New(config Config) *Endpoint {
 	return e
 }
 
+// Successor returns the Endpoint for the connection's next epoch. It has nothing queued, kept or
+// learnt, but its streams go on from these numbers, since their key and their SSRCs are the same.
+func (e *Endpoint) Successor() *Endpoint {
+	next := New(e.config)
+	for i, o := range next.published {
+		last := e.published[i]
+		o.oldest, o.unsent, o.next, o.rtxIndex = last.unsent, last.unsent, last.unsent, last.rtxIndex
+	}
+	return next
+}
+
 // randomSeq leaves SRTP half of the numbers before the first wrap, as Chromium does.
 func (e *Endpoint) randomSeq() int64 { return 1 + e.rand.Int64N(math.MaxInt16) }
 

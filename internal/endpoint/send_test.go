@@ -139,3 +139,30 @@ func TestHighReportedLossSinksTheRateWhichClimbsBackSlowly(t *testing.T) {
 		t.Errorf("sank to %d, then climbed to %d", sunk, r.target)
 	}
 }
+
+func TestASuccessorGoesOnFromTheNumbersSentAndSendsNothingOld(t *testing.T) {
+	r := newRig(t, endpoint.Config{FirstSeq: new(uint16(100))})
+	r.WriteAudio(r.now, 0, 30, middle)
+	r.WriteVideo(r.now, camera, 0, true, keyStart)
+	r.wait(10 * ms)
+	r.nack(own.Video, 100)
+	r.wait(10 * ms)
+	r.WriteVideo(r.now, camera, 1, true, middle) // still queued
+	earlier := r.rtp
+
+	r.Endpoint, r.rtp = r.Successor(), nil
+	r.nack(own.Video, 100)
+	r.WriteAudio(r.now, 2, 30, middle)
+	r.WriteVideo(r.now, camera, 2, true, keyStart)
+	r.wait(10 * ms)
+	r.nack(own.Video, 101)
+	r.wait(time.Second)
+	if len(earlier) != 3 || len(r.rtp) != 3 {
+		t.Fatalf("sent %d packets and then %d, want sound, a picture and its resend each time", len(earlier), len(r.rtp))
+	}
+	for i, next := range r.rtp {
+		if last := earlier[i].packet; next.packet.SSRC != last.SSRC || next.packet.SequenceNumber != last.SequenceNumber+1 || next.packet.Timestamp != 2 {
+			t.Errorf("%v follows %v", next.packet, last)
+		}
+	}
+}

@@ -16,21 +16,29 @@ const (
 
 // connection is the media connection with one relay.
 type connection struct {
-	relay string
-	id    string // "" from a relay that cannot attach a second socket to it
-	up    bool
-	upBy  time.Duration
+	relay, url string
+	id         string // "" from a relay that cannot attach a second socket to it
+	up         bool
+	upBy       time.Duration
 
 	used             bool
 	heardAt, silence time.Duration
+
+	kept      bool
+	keptUntil time.Duration
+	announced uint64 // the last epoch that it has brought since it was kept
+	near      uint64 // an epoch that is a little below any which it can announce
+	strays    int    // moments in which it has brought packets since it was kept
+	strayedAt time.Duration
 }
 
 // history is what outlasts the connections with one relay.
 type history struct {
-	failures int    // connections in a row that did not come up
-	closed   string // the id of the last one closed
-	reopenAt time.Duration
-	expected bool // until then, an offer should come unasked
+	failures  int    // connections in a row that did not come up
+	closed    string // the id of the last one closed
+	reopenAt  time.Duration
+	expected  bool // until then, an offer should come unasked
+	abandoned bool // the relay may keep its end of the last one closed, and so offer nothing unasked
 }
 
 func (m *Machine) history(relay string) *history {
@@ -49,8 +57,8 @@ func (m *Machine) connectionWith(relay string) *connection {
 	return nil
 }
 
-func (m *Machine) onConnection(c *connection, kind EventKind) {
-	switch kind {
+func (m *Machine) onConnection(c *connection, event Event) {
+	switch event.Kind {
 	case Up:
 		if !c.up {
 			c.up, c.heardAt, c.silence = true, m.now, 0
@@ -59,10 +67,14 @@ func (m *Machine) onConnection(c *connection, kind EventKind) {
 	case Failed:
 		m.giveUp(c, "")
 	case Media:
-		if !c.used {
+		if c.kept {
+			m.strayed(c)
+		} else if !c.used {
 			c.up = true // a browser may report that later
 			m.tookOver(c)
 		}
+	case Announced:
+		m.announced(c, event.Epoch)
 	case Heard:
 		c.heardAt, c.silence = m.now, 0
 	case Quiet:
@@ -100,7 +112,8 @@ func (m *Machine) open(relay, id string) {
 	if old := m.connectionWith(relay); old != nil {
 		m.close(old, "")
 	}
-	m.connections = append(m.connections, &connection{relay: relay, id: id, upBy: m.now + m.setupTime(relay)})
+	m.history(relay).abandoned = false
+	m.connections = append(m.connections, &connection{relay: relay, url: m.urlOf(relay), id: id, near: m.told.Epoch, upBy: m.now + m.setupTime(relay)})
 	m.do(Action{Kind: Open, Relay: relay, Connection: id})
 }
 
@@ -130,6 +143,9 @@ func (m *Machine) expireConnections() {
 func (m *Machine) expectOffer(relay string) {
 	h := m.history(relay)
 	h.reopenAt, h.expected = m.now+standbySetup, true
+	if h.abandoned {
+		h.reopenAt = m.now
+	}
 }
 
 // giveUp closes a connection that the client would have liked to keep.
@@ -154,6 +170,11 @@ func (m *Machine) close(c *connection, reason Reason) {
 	m.connections = slices.DeleteFunc(m.connections, func(other *connection) bool { return other == c })
 	m.history(c.relay).closed = c.id
 	m.do(Action{Kind: Close, Relay: c.relay, Reason: reason})
+	m.release(c)
+}
+
+// release is for a connection that is closed or kept.
+func (m *Machine) release(c *connection) {
 	if s := m.socketWith(c.relay); s != nil {
 		m.hangUp(s, "")
 	}

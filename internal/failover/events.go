@@ -31,8 +31,10 @@ const (
 	Up EventKind = "up"
 	// Failed says that a connection cannot go on: Relay.
 	Failed EventKind = "failed"
-	// Media is the first SRTP or SRTCP packet on a connection: Relay.
+	// Media is the first SRTP or SRTCP packet on a connection, or any on a kept one: Relay.
 	Media EventKind = "media"
+	// Announced is a relay's word on a connection that it owns an epoch: Relay, and Epoch modulo wire.EpochCycle.
+	Announced EventKind = "announced"
 	// Heard is a reading of the connection in use, with packets since the last: Relay.
 	Heard EventKind = "heard"
 	// Quiet is a reading with none: Relay. Only readings make a silence, never ticks.
@@ -46,6 +48,7 @@ type Event struct {
 	Relay      string
 	Connection string
 	Route      protocol.Route
+	Epoch      uint64
 	Code       protocol.Code
 	Final      bool
 }
@@ -63,7 +66,9 @@ const (
 	Open ActionKind = "open"
 	// Close closes a connection: Relay, and a Reason if it is at fault.
 	Close ActionKind = "close"
-	// Use publishes on a connection and plays from it, until it is closed: Relay, Epoch. It may not be up yet.
+	// Keep stops publishing on a connection and playing from it, and leaves it open: Relay.
+	Keep ActionKind = "keep"
+	// Use publishes on a connection and plays from it, until it is closed or kept: Relay, Epoch. It may not be up yet.
 	Use ActionKind = "use"
 	// SendSwitched sends that message: URL, Epoch.
 	SendSwitched ActionKind = "switched"

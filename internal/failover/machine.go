@@ -21,15 +21,17 @@ const (
 type Machine struct {
 	random  func() float64
 	actions []Action
+	keeps   bool
 	ended   bool
 	flowing bool
 
 	// now leaves out the client's freezes. Every other time is on this clock.
 	now, lastStep time.Duration
 
-	told    protocol.Route // the highest that a relay has sent
-	route   protocol.Route // the one in force
-	assumed bool           // route comes from a standby's media, and no relay has confirmed it
+	told           protocol.Route // the highest that a relay has sent
+	route          protocol.Route // the one in force
+	assumed        bool           // route comes from a standby's media, and no relay has confirmed it
+	announcedEpoch uint64         // the highest that has come by UDP
 
 	nodes       []*node // in the order in which a search tries them
 	sockets     []*socket
@@ -76,7 +78,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Action {
 	} else if event.Kind == Offered {
 		m.offered(event.Relay, event.Connection)
 	} else if c := m.connectionWith(event.Relay); c != nil && event.URL == "" {
-		m.onConnection(c, event.Kind)
+		m.onConnection(c, event)
 	}
 	if m.ended {
 		return m.actions
@@ -84,6 +86,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Action {
 	// Only a tick gives up: after a freeze, the next event in the queue may be the one awaited.
 	if event.Kind == Tick {
 		m.expireConnections()
+		m.expireKept()
 		m.expireSockets()
 	}
 	m.useOwner()
@@ -96,8 +99,8 @@ func (m *Machine) Step(now time.Duration, event Event) []Action {
 func (m *Machine) do(action Action) { m.actions = append(m.actions, action) }
 
 func (m *Machine) useOwner() {
-	if c := m.connectionWith(m.route.Owner.ID); c != nil && !c.used {
-		c.used, c.heardAt = true, m.now
+	if c := m.connectionWith(m.route.Owner.ID); c != nil && !c.used && m.mayUse(c) {
+		c.used, c.kept, c.heardAt = true, false, m.now
 		c.upBy = min(c.upBy, m.now+m.setupTime(c.relay))
 		m.do(Action{Kind: Use, Relay: c.relay, Epoch: m.route.Epoch})
 	}
@@ -123,7 +126,7 @@ func (m *Machine) tellOwner() {
 // ownerWorks reports whether the owner's connection is up, and has not been noticeably silent.
 func (m *Machine) ownerWorks() bool {
 	c := m.connectionWith(m.route.Owner.ID)
-	return c != nil && c.up && c.silence < noticeableSilence
+	return c != nil && c.used && c.up && c.silence < noticeableSilence
 }
 
 func (m *Machine) showFlow() {

@@ -8,7 +8,7 @@ import (
 
 // routed follows a relay's route, if it is the highest so far.
 func (m *Machine) routed(route protocol.Route) {
-	if !route.After(m.told) {
+	if !route.After(m.told) || route.Epoch < m.announcedEpoch {
 		return
 	}
 	m.told = route
@@ -28,23 +28,27 @@ func (m *Machine) tookOver(c *connection) {
 	// Each standby ahead of it may have had an epoch, and a late word of that must not win.
 	place := placeOf(m.told.Standbys, c.relay)
 	epoch := m.told.Epoch + uint64(place+1)
-	if epoch <= m.route.Epoch {
-		m.close(c, "") // its turn as the owner is over already
+	if epoch <= max(m.route.Epoch, m.announcedEpoch) {
+		m.retire(c) // its turn as the owner is over already, unless it announces another
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(m.route.Standbys), func(r protocol.Relay) bool { return r.ID == c.relay })
-	m.assumed = true
-	m.follow(protocol.Route{Epoch: epoch, Owner: m.told.Standbys[place], Standbys: others})
+	m.assume(epoch, m.told.Standbys[place])
 }
 
-// follow puts a route in force, and closes what it has no place for.
+func (m *Machine) assume(epoch uint64, owner protocol.Relay) {
+	others := slices.DeleteFunc(slices.Clone(m.route.Standbys), func(r protocol.Relay) bool { return r.ID == owner.ID })
+	m.assumed = true
+	m.follow(protocol.Route{Epoch: epoch, Owner: owner, Standbys: others})
+}
+
+// follow puts a route in force, and retires what it has no place for.
 func (m *Machine) follow(route protocol.Route) {
 	old := m.route
 	m.route = route
 	moved := route.Epoch != old.Epoch || route.Owner.ID != old.Owner.ID
 	for _, c := range slices.Clone(m.connections) {
-		if moved && c.used || !m.names(c.relay) { // a connection serves one epoch only
-			m.close(c, "")
+		if moved && c.used || !m.names(c.relay) {
+			m.retire(c)
 		}
 	}
 	for _, standby := range slices.Backward(route.Standbys) {
@@ -79,6 +83,14 @@ func (m *Machine) relayAt(url string) string {
 		}
 	}
 	return ""
+}
+
+// urlOf is for a relay that the route names.
+func (m *Machine) urlOf(relay string) string {
+	if place := placeOf(m.route.Standbys, relay); place >= 0 {
+		return m.route.Standbys[place].URL
+	}
+	return m.route.Owner.URL
 }
 
 // firstStandby has no ID if there is none.

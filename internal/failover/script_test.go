@@ -81,6 +81,8 @@ func (r *runner) command(words []string) {
 		r.now, r.random = 0, 0.5
 		r.machine = New(0, strings.Split(args["urls"], ","), func() float64 { return r.random })
 		r.step(Event{Kind: Tick})
+	case "keeps":
+		r.machine.KeepConnections()
 	case "given":
 		kept := len(r.output)
 		r.output = r.run(readLines(r.t, "testdata/"+args["script"]+".txt"))[:kept]
@@ -115,7 +117,7 @@ func (r *runner) event(kind EventKind, args map[string]string) Event {
 	relay := func(id string) protocol.Relay { return protocol.Relay{ID: id, URL: "@" + id} }
 	event := Event{
 		Kind: kind, URL: args["url"], Relay: args["relay"], Connection: args["connection"],
-		Code: protocol.Code(args["code"]), Final: args["final"] == "true",
+		Code: protocol.Code(args["code"]), Final: args["final"] == "true", Epoch: uint64(r.number(args["epoch"], 0)),
 		Route: protocol.Route{
 			Epoch: uint64(r.number(args["epoch"], 0)), Revision: int64(r.number(args["revision"], 1)), Owner: relay(args["owner"]),
 		},

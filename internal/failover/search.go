@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -75,7 +76,7 @@ func (m *Machine) dial(url string) bool {
 	}
 	m.nodes = append(m.otherNodes(n), n)
 	m.sockets = append(m.sockets, &socket{url: url, dialledAt: m.now})
-	relay := m.relayAt(url)
+	relay := cmp.Or(m.relayAt(url), m.keptAt(url))
 	if relay == "" {
 		relay = m.route.Owner.ID // the URL may lead there, and a dial without the id would replace the connection
 	}
@@ -92,11 +93,14 @@ func (m *Machine) dial(url string) bool {
 
 // lost reports whether the room may be somewhere that the client does not know.
 func (m *Machine) lost() bool {
-	if m.route.Owner.ID == "" {
+	if m.route.Owner.ID == "" || m.route.Epoch < m.announcedEpoch {
 		return true
 	}
 	hasSocket := m.socketWith(m.route.Owner.ID) != nil
 	c := m.connectionWith(m.route.Owner.ID)
+	if c != nil && c.kept {
+		return m.now-m.ownerlessSince >= searchEvery
+	}
 	if c == nil || !c.up {
 		return !hasSocket && m.now-m.ownerlessSince >= searchEvery
 	}

@@ -114,7 +114,9 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 		return
 	}
 	// Before its welcome, a node that is merely busy says nothing about the connection.
-	ends := s.relay != "" || code == protocol.CodeElsewhere
+	// Nor does "elsewhere" about a kept one: it may be from before the room named that relay again.
+	c := m.connectionWith(relay)
+	ends := s.relay != "" || code == protocol.CodeElsewhere && c != nil && !c.kept
 	if code == protocol.CodeElsewhere && relay != m.route.Owner.ID {
 		n := m.node(s.url)
 		n.failures, n.due = 0, s.dialledAt+searchEvery // it has done what it was asked
@@ -122,7 +124,7 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 	} else {
 		m.lose(s, "")
 	}
-	if c := m.connectionWith(relay); c != nil && ends {
+	if c = m.connectionWith(relay); c != nil && ends {
 		m.giveUp(c, "")
 	}
 }
@@ -166,7 +168,7 @@ func (m *Machine) fellSilent(s *socket) bool {
 	if c == nil || !c.up || c.id == "" {
 		return false
 	}
-	if !c.used {
+	if c.relay != m.route.Owner.ID {
 		return m.now-s.spokeAt >= standbySpeaksWithin
 	}
 	if m.awaitsRoute(s) {

@@ -53,6 +53,7 @@ func (d *downlink) init(p *Peer) {
 	d.peer, d.core = p, p.room.core
 	d.bucket.Configure(p.room.budget)
 	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random)
+	d.path.FirstNumber = p.config.Numbering.transport
 	d.repair = repair.NewLink(&p.room.budget, &d.bucket, &d.path, &d.core.Counters)
 }
 

@@ -70,7 +70,7 @@ func (sub *subscription) OnLost(now time.Duration, s *feedback.Send) {
 }
 
 func (sub *subscription) OnReportLost(now time.Duration, s *feedback.Send) {
-	if sub.index.lastConfirmed == 0 && s.Kind != feedback.Resend {
+	if sub.index.lastConfirmed <= max(0, sub.stream.resumesAt-1) && s.Kind != feedback.Resend {
 		sub.OnLost(now, s) // No NACK can name a packet before the first to arrive.
 		return
 	}

@@ -53,6 +53,10 @@ type PeerConfig struct {
 	UplinkBps int
 	// Downlink is what it had found of the way to the peer.
 	Downlink Downlink
+	// Numbering is where the connection's last peer left off, if it has had one. All that this one views must go on from theirs.
+	Numbering Numbering
+	// Epoch, unless zero, is announced to the peer.
+	Epoch uint64
 	// UnreportedAudio is set if the peer's answer declined transport-wide feedback for audio.
 	UnreportedAudio bool
 	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
@@ -67,11 +71,12 @@ type PeerConfig struct {
 
 // Peer is one person's connection to a Room.
 type Peer struct {
-	room     *Room // nil once it has left
-	upkeepAt time.Duration
-	desynced desyncState
-	config   PeerConfig
-	joinedAt time.Duration
+	room       *Room // nil once it has left
+	upkeepAt   time.Duration
+	announceAt time.Duration // zero for never
+	desynced   desyncState
+	config     PeerConfig
+	joinedAt   time.Duration
 
 	down    downlink
 	up      uplink
@@ -100,6 +105,9 @@ func newPeer(now time.Duration, r *Room, config PeerConfig) *Peer {
 	p.down.init(p)
 	p.obeyVideoLimit(now)
 	p.inherit(now)
+	if config.Epoch != 0 {
+		p.announceAt = now
+	}
 	return p
 }
 
@@ -194,6 +202,9 @@ func (p *Peer) Unsent(udpBytes int) { p.down.bucket.Unearn(udpBytes) }
 func (p *Peer) SendingSince() time.Duration { return p.sendingSince }
 
 func (p *Peer) tick(now time.Duration) {
+	if p.announceAt != 0 && now >= p.announceAt {
+		p.announce(now)
+	}
 	p.tenure.Limit(now, p.room.budget, &p.down.bucket)
 	if now >= p.upkeepAt {
 		p.upkeep(now)

@@ -148,7 +148,7 @@ func (p *Peer) appendSenderReports(now time.Duration, packet []byte) []byte {
 func (s *stream) report(now time.Duration) wire.Reception {
 	r := &s.reception
 	block := wire.Reception{
-		SSRC: s.ssrc, HighestSeq: uint32(s.packets.End() - 1 - history.FirstCycle), TotalLost: r.lost,
+		SSRC: s.ssrc, HighestSeq: uint32(s.packets.End() - 1 - history.FirstCycle), TotalLost: r.lost, Jitter: s.announcedJitter(now),
 		FractionLost: wire.FractionLost(int64(r.lost-r.lostThen), int64(r.expected-r.expectedThen)),
 	}
 	r.expectedThen, r.lostThen = r.expected, r.lost

@@ -85,7 +85,7 @@ func (sub *subscription) refresh(now time.Duration) {
 
 // outOfStep reports whether the stream's new packets would look older than the last that the viewer decoded.
 func (sub *subscription) outOfStep() bool {
-	return sub.decoded != 0 && (sub.stream.packets.End()-sub.decoded)&halfCycle != 0
+	return sub.decoded != 0 && (max(sub.stream.packets.End(), sub.stream.resumesAt)-sub.decoded)&halfCycle != 0
 }
 
 // stuck reports whether a viewer's request for a keyframe shows that only a new connection can bring the picture back.

@@ -55,10 +55,11 @@ type stream struct {
 	// The SSRCs of its resends, from the publisher and to the subscribers.
 	rtx, offeredRTX uint32
 
-	brokenAt int64 // the newest video packet that will never come
-	onFrom   int64 // the first number since it was last switched on
-	staleRun int
-	skipped  int64 // numbers, less those earned back
+	brokenAt  int64 // the newest video packet that will never come
+	onFrom    int64 // the first number since it was last switched on
+	resumesAt int64 // the first number after those of earlier epochs, or zero
+	staleRun  int
+	skipped   int64 // numbers, less those earned back
 
 	droppedUntil time.Duration // when the relay last dropped packets of its publisher unseen
 	beganAt      time.Duration
@@ -73,6 +74,10 @@ type stream struct {
 // still starts its number's age.
 func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, resent bool) {
 	core := s.up.core
+	if s.resumesAt != 0 && s.packets.End() == 0 && !s.resume(h.Seq, resent) {
+		s.dropStale(resent)
+		return
+	}
 	s.beganAt = cmp.Or(s.beganAt, now)
 	seq := s.packets.Place(h.Seq)
 	switch ahead := seq - s.packets.End(); {
@@ -85,10 +90,7 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 		s.skipped += ahead
 		s.advanceTo(now, seq, resent || s.gaps.AskedAhead(seq)) // some publishers repeat without RTX
 	case seq < s.packets.First():
-		core.count(counter.DroppedStale)
-		if !resent { // a backlog of late repairs is no restart
-			s.staleRun++
-		}
+		s.dropStale(resent)
 		return
 	case s.packets.At(seq).State() == history.Held:
 		core.count(counter.DroppedDuplicate)
@@ -103,6 +105,13 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 		return
 	}
 	s.hold(now, seq, bytes, h)
+}
+
+func (s *stream) dropStale(resent bool) {
+	s.up.core.count(counter.DroppedStale)
+	if !resent { // a backlog of late repairs is no restart
+		s.staleRun++
+	}
 }
 
 // hold keeps a packet, and offers it to the subscriptions.

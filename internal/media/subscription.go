@@ -47,7 +47,8 @@ type subscription struct {
 
 func (c *claim) newSubscription(s *stream) *subscription {
 	d := c.down
-	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer()}
+	earlier := d.peer.config.Numbering.viewed[s.ssrc]
+	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer(), index: earlier.index, decoded: earlier.decoded}
 	sub.repair = d.repair.NewTrack(repair.Stream{
 		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Screen: s.isScreen(), Numbered: d.numbers(sub),
 	}, sub)

@@ -43,7 +43,7 @@ func (u *uplink) init(p *Peer) {
 		for i, e := range t.Encodings {
 			s := &stream{
 				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, codec: codec.Named(t.Codec),
-				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX,
+				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX, resumesAt: p.config.Numbering.published[e.SSRC],
 				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, i > 0, p.config.Tutor),
 			}
 			if u.streams = append(u.streams, s); s.video {

@@ -49,6 +49,8 @@ type Join struct {
 	// Standbys asks the owner to negotiate the connections with the standbys too. It is what keeps a resume
 	// within 3 s, and is off for clients that do not know it. Every new one should ask: journal/standby-connections.md.
 	Standbys bool
+	// Keeps, with Standbys, says that the client keeps its connections through a move, and reads announced epochs.
+	Keeps bool
 	// Connection names the client's connection with this relay, for the socket to attach to.
 	Connection string
 	// Unreached names an owner that the client has tried in vain.
@@ -91,6 +93,9 @@ func (j Join) URL(base string) string {
 	if j.Standbys {
 		query.Set("standbys", "1")
 	}
+	if j.Keeps {
+		query.Set("keeps", "1")
+	}
 	if j.Connection != "" {
 		query.Set("connection", j.Connection)
 	}
@@ -120,7 +125,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	join := Join{
 		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
 		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
-		Features: parseFeatures(query),
+		Features: parseFeatures(query), Keeps: query.Get("keeps") == "1",
 	}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {

@@ -11,7 +11,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/warm"
 )
 
-// Room is one lesson at one epoch.
+// Room is one lesson on this relay.
 type Room struct {
 	shard *shard
 
@@ -71,6 +71,37 @@ func (r *Room) activate() {
 		session.leaveLine()
 		session.join()
 	}
+}
+
+// Deactivate makes the room a standby again, behind those relays. Its sessions stay connected, and no
+// media leaves for them afterwards. One that has a path through TURN loses it.
+func (r *Room) Deactivate(behind string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.standby && !r.closed {
+		r.standby, r.behind = true, behind
+		r.reweigh()
+		r.shard.call(r.deactivate)
+	}
+}
+
+func (r *Room) deactivate() {
+	r.deliver()
+	for _, session := range r.open {
+		if session.peer != nil {
+			session.numbering = session.peer.Numbering()
+		}
+	}
+	for _, session := range r.open {
+		session.cutLegs()
+		if session.peer != nil {
+			r.addPeers(-1)
+		}
+		session.peer, session.epoch = nil, 0
+		session.fedBack.Store(0)
+	}
+	r.media.Close()
+	r.media = nil
 }
 
 // SetBudget binds before it returns.

@@ -46,6 +46,8 @@ type Session struct {
 	off                []track.Source
 	uplinkBps          int
 	downlink           media.Downlink
+	numbering          media.Numbering   // of the epochs that it has served
+	epoch              uint64            // to announce, or zero
 	answer             *transport.Answer // nil until Connect
 	published, offered []track.Track
 	ssrcs              []uint32 // of published, and then any others of its RTCP
@@ -114,6 +116,9 @@ func (s *Session) SetLinks(uplinkBps int, downlink media.Downlink) {
 	s.shard.call(func() { s.uplinkBps, s.downlink = uplinkBps, downlink })
 }
 
+// Announce has the client told of an epoch when the session's media starts. It does not wait.
+func (s *Session) Announce(epoch uint64) { s.shard.commands.Post(func() { s.epoch = epoch }) }
+
 // Downlink is the peer's, and is not known while it carries no media.
 func (s *Session) Downlink() (link media.Downlink, known bool) {
 	s.shard.call(func() {
@@ -176,11 +181,14 @@ func (s *Session) join() {
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
+		Numbering: s.numbering, Epoch: s.epoch,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
 	})
 	peer.SetOff(udp.Now(), s.off)
-	s.peer, s.sender = peer, srtp.NewSender(s.keys.Send)
+	if s.peer = peer; s.sender == nil {
+		s.sender = srtp.NewSender(s.keys.Send) // once for the key, whatever the epochs
+	}
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
 		other.view(s)

@@ -40,6 +40,7 @@ type Guest struct {
 	State    protocol.State    `json:"state,omitzero"`
 	Tracks   track.Layout      `json:"tracks,omitempty"`
 	Features protocol.Features `json:"features,omitzero"`
+	Keeps    bool              `json:"keeps,omitempty"`
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
 	Views  []protocol.View  `json:"views,omitempty"`
@@ -125,7 +126,7 @@ func (l *lesson) seat(guest Guest) {
 		l.sendOffers()
 	case s == nil:
 		s = newSession(guest.Claims, guest.Client, guest.Age)
-		s.mirrored, s.layout, s.features = true, guest.Tracks, guest.Features
+		s.mirrored, s.keeps, s.layout, s.features = true, guest.Keeps, guest.Tracks, guest.Features
 		if s.layout.Check() != nil || l.evictFor(s, guest.Age) != nil || l.start(s, nil) != nil {
 			l.hub.count("guests_failed")
 			return
@@ -195,7 +196,7 @@ func (l *lesson) offerGuests(guests []Guest) Hosted {
 
 // askOwner has the owner fetch what has changed on this standby.
 func (l *lesson) askOwner() {
-	if !l.owned() && !l.hosting.busy {
+	if !l.owned() && !l.hosting.busy && !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.spare }) {
 		l.hub.Directory.AskOwner(l.id)
 	}
 }

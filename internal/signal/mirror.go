@@ -149,7 +149,7 @@ func (l *lesson) mirrorFor(standby string, offers map[*session]*protocol.Message
 			reopen := s.negotiation.reopens[standby] && offers[s] != nil
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: time.Since(s.began), Dialled: time.Since(s.dialledOwner),
-				Tracks: s.layout, Features: s.features, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
+				Tracks: s.layout, Features: s.features, Keeps: s.keeps, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
 				Connection: s.id, StateAge: ageOf(s.said.state), ViewsAge: ageOf(s.said.views),
 				Answer: s.negotiation.answers[standby], Reopen: reopen, WantsOffer: offers[s] != nil,
 			})

@@ -26,6 +26,10 @@ type negotiation struct {
 	reopens map[string]bool
 }
 
+func newNegotiation(lastID uint64) negotiation {
+	return negotiation{id: lastID, stalls: firstStalls, answers: map[string]string{}, reopens: map[string]bool{}}
+}
+
 func (l *lesson) memberIDs() []string {
 	members := make([]string, len(l.record.Members))
 	for i, member := range l.record.Members {

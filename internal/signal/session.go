@@ -19,6 +19,7 @@ type session struct {
 	id     string    // the protocol's "connection"
 	client string    // a room.ClientKey
 	began  time.Time // when the client's stay did
+	keeps  bool      // its client keeps the connection through a move
 	// mirrored says that the owner negotiates the client's sessions on the standbys.
 	// Such a session does not end with its socket.
 	mirrored   bool
@@ -48,6 +49,8 @@ type session struct {
 	paused       []pause
 	needs        *track.Needs // nil until the packet path has said
 	active       bool         // it is the owner's, not a standby's
+	served       bool         // it has been, in an earlier epoch
+	spare        bool         // it is kept, and the room has not named this relay since
 	connected    bool
 	ended        bool
 	identity     string // of its room
@@ -152,6 +155,9 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.Failed:
 		l.mediaFailed(s, event.Err)
 	case shard.VideoPaused:
+		if !s.active {
+			return // the room has moved since
+		}
 		s.paused = append(s.paused, video)
 		s.send(video.message(protocol.TypePaused))
 	case shard.VideoResumed:

@@ -17,7 +17,10 @@
  * STALE_WORDS      A relay keeps what clients said about an earlier record's epochs.
  * LEAVE_FOR_ALL    One refused client's `leave` takes a former owner off the list.
  * FORGETS_A_RUNNER The operator forgets a relay whose process still runs.
+ * KEPT_BY_MEDIA    A client takes any media on a kept connection for a takeover.
+ * KEPT_BY_ROUTE    A client trusts a kept connection again once any node's route names its relay.
  *
+ * With KEEPS, a move closes no connection. Both ends keep it, and it may serve a later epoch.
  * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
 
 /* ---- Bounds ---- */
@@ -81,6 +84,7 @@ byte lives = 1;
 
 byte held[RELAYS];         /* the revision that a relay has applied */
 byte link[RELAYS];         /* the clients with whom it has an open connection, as owner or standby */
+byte kept[RELAYS];         /* those of them who neither publish on it nor play from it, whatever it brings */
 byte left[RELAYS * CLIENTS]; /* the epoch below which a client has told it that it has left */
 byte packets;              /* the relays that hold packets of the epoch that they serve */
 
@@ -101,6 +105,7 @@ byte i, j, k, ok, waits;
 #define VIEW(r) stored[held[r]]
 #define OWNS(r) (VIEW(r).identity && VIEW(r).owner == (r))
 #define SERVES(R, r) (R.identity && (R.owner == (r) || (R.standbys & BIT(r))))
+#define LIVE(r) (link[r] & ~kept[r])
 #define LEFT(r, c) left[(r) * CLIENTS + (c)]
 /* One write is kept for the change. Those after its acknowledgement all have it, and can do no harm. */
 #define MAY_WRITE (top - 1 + !changedAt < WRITES && !acked)
@@ -167,11 +172,12 @@ inline judge() {
   }
   for (i : 0 .. RELAYS - 1) {
 #ifdef HOLDS_FOR_EVER
-    if :: OWNS(i) && SEVERAL(link[i]) -> packets = packets | BIT(i) :: else fi;
+    if :: OWNS(i) && SEVERAL(LIVE(i)) -> packets = packets | BIT(i) :: else fi;
 #endif
     /* A client takes any media on a standby's connection for a takeover, and publishes there. So
      * a relay that believes itself the owner needs only two open connections. */
-    assert(!(acked && OWNS(i) && held[i] < changedAt && (SEVERAL(link[i]) || (packets & BIT(i)) && link[i])))
+    assert(!(acked && OWNS(i) && held[i] < changedAt && (SEVERAL(LIVE(i)) || (packets & BIT(i)) && LIVE(i))));
+    kept[i] = kept[i] & link[i]
   }
   copy(w, blank); i = 0; j = 0; k = 0; ok = 0; waits = 0
 }
@@ -220,8 +226,12 @@ inline apply(learner, later) {
      if :: w.identity != VIEW(learner).identity -> forgetWords(learner) :: else fi;
 #endif
      if
+#ifdef KEEPS
+     :: w.life != VIEW(learner).life || w.owner == learner && OWNS(learner) && w.epoch != VIEW(learner).epoch ->
+#else
      :: w.life != VIEW(learner).life || !SERVES(VIEW(learner), learner) ||
         w.owner == learner && (w.epoch != VIEW(learner).epoch || !OWNS(learner)) ->
+#endif
         link[learner] = 0; packets = packets & ~BIT(learner)
      :: else -> link[learner] = link[learner] & (OWNS(learner) -> VIEW(learner).clients : EVERYONE)
      fi
@@ -233,7 +243,7 @@ inline apply(learner, later) {
 
 /* The owner has a standby open a connection with its clients. The call carries the record. */
 #define FOLLOWS(c) (c < CLIENTS && uses[c % CLIENTS] == r && told[c % CLIENTS] == VIEW(r).epoch -> BIT(c) : 0)
-#define FOLLOWERS (link[r] & (FOLLOWS(0) | FOLLOWS(1) | FOLLOWS(2)))
+#define FOLLOWERS (LIVE(r) & (FOLLOWS(0) | FOLLOWS(1) | FOLLOWS(2)))
 #define MIRROR(s) \
   d_step { OWNS(r) && (VIEW(r).standbys & BIT(s)) && (FOLLOWERS & ~link[s]) -> \
     printf("owner %d mirrors its clients on %d\n", r, s); apply(s, held[r]); \
@@ -336,8 +346,16 @@ end:
 inline follow(route) {
   for (j : 0 .. RELAYS - 1) {
     if
-    :: HONEST(c) && (stay[c] != route.life || j == uses[c] && route.epoch > told[c] || !SERVES(route, j)) -> link[j] = link[j] & ~BIT(c)
+    :: HONEST(c) && (stay[c] != route.life || j == uses[c] && route.epoch > told[c] || !SERVES(route, j)) ->
+#ifdef KEEPS
+       if :: stay[c] == route.life -> kept[j] = kept[j] | BIT(c) :: else -> link[j] = link[j] & ~BIT(c) fi
+#else
+       link[j] = link[j] & ~BIT(c)
+#endif
     :: else
+#ifdef KEPT_BY_ROUTE
+       -> kept[j] = kept[j] & ~BIT(c)
+#endif
     fi
   }
   stay[c] = route.life; told[c] = route.epoch; uses[c] = route.owner
@@ -346,6 +364,16 @@ inline follow(route) {
 #define ROUTE(r) \
   d_step { stay[c] && VIEW(r).life == stay[c] && VIEW(r).epoch > told[c] -> \
     printf("client %d follows %d's route to epoch %d\n", c, r, VIEW(r).epoch); follow(VIEW(r)) }
+
+/* A kept connection serves again only when its own relay has said that it owns an epoch, and none higher has been read. */
+#ifdef KEPT_BY_MEDIA
+#define IS_HIGHEST(r) 1
+#else
+#define IS_HIGHEST(r) (VIEW(r).epoch >= told[c])
+#endif
+#define ANNOUNCED(r) \
+  d_step { (kept[r] & BIT(c)) && OWNS(r) && VIEW(r).life == stay[c] && IS_HIGHEST(r) -> \
+    printf("client %d uses its kept connection with %d, at epoch %d\n", c, r, VIEW(r).epoch); follow(VIEW(r)); kept[r] = kept[r] & ~BIT(c) }
 
 /* The client may know of a takeover before the new owner does. */
 #define SWITCHED(r) \
@@ -363,7 +391,7 @@ inline follow(route) {
   d_step { MAY_WRITE && !(HONEST(c) && (gone & BIT(c))) && stored[top].life && (stored[top].owner == r || stored[top].owner == NONE) && (stay[c] != stored[top].life || !(link[r] & BIT(c))) -> \
     printf("client %d joins relay %d\n", c, r); copy(w, stored[top]); \
     if :: w.owner == NONE -> w.owner = r; for (i : 0 .. RELAYS - 1) { isFormer(i); w.standbys = w.standbys | (i != r && FIT_TO_STAND_BY -> BIT(i) : 0) } :: else fi; \
-    w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c) } \
+    w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c); kept[r] = kept[r] & ~BIT(c) } \
   :: d_step { ADMITS_UNLISTED(r) && !(link[r] & BIT(c)) -> \
     printf("client %d joins relay %d on its token alone\n", c, r); follow(VIEW(r)); link[r] = link[r] | BIT(c) }
 
@@ -390,6 +418,7 @@ end:
        if :: HONEST(c) -> stay[c] = 0; for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~BIT(c) } :: else fi }
   :: d_step { MAY_WRITE && (gone & BIT(c)) -> recordLeave() }
   :: ROUTE(0) :: ROUTE(1) :: ROUTE(2)
+  :: ANNOUNCED(0) :: ANNOUNCED(1) :: ANNOUNCED(2)
   :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
   :: JOIN(0) :: JOIN(1) :: JOIN(2)
   fi; d_step { judge() } } od

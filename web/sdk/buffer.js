@@ -1,5 +1,7 @@
 // How long a receiver holds what it gets before it plays it, so that copies and resends come in time.
 
+import { latestSource } from "./reuse.js";
+
 /** @import { TrackSource } from "./protocol.js" */
 
 /** A voice waits for its last copy, and longer the more is lost. Its camera waits as long, which keeps the lips in step. */
@@ -41,7 +43,7 @@ export function buffer(receiver, target) {
   const now = performance.now();
   if (target !== null && target > (present ?? 0) && receiver.track.kind === "video") {
     // A first picture, as after a failover, must not wait.
-    if (receiver.getSynchronizationSources().length === 0) return;
+    if (!latestSource(receiver)) return;
     if (now - (grownAt.get(receiver) ?? -Infinity) < GROW_EVERY_MS) return;
     target = Math.min(target, (present ?? 0) + GROWTH_MS);
     grownAt.set(receiver, now);

@@ -1,5 +1,6 @@
 import { merger } from "./merge.js";
 import { Player } from "./player.js";
+import { trackOf } from "./reuse.js";
 
 /** @type {boolean | undefined} */
 let supported;
@@ -62,14 +63,14 @@ export class CanvasCover {
  * @param {RTCRtpReceiver} receiver
  * @param {(video: HTMLVideoElement, rtpTimestamp: number, receivedAt?: number) => void} onFrame
  */
-function play({ track }, onFrame) {
+function play(receiver, onFrame) {
   const player = new Player("video");
   const video = player.element;
   video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
     video.requestVideoFrameCallback(presented);
     if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp, receiveTime);
   });
-  player.set(track);
+  player.set(trackOf(receiver));
   return player;
 }
 

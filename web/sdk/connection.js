@@ -1,17 +1,22 @@
 import { PageTimes } from "./buffer.js";
 import { timeArrivals } from "./cover.js";
+import { EPOCH_CYCLE } from "./failover.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
+import { setAside, takeUp, trackOf } from "./reuse.js";
 import { announceEnd } from "./still.js";
-import { lease } from "./withdrawn.js";
+import { lease, watchWithdrawn, withdraw } from "./withdrawn.js";
 import { redStripper } from "./worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
 /** @import { Devices, Output } from "./publisher.js" */
 /** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */
-/** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown) => void} Report */
+/** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown, epoch?: number) => void} Report */
+
+/** A relay announces its epoch as a jitter of so many milliseconds, plus the epoch. See docs/protocol.md. */
+const FIRST_ANNOUNCEMENT_MS = 100_000;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -28,6 +33,8 @@ export class Connection {
   pageTimes = new PageTimes();
   /** A packet has come since the connection was put to use. */
   beating = false;
+  /** It is kept, and its last reading showed packets all the same. */
+  straying = false;
 
   #peer;
   /** @type {Report} */
@@ -37,6 +44,7 @@ export class Connection {
   #output;
   #negotiated = false;
   #closed = false;
+  #kept = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
   /** @type {number | undefined} */
@@ -52,7 +60,7 @@ export class Connection {
     this.relay = relay;
     this.hasTurn = Boolean(config.iceServers?.length);
     this.id = id;
-    this.#report = (kind, cause) => void (this.#closed || report(kind, cause));
+    this.#report = (...event) => void (this.#closed || report(...event));
     this.#peer = new RTCPeerConnection({ ...config, bundlePolicy: "max-bundle" });
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
@@ -91,7 +99,33 @@ export class Connection {
   /** @param {Output} output */
   publish(output) {
     this.#output = output;
+    if (this.#kept) this.#playAgain();
     if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
+  }
+
+  /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
+  keep() {
+    [this.#kept, this.#output, this.#bytes] = [true, undefined, undefined];
+    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map(), smallOffsets: new Map() });
+    this.rest();
+    this.#peer.getReceivers().forEach(setAside);
+  }
+
+  /**
+   * Has a kept connection's senders let go of any device that is switched off or released.
+   * @param {Devices} [devices]
+   */
+  rest(devices) {
+    if (this.#kept && !this.#closed) this.#publisher.rest(devices).catch((error) => this.#report("failed", error));
+  }
+
+  #playAgain() {
+    [this.#kept, this.straying, this.#bytes] = [false, false, undefined];
+    for (const receiver of this.#peer.getReceivers()) {
+      takeUp(receiver);
+      withdraw(receiver);
+      watchWithdrawn(receiver, () => this.read());
+    }
   }
 
   /** @param {Devices} devices */
@@ -107,12 +141,18 @@ export class Connection {
     });
   }
 
-  /** Reports whether the owner has sent anything since the last reading, or a standby any media at all. */
+  /** Reports whether the owner or a kept relay has sent anything since the last reading, or a standby any media at all. */
   async read() {
     if (this.#reading || !this.#negotiated) return;
     this.#reading = true;
     const stats = await this.#peer.getStats().then((report) => [...report.values()], () => []);
     this.#reading = false;
+    const epoch = announcedEpoch(stats);
+    if (epoch !== undefined) this.#report("announced", undefined, epoch);
+    if (this.#kept) {
+      if ((this.straying = this.#hasGrown(stats))) this.#report("media");
+      return this.rest();
+    }
     if (!this.#output) {
       // A standby sends no media and asks for no keyframe. Its bytes prove nothing, since DTLS may repeat itself.
       if (stats.some((one) => (one.type === "inbound-rtp" ? one.packetsReceived : one.pliCount) > 0)) this.#report("media");
@@ -122,17 +162,24 @@ export class Connection {
     this.pageTimes.observe(videos("inbound-rtp"));
     this.#publisher.observe(videos("outbound-rtp"));
     this.publish(this.#output);
-    // These count RTCP too, but not ICE checks.
-    const bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
-    const heard = bytes !== (this.#bytes ?? bytes);
-    this.#bytes = bytes;
+    const heard = this.#hasGrown(stats);
     this.beating ||= heard;
     this.#report(heard ? "heard" : "quiet");
   }
 
+  /**
+   * Whether bytes have come since the last reading. These count RTCP too, but not ICE checks.
+   * @param {Record<string, any>[]} stats
+   */
+  #hasGrown(stats) {
+    const last = this.#bytes;
+    this.#bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
+    return last !== undefined && this.#bytes !== last;
+  }
+
   close() {
     this.#closed = true;
-    for (const { receiver } of this.#peer.getTransceivers()) announceEnd(receiver.track);
+    for (const { receiver } of this.#peer.getTransceivers()) announceEnd(trackOf(receiver));
     this.#peer.close();
     this.#publisher.close();
     for (const resolve of this.#waiting) resolve(undefined);
@@ -162,4 +209,14 @@ export class Connection {
   #transceiver(mid) {
     return this.#peer.getTransceivers().find((transceiver) => transceiver.mid === mid);
   }
+}
+
+/**
+ * The epoch that the relay last announced, modulo EPOCH_CYCLE.
+ * @param {Record<string, any>[]} stats
+ */
+function announcedEpoch(stats) {
+  const report = stats.find(({ type, kind }) => type === "remote-inbound-rtp" && kind === "audio");
+  const epoch = Math.round(1000 * report?.jitter) - FIRST_ANNOUNCEMENT_MS;
+  return epoch >= 0 && epoch < EPOCH_CYCLE ? epoch : undefined;
 }

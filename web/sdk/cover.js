@@ -1,3 +1,4 @@
+import { trackOf } from "./reuse.js";
 import { announceEnd } from "./still.js";
 import { worker } from "./worker.js";
 
@@ -44,7 +45,7 @@ export class Cover {
   /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
   constructor(receivers) {
     const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
-    const [large, small] = receivers.map(({ track }) => new Processor({ track, maxBufferSize: BUFFERED_FRAMES }).readable);
+    const [large, small] = receivers.map((receiver) => new Processor({ track: trackOf(receiver), maxBufferSize: BUFFERED_FRAMES }).readable);
     const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
     const timed = receivers.map((receiver) => numbers.get(receiver));
     this.#port = port1;

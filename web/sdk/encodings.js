@@ -1,6 +1,7 @@
 import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
+import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 import { worker } from "./worker.js";
 
@@ -29,7 +30,7 @@ export class Encodings {
   #behind = false;
   /** @type {Cover | CanvasCover | undefined} */
   #cover;
-  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, lease?: Lease, at: number, since: number}[]} */
+  /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, at: number, since: number}[]} */
   #frames = [];
   #lookedAt = 0;
   #source;
@@ -56,21 +57,21 @@ export class Encodings {
    * @param {(track: MediaStreamTrack) => boolean} inPlay whether an element has a track. It takes the chosen one only with its next frame.
    */
   update(receivers, size, { loss, smallOffset, pageMs }, inPlay) {
-    if (receivers.length !== this.#frames.length || this.#frames.some(({ receiver, lease }, i) => receiver !== receivers[i] || lease?.ended)) {
+    if (receivers.length !== this.#frames.length || this.#frames.some(({ track, lease }, i) => track !== trackOf(receivers[i]) || lease?.ended)) {
       this.close();
-      this.#frames = receivers.map((receiver) => ({ receiver, lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
+      this.#frames = receivers.map((receiver) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver), at: -Infinity, since: -Infinity }));
       this.receiver = undefined;
     }
     const coverable = size === "large" && this.#source === "camera" && receivers.length > 1;
     const Maker = coverable && (loss || this.#cover) && (worker ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && loss);
-    const played = this.receiver;
+    const played = this.#frames.find(({ receiver, at }) => receiver === this.receiver && at > -Infinity)?.receiver;
     this.#choose(size, inPlay);
-    // The picture that an unplayed one may have kept is old by the time it is played again.
+    // The picture that an unplayed one may have kept is old by the time it is played again. The first of all to come is played at once.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
     // The large encoding waits for its sound, so the small one by itself runs ahead. A new cover tells when the large one has caught up.
     const [large, small] = this.#frames;
-    const leavesSmall = this.wantsCover && played === small.receiver && this.receiver !== played && inPlay(played.track);
+    const leavesSmall = this.wantsCover && played === small.receiver && this.receiver !== played && inPlay(small.track);
     if (leavesSmall && large.at - small.at <= BOTH_SENT.behindMs) {
       this.close();
       this.#behind = true;
@@ -105,7 +106,7 @@ export class Encodings {
     this.#lookedAt += unseenMs;
     const largeWasAt = this.#frames[0].at;
     for (const frames of this.#frames) {
-      const at = frames.receiver.getSynchronizationSources()[0]?.timestamp ?? frames.at;
+      const at = latestSource(frames.receiver)?.timestamp ?? frames.at;
       if (at - frames.at > PAUSE_MS + unseenMs) frames.since = at;
       frames.at = at;
     }
@@ -113,7 +114,7 @@ export class Encodings {
     const { behindMs, steadyMs } = this.wantsCover ? BOTH_SENT : ONE_SENT;
     const isBack = other === asked && other.at >= playing.at && other.at - other.since >= steadyMs;
     // The small one may be the older by now, so a large one that moves before the element has taken the small one is kept.
-    const stays = this.wantsCover && other === asked && other.at > largeWasAt && !this.covered && !inPlay(playing.receiver.track);
+    const stays = this.wantsCover && other === asked && other.at > largeWasAt && !this.covered && !inPlay(playing.track);
     if (isBack || stays || other.at - playing.at > behindMs) this.receiver = other.receiver;
   }
 }

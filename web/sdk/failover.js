@@ -12,7 +12,7 @@
  *   | {kind: "welcome", url: string, relay: string, connection: string}
  *   | {kind: "error", url: string, code: string, final: boolean}
  *   | {kind: "isolated" | "spoke" | "disconnected", url: string}} SocketEvent
- * @typedef {{kind: "up" | "failed" | "media" | "heard" | "quiet", relay: string}} ConnectionEvent
+ * @typedef {{kind: "up" | "failed" | "media" | "announced" | "heard" | "quiet", relay: string, epoch?: number}} ConnectionEvent
  * @typedef {SocketEvent | ConnectionEvent | {kind: "offer", relay: string, connection: string} | {kind: "tick"}} Event
  */
 /** @typedef {"stalled" | "silent"} Reason */
@@ -21,6 +21,7 @@
  *   | {kind: "hangup", url: string, reason?: Reason}
  *   | {kind: "open", relay: string, connection: string}
  *   | {kind: "close", relay: string, reason?: Reason}
+ *   | {kind: "keep", relay: string}
  *   | {kind: "use", relay: string, epoch: number}
  *   | {kind: "switched", url: string, epoch: number}
  *   | {kind: "reopen", url: string, relay: string}
@@ -43,12 +44,19 @@
 /**
  * @typedef {object} Connection
  * @property {string} relay
+ * @property {string} url
  * @property {string} id "" from a relay that cannot attach a second socket to it
  * @property {boolean} up
  * @property {number} upBy
  * @property {boolean} used
  * @property {number} heardAt
  * @property {number} silence
+ * @property {boolean} kept
+ * @property {number} keptUntil
+ * @property {number} announced the last epoch that it has brought since it was kept
+ * @property {number} strays moments in which it has brought packets since it was kept
+ * @property {number} strayedAt
+ * @property {number} near an epoch that is a little below any which it can announce
  */
 /**
  * What outlasts the connections with one relay.
@@ -57,6 +65,7 @@
  * @property {string} closed the id of the last one closed
  * @property {number} reopenAt
  * @property {boolean} expected until then, an offer should come unasked
+ * @property {boolean} abandoned the relay may keep its end of the last one closed, and so offer nothing unasked
  */
 
 /** A hidden tab's tick. A longer gap is the client's own freeze, and counts against nobody. */
@@ -87,6 +96,12 @@ const SEARCH_EVERY_MS = 500;
 const TAKEOVER_WITHIN_MS = 1000;
 /** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
 const ENOUGH_TRIES = 3;
+/** Outlasts the time for which a relay keeps its end of a connection. */
+const KEEP_FOR_MS = 15_000;
+/** A kept connection may bring packets in so many moments, so far apart or more. */
+const [MOST_STRAYS, STRAY_MOMENT_MS] = [5, 50];
+/** The modulus of an announced epoch. */
+export const EPOCH_CYCLE = 10_000;
 
 /** @type {Relay} */
 const NOBODY = { id: "", url: "" };
@@ -99,6 +114,7 @@ const noTries = () => ({ failed: 0, fair: 0, othersAnswered: false });
 export class Failover {
   /** @type {Action[]} */
   #actions = [];
+  #keeps = false;
   #ended = false;
   #flowing = false;
   /** Leaves out the client's freezes. Every other time is on this clock. */
@@ -112,6 +128,8 @@ export class Failover {
   #route = NO_ROUTE;
   /** The route comes from a standby's media, and no relay has confirmed it. */
   #assumed = false;
+  /** The highest that has come by UDP. */
+  #announcedEpoch = 0;
 
   /** @type {Node[]} in the order in which a search tries them */
   #nodes = [];
@@ -142,6 +160,11 @@ export class Failover {
     for (const url of urls) this.#node(url);
   }
 
+  /** For a client that reports `announced`, and can `keep`. */
+  keepConnections() {
+    this.#keeps = true;
+  }
+
   /**
    * Takes an event, and returns what to do about it. Do all of that before the next step.
    * @param {number} now
@@ -160,6 +183,7 @@ export class Failover {
     } else if (event.kind === "tick") {
       // Only a tick gives up: after a freeze, the next event in the queue may be the one awaited.
       this.#expireConnections();
+      this.#expireKept();
       this.#expireSockets();
     } else {
       this.#onConnection(event);
@@ -192,8 +216,9 @@ export class Failover {
 
   #useOwner() {
     const connection = this.#connectionWith(this.#owner.id);
-    if (!connection || connection.used) return;
+    if (!connection || connection.used || !this.#mayUse(connection)) return;
     connection.used = true;
+    connection.kept = false;
     connection.heardAt = this.#now;
     connection.upBy = Math.min(connection.upBy, this.#now + this.#setupTime(connection.relay));
     this.#do({ kind: "use", relay: connection.relay, epoch: this.#route.epoch });
@@ -216,7 +241,7 @@ export class Failover {
 
   #ownerWorks() {
     const connection = this.#connectionWith(this.#owner.id);
-    return Boolean(connection?.up && connection.silence < NOTICEABLE_SILENCE_MS);
+    return Boolean(connection?.used && connection.up && connection.silence < NOTICEABLE_SILENCE_MS);
   }
 
   #showFlow() {
@@ -232,7 +257,7 @@ export class Failover {
    * @param {Route} route
    */
   #routed(route) {
-    if (!isAfter(route, this.#told)) return;
+    if (!isAfter(route, this.#told) || route.epoch < this.#announcedEpoch) return;
     this.#told = route;
     const confirms = this.#assumed && route.owner.id === this.#owner.id;
     if (confirms) this.#route = { ...this.#route, epoch: route.epoch }; // only the guess was different, so nothing has moved
@@ -250,14 +275,22 @@ export class Failover {
     // Each standby ahead of it may have had an epoch, and a late word of that must not win.
     const place = placeOf(this.#told.standbys, connection.relay);
     const epoch = this.#told.epoch + place + 1;
-    if (epoch <= this.#route.epoch) return this.#close(connection); // its turn as the owner is over already
-    const standbys = this.#route.standbys.filter(({ id }) => id !== connection.relay);
-    this.#assumed = true;
-    this.#follow({ epoch, revision: 0, owner: this.#told.standbys[place], standbys });
+    // Its turn as the owner may be over already, unless it announces another.
+    if (epoch <= Math.max(this.#route.epoch, this.#announcedEpoch)) this.#retire(connection);
+    else this.#assume(epoch, this.#told.standbys[place]);
   }
 
   /**
-   * Puts a route in force, and closes what it has no place for.
+   * @param {number} epoch
+   * @param {Relay} owner
+   */
+  #assume(epoch, owner) {
+    this.#assumed = true;
+    this.#follow({ epoch, revision: 0, owner, standbys: this.#route.standbys.filter(({ id }) => id !== owner.id) });
+  }
+
+  /**
+   * Puts a route in force, and retires what it has no place for.
    * @param {Route} route
    */
   #follow(route) {
@@ -265,7 +298,7 @@ export class Failover {
     this.#route = route;
     const moved = route.epoch !== old.epoch || route.owner.id !== old.owner.id;
     for (const connection of this.#connections) {
-      if ((moved && connection.used) || !this.#names(connection.relay)) this.#close(connection); // it serves one epoch only
+      if ((moved && connection.used) || !this.#names(connection.relay)) this.#retire(connection);
     }
     for (const { id, url } of [...route.standbys].reverse()) {
       if (placeOf(old.standbys, id) < 0) this.#expectOffer(id);
@@ -297,7 +330,7 @@ export class Failover {
 
   /** @param {string} relay */
   #history(relay) {
-    const history = this.#histories.get(relay) ?? { failures: 0, closed: "", reopenAt: 0, expected: false };
+    const history = this.#histories.get(relay) ?? { failures: 0, closed: "", reopenAt: 0, expected: false, abandoned: false };
     this.#histories.set(relay, history);
     return history;
   }
@@ -308,7 +341,7 @@ export class Failover {
   }
 
   /** @param {ConnectionEvent} event */
-  #onConnection({ kind, relay }) {
+  #onConnection({ kind, relay, epoch = 0 }) {
     const connection = this.#connectionWith(relay);
     if (!connection) return;
     switch (kind) {
@@ -321,9 +354,13 @@ export class Failover {
         this.#giveUp(connection);
         break;
       case "media":
+        if (connection.kept) return this.#strayed(connection);
         if (connection.used) break;
         connection.up = true; // a browser may report that later
         this.#tookOver(connection);
+        break;
+      case "announced":
+        this.#announced(connection, epoch);
         break;
       case "heard":
         Object.assign(connection, { heardAt: this.#now, silence: 0 });
@@ -374,7 +411,10 @@ export class Failover {
     const old = this.#connectionWith(relay);
     if (old) this.#close(old);
     const upBy = this.#now + this.#setupTime(relay);
-    this.#connections = [...this.#connections, { relay, id, up: false, upBy, used: false, heardAt: 0, silence: 0 }];
+    const { url } = this.#route.standbys[placeOf(this.#route.standbys, relay)] ?? this.#owner;
+    const unkept = { kept: false, keptUntil: 0, announced: 0, strays: 0, strayedAt: 0, near: this.#told.epoch };
+    this.#connections = [...this.#connections, { relay, url, id, up: false, upBy, used: false, heardAt: 0, silence: 0, ...unkept }];
+    this.#history(relay).abandoned = false;
     this.#do({ kind: "open", relay, connection: id });
   }
 
@@ -400,7 +440,8 @@ export class Failover {
    * @param {string} relay
    */
   #expectOffer(relay) {
-    Object.assign(this.#history(relay), { reopenAt: this.#now + STANDBY_SETUP_MS, expected: true });
+    const history = this.#history(relay);
+    Object.assign(history, { reopenAt: this.#now + (history.abandoned ? 0 : STANDBY_SETUP_MS), expected: true });
   }
 
   /**
@@ -430,9 +471,75 @@ export class Failover {
     this.#connections = without(this.#connections, connection);
     this.#history(connection.relay).closed = connection.id;
     this.#do({ kind: "close", relay: connection.relay, reason });
+    this.#release(connection);
+  }
+
+  /** @param {Connection} connection one that is closed or kept */
+  #release(connection) {
     const socket = this.#socketWith(connection.relay);
     if (socket) this.#hangUp(socket);
     if (connection.used) this.#ownerlessSince = this.#now;
+  }
+
+  // Kept connections
+
+  /**
+   * Keeps a connection if it could serve again, and else closes it.
+   * @param {Connection} connection
+   */
+  #retire(connection) {
+    if (connection.kept) return;
+    if (!this.#keeps || !connection.up || !connection.id) return this.#close(connection);
+    this.#do({ kind: "keep", relay: connection.relay });
+    this.#release(connection);
+    Object.assign(connection, { used: false, kept: true, keptUntil: this.#now + KEEP_FOR_MS, announced: 0, silence: 0, strays: 0 });
+  }
+
+  /**
+   * Closes a kept connection whose relay goes on sending, as one does that has not heard of the move.
+   * @param {Connection} connection
+   */
+  #strayed(connection) {
+    if (connection.strays > 0 && this.#now - connection.strayedAt < STRAY_MOMENT_MS) return;
+    connection.strayedAt = this.#now;
+    if (++connection.strays <= MOST_STRAYS) return;
+    Object.assign(this.#history(connection.relay), { abandoned: true, reopenAt: this.#now });
+    this.#close(connection);
+  }
+
+  /**
+   * Whether the owner's connection is known to serve the route in force. Only its own relay's word shows that of a kept one.
+   * @param {Connection} connection
+   */
+  #mayUse({ kept, announced, relay }) {
+    const { epoch } = this.#route;
+    return !kept || (epoch >= this.#announcedEpoch && (announced === epoch || this.#socketWith(relay)?.epoch === epoch));
+  }
+
+  /**
+   * Takes a relay's word, by UDP, that it owns an epoch.
+   * @param {Connection} connection
+   * @param {number} remainder
+   */
+  #announced(connection, remainder) {
+    const ahead = (remainder + EPOCH_CYCLE - (connection.near % EPOCH_CYCLE)) % EPOCH_CYCLE;
+    const epoch = connection.near + ahead;
+    if (ahead > EPOCH_CYCLE / 2 || epoch < Math.max(this.#told.epoch, this.#announcedEpoch)) return;
+    Object.assign(connection, { up: true, near: epoch, announced: epoch });
+    if (epoch === this.#told.epoch || epoch === this.#announcedEpoch) return;
+    if (connection.used) {
+      [this.#announcedEpoch, this.#assumed, this.#route] = [epoch, true, { ...this.#route, epoch }]; // it replaces a guess
+    } else if (epoch > this.#route.epoch) {
+      this.#announcedEpoch = epoch;
+      this.#assume(epoch, { id: connection.relay, url: connection.url });
+    }
+  }
+
+  #expireKept() {
+    for (const connection of this.#connections) {
+      if (this.#names(connection.relay)) connection.keptUntil = this.#now + KEEP_FOR_MS;
+      else if (this.#now >= connection.keptUntil) this.#close(connection);
+    }
   }
 
   // Sockets
@@ -512,7 +619,8 @@ export class Failover {
       return this.#do({ kind: "end" });
     }
     // Before its welcome, a node that is merely busy says nothing about the connection.
-    const ends = socket.relay || code === "elsewhere";
+    // Nor does `elsewhere` about a kept one: it may be from before the room named that relay again.
+    const ends = socket.relay || (code === "elsewhere" && !this.#connectionWith(relay)?.kept);
     if (code === "elsewhere" && relay !== this.#owner.id) {
       Object.assign(this.#node(socket.url), { failures: 0, due: socket.dialledAt + SEARCH_EVERY_MS }); // it has done what it was asked
       this.#hangUp(socket);
@@ -548,7 +656,7 @@ export class Failover {
   #fellSilent(socket) {
     const connection = this.#connectionWith(socket.relay);
     if (!connection?.up || !connection.id) return false;
-    if (!connection.used) return this.#now - socket.spokeAt >= STANDBY_SPEAKS_WITHIN_MS;
+    if (connection.relay !== this.#owner.id) return this.#now - socket.spokeAt >= STANDBY_SPEAKS_WITHIN_MS;
     // A takeover's route is overdue sooner, and new standbys wait behind it.
     return this.#now - socket.spokeAt >= (this.#awaitsRoute(socket) ? QUICK_TRY_MS : OWNER_SPEAKS_WITHIN_MS);
   }
@@ -647,7 +755,8 @@ export class Failover {
     if (this.#now < node.due || this.#socketAt(url)) return false;
     this.#nodes = [...without(this.#nodes, node), node];
     // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
-    const connection = this.#connectionWith(this.#relayAt(url) || this.#owner.id)?.id ?? "";
+    const kept = this.#connections.find((connection) => connection.kept && connection.url === url);
+    const connection = this.#connectionWith(this.#relayAt(url) || kept?.relay || this.#owner.id)?.id ?? "";
     this.#sockets = [...this.#sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, searching: false, dialledAt: this.#now, spokeAt: 0 }];
     this.#do({ kind: "dial", url, connection, unreached: this.#unreached() && url !== this.#owner.url ? this.#owner.id : "" });
     return true;
@@ -655,9 +764,10 @@ export class Failover {
 
   /** Whether the room may be somewhere that the client does not know. */
   #lost() {
-    if (!this.#owner.id) return true;
+    if (!this.#owner.id || this.#route.epoch < this.#announcedEpoch) return true;
     const socket = this.#socketWith(this.#owner.id);
     const connection = this.#connectionWith(this.#owner.id);
+    if (connection?.kept) return this.#now - this.#ownerlessSince >= SEARCH_EVERY_MS;
     if (!connection?.up) return !socket && this.#now - this.#ownerlessSince >= SEARCH_EVERY_MS;
     // A first standby that has no socket may have no connection either, as after its restart. It then needs a dial to take the room.
     const first = this.#firstStandby.id;

@@ -1,3 +1,4 @@
+import { latestSource } from "./reuse.js";
 import { assign, Seat } from "./seat.js";
 
 /** @import { Connection, Receivers } from "./connection.js" */
@@ -127,5 +128,5 @@ export class People {
 
 /** @param {Receivers} [receivers] */
 function isPlaying(receivers = {}) {
-  return Object.values(receivers).flat().some((receiver) => receiver.getSynchronizationSources().length);
+  return Object.values(receivers).flat().some(latestSource);
 }

@@ -1,4 +1,5 @@
-import { ENDING, Repeater } from "./still.js";
+import { trackOf, unstarted } from "./reuse.js";
+import { ENDING, nextFrame, Repeater } from "./still.js";
 import { latestFrame } from "./withdrawn.js";
 import { IS_CHROMIUM } from "./worker.js";
 
@@ -65,6 +66,7 @@ export class Player {
     // The last picture stays until the new track has one.
     if (track?.kind !== "video" || !this.element.srcObject) attach(track);
     else if (source === "screen" && IS_CHROMIUM) this.#coming = this.#catchFirstFrame(track, attach);
+    else if (IS_CHROMIUM && unstarted.has(track)) this.#awaitStart(track, attach);
     else if (track.muted) track.addEventListener("unmute", () => attach(track), { once: true });
     else attach(track);
   }
@@ -99,6 +101,18 @@ export class Player {
   }
 
   /**
+   * @param {MediaStreamTrack} track
+   * @param {(played: MediaStreamTrack) => void} attach
+   */
+  async #awaitStart(track, attach) {
+    const frame = await nextFrame(track);
+    if (!frame) return;
+    frame.close();
+    unstarted.delete(track);
+    attach(track);
+  }
+
+  /**
    * Chromium keeps no frame for an element that comes late, and a still screen's first may be its only one.
    * @param {MediaStreamTrack} track
    * @param {(played: MediaStreamTrack) => void} attach
@@ -117,7 +131,7 @@ export class Player {
    * @param {RTCRtpReceiver} receiver
    */
   awaitsFrame(receiver) {
-    if (receiver.track === this.track) return false;
+    if (trackOf(receiver) === this.track) return false;
     const frame = latestFrame(receiver);
     if (this.#awaited?.receiver !== receiver) this.#awaited = { receiver, frame };
     return frame === undefined || frame === this.#awaited.frame;

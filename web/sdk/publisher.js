@@ -1,8 +1,8 @@
 import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
+import { SoundSender } from "./sound-sender.js";
 import { MAY_KEEP_PICTURES } from "./withdrawn.js";
-import { worker } from "./worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -18,6 +18,7 @@ import { worker } from "./worker.js";
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
+ * @property {number} [bytesSent] as last seen
  * @property {string} [codec] the MIME type that it sends, since the last answer
  * @property {string} [applied] what it was last set to
  */
@@ -69,15 +70,14 @@ export class Publisher {
   #plain = false;
   #opening = true;
   #thin = false;
+  #resting = false;
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
   /** @type {Blank | undefined} */
   #blank;
-  /** The last microphone, and while it is muted a clone that is disabled. @type {{of: MediaStreamTrack, silence?: MediaStreamTrack} | undefined} */
-  #microphone;
-  /** @type {MessagePort | undefined} tells the worker which copies to add to the sound */
-  #copies;
+  /** @type {SoundSender | undefined} */
+  #sound;
   /** A sender takes one change at a time. */
   #applying = Promise.resolve();
 
@@ -94,11 +94,7 @@ export class Publisher {
         if (!transceiver || this.#lines.has(mid)) return;
         transceiver.direction = "sendonly";
         this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, track: null, keyframeRequests: 0 });
-        if (source !== "microphone" || !worker) return;
-        // Chromium ignores a transform that is set after the answer.
-        const { port1, port2 } = new MessageChannel();
-        transceiver.sender.transform = new RTCRtpScriptTransform(worker, port2, [port2]);
-        this.#copies = port1;
+        if (source === "microphone") this.#sound = new SoundSender(transceiver);
       });
     }
   }
@@ -114,8 +110,20 @@ export class Publisher {
    * @param {Output} output
    */
   send(output) {
-    this.#thin = this.#output ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
+    this.#thin = this.#output && !this.#resting ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
     this.#output = output;
+    this.#resting = false;
+    return this.#apply();
+  }
+
+  /**
+   * Sends nothing until the next `send`, which opens as on a new connection.
+   * @param {Devices} [devices] if they have changed
+   */
+  rest(devices) {
+    this.#output &&= { ...this.#output, devices: devices ?? this.#output.devices };
+    this.#opening = true;
+    this.#resting = true;
     return this.#apply();
   }
 
@@ -136,7 +144,8 @@ export class Publisher {
       const line = this.#lines.get(mid);
       if (!line) continue;
       // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
-      if (bytesSent > 0) this.#opening = false;
+      if (bytesSent > (line.bytesSent ?? 0)) this.#opening = false;
+      line.bytesSent = bytesSent;
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
@@ -148,14 +157,13 @@ export class Publisher {
     this.#output = undefined;
     this.#cloneOf(null);
     this.#blank = void this.#blank?.stop();
-    this.#microphone?.silence?.stop();
-    this.#copies?.close();
+    this.#sound?.close();
   }
 
   /** Rejects if a track cannot be sent. Settings that the browser refuses are tried again at the next call. */
   #apply() {
     const tracks = [...this.#lines.values()].map((line) => {
-      const track = line.source === "microphone" ? this.#orSilence(this.#source(line)) : this.#videoTrack(line);
+      const track = line.source === "microphone" && this.#sound ? this.#sound.trackFor(this.#device(line), this.#resting) : this.#videoTrack(line);
       return track === line.track ? undefined : line.sender.replaceTrack((line.track = track));
     });
     if (![...this.#lines.values()].some(({ track }) => track === this.#blank?.track)) this.#blank = void this.#blank?.stop();
@@ -171,7 +179,7 @@ export class Publisher {
    */
   #videoTrack(line) {
     const fed = MAY_KEEP_PICTURES && line.track && this.#output && globalThis.document;
-    const device = fed || line.rank === 0 ? this.#source(line) : this.#sent(line);
+    const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
     const track = line.rank > 0 ? this.#cloneOf(device) : device;
     return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
   }
@@ -191,7 +199,7 @@ export class Publisher {
       parameters.degradationPreference = keepsLines ? "maintain-resolution" : undefined;
     } else if (line.codec === "audio/red") {
       encoding.maxBitrate = sound.opusBps + RED_OVERHEAD_BPS;
-      this.#copies?.postMessage(sound.distancesMs);
+      this.#sound?.addCopies(sound.distancesMs);
     } else {
       encoding.maxBitrate = SOUNDS.plain.opusBps;
     }
@@ -225,8 +233,16 @@ export class Publisher {
   }
 
   /** @param {Line} line */
-  #source({ source }) {
+  #device({ source }) {
     return this.#carried(this.#output?.devices ?? NO_DEVICES)[source];
+  }
+
+  /**
+   * The device that an m-line may send.
+   * @param {Line} line
+   */
+  #source(line) {
+    return this.#resting ? null : this.#device(line);
   }
 
   /**
@@ -235,19 +251,6 @@ export class Publisher {
    */
   #sent(line) {
     return !line.onDemand || this.#output?.demand.has(line.source, line.rank) ? this.#source(line) : null;
-  }
-
-  /**
-   * A sender with no track stops its clock, and listeners take a short mute for a delay of the network. So a muted one
-   * keeps a silent track, and is made inactive. Firefox then still sends the silence. See journal/muted-streams.md.
-   * @param {MediaStreamTrack | null} track
-   */
-  #orSilence(track) {
-    const last = this.#microphone;
-    if (!track && this.#output && last?.of.readyState === "live") return (last.silence ??= Object.assign(last.of.clone(), { enabled: false }));
-    last?.silence?.stop(); // it must not hold a device that has been released
-    this.#microphone = track ? { of: track } : undefined;
-    return track;
   }
 
   /** @param {MediaStreamTrack | null} track */

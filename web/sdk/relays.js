@@ -9,7 +9,7 @@ import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
-import { IS_CHROMIUM, PLAYS_RED, redStripper, worker } from "./worker.js";
+import { IS_CHROMIUM, PLAYS_RED, redStripper, soundWorker, worker } from "./worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
@@ -66,6 +66,7 @@ export class Relays {
   #routed = [];
   #standbysDue = 0;
   #machine;
+  #keeps = false;
   #token;
   #hooks;
   #reach;
@@ -93,6 +94,9 @@ export class Relays {
   }
 
   start() {
+    // Only Chromium and Firefox are known to show an announced epoch, and Firefox needs the worker to rest its microphone.
+    this.#keeps = IS_CHROMIUM || Boolean(soundWorker());
+    if (this.#keeps) this.#machine.keepConnections();
     this.#step({ kind: "tick" });
     this.#reach.listen();
     this.#stopTicker = startTicker(() => this.#tick(), TICK_MS);
@@ -107,6 +111,7 @@ export class Relays {
     this.#devices = devices;
     this.#cameraBps = cameraBps;
     this.#tell(); // first, since a relay forwards no track that it takes for off
+    for (const connection of this.#connections.values()) connection.rest(devices);
     this.owner?.publish(this.#output);
     for (const socket of this.#sockets.values()) if (switched && this.#connections.get(socket.relay ?? "")?.id) socket.confirm();
   }
@@ -155,7 +160,7 @@ export class Relays {
     this.#age.advance();
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
-    for (const connection of this.#connections.values()) if (all || connection === this.owner) connection.read();
+    for (const connection of this.#connections.values()) if (all || connection === this.owner || connection.straying) connection.read();
     for (const socket of this.#sockets.values()) socket.showWork(now);
     this.#dialler.tick();
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
@@ -171,7 +176,7 @@ export class Relays {
     const actions = this.#machine.step(performance.now() - this.answeringMs, event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
     for (const action of actions) {
-      if (action.kind !== "use") continue;
+      if (action.kind !== "use" || actions.some((other) => other.kind === "keep" && other.relay === action.relay)) continue;
       this.#demand.moved();
       this.#connections.get(action.relay)?.publish(this.#output);
     }
@@ -203,6 +208,10 @@ export class Relays {
       case "close":
         this.#close(action);
         break;
+      case "keep":
+        if (this.owner?.relay === action.relay) this.owner = undefined;
+        this.#connections.get(action.relay)?.keep();
+        break;
       case "use":
         this.owner = this.#connections.get(action.relay);
         this.owner?.publish(this.#output);
@@ -229,9 +238,9 @@ export class Relays {
 
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
-    const age = String(this.#age.ms);
+    const [age, keeps] = [String(this.#age.ms), this.#keeps ? "1" : ""];
     const { seen } = this.#machine;
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", connection, unreached, seen });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
@@ -251,10 +260,10 @@ export class Relays {
    * @param {RTCIceServer[]} [iceServers]
    */
   #open({ relay, connection: id }, iceServers = []) {
-    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause) => {
+    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause, epoch) => {
       if (kind === "heard" || kind === "up") this.#heardAt = performance.now();
       if (kind === "quiet") this.#standbysDue = 0;
-      this.#report({ kind, relay }, cause);
+      this.#report({ kind, relay, epoch }, cause);
       if (kind === "quiet" && this.#reach.addressLost(this.#heardAt)) this.#startOver();
     }));
   }

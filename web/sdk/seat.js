@@ -1,6 +1,7 @@
 import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
 import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
+import { trackOf } from "./reuse.js";
 import { Tile } from "./tile.js";
 import { Voice } from "./voice.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
@@ -152,11 +153,11 @@ export class Seat {
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
       if (covered) return player.set(covered, source, leaseOf(offered));
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
-      const showsThem = theirs.some(({ track }) => track === player.track) || this.#encodings.camera.made(player.track);
+      const showsThem = theirs.some((one) => trackOf(one) === player.track) || this.#encodings.camera.made(player.track);
       if (showsThem && catchingUp) return player.freeze();
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
       if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
-      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver?.track ?? null, receiver && source, leaseOf(receiver));
+      if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver ? trackOf(receiver) : null, receiver && source, leaseOf(receiver));
     };
     this.#announcing(() => {
       play(this.#audio, "microphone");

@@ -18,6 +18,19 @@ export function announceEnd(track) {
   track.dispatchEvent(new Event(ENDING));
 }
 
+/**
+ * Gives a track's next frame, to be closed, or nothing if the track ends first. Only Chromium can.
+ * @param {MediaStreamTrack} track
+ * @returns {Promise<VideoFrame | undefined>}
+ */
+export async function nextFrame(track) {
+  if (track.readyState === "ended") return undefined;
+  const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
+  const { value: frame } = await reader.read();
+  reader.cancel().catch(() => {});
+  return frame;
+}
+
 /** Gives the tracks to publish in place of those that may stand still. */
 export class StillTracks {
   /** @type {{camera?: Repeater, screen?: Repeater}} */

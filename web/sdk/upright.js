@@ -1,6 +1,8 @@
 // Chromium sends no frame that is marked as rotated, unless the connection has the extension for that mark. Firefox
 // lacks it, and would show such a picture on its side. So the page turns those frames itself. See journal/lost-paths.md.
 
+import { nextFrame } from "./still.js";
+
 /** A camera that is turned stands still for this long at most, the first time. */
 const LOOK_EVERY_MS = 400;
 
@@ -63,10 +65,9 @@ export class Upright {
  * @param {MediaStreamTrack} track
  */
 async function isTurned(track) {
-  const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
-  const { value: frame } = await reader.read();
-  const { rotation } = frame;
+  const frame = await nextFrame(track);
+  if (!frame) throw new Error("the track has ended");
+  const rotation = Reflect.get(frame, "rotation");
   frame.close();
-  await reader.cancel();
   return Boolean(rotation);
 }

@@ -1,3 +1,5 @@
+import { latestSource } from "./reuse.js";
+
 /** About -35 dBov, which is above a quiet room. */
 const SPEAKING_LEVEL = 0.02;
 /** Bridges the gaps between words. */
@@ -23,7 +25,7 @@ export class Voice {
    * @param {number} now
    */
   listen(receiver, now) {
-    const { rtpTimestamp, audioLevel = 0 } = receiver?.getSynchronizationSources()[0] ?? {};
+    const { rtpTimestamp, audioLevel = 0 } = (receiver && latestSource(receiver)) ?? {};
     const level = rtpTimestamp === this.#packet ? 0 : audioLevel;
     if (level >= SPEAKING_LEVEL) this.#spokeAt = now;
     if (level > 0 && now - this.#soundedAt < RUN_MS) this.#soundedAfter = this.#lookedAt;

@@ -1,10 +1,14 @@
 // Firefox keeps a receiver's last picture, and shows it in each element that is given the track. That picture may be
 // of a share that has stopped, or of the person who had the m-line before. See journal/withdrawn-pictures.md.
 
+import { latestSource } from "./reuse.js";
+
 /** Chromium keeps no picture, so waiting for a frame would only lose it, and a still screen may send no other. */
 export const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
 /** A frame is listed among the receiver's sources a little before it is on the track, and before its wait in the buffer. */
 const REACHES_TRACK_MS = 50;
+/** No event tells of a frame, and a resume should not wait for the SDK's usual looks. */
+const WATCH = { everyMs: 20, forMs: 3000 };
 
 /** @type {WeakMap<RTCRtpReceiver, {frame?: number, replacedAt?: number}>} */
 const withdrawn = new WeakMap();
@@ -38,7 +42,7 @@ export function leaseOf(receiver) {
  * @returns {number | undefined}
  */
 export function latestFrame(receiver) {
-  return receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+  return latestSource(receiver)?.rtpTimestamp;
 }
 
 /**
@@ -59,4 +63,18 @@ export function holdsWithdrawn(receiver) {
   const now = performance.now();
   if ((latestFrame(receiver) ?? held.frame) !== held.frame) held.replacedAt ??= now;
   return now - (held.replacedAt ?? now) < REACHES_TRACK_MS + (receiver.jitterBufferTarget ?? 0);
+}
+
+/**
+ * Calls back if a receiver's withdrawn picture is replaced soon.
+ * @param {RTCRtpReceiver} receiver
+ * @param {() => void} replaced
+ */
+export function watchWithdrawn(receiver, replaced) {
+  const until = performance.now() + WATCH.forMs;
+  function look() {
+    if (!holdsWithdrawn(receiver)) replaced();
+    else if (performance.now() < until) setTimeout(look, WATCH.everyMs);
+  }
+  if (holdsWithdrawn(receiver)) look();
 }

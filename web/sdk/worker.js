@@ -3,6 +3,7 @@ import { merger } from "./merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
 export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
+const IS_FIREFOX = Boolean(globalThis.navigator?.userAgent.includes("Firefox/"));
 /** Firefox does not. */
 export const PLAYS_RED = Boolean(globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red"));
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
@@ -10,10 +11,15 @@ const START_WITHIN_MS = 3000;
 
 /** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
 export let worker;
-/** The same in a browser that cannot play RED, where it only strips the copies from the sound. @type {Worker | undefined} */
+/** The same in a browser that cannot play RED, where it only handles sound. @type {Worker | undefined} */
 export let redStripper;
 /** @type {Promise<void> | undefined} */
 let starting;
+
+/** The worker that our own sound passes through, in the browsers where that has been tried. */
+export function soundWorker() {
+  return IS_FIREFOX ? redStripper : worker;
+}
 
 /** Resolves once `worker` runs, or cannot, as when the page's policy forbids it. */
 export function startWorker() {
@@ -50,8 +56,9 @@ function serve(makeCopier, newest, makeMerger) {
     const { readable, writable, options } = transformer;
     const key = typeof options === "number" ? options : transformer;
     transformers.set(key, transformer);
-    const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : copyAdder(options);
-    readable.pipeThrough(new TransformStream({ transform: (frame, out) => (take(frame), out.enqueue(frame)) })).pipeTo(writable)
+    /** @type {(frame: RTCEncodedAudioFrame) => "drop" | void} */
+    const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : soundSender(options);
+    readable.pipeThrough(new TransformStream({ transform: (frame, out) => void (take(frame) === "drop" || out.enqueue(frame)) })).pipeTo(writable)
       .catch(() => {}).finally(() => forget(key));
   }
 
@@ -72,13 +79,15 @@ function serve(makeCopier, newest, makeMerger) {
     };
   }
 
-  /** @param {MessagePort} port tells the distances */
-  function copyAdder(port) {
+  /** @param {MessagePort} port tells the distances of the copies, and whether to send at all */
+  function soundSender(port) {
     const withCopies = makeCopier(newest);
     /** @type {number[]} */
     let distances = [];
-    port.onmessage = ({ data }) => (distances = data);
+    let sends = true;
+    port.onmessage = ({ data }) => (typeof data === "boolean" ? (sends = data) : (distances = data));
     return (/** @type {RTCEncodedAudioFrame} */ frame) => {
+      if (!sends) return "drop";
       const { mimeType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
       if (mimeType === "audio/red") frame.data = withCopies(new Uint8Array(frame.data), rtpTimestamp, distances).buffer;
     };

@@ -10,6 +10,7 @@ import { Demand } from "../sdk/demand.js";
 import { Encodings } from "../sdk/encodings.js";
 import { merger } from "../sdk/merge.js";
 import { Paths } from "../sdk/paths.js";
+import { holdsWithdrawn } from "../sdk/withdrawn.js";
 
 /** @import { TestContext } from "node:test" */
 
@@ -148,6 +149,20 @@ test("on a lossy path, a large encoding that moves before the element has taken 
     latest.splice(0, 2, 210, 220);
     assert.equal(played(), Number(taken));
   }
+});
+
+test("the first picture to come is not withdrawn for being of the other encoding, and a later one is", () => {
+  const latest = /** @type {number[]} */ ([]);
+  const sources = (/** @type {number} */ rank) => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: latest[rank] }] : []);
+  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({ track: { kind: "video" }, getSynchronizationSources: () => sources(rank) })));
+  const encodings = new Encodings("camera");
+  /** @type {(large: number, small: number) => boolean[]} */
+  const withdrawn = (large, small) => {
+    latest.splice(0, 2, large, small);
+    encodings.update(receivers, "large", { loss: 0 }, () => true);
+    return receivers.map(holdsWithdrawn);
+  };
+  assert.deepEqual([withdrawn(0, 0), withdrawn(0, 100), withdrawn(50, 200)], [[false, false], [false, false], [true, false]]);
 });
 
 /**

@@ -43,6 +43,8 @@ class Runner {
         [this.#now, this.#random] = [0, 0.5];
         this.#machine = new Failover(0, args.urls.split(","), () => this.#random);
         return this.#step({ kind: "tick" });
+      case "keeps":
+        return this.#machine?.keepConnections();
       case "given": {
         const kept = this.#output.length;
         return this.run(read(`${args.script}.txt`)).splice(kept);
@@ -85,7 +87,7 @@ class Runner {
 function eventOf(kind, { epoch, revision = "1", owner, standbys, final, connection = "", ...rest }) {
   const relay = (/** @type {string} */ id) => ({ id, url: `@${id}` });
   const route = { epoch: Number(epoch), revision: Number(revision), owner: relay(owner), standbys: standbys?.split(",").map(relay) ?? [] };
-  return /** @type {Event} */ ({ kind, route, final: final === "true", connection, ...rest });
+  return /** @type {Event} */ ({ kind, route, epoch: route.epoch, final: final === "true", connection, ...rest });
 }
 
 const names = readdirSync(SCRIPTS).filter((name) => name.endsWith(".txt"));

@@ -70,6 +70,7 @@ func (l *leg) Secured(keys transport.Keys, receive clienthooks.ReceiveOpened) {
 func (l *leg) SendRTP(datagram, plain []byte) {
 	p := l.person
 	w := p.lesson.worker
+	p.reuse.sent(w.now, plain)
 	parcel := packUp(w.thread.parcel[:0], datagram, published{p.checked.Digest(plain), startsKeyframe(plain)})
 	p.up.Send(w.now, link.Packet{Data: parcel, Size: len(datagram), Tag: l.tag | isParcel, Published: true})
 }

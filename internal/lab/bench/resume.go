@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/lab/witness"
 	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // streamStart finds the lowest-numbered packet of a video stream on one leg.
@@ -40,6 +41,34 @@ type resumption struct {
 	published   map[uint32]uint64 // the epoch in which each SSRC was this person's
 	epochs      []seenStream      // by publisher's seat
 	stale       int               // packets played after those of a later epoch
+	reuse       reuse
+}
+
+// reuseFor is far longer than any packet is held, and shorter than half a cycle of numbers.
+const reuseFor = 10 * time.Second
+
+// reuse tells apart the packets of two epochs that one connection has served, which have the same SSRCs.
+type reuse struct {
+	until   time.Duration
+	earlier uint64
+	firsts  map[uint32]*uint16 // by SSRC, the later epoch's first number, once there is one
+}
+
+func (r *reuse) sent(now time.Duration, plain []byte) {
+	if now >= r.until {
+		return
+	}
+	if h, ok := wire.ParseRTP(plain); ok && r.firsts[h.SSRC] == nil {
+		r.firsts[h.SSRC] = new(h.Seq)
+	}
+}
+
+func (r *reuse) isEarlier(now time.Duration, packet *client.Packet) bool {
+	if now >= r.until {
+		return false
+	}
+	first, reused := r.firsts[packet.SSRC]
+	return reused && (first == nil || int16(packet.Seq-*first) < 0)
 }
 
 // seenStream is the newest epoch of a publisher's that a person has played.
@@ -56,7 +85,7 @@ func (p *person) fault(at time.Duration) {
 	}
 }
 
-// resumed notes that media flows on a new connection. A move that no event
+// resumed notes that media flows on another connection. A move that no event
 // explains counts as a fault too, from the old relay's last packet: that is how
 // faults in someone else's cluster, and takeovers that cascade, are timed.
 func (p *person) resumed(relay string, epoch uint64) {
@@ -73,7 +102,11 @@ func (p *person) resumed(relay string, epoch uint64) {
 	if p.published == nil {
 		p.published = map[uint32]uint64{}
 	}
+	p.reuse = reuse{firsts: map[uint32]*uint16{}}
 	for _, ssrc := range track.SSRCs(p.leg.tracks) {
+		if earlier, reused := p.published[ssrc]; reused {
+			p.reuse.until, p.reuse.earlier, p.reuse.firsts[ssrc] = p.connectedAt+reuseFor, earlier, nil
+		}
 		p.published[ssrc] = epoch
 	}
 }
@@ -94,6 +127,12 @@ func (p *person) played(packet *client.Packet) {
 		return
 	}
 	seen := &p.epochs[from.seat]
+	if from.reuse.isEarlier(p.lesson.worker.now, packet) {
+		if from.reuse.earlier < seen.epoch {
+			p.stale++
+		}
+		return
+	}
 	if slices.Contains(seen.ssrcs, packet.SSRC) {
 		return
 	}

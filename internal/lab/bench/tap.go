@@ -31,8 +31,11 @@ type tap struct {
 
 	lastHeard time.Duration
 	starts    []streamStart
-	check     transport.CheckID // the last one sent
-	checkSent time.Duration
+	// A leg may serve several epochs, and each stream must start with a keyframe in each.
+	announced  uint64            // one more than the last epoch
+	pastStarts int               // so many of starts are of earlier ones
+	check      transport.CheckID // the last one sent
+	checkSent  time.Duration
 }
 
 func (t *tap) secured() bool {
@@ -45,7 +48,7 @@ func (t *tap) secured() bool {
 	t.down = srtp.NewReceiver(t.keys.Receive)
 	t.down.TryNextRollover = true
 	for _, packet := range t.early {
-		t.inspect(packet.Arrival, packet.Data)
+		t.take(packet.Arrival, packet.Data)
 	}
 	t.early = nil
 	return true
@@ -92,11 +95,22 @@ func (t *tap) fromRelay(at time.Duration, datagram []byte) (plain []byte) {
 	switch {
 	case kind == transport.STUN && checkID(datagram) == t.check:
 		t.person.lesson.worker.roundTrips.add(max(0, at-t.checkSent))
-	case kind != transport.RTP:
+	case kind != transport.RTP && kind != transport.RTCP:
 	case t.secured():
-		return t.inspect(at, datagram)
+		return t.take(at, datagram)
 	case len(t.early) < maxEarly:
 		t.early = append(t.early, udp.Packet{Data: bytes.Clone(datagram), Arrival: at})
+	}
+	return nil
+}
+
+func (t *tap) take(at time.Duration, datagram []byte) []byte {
+	if !srtp.IsRTCP(datagram) {
+		return t.inspect(at, datagram)
+	}
+	plain, _ := t.down.OpenRTCP(t.opened, datagram)
+	if epoch, ok := wire.AnnouncedEpoch(plain); ok && epoch+1 != t.announced {
+		t.announced, t.pastStarts = epoch+1, len(t.starts)
 	}
 	return nil
 }
@@ -129,8 +143,8 @@ func (t *tap) noteStart(plain []byte) {
 	if !ok || h.PayloadType != codec.VP8.PayloadType {
 		return
 	}
-	i := slices.IndexFunc(t.starts, func(s streamStart) bool { return s.ssrc == h.SSRC })
-	if i < 0 {
+	i := t.pastStarts + slices.IndexFunc(t.starts[t.pastStarts:], func(s streamStart) bool { return s.ssrc == h.SSRC })
+	if i < t.pastStarts {
 		i, t.starts = len(t.starts), append(t.starts, streamStart{ssrc: h.SSRC})
 	}
 	if l := t.person.lesson; t.starts[i].add(h.Seq, h.Payload(plain)) && l.worker.run.options.Attach.witnessed() {

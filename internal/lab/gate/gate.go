@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ type Gate struct {
 	fronts   map[string]string // by a node's URL or a media address
 	nodes    map[string]string // URLs by relay id
 	closers  []io.Closer
-	stalled  string // a node's URL
+	stalled  []string // nodes' URLs
 	lastHost int
 }
 
@@ -81,17 +82,17 @@ func (g *Gate) Rebind() {
 	}
 }
 
-// Stall lets no more signalling pass to or from one node, as TCP's back-off does for a while.
+// Stall lets no more signalling pass to or from a node, as TCP's back-off does for a while.
 func (g *Gate) Stall(node string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.stalled = node
+	g.stalled = append(g.stalled, node)
 }
 
 func (g *Gate) stalls(node string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.stalled == node
+	return slices.Contains(g.stalled, node)
 }
 
 func (g *Gate) resolve() {

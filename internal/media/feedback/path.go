@@ -73,8 +73,10 @@ type Path struct {
 	meter.Link
 	// Overflows says that what is lost now is the sender's own doing, and so no part of the link's loss.
 	Overflows bool
-	sends     window.Window[Send] // by transport-wide number
-	streams   []Stream            // by StreamID
+	// FirstNumber is the transport-wide number of the first send.
+	FirstNumber uint16
+	sends       window.Window[Send] // by transport-wide number
+	streams     []Stream            // by StreamID
 	// unreported is the first number after all that reports have covered.
 	unreported int64
 	probeEnd   int64         // the first number after the last probe
@@ -99,7 +101,7 @@ func NewPath() Path {
 }
 
 // NextNumber is the transport-wide number that the next Enter takes.
-func (p *Path) NextNumber() uint16 { return uint16(p.sends.End()) }
+func (p *Path) NextNumber() uint16 { return p.FirstNumber + uint16(p.sends.End()) }
 
 // Enter records a send.
 func (p *Path) Enter(s Send) {
@@ -115,7 +117,7 @@ func (p *Path) Repeat(number uint16) {
 	}
 }
 
-func (p *Path) extend(number uint16) int64 { return wire.Extend(p.sends.End()-1, number) }
+func (p *Path) extend(number uint16) int64 { return wire.Extend(p.sends.End()-1, number-p.FirstNumber) }
 
 // Reports says whether the subscriber sends reports. One that has stopped doing so no longer counts.
 func (p *Path) Reports() bool { return p.reportedAt != 0 }

@@ -212,8 +212,8 @@
   test: TestScatteredLossDoesNotSlowAPictureThatHasYetToAppear
 - name: first-report-lost
   file: feedback.go
-  text: "sub.index.lastConfirmed == 0 &&"
-  with: "false && sub.index.lastConfirmed == 0 &&"
+  text: "sub.index.lastConfirmed <= max(0, sub.stream.resumesAt-1) &&"
+  with: "false && sub.index.lastConfirmed <= max(0, sub.stream.resumesAt-1) &&"
   package: scenarios
   test: TestUntunedLinks/^open-near$
 - name: loss-prior

@@ -61,6 +61,16 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
   }
 };
 
+// A kept connection's video is played from a clone.
+const { clone } = MediaStreamTrack.prototype;
+MediaStreamTrack.prototype.clone = function () {
+  const [copy, receiver] = [clone.call(this), receivers.get(this)];
+  if (!receiver) return copy;
+  receivers.set(copy, receiver);
+  origins.set(copy, origins.get(this));
+  return copy;
+};
+
 /** A worker's timer is not slowed in a hidden tab, as the SDK's own are. */
 const clock = new Worker(URL.createObjectURL(new Blob(["setInterval(() => postMessage(0), 10)"], { type: "text/javascript" })));
 const tick = () => new Promise((resolve) => clock.addEventListener("message", resolve, { once: true }));
@@ -78,6 +88,10 @@ let lesson;
  */
 async function plays(member, kind, old) {
   let paintedAt = 0;
+  // A connection may serve again, and then still lists what it played the last time.
+  const latest = (/** @type {RTCRtpReceiver} */ receiver) => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+  const before = new Map(connections.flatMap((one) => (old ? one.getReceivers() : [])).map((receiver) => [receiver, latest(receiver)]));
+  const isNew = (/** @type {RTCRtpReceiver | undefined} */ receiver) => !receiver || ![undefined, before.get(receiver)].includes(latest(receiver));
   for (let watched; !paintedAt; await tick()) {
     const element = lesson?.people.find(({ id }) => id === member)?.[kind]; // another one, if they left and came back
     const track = element && trackOf(element);
@@ -85,7 +99,7 @@ async function plays(member, kind, old) {
     if (element instanceof HTMLVideoElement && !document.hidden) {
       if (element.srcObject !== watched) element.requestVideoFrameCallback(() => (paintedAt ||= Date.now()));
       watched = element.srcObject;
-    } else if (!element.paused && (receivers.get(track)?.getSynchronizationSources().length ?? true)) {
+    } else if (!element.paused && isNew(receivers.get(track))) {
       return Date.now();
     }
   }

@@ -13,6 +13,14 @@ function recordConnections() {
     elements.add(this);
     return play.call(this);
   };
+  // A kept connection's video is played from a clone.
+  const originals = Object.assign(window, { originals: new WeakMap() }).originals;
+  const { clone } = MediaStreamTrack.prototype;
+  MediaStreamTrack.prototype.clone = function () {
+    const copy = clone.call(this);
+    originals.set(copy, originals.get(this) ?? this);
+    return copy;
+  };
   window.RTCPeerConnection = class extends RTCPeerConnection {
     /** @param {RTCConfiguration} [config] */
     constructor(config) {
@@ -33,7 +41,8 @@ async function playingElements() {
     const [track] = /** @type {MediaStream | null} */ (element.srcObject)?.getTracks() ?? [];
     // A cover is a generated track in Chromium, and a canvas's, which has no label, in Firefox.
     const isCover = track && ("writable" in track || track.label === "") && track.readyState === "live";
-    if (!received.includes(track) && !isCover) return;
+    const isClone = received.includes(Reflect.get(window, "originals").get(track)) && track.readyState === "live";
+    if (!received.includes(track) && !isClone && !isCover) return;
     const isVideo = element instanceof HTMLVideoElement;
     if (isVideo && !element.isConnected) return; // Firefox's cover plays both encodings unseen
     const advanced = await new Promise((resolve) => {
@@ -158,20 +167,22 @@ export class Tab {
 
   /**
    * Starts to watch the others' video elements. The result waits until each has
-   * presented a frame from a new connection, and gives the time of the last.
+   * presented a frame from another connection, and gives the time of the last.
    */
   async watchForNewPictures() {
     await this.page.evaluate(() => {
       const videos = /** @type {HTMLVideoElement[]} */ ([...document.querySelectorAll(".tile:not(.self) video")]);
       const back = Object.assign(window, { picturesBack: videos.map(() => 0) }).picturesBack;
+      const isLeft = (/** @type {RTCPeerConnection} */ one) =>
+        one.signalingState === "closed" || one.getReceivers().every(({ track }) => !track.enabled || track.readyState === "ended");
       // Only the connection in use has the devices. While it lasts, an element may change to its other encoding, or to a cover.
       const inUse = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections"))
-        .find((one) => one.signalingState !== "closed" && one.getSenders().some(({ track }) => track));
+        .find((one) => !isLeft(one) && one.getSenders().some(({ track }) => track));
       if (!inUse) throw new Error("this tab sends nothing");
       videos.forEach((video, i) => {
         video.requestVideoFrameCallback(function presented() {
           const track = /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
-          if (inUse.signalingState === "closed" && track?.readyState === "live") back[i] = Date.now();
+          if (isLeft(inUse) && track?.readyState === "live" && track.enabled) back[i] = Date.now();
           else video.requestVideoFrameCallback(presented);
         });
       });

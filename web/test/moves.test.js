@@ -1,0 +1,126 @@
+// A connection that serves a second epoch, between a real Chromium and a real Firefox.
+
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium, firefox } from "./lib/browser.js";
+import { Cluster } from "./lib/cluster.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
+import { until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+const RESUME_WITHIN_MS = 3000;
+/** The first two spend the standbys that the join brought. */
+const FAULTS = 5;
+/** Well below the 15 s for which a quiet connection is kept. */
+const CLOSE_WITHIN_MS = 5000;
+
+/** Runs before a page's own code. Two browsers with full cameras fill three cores, and the times would then be the machine's. */
+function smallCamera() {
+  const { getUserMedia } = MediaDevices.prototype;
+  MediaDevices.prototype.getUserMedia = function (wanted) {
+    return getUserMedia.call(this, { ...wanted, video: wanted?.video && { width: 384, height: 216, frameRate: 10 } });
+  };
+}
+
+/**
+ * How many of a tab's connections send over the next second.
+ * @param {Tab} tab
+ */
+async function sending(tab) {
+  const read = () => tab.page.evaluate(() => Promise.all(/** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map(async (one) =>
+    [...(await one.getStats()).values()].reduce((total, each) => total + (each.type === "outbound-rtp" ? (each.packetsSent ?? 0) : 0), 0))));
+  const before = await read();
+  await sleep(1000);
+  return (await read()).filter((sent, i) => sent > before[i]).length;
+}
+
+test("one relay after another is paused, and no signalling gets through", async (t) => {
+  const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
+  const link = { name: "clean" };
+  const { id, members } = await cluster.room({ link }, { link });
+  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera])));
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
+  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  for (const member of members) for (const { url } of cluster.info.nodes) await member.stall(url);
+
+  for (let fault = 1; fault <= FAULTS; fault++) {
+    await until("a standby", () => cluster.api("GET", `rooms/${id}`), ({ standby }) => standby);
+    const { pid } = await cluster.node(id, "owner");
+    const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
+    const began = Date.now();
+    process.kill(pid, "SIGSTOP");
+    const times = await Promise.all(pictures.map(async (back) => (await back()) - began)).finally(() => process.kill(pid, "SIGCONT"));
+    await Promise.all(tabs.map((tab) => tab.plays(1)));
+    t.diagnostic(`fault ${fault}: picture back after ${times.join(" and ")} ms`);
+    assert.ok(Math.max(...times) <= RESUME_WITHIN_MS, `after fault ${fault}, the picture was back after ${times.join(" and ")} ms`);
+    assert.deepEqual(await Promise.all(tabs.map(sending)), [1, 1], "only the owner gets packets");
+  }
+  for (const tab of tabs) assert.deepEqual(await tab.connections(), ["connected", "connected", "connected"]);
+  await closeWithoutErrors(tabs);
+});
+
+/**
+ * Runs in a page, and joins through TURN. From `stall()` on, no socket brings anything.
+ * @param {{urls: string[], token: string}} member
+ */
+async function joinThroughTurn({ urls, token }) {
+  let stalled = false;
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...args) {
+      super(...args);
+      this.addEventListener("message", (event) => stalled && event.stopImmediatePropagation());
+    }
+  };
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  await lesson.setMicrophone(true);
+  await lesson.join({ url: urls, token, forceTurn: true });
+  Object.assign(window, { lesson, stall: () => (stalled = true) });
+}
+
+test("a member on TURN follows three moves, though no signalling gets through", knownBug("moves-in-a-row"), async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { id, members: [partner, { urls, token }] } = await cluster.room({}, {});
+  const [other, tab] = [await Tab.join(browser, cluster.info.api, partner), await Tab.open(browser, `${cluster.info.api}/operator`)];
+  await tab.page.evaluate(joinThroughTurn, { urls, token });
+  await Promise.all([other.isWarm(), tab.isWarm()]);
+  await tab.page.evaluate("stall()");
+
+  for (let fault = 1; fault <= 3; fault++) {
+    const owner = await cluster.node(id, "owner");
+    const before = new Map((await tab.stats("inbound-rtp", "audio")).map(({ ssrc, packetsReceived }) => [ssrc, packetsReceived]));
+    const hears = async () => ![owner.id, null].includes(await tab.page.evaluate(() => Reflect.get(window, "lesson").relay ?? null))
+      && (await tab.stats("inbound-rtp", "audio")).some(({ ssrc, packetsReceived }) => packetsReceived > (before.get(ssrc) ?? 0) + 10);
+    process.kill(owner.pid, "SIGSTOP");
+    await until(`sound after fault ${fault}`, hears, Boolean, RESUME_WITHIN_MS).finally(() => process.kill(owner.pid, "SIGCONT"));
+    await other.isWarm();
+  }
+});
+
+test("a former owner that has not heard of the move loses its connections, and is warm again once it has", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "brightrelay-"));
+  const starting = Cluster.startForFaults({ directory, seed: 0 });
+  t.after(() => starting.then((cluster) => cluster.stop(), () => {}).then(() => rm(directory, { recursive: true, force: true })));
+  const [cluster, ...browsers] = await Promise.all([starting, browserFor(t, chromium()), browserFor(t, firefox())]);
+  const { id, members } = await cluster.room({}, {});
+  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera])));
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
+  await Promise.all(tabs.map((tab) => tab.isWarm()));
+
+  const owner = await cluster.node(id, "owner");
+  const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
+  await cluster.rig("/fault", { kind: "cut-cluster", node: owner.id });
+  await Promise.all(pictures.map((back) => back()));
+  const moved = Date.now();
+  await Promise.all(tabs.map((tab) => until("the first connection to close", () => tab.connections(), ([first]) => first === "closed", CLOSE_WITHIN_MS)));
+  t.diagnostic(`closed ${Date.now() - moved} ms after the picture was back`);
+  await cluster.rig("/heal");
+  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
+  await closeWithoutErrors(tabs);
+});
