@@ -7,9 +7,9 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
@@ -179,7 +179,6 @@ func (c *Cluster) hasUnreadableEntry(ctx context.Context, relay string) bool {
 func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, listenFor)
 	defer cancel()
-	ways, ctx := errgroup.WithContext(ctx)
 	signs := map[string]func() bool{
 		"it answers heartbeats":           func() bool { return c.answersPeers(ctx, relay.Name) },
 		"its member of the store answers": func() bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
@@ -187,15 +186,20 @@ func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsU
 	for _, url := range []string{relay.URL, backupsURL} {
 		signs["it answers at "+url] = func() bool { return answersClients(ctx, relay.Name, url) }
 	}
-	for sign, heard := range signs {
-		ways.Go(func() error {
-			if heard() {
-				return api.RelayAlive(sign)
+	var ways sync.WaitGroup
+	names := slices.Sorted(maps.Keys(signs))
+	for i, name := range names {
+		ways.Go(func() {
+			if !signs[name]() {
+				names[i] = ""
 			}
-			return nil
 		})
 	}
-	return ways.Wait()
+	ways.Wait()
+	if heard := slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(heard) > 0 {
+		return api.RelayAlive(strings.Join(heard, ", and "))
+	}
+	return nil
 }
 
 // answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.

@@ -12,6 +12,6 @@
 
 **Test:** `TestARelayThatHasJustStoppedIsNotTakenForRunning` in `internal/node`.
 
-**Cost:** none.
+**Cost:** a refusal names every sign of life, so it may take the whole second of listening.
 
-**What failed:** the first fix waited 300 ms before it looked at heartbeats. Another sign of life then always came first, and `TestARelayThatCanStillBeHeardIsNotForgotten` failed.
+**What failed:** the first fix waited 300 ms before it looked at heartbeats. Another sign of life then always came first, and `TestARelayThatCanStillBeHeardIsNotForgotten` failed. Without that wait it passed on busy cores, and still failed on idle ones.
