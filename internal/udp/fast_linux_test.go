@@ -207,7 +207,7 @@ func TestRoutersReportOfANarrowPathBinds(t *testing.T) {
 			body := &icmp.RawBody{Data: append(binary.BigEndian.AppendUint32(nil, mtu), quoted...)}
 			network, report = "ip4:icmp", icmp.Message{Type: ipv4.ICMPTypeDestinationUnreachable, Code: fragmentationNeeded, Body: body}
 		}
-		c.far(func() error {
+		sendReport := func() error {
 			router, err := net.Dial(network, c.relay)
 			if err != nil {
 				return err
@@ -216,9 +216,13 @@ func TestRoutersReportOfANarrowPathBinds(t *testing.T) {
 			message, _ := report.Marshal(nil)
 			_, err = router.Write(message)
 			return err
-		})
+		}
 		fits := mtu - frame.Overhead(c.relayAddr.Addr())
-		c.await("a large packet goes in fragments", fits+1, false)
+		c.exchange("a large packet goes in fragments", c.clientConn, fits+1, &c.out.Stats.Fast, false, func(packet []byte) {
+			c.addDown(packet, 0)
+			c.relayConn.Send(c.out)
+			c.far(sendReport) // as a router does for each packet that is too large
+		})
 		c.await("one that fits stays fast", fits, true)
 	})
 }
