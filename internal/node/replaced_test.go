@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
@@ -15,14 +16,6 @@ func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {
 	same := []string{"--data-dir", t.TempDir(), "--peer-listen", freeAddress(t)}
 	n := s.start("first", same...)
 	tokens := makeRoom(t, n.api, "maths", "ann", "bob", "cy")
-	awaitEmpty := func() {
-		eventually(t, "empty the room", func(context.Context) error {
-			if clients := n.backUp(t).Rooms[0].Clients; len(clients) > 0 {
-				return fmt.Errorf("it has %v", clients)
-			}
-			return nil
-		})
-	}
 	laptops := map[string]protocol.Join{}
 	for member, token := range tokens {
 		join := joinAs(token)
@@ -32,7 +25,7 @@ func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {
 		_ = laptop.conn.CloseNow()
 		laptops[member] = join
 	}
-	awaitEmpty()
+	n.awaitEmpty(t)
 
 	_ = enter(t, n.url, joinAs(tokens["bob"])).conn.CloseNow() // a dial that was given up
 	for _, member := range []string{"ann", "cy"} {
@@ -41,7 +34,7 @@ func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {
 		phone.send(protocol.Message{Type: protocol.TypeLeave})
 	}
 	dial(t, n.url, laptops["cy"]).expectEnd(protocol.CodeReplaced)
-	awaitEmpty()
+	n.awaitEmpty(t)
 
 	n.stop()
 	s.clock = func() time.Time { return time.Now().Add(-20 * time.Second) }
@@ -49,4 +42,33 @@ func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {
 	dial(t, n.url, laptops["ann"]).expectEnd(protocol.CodeReplaced)
 	enter(t, n.url, laptops["bob"]).expectAlive()
 	enter(t, n.url, joinAs(tokens["ann"])).expectAlive()
+}
+
+func TestAnOlderClientThatHadNeverGotInStaysOut(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	token := makeRoom(t, n.api, "maths", "ann")["ann"]
+	phone := enter(t, n.url, joinAs(token))
+	phone.expectAlive()
+	phone.send(protocol.Message{Type: protocol.TypeLeave})
+	n.awaitEmpty(t)
+
+	laptop := joinAs(token)
+	laptop.Age = time.Hour
+	answer := dial(t, n.url, laptop).next(protocol.TypeWelcome)
+	knownbug.Expect(t, "replaced-device-returns", func(t testing.TB) {
+		if answer.Error == nil || answer.Error.Code != protocol.CodeReplaced {
+			t.Errorf("the older client got %+v", answer)
+		}
+	})
+}
+
+// awaitEmpty waits until the stored record of the only room lists no client.
+func (n *local) awaitEmpty(t *testing.T) {
+	eventually(t, "empty the room", func(context.Context) error {
+		if clients := n.backUp(t).Rooms[0].Clients; len(clients) > 0 {
+			return fmt.Errorf("it has %v", clients)
+		}
+		return nil
+	})
 }

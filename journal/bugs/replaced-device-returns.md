@@ -14,6 +14,6 @@
 
 **Cost:** one more write when a member joins whose earlier client went without a `leave` on its session. Other joins, and takeovers, cost none. About 60 bytes of the record for each absent client, of which six are kept for a member.
 
-**Limits:** where the order is not certain, the older client gets in as before. That is so if it had never been admitted, if no relay knew it to be a second older (as when all of the room's relays died, and the younger is the first to place the room again), or if the younger came and went on an owner of 4f52032 or earlier. Such an owner also ignores a mark.
+**Limits:** where the order is not certain, the older client gets in as before. That is so if it had never been admitted, if no relay knew it to be a second older (as when all of the room's relays died, and the younger is the first to place the room again), or if the younger came and went on an owner of 4f52032 or earlier. Such an owner also ignores a mark. `TestAnOlderClientThatHadNeverGotInStaysOut` in `internal/node` plays the first case, and is expected to fail.
 
 **What failed:** storing the time at which the youngest client began was considered. One fast clock would then lock a member out with a final error, and two clients that began close together could each be refused for the other.
