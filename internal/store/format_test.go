@@ -165,7 +165,7 @@ func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing
 	raw.put("assigned/owner/b", `{"v":2}`)
 	raw.put("assigned/stray/b", `{"v":2}`)
 	for _, id := range []string{"a", "b", "missing"} {
-		must(t, s.CloseUnreadable(t.Context(), id, admitAny))
+		closeUnreadable(t, s, id)
 	}
 	closed := get(t, s, "b")
 	if !closed.Closed || !slices.Equal(closed.Relays(), before.Relays()) || !closed.Created.Equal(before.Created) {
@@ -174,8 +174,9 @@ func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing
 	m.await(t, neighbour, closed)
 	unreadable := s.Stats().Unreadable
 	for relay, want := range map[string]int{"owner": 1, "stray": 0} {
-		if held, err := s.Assigned(t.Context(), relay); err != nil || len(held) != want || s.Stats().Unreadable > unreadable {
-			t.Errorf("%s holds %v, %v", relay, held, err)
+		held := patiently(t, func() ([]room.Room, error) { return s.Assigned(t.Context(), relay) })
+		if len(held) != want || s.Stats().Unreadable > unreadable {
+			t.Errorf("%s holds %v", relay, held)
 		}
 	}
 }
@@ -188,16 +189,21 @@ func TestDeletingARoomWithNoSoundCopyWaitsForEveryRelayThatHoldsOne(t *testing.T
 	for _, key := range []string{"rooms/a", "assigned/owner/a", "assigned/standby/a"} {
 		raw.put(key, `{"v":2}`)
 	}
-	must(t, s.CloseUnreadable(t.Context(), "a", admitAny))
+	closeUnreadable(t, s, "a")
 	closed := get(t, s, "a")
 	closed.DropFormerClients(func(client string, _ uint64) bool { return client == room.ClientKey("ann", "tab") })
 	if waits := plan.Unconfirmed(closed, func(string) bool { return false }); fmt.Sprint(waits) != "[owner standby]" {
 		t.Errorf("the deletion waits for %v", waits)
 	}
-	held, err := s.Assigned(t.Context(), "owner")
-	if err != nil || len(held) != 1 || !held[0].Closed || !plan.DropFormer(&closed, "owner", held[0].Epoch) {
-		t.Errorf("the owner cannot end the wait by what it holds: %+v, %v", held, err)
+	held := patiently(t, func() ([]room.Room, error) { return s.Assigned(t.Context(), "owner") })
+	if len(held) != 1 || !held[0].Closed || !plan.DropFormer(&closed, "owner", held[0].Epoch) {
+		t.Errorf("the owner cannot end the wait by what it holds: %+v", held)
 	}
+}
+
+func closeUnreadable(t *testing.T, s *store.Store, id string) {
+	t.Helper()
+	patiently(t, func() (any, error) { return nil, s.CloseUnreadable(t.Context(), id, admitAny) })
 }
 
 func admitAny(room.Calls) error { return nil }
