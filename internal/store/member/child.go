@@ -54,6 +54,8 @@ type orders struct {
 	Config
 	// Reached is how far an earlier child of the same parent had got, or zero.
 	Reached progress
+	// Unlocked says why the parent could not lock the directory, if so. The child then only reads it.
+	Unlocked string
 }
 
 // report is one line of a member's standard output: its state, its last words, or a log record.

@@ -144,7 +144,7 @@ func checkSpace(dir string) error {
 
 // inspectDisk counts a disk that cannot be read as one with nothing on it.
 func (m *server) inspectDisk() (diskState, error) {
-	dir := dataDir(m.config.Dir)
+	dir := currentDir(m.config.Dir)
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return diskState{}, nil
 	}

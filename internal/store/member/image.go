@@ -59,7 +59,7 @@ type image struct {
 
 // openImage needs the disk lock.
 func (m *server) openImage(ctx context.Context, live bool) (image, error) {
-	etcd, dir := m.etcd.Load(), dataDir(m.config.Dir)
+	etcd, dir := m.etcd.Load(), currentDir(m.config.Dir)
 	if etcd == nil {
 		if live {
 			return image{}, errors.New("this member is not running")

@@ -21,7 +21,7 @@ func (m *server) stopped() (diskState, error) {
 	last := &m.inspection
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if files := filesUnder(dataDir(m.config.Dir)); last.files == nil || !maps.EqualFunc(files, last.files, isUntouched) {
+	if files := filesUnder(currentDir(m.config.Dir)); last.files == nil || !maps.EqualFunc(files, last.files, isUntouched) {
 		found, err := m.inspectDisk()
 		if err != nil {
 			return diskState{}, err
@@ -38,6 +38,13 @@ func (i *inspection) checkAgainst(disk stoppedDisk, err error) {
 	if err != nil || disk.log.diskState().Last != i.found.Last {
 		i.files = nil
 	}
+}
+
+// forget has the next answer rest on a whole check.
+func (i *inspection) forget() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.files = nil
 }
 
 // filesUnder leaves out what cannot be listed, which the check cannot read either.

@@ -68,7 +68,7 @@ type State struct {
 type Member struct {
 	log    *slog.Logger
 	socket *os.File
-	lock   *fileutil.LockedFile
+	lock   *fileutil.LockedFile // nil until the disk has taken it
 	// suspects are on their way to the child.
 	suspects chan string
 
@@ -87,30 +87,38 @@ func Start(c Config, listener net.Listener, log *slog.Logger, onRefusal func(err
 	if !ok {
 		return nil, fmt.Errorf("a store member needs a TCP listener, not %T", listener)
 	}
-	lock, err := lockDir(c.Dir)
+	socket, err := tcp.File()
 	if err != nil {
 		return nil, err
 	}
-	socket, err := tcp.File()
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+	lock, unlocked := lockAtStart(c)
+	if unlocked != nil && (len(c.Members) == 1 || !isDiskFault(unlocked)) {
+		return nil, errors.Join(unlocked, socket.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Member{log: log, socket: socket, lock: lock, state: State{Waiting: "starting"}, stop: stop, done: make(chan struct{})}
 	m.suspects = make(chan string, len(c.Members))
 	go func() {
 		defer close(m.done)
-		if err := m.keepRunning(ctx, c); err != nil {
+		var err error
+		if unlocked != nil {
+			err = m.showDiskUntilLocked(ctx, c, unlocked)
+		}
+		if err == nil {
+			err = m.keepRunning(ctx, orders{Config: c})
+		}
+		if err != nil && ctx.Err() == nil {
 			onRefusal(err)
 		}
 	}()
 	return m, nil
 }
 
-func (m *Member) keepRunning(ctx context.Context, c Config) error {
+func (m *Member) keepRunning(ctx context.Context, o orders) error {
 	for pause := minRestartPause; ; pause = min(2*pause, maxRestartPause) {
 		began := time.Now()
-		err := m.runChild(ctx, orders{Config: c, Reached: m.State().Reached})
+		o.Reached = m.State().Reached
+		err := m.runChild(ctx, o)
 		m.update(func(s *State) {
 			*s = State{Waiting: fmt.Sprint("it stopped: ", err), Reached: s.Reached, Restarts: s.Restarts}
 		})
@@ -139,8 +147,10 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	runtime.LockOSThread() // the child dies with the thread that started it
 	defer runtime.UnlockOSThread()
 	child := command(ctx, memberRole)
-	child.ExtraFiles = []*os.File{m.socket, m.lock.File} // so the directory stays locked until both have ended
-	child.Stderr = logqueue.Stderr()                     // for the trace of a crash
+	if child.ExtraFiles = []*os.File{m.socket}; m.lock != nil {
+		child.ExtraFiles = append(child.ExtraFiles, m.lock.File) // so the directory stays locked until both have ended
+	}
+	child.Stderr = logqueue.Stderr() // for the trace of a crash
 	input, inputErr := child.StdinPipe()
 	output, outputErr := child.StdoutPipe()
 	child.Cancel, child.WaitDelay = func() error { return input.Close() }, stopWithin
@@ -242,5 +252,7 @@ func (m *Member) Ready() error {
 func (m *Member) Stop() {
 	m.stop()
 	<-m.done
-	_, _ = m.socket.Close(), m.lock.Close()
+	if _ = m.socket.Close(); m.lock != nil {
+		_ = m.lock.Close()
+	}
 }

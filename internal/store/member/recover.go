@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/durable"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -24,8 +23,6 @@ import (
 
 const (
 	surveyPause = 50 * time.Millisecond
-	// diskPause is between tries on a full disk. The member answers surveys meanwhile, since the others may need that to start.
-	diskPause = time.Second
 	// waitLogInterval repeats the reason for a wait, which may need an operator.
 	waitLogInterval = 5 * time.Second
 )
@@ -36,13 +33,8 @@ var errBadCopy = errors.New("the copy of the database")
 
 // recoverAndStart starts etcd once its directory holds every acknowledged write.
 func (m *server) recoverAndStart(ctx context.Context) error {
-	warning := rate.Sometimes{Interval: waitLogInterval}
-	for err := checkSpace(m.config.Dir); err != nil; err = checkSpace(m.config.Dir) {
-		m.waiting.Store(new("its disk: " + err.Error()))
-		warning.Do(func() { m.log.Error("store member cannot write", "dir", m.config.Dir, "error", err) })
-		if !wait.Sleep(ctx, diskPause) {
-			return ctx.Err()
-		}
+	if err := m.awaitWritable(ctx); err != nil {
+		return err
 	}
 	if len(m.config.Members) == 1 {
 		return m.startAlone()
@@ -172,8 +164,18 @@ func (m *server) setAsideIfForeign(disk diskState, to identity) error {
 	if disk.Store.isLaterThan(to) {
 		aside = filepath.Join(m.config.Dir, "later")
 	}
+	aside = unusedName(aside)
 	m.log.Warn("this disk is of another store than the one that runs, and is set aside", "dir", aside)
-	return errors.Join(os.RemoveAll(aside), os.Rename(dataDir(m.config.Dir), aside))
+	return os.Rename(dataDir(m.config.Dir), aside)
+}
+
+// unusedName adds a number to a path that is taken.
+func unusedName(path string) string {
+	for name, n := path, 2; ; name, n = fmt.Sprint(path, ".", n), n+1 {
+		if _, err := os.Lstat(name); err != nil {
+			return name
+		}
+	}
 }
 
 // awaitOtherStore returns once the other members have settled on a store that is not this one's. So ends
@@ -195,10 +197,18 @@ func (m *server) awaitOtherStore(ctx context.Context, etcd *running) error {
 func (m *server) stagingDir() string { return filepath.Join(m.config.Dir, "staging") }
 func stagedDir(dir string) string    { return filepath.Join(dir, "staged") }
 
+// currentDir holds the member's state. A start that was cut short leaves its checked copy in stagedDir.
+func currentDir(dir string) string {
+	if _, err := os.Stat(stagedDir(dir)); err == nil {
+		return stagedDir(dir)
+	}
+	return dataDir(dir)
+}
+
 // finishReplacing moves a staged state into place. It is safe to interrupt.
 func (m *server) finishReplacing() error {
-	if _, err := os.Stat(stagedDir(m.config.Dir)); err != nil {
-		return nil //nolint:nilerr // nothing is staged
+	if currentDir(m.config.Dir) != stagedDir(m.config.Dir) {
+		return nil
 	}
 	if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
 		return err
@@ -254,7 +264,7 @@ func (m *server) stage(ctx context.Context, d decision, surveyed diskState) (err
 func (m *server) download(ctx context.Context, d decision, database string) (*raftLog, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	path, patience := imagePath, time.Minute // a stopped donor checks its disk first
+	path, patience := imagePath, m.donorPatience
 	if d.live {
 		path, patience = imagePath+"?live", barrierTimeout+stallTimeout
 	}
@@ -262,6 +272,9 @@ func (m *server) download(ctx context.Context, d decision, database string) (*ra
 	defer stall.Stop()
 	body, err := m.call(ctx, http.MethodPost, d.donor, path)
 	if err != nil {
+		if !d.live && ctx.Err() != nil {
+			m.donorPatience *= 2
+		}
 		return nil, err
 	}
 	defer body.Close()

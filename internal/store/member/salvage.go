@@ -18,10 +18,7 @@ import (
 // changing the disk. It counts the whole log as committed: a follower learns only
 // afterwards that a write was acknowledged. It names every record that fails its checksum, old ones too.
 func Salvage(ctx context.Context, dir string, reads *pb.TxnRequest) (_ *pb.TxnResponse, badKeys []string, _ error) {
-	source := stagedDir(dir) // a start that was cut short leaves its checked copy there
-	if _, err := os.Stat(source); err != nil {
-		source = dataDir(dir)
-	}
+	source := currentDir(dir)
 	if _, err := os.Stat(source); err != nil {
 		return nil, nil, fmt.Errorf("%s holds no store: %w", dir, err)
 	}

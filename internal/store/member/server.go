@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +38,9 @@ type server struct {
 	inspection inspection
 	etcd       atomic.Pointer[running]
 	waiting    atomic.Pointer[string]
+
+	// donorPatience is how long a stopped donor may check its disk before it sends a copy. It doubles whenever it runs out.
+	donorPatience time.Duration
 }
 
 // running is a started etcd.
@@ -51,7 +53,7 @@ type running struct {
 	refused  atomic.Bool               // another member could not use its copy, or its log
 }
 
-// newServer answers its peers from now on, and clients once it has caught up.
+// newServer answers its peers from now on, and clients once it has caught up. It writes nothing.
 func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, error) {
 	keys, err := pki.LoadCertificates(o.KeysDir)
 	if err != nil {
@@ -59,11 +61,8 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	}
 	m := &server{
 		config: o, keys: keys, clock: time.Now, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
-		callers: make(chan string, 1),
-		peers:   &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
-	}
-	if err := errors.Join(m.finishReplacing(), os.RemoveAll(m.stagingDir())); err != nil {
-		return nil, err
+		callers: make(chan string, 1), donorPatience: time.Minute,
+		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
 	}
 	m.waiting.Store(new("starting"))
 	m.port = &http.Server{

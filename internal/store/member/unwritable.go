@@ -1,0 +1,125 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/wait"
+)
+
+// At a cold start the others must see this member's disk, which may be the best one. That takes only reads.
+// So a member whose disk is full, read-only or frozen answers surveys and gives copies while it waits.
+
+// diskPause is between tries on a disk that takes no writes.
+const diskPause = time.Second
+
+var errDiskHangs = errors.New("a write hangs")
+
+// isDiskFault tells what may pass from a wrong setting, and from a directory that is in use.
+func isDiskFault(err error) bool {
+	faults := []error{errDiskHangs, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO}
+	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
+}
+
+// lockAtStart gives up on a disk that hangs only where other members may be waiting.
+func lockAtStart(c Config) (*fileutil.LockedFile, error) {
+	if len(c.Members) == 1 {
+		return lockDir(c.Dir)
+	}
+	ctx, cancel := context.WithTimeoutCause(context.Background(), 2*releasedWithin, errDiskHangs)
+	defer cancel()
+	return lockWithin(ctx, c.Dir)
+}
+
+// lockWithin returns when ctx ends, though a call on a frozen disk cannot be interrupted.
+func lockWithin(ctx context.Context, dir string) (*fileutil.LockedFile, error) {
+	locked, failed := make(chan *fileutil.LockedFile), make(chan error, 1)
+	go func() {
+		lock, err := lockDir(dir)
+		if err != nil {
+			failed <- err
+			return
+		}
+		select {
+		case locked <- lock:
+		case <-ctx.Done():
+			_ = lock.Close()
+		}
+	}()
+	select {
+	case lock := <-locked:
+		return lock, nil
+	case err := <-failed:
+		return nil, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("locking %s: %w", dir, context.Cause(ctx))
+	}
+}
+
+// showDiskUntilLocked runs a child that only reads, and ends it once the directory is this node's.
+func (m *Member) showDiskUntilLocked(ctx context.Context, c Config, fault error) error {
+	ctx, stop := context.WithCancel(ctx)
+	reader, ended := orders{Config: c, Unlocked: fault.Error()}, make(chan error)
+	go func() {
+		err := m.keepRunning(ctx, reader)
+		stop()
+		ended <- err
+	}()
+	var lock *fileutil.LockedFile
+	for isDiskFault(fault) && wait.Sleep(ctx, diskPause) {
+		lock, fault = lockWithin(ctx, c.Dir)
+	}
+	stop()
+	refusal := <-ended
+	m.lock = lock
+	return errors.Join(refusal, fault)
+}
+
+// awaitWritable makes the child's first writes.
+func (m *server) awaitWritable(ctx context.Context) error {
+	m.waiting.Store(new("trying a write to its disk"))
+	defer m.waiting.Store(new("starting"))
+	warning := rate.Sometimes{Interval: waitLogInterval}
+	for began := time.Now(); ; {
+		err := m.prepareDisk()
+		if err == nil {
+			if time.Since(began) >= diskPause {
+				m.inspection.forget() // a failing disk loses data without changing a file's date
+			}
+			return nil
+		}
+		m.waiting.Store(new("its disk: " + err.Error()))
+		warning.Do(func() { m.log.Error("store member cannot write", "dir", m.config.Dir, "error", err) })
+		if !wait.Sleep(ctx, diskPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// prepareDisk clears up after a start that was cut short, and then looks for space.
+func (m *server) prepareDisk() error {
+	if m.config.Unlocked != "" {
+		return errors.New(m.config.Unlocked)
+	}
+	// On a frozen disk this hangs, and so it comes before the lock, which would keep surveys waiting.
+	if err := os.RemoveAll(m.stagingDir()); err != nil {
+		return err
+	}
+	if currentDir(m.config.Dir) == stagedDir(m.config.Dir) {
+		m.disk.Lock()
+		err := m.finishReplacing()
+		m.disk.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return checkSpace(m.config.Dir)
+}
