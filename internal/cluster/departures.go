@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -133,8 +134,24 @@ func (c *Cluster) storeDepartures(ctx context.Context) {
 			for _, d := range ripe[result.ID] {
 				c.departures.settle(d, result)
 			}
+			// What still matters is a word on the owner's own list.
+			if result.Err == nil && slices.ContainsFunc(ripe[result.ID], func(d room.Departure) bool { return d.Matters(result.Room) }) {
+				go c.releaseIfOrphaned(ctx, result.Room)
+			}
 		}
 	})
+}
+
+// releaseIfOrphaned lets a word count where no standby is left to take over. A join would release
+// the room too, but none is let in to one that is deleted, or by a member who is removed.
+func (c *Cluster) releaseIfOrphaned(ctx context.Context, orphan room.Room) {
+	if !c.orphaned(ctx, orphan) {
+		return
+	}
+	c.count("orphans_claimed", 1)
+	if _, err := c.config.Store.Update(ctx, orphan.ID, func(r *room.Room) error { plan.ReleaseOrphan(r, orphan); return nil }); err != nil {
+		c.count("writes_failed", 1) // the word is tried again
+	}
 }
 
 // awaitDepartures keeps a relay that is stopping from taking a client's word with it.

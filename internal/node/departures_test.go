@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/signal"
 )
@@ -60,6 +62,30 @@ func TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALeaveCountsForARoomThatIsDeletedAsAllItsRelaysDie(t *testing.T) {
+	t.Parallel()
+	l := startLessonOn(t, 6, true)
+	for _, relay := range l.cluster.Nodes[3:] {
+		relay.Kill()
+	}
+	survivor := l.cluster.Nodes[0]
+	remove := func(ctx context.Context) error { return survivor.API().DeleteRoom(ctx, "maths") }
+	isPending := func(ctx context.Context) error {
+		if err := remove(ctx); api.CodeOf(err) != api.CodePending {
+			return fmt.Errorf("the deletion got %v, and is not pending", err) //nolint:errorlint // it may be nil
+		}
+		return nil
+	}
+	eventually(t, "store the deletion", isPending)
+	for _, join := range l.joins {
+		eventually(t, "wait for a client", isPending)
+		refused := dial(t, survivor.URL, join)
+		refused.expectEnd(protocol.CodeNoRoom)
+		refused.send(protocol.Message{Type: protocol.TypeLeave})
+	}
+	eventually(t, "acknowledge", remove)
 }
 
 func TestALeaveWithAnExpiredTokenCountsForATakeoverThatComesLater(t *testing.T) {
