@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -60,5 +61,33 @@ func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
 	must(t, backupFile[room.Room]{Version: backupVersion}.write(path))
 	if _, unreadable, err := readBackup(path); unreadable != nil || err != nil {
 		t.Errorf("a backup of no rooms: %v, %v", unreadable, err)
+	}
+}
+
+func TestMisspeltMembersAreNamedAndOtherUnknownFieldsPass(t *testing.T) {
+	path, lesson := filepath.Join(t.TempDir(), "rooms.json"), room.New("maths", time.Now())
+	lesson.Members = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "a"}}
+	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: []room.Room{lesson}}.write(path))
+	clean, err := os.ReadFile(path)
+	must(t, err)
+	for _, edit := range []struct{ members, named, kept string }{
+		{`"memebrs":`, `under "memebrs"`, ""},
+		{`"pupils":`, `under "pupils"`, ""},
+		{`"members":[],"invited":`, "", `"invited"`},
+		{`"boards":[{"id":"b"}],"members":`, "", `"boards"`},
+		{`"boards":[{"id":"b"}],"notes":[`, "", `"boards"`},
+	} {
+		text := strings.Replace(string(clean), `"members":`, edit.members, 1)
+		if strings.HasSuffix(edit.members, "[") { // a list of lists, in a room with no members
+			text = strings.Replace(text, `"a"}]`, `"a"}]]`, 1)
+		}
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		saved, unreadable, err := readBackup(path)
+		must(t, err)
+		rooms, err := json.Marshal(saved.Rooms)
+		must(t, err)
+		if (unreadable != nil) != (edit.named != "") || !strings.Contains(fmt.Sprint(unreadable), edit.named) || !strings.Contains(string(rooms), edit.kept) {
+			t.Errorf("with %s: %s, %v", edit.members, rooms, unreadable)
+		}
 	}
 }

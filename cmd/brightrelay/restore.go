@@ -145,6 +145,9 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 		var r room.Room
 		err := json.Unmarshal(record, &r)
 		err = cmp.Or(err, needFields(record, "ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
+		if err == nil && len(r.Members) == 0 {
+			err = checkEmpty(record)
+		}
 		if first, twice := firsts[r.ID]; err == nil && twice && !bytes.Equal(first, record) {
 			err = errors.New("an earlier room has the same ID")
 		}
@@ -157,6 +160,22 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 		}
 	}
 	return sound, errors.Join(problems...), nil
+}
+
+// checkEmpty finds the members of a room that seems to have none. An empty room is written without
+// the field, and a later release may add any other, so a misspelt one shows only by what it holds.
+func checkEmpty(record []byte) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(record, &fields); err != nil || fields["members"] != nil {
+		return err
+	}
+	for name, value := range fields {
+		var members []room.Member
+		if json.Unmarshal(value, &members) == nil && len(members) > 0 && members[0].ID != "" && members[0].Role != "" && members[0].Incarnation != "" {
+			return fmt.Errorf(`it has no "members", and lists some under %q: correct that name, or add "members": [] if the room is empty`, name)
+		}
+	}
+	return nil
 }
 
 // needFields tells a field that was left out or misspelt from one that is zero.

@@ -1,6 +1,6 @@
 # A slip in an edited backup was restored without a word
 
-**State:** fixed, except for a misspelt `members`.
+**State:** fixed.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -8,10 +8,10 @@
 
 **Cause:** the decoder takes a missing field for zero, and a node keeps the first room of an ID.
 
-**Fix:** the command needs the three fields that every release writes, and names a second, different room of one ID. It restores the others, and fails.
+**Fix:** the command needs the three fields that every release writes, and names a second, different room of one ID. It also names a room that has no `members`, and a list of members under another name. It restores the others, and fails.
 
-**Test:** `TestASlipInAnEditedBackupIsNamed` in `cmd/brightrelay`.
+**Test:** `TestASlipInAnEditedBackupIsNamed` and `TestMisspeltMembersAreNamedAndOtherUnknownFieldsPass` in `cmd/brightrelay`.
 
-**Cost:** the command decodes each room once more.
+**Cost:** the command decodes each room once more. If a later release adds a second list of members, this command restores an empty room that has one only once `"members": []` is added.
 
-**What failed:** a room with no members is written without the field, and a later release may add any other. So a misspelt `members` is a valid backup of an empty room.
+**What failed:** needing `members`, or refusing unknown fields. An empty room is written without it, and a later release may add any other. So the slip shows only by what the field holds.
