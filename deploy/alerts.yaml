@@ -50,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Lessons cannot start, because no relay has capacity.
+      - alert: EveryRelayDraining
+        expr: min(brightrelay_draining) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Lessons cannot start, because every relay is drained or unfit.
       - alert: RoomsKeepMoving
         expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint|deaf|starved)"}[2m])) > 0.1
         for: 10m

@@ -42,6 +42,19 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: New rooms will soon be refused. Add relays.}
 
+  - name: the last relay is drained
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_draining{instance="a"}', values: 1x20}
+      - {series: 'brightrelay_draining{instance="b"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: EveryRelayDraining, exp_alerts: []}
+      - eval_time: 12m
+        alertname: EveryRelayDraining
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Lessons cannot start, because every relay is drained or unfit."}
+
   - name: changes wait for a relay
     interval: 1m
     input_series:

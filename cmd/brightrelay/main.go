@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"syscall"
 
@@ -40,6 +41,7 @@ func main() {
 func options() []kong.Option {
 	build, _ := debug.ReadBuildInfo() // every module build has it
 	return append(decimalNumbers(),
+		kong.KindMapper(reflect.Bool, switchMapper{}),
 		kong.Vars{"version": build.Main.Version},
 		kong.Name("brightrelay"),
 		kong.Description("A WebRTC media relay cluster for live tutoring."),

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -46,12 +48,21 @@ func (m membersRemove) Run(parent *membersCommand) error {
 
 type membersToken struct {
 	memberArgs
-	TTL time.Duration `help:"How long the token lasts. The default is 6h."`
+	TTL *time.Duration `help:"How long the token lasts. The default is 6h."`
+}
+
+// Validate is kong's hook. The client would take zero for the default.
+func (m membersToken) Validate() error {
+	if m.TTL != nil && *m.TTL <= 0 {
+		return errors.New("--ttl must be above zero")
+	}
+	return nil
 }
 
 func (m membersToken) Run(parent *membersCommand) error {
+	ttl := *cmp.Or(m.TTL, new(time.Duration))
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Token, error) {
-		return c.Token(ctx, m.Room, m.Member, m.TTL)
+		return c.Token(ctx, m.Room, m.Member, ttl)
 	}, func(w io.Writer, t api.Token) {
 		fmt.Fprintf(w, "token\t%s\nexpires\t%s\n", t.Token, t.Expires.Format(time.RFC3339))
 		if len(t.URLs) > 0 {

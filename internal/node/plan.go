@@ -41,9 +41,20 @@ func wrong(key, format string, args ...any) error {
 	return fmt.Errorf("--%s: %w", key, fmt.Errorf(format, args...))
 }
 
+// off is the manual's word for the default of a feature that takes a value.
+const off = "off"
+
 func newPlan(ctx context.Context, s Settings, lookUp resolver) (*plan, error) {
 	for _, list := range []*[]string{&s.MediaAdvertise, &s.FastPath, &s.StoreMembers, &s.StoreEndpoints} {
 		*list = trimmed(*list)
+	}
+	if slices.Equal(s.FastPath, []string{off}) {
+		s.FastPath = nil
+	}
+	for _, address := range []*string{&s.TURNListen, &s.TURNTLSListen} {
+		if *address == off {
+			*address = ""
+		}
 	}
 	p := &plan{Settings: s, lookUp: lookUp}
 	if err := cmp.Or(p.checkValues(), p.planHTTP()); err != nil {
