@@ -29,7 +29,7 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 		}
 		if now > warnAt {
 			warnAt = now + warnOfClockEvery
-			c.config.Log.Warn("waiting for another node to confirm the time; check this clock, the other nodes and their peer ports",
+			c.config.Log.Warn("waiting for another node to confirm the time; check this clock, the other nodes, their peer ports, and that all have the same cluster.key",
 				"hears_a_peer", !clock.Alone())
 		}
 		switch {

@@ -1,0 +1,17 @@
+# A node with another `cluster.key` blamed the store's quorum
+
+**State:** fixed, with [the other refusals that did so](refusals-blame-the-store.md).
+
+**Found by:** a model-run outside test of the operator's tools.
+
+**How it showed:** the node never joined, and its `/readyz` said that the store had no quorum.
+
+**Cause:** it hears no heartbeat, and so waits for a peer to confirm its clock. The refusal of a node that has not joined carried the store's words.
+
+**Fix:** `/readyz` says that the relay has not joined, as a run with such a key confirmed. The log's list of what to check now has the key.
+
+**Test:** `TestANodeThatIsStartingDoesNotBlameTheStore` in `internal/cluster`.
+
+**Cost:** none.
+
+**What failed:** nothing. The same test saw once that, beside a store of one, such a node gets ready after 10 s and carries lessons with no standby. That was not followed up.
