@@ -162,7 +162,7 @@ func FuzzParseSettings(f *testing.F) {
 
 func TestOffLeavesAFeatureOff(t *testing.T) {
 	path := fileWith(t, "fast-path: off\nturn-listen: off\nturn-tls-listen: off\n")
-	p := must(newPlan(t.Context(), must(parse("--name", "a", "--url", "http://127.0.0.1:1", "--keys", t.TempDir(), "--data-dir", t.TempDir(), "--config", path)), nil))
+	p := must(newPlan(t.Context(), must(parse("--name", "a", "--url", "http://127.0.0.1:1", "--keys", t.TempDir(), "--data-dir", t.TempDir(), "--config", path)), net.DefaultResolver.LookupNetIP))
 	if len(p.FastPath) > 0 || p.TURNListen != "" || p.TURNTLSListen != "" {
 		t.Errorf("the settings are %+v", p.Settings)
 	}

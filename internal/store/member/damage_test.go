@@ -74,7 +74,13 @@ func startThree(t *testing.T) []*server {
 	for name, listener := range listeners {
 		config := Config{Name: name, Members: addresses, Dir: t.TempDir(), KeysDir: keys.Dir, QuotaBytes: QuotaBytes}
 		m := must(newServer(orders{Config: config}, listener, slog.New(slog.DiscardHandler)))
-		go m.run(t.Context()) //nolint:errcheck // it shows as a member that is not ready
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			if m.run(ctx) != nil && m.etcd.Load() != nil { // one that never started shows as not ready
+				<-m.etcd.Load().StopNotify()
+			}
+			cancel() // or its next check would read a database that is closed
+		}()
 		t.Cleanup(func() { halt(m) })
 		members = append(members, m)
 	}

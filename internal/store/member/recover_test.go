@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,9 +36,10 @@ func TestADiskThatIsDamagedWhileItIsFullIsNotVouchedFor(t *testing.T) {
 	if err := os.Mkdir(probe, 0o700); err != nil { // so that it cannot write
 		t.Fatal(err)
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- m.recoverAndStart(t.Context()) }()
-	t.Cleanup(func() { <-ended })
+	var ended atomic.Bool
+	var starting sync.WaitGroup
+	starting.Go(func() { _ = m.recoverAndStart(t.Context()); ended.Store(true) })
+	t.Cleanup(starting.Wait)
 	eventually(t, "a wait for the disk", func() bool { return strings.HasPrefix(m.state().Waiting, "its disk") })
 	if answer := must(m.status()); !m.config.Reached.isOn(answer.diskState) {
 		t.Fatalf("the sound disk shows as %+v", answer)
@@ -47,7 +50,7 @@ func TestADiskThatIsDamagedWhileItIsFullIsNotVouchedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, "a wait for the other disks", func() bool {
-		if m.etcd.Load() != nil || len(ended) > 0 {
+		if m.etcd.Load() != nil || ended.Load() {
 			t.Fatal("etcd was started on the damaged disk")
 		}
 		return strings.Contains(m.state().Waiting, "to compare disks")
