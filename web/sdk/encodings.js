@@ -17,6 +17,8 @@ import { worker } from "./worker.js";
 const [ONE_SENT, BOTH_SENT] = [{ behindMs: 100, steadyMs: 0 }, { behindMs: 400, steadyMs: 500 }];
 /** An encoding whose frames are further apart has stopped in between. A hidden tab looks once a second. */
 const PAUSE_MS = 400;
+/** No buffer holds a frame for so long. A cover that has not shown by then may never do so. */
+const CATCH_UP_MS = 2000;
 
 /** Chooses what to play of one track's encodings. The relay may send the small one in place of the large at any time, and says nothing. */
 export class Encodings {
@@ -26,8 +28,8 @@ export class Encodings {
   covered;
   /** Whether to ask the relay for the small encoding beside the large one. */
   wantsCover = false;
-  /** The large encoding is taking over from the small one, and may be behind it. */
-  #behind = false;
+  /** Until when the large encoding, which is taking over from the small one, may be behind it. */
+  #behindUntil = 0;
   /** @type {Cover | CanvasCover | undefined} */
   #cover;
   /** When each had its latest frame, and since when it has moved. @type {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, at: number, since: number}[]} */
@@ -42,7 +44,7 @@ export class Encodings {
 
   /** Whether to keep the picture still, since the next would be an older one. */
   get catchingUp() {
-    return this.#behind && Boolean(this.#cover);
+    return performance.now() < this.#behindUntil && Boolean(this.#cover);
   }
 
   /** @param {MediaStreamTrack | null} track */
@@ -74,7 +76,7 @@ export class Encodings {
     const leavesSmall = this.wantsCover && played === small.receiver && this.receiver !== played && inPlay(small.track);
     if (leavesSmall && large.at - small.at <= BOTH_SENT.behindMs) {
       this.close();
-      this.#behind = true;
+      this.#behindUntil = performance.now() + CATCH_UP_MS;
     }
     // A cover outlasts the loss, since each change of the element's track costs a gap.
     if (!Maker) this.close();
@@ -83,7 +85,7 @@ export class Encodings {
     // It is taken up only from the large encoding, whose time it keeps. Until the relay has said how the clocks differ, it can show no other.
     const aligned = this.#cover?.offset !== undefined;
     this.covered = this.#cover?.showing && (this.receiver === large.receiver || (aligned && this.covered)) ? this.#cover.track : undefined;
-    this.#behind &&= !this.covered && this.receiver === large.receiver;
+    if (this.covered || this.receiver !== receivers[0]) this.#behindUntil = 0;
     // A cover holds the small frames itself, and can still use one that comes late.
     receivers.forEach((receiver, rank) => buffer(receiver, rank > 0 && aligned && this.covered ? null : bufferFor(this.#source, loss, pageMs)));
   }
@@ -91,7 +93,7 @@ export class Encodings {
   close() {
     this.#cover?.close();
     this.#cover = this.covered = undefined;
-    this.#behind = false;
+    this.#behindUntil = 0;
   }
 
   /**

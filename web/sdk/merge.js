@@ -19,8 +19,6 @@ export function merger({ now, wait }) {
   const NEW_CLOCK_MS = 10_000;
   /** A large frame takes up to this much longer than its twin to be encoded and sent. */
   const SLOWER_MS = 30;
-  /** No buffer holds a frame for so long. */
-  const CATCH_UP_MS = 2000;
   /** How many frames' transits are looked at. The quickest of even a few has met no loss. */
   const TRANSITS = { few: 3, some: 15, many: 90 };
 
@@ -127,7 +125,7 @@ export function merger({ now, wait }) {
      * @param {number} at
      */
     isPast(at) {
-      return shown.time + Math.min(...transits.large) - SLOWER_MS > at || now() > at + CATCH_UP_MS;
+      return shown.time + Math.min(...transits.large) - SLOWER_MS > at;
     },
 
     /**

@@ -151,6 +151,26 @@ test("on a lossy path, a large encoding that moves before the element has taken 
   }
 });
 
+test("a picture waits for the large encoding for two seconds at most, though the cover never shows", (t) => {
+  t.mock.getter(CanvasCover, "usable", () => true);
+  /** A page in which every call works, and no frame is ever shown. @type {any} */
+  const inert = new Proxy(function () {}, { get: (_, key) => (key === Symbol.toPrimitive ? () => 0 : inert), apply: () => inert, construct: () => inert });
+  Object.assign(globalThis, { document: inert, MediaStream: inert });
+  t.after(() => ["document", "MediaStream"].forEach((name) => Reflect.deleteProperty(globalThis, name)));
+  const [clock, encodings, latest] = [virtualClock(t), new Encodings("camera"), [0, 0]];
+  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({
+    track: Object.assign(new EventTarget(), { kind: "video" }),
+    getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: latest[rank] }] : []),
+  })));
+  let stillMs = 0;
+  for (clock.now = 100; clock.now < 10_000; clock.now += 100) {
+    latest.splice(0, 2, clock.now < 1000 ? 0 : clock.now, clock.now);
+    encodings.update(receivers, "large", { loss: 0.1 }, () => true);
+    if (encodings.catchingUp) stillMs += 100;
+  }
+  assert.ok(stillMs > 0 && stillMs <= 2000, `it stood still for ${stillMs} ms`);
+});
+
 test("the first picture to come is not withdrawn for being of the other encoding, and a later one is", () => {
   const latest = /** @type {number[]} */ ([]);
   const sources = (/** @type {number} */ rank) => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: latest[rank] }] : []);
