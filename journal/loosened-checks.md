@@ -77,3 +77,18 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | `sent()` in `web/test/choice.test.js` | It ignores video tracks with no label, so it would miss a canvas that is left on a Firefox sender. It now first asserts that real devices are seen. |
 | `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | For a while it counted one try. Now each page's first try is stored and answered `unavailable`, and the command's printed total is checked after that and the waits. |
 | The audit's `budget` | A device that a pending restore left behind has [its own bucket](bugs/two-buckets-in-a-rebuild.md). That is as strict as the promise. |
+
+## Tests that changed since 670185f
+
+Models that wrote none of these changes read them, and did not run them. Changes that are not listed here are as strict, or stricter.
+
+| Test | How it differs |
+| --- | --- |
+| `web/test/cover.test.js` | It [reads its clock by a majority of five rows](bugs/cover-test-misreads.md), so two wrong rows go unseen. It ignores frames while the element is paused. It is stricter on times that were never drawn, on page errors and on a tile that grows. |
+| `TestAFaultThatAllNodesShareMakesNoneUnfit` | It no longer has four different keys. That behaviour changed, and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` has it. |
+| `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons` | It must now pass. Its lessons start only once the relay is unfit. |
+| `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` | The refusal must no longer be final, which was [the bug](bugs/honest-seen-beside-bcdecc3.md). |
+| `TestALyingClientMovesARoomOnlyOnce` | It complains until the room has moved, in place of 20 times. |
+| `internal/node/leftout_test.go` | Calls are repeated on `unavailable`, as the manual asks of any caller. |
+
+Only their authors have read the changes to [the test of a narrow path](bugs/narrow-path-test-failed-once.md), to `format_test.go` and `member/damage_test.go` in `internal/store`, and to `web/test/lib`, which ignores Firefox's log line for a failed probe.
