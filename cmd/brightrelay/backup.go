@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -52,7 +53,7 @@ func (c *backupCommand) Run() error {
 	}
 	api.StampOrigin(found.Rooms, found.Origin)
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
-	if err := keepIfOfAnotherStore(path, backup.store()); err != nil {
+	if err := keepUnlessSuperseded(path, backup); err != nil {
 		return errors.Join(incomplete, err)
 	}
 	if err := backup.write(path); err != nil {
@@ -80,17 +81,36 @@ func (c *backupCommand) read() (all store.Backup, badKeys []string, err error) {
 	return all, badKeys, nil
 }
 
-// store is empty in a backup of an earlier release.
-func (b backupFile[Room]) store() string {
+// origin is empty if the command or the node was of an earlier release.
+func (b backupFile[Room]) origin() store.Origin {
 	if b.Origin == nil {
-		return ""
+		return store.Origin{}
 	}
-	return b.Origin.Store
+	return *b.Origin
 }
 
-// keepIfOfAnotherStore copies a backup that is about to be replaced. A store that was
+// roomMark tells a room from a later one with its ID. It takes any value, as a file may have been edited.
+type roomMark struct {
+	ID      any `json:"id"`
+	Created any `json:"created"`
+}
+
+// supersedes reports whether a backup is of a later state of the earlier one's store.
+// If neither names its store, a room that is gone may have been lost as well as deleted.
+func supersedes(backup backupFile[room.Room], earlier backupFile[roomMark]) bool {
+	if now, then := backup.origin(), earlier.origin(); now.Store != "" || then.Store != "" {
+		return now.Store == then.Store && now.Revision >= then.Revision
+	}
+	created := map[string]string{}
+	for _, r := range backup.Rooms {
+		created[r.ID] = r.Created.Format(time.RFC3339Nano)
+	}
+	return !slices.ContainsFunc(earlier.Rooms, func(r roomMark) bool { return created[fmt.Sprint(r.ID)] != fmt.Sprint(r.Created) })
+}
+
+// keepUnlessSuperseded copies a backup that is about to be replaced. A store that was
 // founded after a loss is empty, and this file may be all that is left of the one before.
-func keepIfOfAnotherStore(path, store string) error {
+func keepUnlessSuperseded(path string, backup backupFile[room.Room]) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return nil //nolint:nilerr // the write says what is wrong, if anything
 	}
@@ -98,12 +118,12 @@ func keepIfOfAnotherStore(path, store string) error {
 	if err != nil {
 		return err
 	}
-	var earlier backupFile[struct{}]
-	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || earlier.store() == store {
+	var earlier backupFile[roomMark]
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || supersedes(backup, earlier) {
 		return nil //nolint:nilerr // nothing could be restored from it
 	}
 	aside := path + earlier.Taken.UTC().Format(".20060102T150405.000Z")
-	fmt.Fprintf(os.Stderr, "%s may be of another store, so it is kept as %s\n", path, aside)
+	fmt.Fprintf(os.Stderr, "%s may be of another store, or of one that has gone back since, so it is kept as %s\n", path, aside)
 	return durable.WritePrivate(aside, data)
 }
 

@@ -15,3 +15,13 @@
 **Cost:** the old file is read, so it must be readable. One more file with people's names is left after each rebuild, and after the first backup over one of 4f52032 or earlier. The operator must restore that file, and not the latest.
 
 **What failed:** on paper, refusing to write. Periodic backups would then stop after every rebuild.
+
+## Nodes that name no store, and a store that has gone back
+
+**State:** fixed. A later model-run outside test replaced 300 rooms with none in two more ways: with a node of 4f52032 (3 of 3), since two unnamed stores compared equal, and with a store of one on an old disk image (2 of 2).
+
+**Fix:** the file is also kept if the store's revision is below the file's, or if neither names its store and one of the file's rooms is gone.
+
+**Test:** `TestABackupIsKeptUnlessTheNextIsKnownToFollowIt` in `cmd/brightrelay`.
+
+**Cost:** until the nodes are upgraded, each backup after a room was deleted or expired leaves one more file. A store that went back, and has since passed the file's revision, looks like one whose rooms were deleted.

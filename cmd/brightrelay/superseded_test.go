@@ -1,0 +1,37 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
+	captureOutput(t)
+	now := time.Now().UTC()
+	a, b, laterA := room.Room{ID: "a", Created: now}, room.Room{ID: "b", Created: now}, room.Room{ID: "a", Created: now.Add(time.Hour)}
+	at := func(revision int64) *store.Origin { return &store.Origin{Store: "same", Revision: revision} }
+	for name, c := range map[string]struct {
+		earlier, next *store.Origin
+		rooms         []room.Room
+		copies        int
+	}{
+		"unnamed, and empty":           {copies: 1},
+		"unnamed, with another room":   {rooms: []room.Room{b}, copies: 1},
+		"unnamed, with the room again": {rooms: []room.Room{laterA}, copies: 1},
+		"unnamed, with one more room":  {rooms: []room.Room{a, b}},
+		"gone back":                    {earlier: at(9), next: at(8), rooms: []room.Room{a}, copies: 1},
+		"unchanged":                    {earlier: at(9), next: at(9), rooms: []room.Room{a}},
+		"gone on":                      {earlier: at(9), next: at(10)},
+	} {
+		path := filepath.Join(t.TempDir(), "rooms.json")
+		must(t, backupFile[room.Room]{Version: backupVersion, Origin: c.earlier, Rooms: []room.Room{a}}.write(path))
+		must(t, keepUnlessSuperseded(path, backupFile[room.Room]{Origin: c.next, Rooms: c.rooms}))
+		if kept, _ := filepath.Glob(path + ".*"); len(kept) != c.copies {
+			t.Errorf("%s: it kept %v", name, kept)
+		}
+	}
+}
