@@ -40,3 +40,6 @@ func (s *Store) ProposeWithoutQuorum(ctx context.Context) {
 
 // PreferEndpoint sends the next call to that one first.
 func (s *Store) PreferEndpoint(i int32) { s.preferred.Store(i) }
+
+// Membership is the known list of an external etcd's members.
+func (s *Store) Membership() []uint64 { return *s.membership.Load() }

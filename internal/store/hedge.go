@@ -159,9 +159,11 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		case <-ctx.Done():
 			s.counters.unavailable.Add(1)
 			if lastRefusal != nil { // it may be a wrong address or certificate
-				s.warning.Do(func() { s.log.Warn("the store does not answer", "last_refusal", lastRefusal) })
+				s.warning.Do(func() {
+					s.log.Warn("the store does not answer", "reason", s.whyUnavailable(), "last_refusal", lastRefusal)
+				})
 			}
-			return none, ErrUnavailable
+			return none, s.whyUnavailable()
 		}
 	}
 	return none, ErrUnavailable

@@ -4,16 +4,25 @@ import (
 	"context"
 	"net"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // A member of an external etcd that is started with --force-new-cluster keeps its label, its cluster ID and its own ID,
 // and may have any revision. Only its list of members shows that it has left the others.
+
+// followEvery is shorter than it takes to replace a member.
+const followEvery = 500 * time.Millisecond
+
+const errOutsider UnavailableError = "the etcd member that answers lists other members than this node knew, as after --force-new-cluster: " +
+	"if that etcd is the right one, put its members in --store-endpoints and restart this node"
 
 // membership holds the IDs of an etcd's members, in order. It is empty for one that does not tell them.
 type membership []uint64
@@ -39,6 +48,45 @@ func (e *endpoint) askMembership(ctx context.Context, options ...grpc.CallOption
 	}
 	slices.Sort(ids)
 	return ids, err
+}
+
+// followMembership keeps the known list up to date while members are replaced, even once most endpoints are gone.
+// Afterwards, nothing tells the result from a member that was forced to run alone and given new fellows.
+func (s *Store) followMembership(ctx context.Context, e *endpoint) {
+	for wait.Sleep(ctx, followEvery) {
+		if known := s.membership.Load(); s.Identity() != "" && len(*known) > 0 {
+			if next := s.nextMembership(ctx, e, *known); next != nil {
+				s.membership.CompareAndSwap(known, &next)
+			}
+		}
+	}
+}
+
+// nextMembership returns an endpoint's list if that has come from the known one, and otherwise nil.
+func (s *Store) nextMembership(ctx context.Context, e *endpoint, known membership) membership {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if listed, err := e.askMembership(ctx); err != nil || slices.Equal(listed, known) || !listed.holdsMostOf(known) {
+		return nil
+	}
+	// A member that is cut off gives an old list. One that has just answered through the log does not.
+	floor := s.latest.Load()
+	answer, err := e.askLabel(ctx)
+	if err != nil || s.sourceOf(labelIn(answer), answer.Header) != s.identity.Load().source || answer.Header.Revision < floor {
+		return nil
+	}
+	if listed, err := e.askMembership(ctx); err == nil && listed.holdsMostOf(known) {
+		return listed
+	}
+	return nil
+}
+
+// whyUnavailable is the error of a call whose time has run out.
+func (s *Store) whyUnavailable() error {
+	if at := s.outsiderAt.Load(); at != nil && time.Since(*at) < CallTimeout {
+		return errOutsider
+	}
+	return ErrUnavailable
 }
 
 // speaker is the process that gave an answer. To leave its etcd, a member must restart, which ends the connection.
@@ -83,7 +131,11 @@ func (c vettedConn) Invoke(ctx context.Context, method string, request, reply an
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error()) // never final, as the call itself may have taken effect
 	}
-	if listed.LocalAddr != from.connection || !members.holdsMostOf(known) {
+	if !members.holdsMostOf(known) {
+		c.store.outsiderAt.Store(new(time.Now()))
+		return c.store.doubt()
+	}
+	if listed.LocalAddr != from.connection {
 		return c.store.doubt()
 	}
 	c.endpoint.vetted.Store(&vetting{from, members})

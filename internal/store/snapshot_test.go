@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -154,4 +156,31 @@ func TestANodeFollowsAnEtcdWhoseMembersAreAllReplaced(t *testing.T) {
 	put(t, s, "room", "", "")
 	restartAs(listing(4, 5, 6).serve(t, c))
 	patiently(t, func() (room.Room, error) { return s.Get(t.Context(), "room") })
+}
+
+func TestANodeFollowsMembersThatMoveOneByOneAndNamesOneThatIsForced(t *testing.T) {
+	t.Parallel()
+	c, stays, moved := storetest.NewCluster(t, 1), listing(1, 2, 3), listing(1, 2, 3)
+	first, restartAs := switchboard(t, stays.serve(t, c))
+	second := moved.serve(t, c)
+	third, _ := switchboard(t, second)
+	s := external(t, first, second, third)
+	storetest.AwaitReady(t, s)
+	put(t, s, "room", "", "")
+	moved.cut.Store(true) // they go on giving the old list
+	for _, members := range [][]uint64{{1, 2, 4}, {1, 4, 5}} {
+		stays.members.Store(&members)
+		eventually(t, "the new list", func() bool { return slices.Equal(s.Membership(), members) })
+	}
+	restartAs(listing(1, 4, 5).serve(t, c))
+	patiently(t, func() (room.Room, error) { return s.Get(t.Context(), "room") })
+
+	restartAs(listing(1).serve(t, c))
+	eventually(t, "the reason", func() bool {
+		err := s.Ready(t.Context())
+		if !errors.Is(err, store.ErrUnavailable) {
+			t.Fatalf("got %v", err)
+		}
+		return strings.Contains(err.Error(), "--force-new-cluster")
+	})
 }

@@ -76,7 +76,8 @@ type Store struct {
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
 	identity          atomic.Pointer[identity]
-	membership        atomic.Pointer[membership] // of an external etcd, as most endpoints last gave it
+	membership        atomic.Pointer[membership] // of an external etcd, as it was last known
+	outsiderAt        atomic.Pointer[time.Time]  // when an answer was last refused for its list of members
 	identified        chan struct{}              // closed once calls may begin
 	doubts            chan struct{}              // asks for another look at the identity
 	roster            string
@@ -130,6 +131,11 @@ func Open(c Config) (*Store, error) {
 	}
 	s.background.Go(func() { s.keepIdentified(ctx, c.HoldAlone) })
 	s.background.Go(func() { s.keepSweeping(ctx) })
+	if s.isExternal() {
+		for _, e := range s.endpoints {
+			s.background.Go(func() { s.followMembership(ctx, e) })
+		}
+	}
 	return s, nil
 }
 

@@ -165,7 +165,7 @@ func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision
 	}
 	response, err := s.transact(ctx, request)
 	if err != nil {
-		return 0, nil, ErrUnavailable
+		return 0, nil, s.whyUnavailable()
 	}
 	outcomes := make([]outcome, len(swaps))
 	written := func(kv *mvccpb.KeyValue) bool { return kv.GetModRevision() == revision }
@@ -212,7 +212,7 @@ func isOverdue(ctx context.Context) bool {
 
 func (s *Store) giveUp() error {
 	s.counters.unavailable.Add(1)
-	return ErrUnavailable
+	return s.whyUnavailable()
 }
 
 // fenceOp voids every write in flight that found the key missing. Each deletion needs it.
