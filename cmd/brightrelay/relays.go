@@ -49,10 +49,16 @@ func (r relaysUndrain) Run(parent *relaysCommand) error {
 
 type relaysForget struct{ relayArg }
 
+// Run makes one try. The operator's word is about the process that has ended by now, and a repeat could meet the next.
 func (r relaysForget) Run(parent *relaysCommand) error {
-	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+	parent.Admin.Wait = 0
+	err := order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
 		return c.ForgetRelay(ctx, r.Relay)
 	}, r.Relay+" is forgotten")
+	if code := api.CodeOf(err); code == api.CodeUnavailable || code == api.CodeBusy {
+		return fmt.Errorf("%w; make sure that %s is still off, and run this again", err, r.Relay)
+	}
+	return err
 }
 
 func printRelays(w io.Writer, list api.RelayList) {

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 )
@@ -18,5 +23,23 @@ func TestTheListOfRelaysShowsMembersThatAreOutOfTheStore(t *testing.T) {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("%q is not in\n%s", line, &table)
 		}
+	}
+}
+
+func TestTheCommandDoesNotRepeatAForget(t *testing.T) {
+	var tries atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
+		if r.Method != http.MethodDelete || tries.Add(1) > 1 {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodeUnavailable})
+	}))
+	defer node.Close()
+	err := relaysForget{relayArg{"n4"}}.Run(&relaysCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: time.Minute}})
+	if tries.Load() != 1 || api.CodeOf(err) != api.CodeUnavailable || !strings.Contains(err.Error(), "n4 is still off") {
+		t.Errorf("after %d tries: %v", tries.Load(), err)
 	}
 }

@@ -85,10 +85,28 @@ func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string)
 // Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless
 // it can still be heard. A relay that embeds a member stays one of the store's, and may be replaced later.
 func (c *Cluster) Forget(ctx context.Context, relay string) error {
+	meant := entryOf(ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return p.Relays() }), relay)
 	entries, err := c.config.Store.Relays(ctx)
-	if err != nil {
+	if err == nil {
+		meant = entryOf(entries, relay)
+	} else if !c.hasJoined() {
 		return err
 	}
+	first := c.forgets.begin(meant, c.now())
+	if err == nil && sameProcess(first, meant) != nil {
+		err = api.RelayAlive("it has started again after an earlier try to forget it")
+	}
+	if err == nil {
+		err = c.forgetProcess(ctx, meant)
+	}
+	if code := api.CodeOf(err); err == nil || code == api.CodeRelayAlive || code == api.CodeNotFound {
+		c.forgets.end(relay)
+	}
+	return err
+}
+
+func (c *Cluster) forgetProcess(ctx context.Context, entry store.Relay) error {
+	relay := entry.Name
 	rooms, err := c.config.Store.Assigned(ctx, relay)
 	if err != nil {
 		return err
@@ -97,7 +115,6 @@ func (c *Cluster) Forget(ctx context.Context, relay string) error {
 	if err != nil {
 		return err
 	}
-	entry := entryOf(entries, relay)
 	if entry.URL == "" && len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
 		return api.ErrNoRelay
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -41,23 +42,53 @@ func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {
 }
 
 // The node may be paused while it listens, for long enough that the relay returns, takes lessons and is cut off.
+// registerElder stores the entry of a process that has just started.
+func (s *site) registerElder(url string) {
+	entry := fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, time.Now().Format(time.RFC3339Nano))
+	const key = "brightrelay/relays/elder"
+	s.put(key, string(checksum.Add([]byte(key), entry)))
+}
+
 func TestARelayThatStartsAgainDuringAForgetIsStillAwaited(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	n := s.start("first")
-	register := func(url string) {
-		entry := fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, time.Now().Format(time.RFC3339Nano))
-		const key = "brightrelay/relays/elder"
-		s.put(key, string(checksum.Add([]byte(key), entry)))
-	}
 	// The node's call comes just when it listens, and the answer does not name the relay.
-	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { register("http://" + r.Host) }))
+	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { s.registerElder("http://" + r.Host) }))
 	defer stranger.Close()
 	page := carriedBy("elder", "maths", nil)
 	page.NoWait = true
 	expectAnswer(t, n.restore(t, page), api.CodePending, "elder")
-	register(stranger.URL)
+	s.registerElder(stranger.URL)
 
 	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again")
 	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
+}
+
+func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	// The caller gives up just when the node listens.
+	firstTry, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		giveUp()
+		<-r.Context().Done()
+	}))
+	defer stranger.Close()
+	page := carriedBy("elder", "maths", nil)
+	page.NoWait = true
+	expectAnswer(t, n.restore(t, page), api.CodePending, "elder")
+	s.registerElder(stranger.URL)
+	if err := api.Retry(firstTry, func() error { return n.api.ForgetRelay(firstTry, "elder") }); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first try got %v", err)
+	}
+
+	s.registerElder(stranger.URL)
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again after an earlier try")
+	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
+	if err := n.forgetElder(t); err != nil {
+		t.Errorf("a new forget, after that refusal: %v", err)
+	}
 }

@@ -17,3 +17,17 @@ The entry is deleted under the same condition. Otherwise the answer is `relay_al
 **Cost:** one more read of the registry. A relay whose rooms change during five passes in a row gets `unavailable`, and the command repeats the call.
 
 **What failed:** nothing was built in vain. A time limit on the call would have left the command's 12 s open.
+
+## The repeat
+
+**State:** fixed for the command, and for a program that repeats at the same node.
+
+A later model-run outside test cut the node off for 6 s in place of the pause. The first try ended as `unavailable`, the command repeated it, and the repeat read the start time anew. It forgot the next process (3 of 3).
+
+**Fix:** the command makes one try, which holds with nodes of any release. For programs and earlier commands, a node remembers for five minutes which process an unfinished forget was about, and refuses the repeat once if the relay has another.
+
+**Test:** `TestTheCommandDoesNotRepeatAForget` in `cmd/brightrelay`, and `TestTheRepeatOfAForgetIsAboutTheSameProcess` in `internal/node`.
+
+**Cost:** after `unavailable`, the operator runs the command again. A repeat at another node is a new forget, and the manual says so. A try is dated by its first read, so one that is held up before that, for at most its deadline of 12 s, is about the process that it then finds.
+
+**What failed:** on paper, having the command read the start time and send it. Earlier nodes would ignore it, and earlier commands would not send it.
