@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -192,5 +195,67 @@ func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
 		if l.blamesAnOwner() {
 			t.Errorf("%+v became %+v", l.before, must(l.api.Room(t.Context(), "maths")))
 		}
+	}
+}
+
+// startClosed starts a node whose media port is closed to clients, and whose URL they know.
+func (l *proxiedLesson) startClosed(url string) *local {
+	media := netip.MustParseAddrPort(freeAddress(l.t))
+	g := newGate(l.t, media.String())
+	closed := l.site.start("closed", "--url", url, "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
+	select {
+	case <-g.passed:
+	case <-time.After(patience):
+		l.t.Fatal("no node has tried the port")
+	}
+	return closed
+}
+
+// awaitEvents waits until a node has counted one of some events so often, and returns the counts.
+func awaitEvents(t *testing.T, n *local, times int, events ...string) map[string]int {
+	counts := map[string]int{}
+	eventually(t, fmt.Sprint(times, " of ", events), func(ctx context.Context) error {
+		metrics, err := metricsOf(ctx, n.api)
+		for _, event := range events {
+			_, rest, _ := strings.Cut(metrics, `{event="`+event+`"} `)
+			var count int
+			_, _ = fmt.Sscan(rest, &count)
+			counts[event] = count
+		}
+		if err == nil && slices.Max(slices.Collect(maps.Values(counts))) < times {
+			err = fmt.Errorf("the counts are %v", counts)
+		}
+		return err
+	})
+	return counts
+}
+
+func TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed(t *testing.T) {
+	t.Parallel()
+	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
+	l.urls = append(l.urls, later)
+	closed := l.startClosed(later)
+	eventually(t, "drain", func(ctx context.Context) error { return l.api.Drain(ctx, "closed", true) })
+	l.join()
+	eventually(t, "end of the drain", func(ctx context.Context) error { return l.api.Drain(ctx, "closed", false) })
+	awaitEvents(t, closed, 4, "sessions_opened") // so each has tried in vain
+	l.nodes["first"].refuse(l.tokens...)
+	if counts := awaitEvents(t, closed, 4, "owner_unsignalled", "unsignalled_stays"); counts["owner_unsignalled"] > 0 {
+		t.Errorf("the standby has asked for the room: %v", counts)
+	}
+}
+
+func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
+	l.urls = append(l.urls, later)
+	l.join()
+	l.nodes["first"].refuse(l.tokens...)
+	closed := l.startClosed(later)
+	awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner == "closed" })
+	back := awaitRoom(t, l.api, "maths", "come back", func(r api.Room) bool { return r.Owner == "first" })
+	awaitEvents(t, closed, 4, "unsignalled_stays")
+	if r := must(l.api.Room(t.Context(), "maths")); r.Epoch != back.Epoch {
+		t.Errorf("%+v became %+v", back, r)
 	}
 }

@@ -82,7 +82,7 @@ type Hub struct {
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	counters := map[string]uint64{"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "sockets_stalled": 0, "mirrors_failed": 0, "guests_failed": 0, "owner_unsignalled": 0}
+	counters := map[string]uint64{"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "sockets_stalled": 0, "mirrors_failed": 0, "guests_failed": 0, "owner_unsignalled": 0, "unsignalled_stays": 0}
 	for _, code := range protocol.Codes {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}

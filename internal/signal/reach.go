@@ -27,7 +27,8 @@ type Unreached struct {
 	Members []string `json:"members"`
 	Reached []string `json:"reached,omitempty"`
 	Shard   int      `json:"-"`
-	// Unsignalled, in place of those, have its media while nobody has a socket with it. No client at all has signalled there for Quiet.
+	// Unsignalled, in place of Members, have its media while nobody has a socket with it. No client at all has signalled there for Quiet.
+	// Reached are then only those who must not be moved to a relay that they have not tried.
 	Unsignalled []string      `json:"unsignalled,omitempty"`
 	Quiet       time.Duration `json:"quiet,omitempty"`
 }
@@ -57,7 +58,7 @@ func (h *Hub) Unreached(asStandby bool) room.ByRelay[Unreached] {
 	questions := room.ByRelay[Unreached]{}
 	for _, id := range h.lessonIDs() {
 		h.with(id, func(l *lesson) {
-			question := Unreached{Unsignalled: l.unsignalled(), Quiet: h.SinceSignalled()}
+			question := Unreached{Unsignalled: l.unsignalled(), Reached: l.broughtBack(), Quiet: h.SinceSignalled()}
 			if len(question.Unsignalled) == 0 && (l.owned() || asStandby) {
 				question = l.unreached()
 			}
@@ -98,12 +99,18 @@ func (h *Hub) TellUnreached(from string, questions map[string]Unreached) (proven
 			if from != l.record.Owner && !l.owned() {
 				return
 			}
-			if members := append(l.reachedBy(question.Members), l.signalledBy(question)...); len(members) > 0 {
-				proven = append(proven, id)
-				l.weighReach(members, question.Reached)
-				if len(question.Unsignalled) > 0 && !l.owned() {
-					h.count("owner_unsignalled")
-				}
+			strands := !l.owned() && l.wouldStrand(question.Unsignalled)
+			members := append(l.reachedBy(question.Members), l.signalledBy(question)...)
+			if len(members) == 0 {
+				return
+			}
+			proven = append(proven, id)
+			switch complained := !strands && l.weighReach(members, question.Reached); {
+			case len(question.Unsignalled) == 0 || l.owned():
+			case complained:
+				h.count("owner_unsignalled")
+			default:
+				h.count("unsignalled_stays")
 			}
 		})
 	}
@@ -126,10 +133,11 @@ func (l *lesson) reachedBy(members []string) (proven []string) {
 
 // weighReach makes a complaint of such proofs, if a move would leave out none of those whom the owner carries. So no room goes to and fro
 // between members who reach different relays. The complaint is one member's alone, since two who agree could move a room without end.
-func (l *lesson) weighReach(proven, onOwner []string) {
+func (l *lesson) weighReach(proven, onOwner []string) (complained bool) {
 	if slices.ContainsFunc(onOwner, func(member string) bool { s := l.sessionOf(member); return s == nil || !s.ready() }) {
-		return
+		return false
 	}
 	heededAt := l.record.Complained
 	l.complain(slices.MinFunc(proven, func(a, b string) int { return heededAt[a].Compare(heededAt[b]) }), l.record.Epoch)
+	return true
 }

@@ -151,6 +151,7 @@ func (s *session) onEvent(event shard.Event) {
 	case shard.Connected:
 		s.connected = true
 		delete(l.misfits, s.claims.Member)
+		delete(l.pathless, s.claims.Member)
 		s.endTurn()
 	case shard.Failed:
 		l.mediaFailed(s, event.Err)

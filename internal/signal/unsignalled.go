@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -130,4 +131,37 @@ func (l *lesson) signalledBy(question Unreached) (proven []string) {
 		return nil
 	}
 	return proven
+}
+
+// wouldStrand probes the members whom the owner carries, and reports whether one has tried this standby's media and does not answer.
+// One who has not tried is no obstacle: without a socket, the owner can pass on no offer.
+func (l *lesson) wouldStrand(carried []string) (strands bool) {
+	for _, member := range carried {
+		if s := l.sessionOf(member); s != nil && s.party.Answered() {
+			s.probe()
+			contact, _ := s.media.Contact()
+			strands = strands || !s.connected || contact.SinceAny > pongLasts
+		} else {
+			strands = strands || l.pathless[member]
+		}
+	}
+	return strands
+}
+
+// notePathless takes the end of a session. A member who tries in vain has no answered one between tries.
+func (l *lesson) notePathless(s *session, reason *protocol.Error) {
+	if s.party.Answered() && (!s.hasPath() || reason == errNoPath) {
+		l.pathless[s.claims.Member] = true
+	}
+}
+
+// broughtBack returns the members whom the room has brought back to this relay, and who have not said so on a socket.
+// The last move did not help them, so the next is not left to chance.
+func (l *lesson) broughtBack() (members []string) {
+	for _, s := range l.sessions {
+		if s.active && s.served && s.switched < l.record.Epoch {
+			members = append(members, s.claims.Member)
+		}
+	}
+	return members
 }

@@ -64,6 +64,7 @@ func (l *lesson) forgetSince(old room.Room) {
 	for _, was := range old.Members {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)
+			delete(l.pathless, was.ID)
 		}
 	}
 }

@@ -12,7 +12,7 @@
 
 Such a proof is a miss, if no other client is heard either. One makes the relay the last choice for every duty, and it takes no lesson in a drain that can wait. Three make it unfit. Any client's dial cancels them. To get one, it is the first standby of one room of each neighbour for 4 s in every 30.
 
-A client that has media and no socket at all now dials the other nodes, since the room's standby may be one that it has no connection with. Those dials count as its answers.
+A client that has media and no socket at all now dials the other nodes, since the room's standby may be one that it has no connection with. Those dials count as its answers. The move [must leave nobody out](proxy-move-strands-members.md).
 
 **Test.** `unsignalled_test.go` in `internal/node`, and `reach_test.go` in `internal/signal` and `internal/cluster/plan`, and `shut-out.txt` in `internal/failover/testdata`.
 
