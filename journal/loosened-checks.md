@@ -85,6 +85,7 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | Test | How it differs |
 | --- | --- |
 | `web/test/cover.test.js` | It [reads its clock by a majority of five rows](bugs/cover-test-misreads.md), so two wrong rows go unseen. It ignores frames while the element is paused. It is stricter on times that were never drawn, on page errors and on a tile that grows. |
+| `web/test/moves.test.js`, against 899ec60 | Its cameras are small. Its limit of 400 ms on listeners' buffers is gone, since it failed on busy cores before any reuse. That limit measured [a delay that is real](bugs/reuse-brings-back-delay.md), and nothing checks that now. |
 | `TestAFaultThatAllNodesShareMakesNoneUnfit` | It no longer has four different keys. That behaviour changed, and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` has it. |
 | `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons` | It must now pass. Its lessons start only once the relay is unfit. |
 | `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` | The refusal must no longer be final, which was [the bug](bugs/honest-seen-beside-bcdecc3.md). |

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
@@ -65,10 +66,9 @@ func TestARelayThatStartsAgainDuringAForgetIsStillAwaited(t *testing.T) {
 	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
 }
 
-func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	n := s.start("first")
+// restartElderAfterATry has a caller give up on forgetting a relay, which then starts again.
+func (s *site) restartElderAfterATry(t *testing.T, n *local) {
+	t.Helper()
 	// The caller gives up just when the node listens.
 	firstTry, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -76,7 +76,7 @@ func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
 		giveUp()
 		<-r.Context().Done()
 	}))
-	defer stranger.Close()
+	t.Cleanup(stranger.Close)
 	page := carriedBy("elder", "maths", nil)
 	page.NoWait = true
 	expectAnswer(t, n.restore(t, page), api.CodePending, "elder")
@@ -84,8 +84,27 @@ func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
 	if err := api.Retry(firstTry, func() error { return n.api.ForgetRelay(firstTry, "elder") }); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the first try got %v", err)
 	}
-
 	s.registerElder(stranger.URL)
+}
+
+func TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n, other := s.start("first"), s.start("second")
+	s.restartElderAfterATry(t, n)
+	answer := other.forgetElder(t)
+	knownbug.Expect(t, "late-forget", func(t testing.TB) {
+		if api.CodeOf(answer) != api.CodeRelayAlive {
+			t.Errorf("the repeat got %v", answer)
+		}
+	})
+}
+
+func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	s.restartElderAfterATry(t, n)
 	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again after an earlier try")
 	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
 	if err := n.forgetElder(t); err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
@@ -252,7 +253,14 @@ func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
 	l.join()
 	l.nodes["first"].refuse(l.tokens...)
 	closed := l.startClosed(later)
-	awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner == "closed" })
+	tried := awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner == "closed" })
+	t.Run("or not at all", func(t *testing.T) {
+		knownbug.Expect(t, "proxy-move-strands-members", func(t testing.TB) {
+			if tried.Owner == "closed" {
+				t.Errorf("a lesson whose media worked has moved to a closed port, at epoch %d", tried.Epoch)
+			}
+		})
+	})
 	back := awaitRoom(t, l.api, "maths", "come back", func(r api.Room) bool { return r.Owner == "first" })
 	awaitEvents(t, closed, 4, "unsignalled_stays")
 	if r := must(l.api.Room(t.Context(), "maths")); r.Epoch != back.Epoch {

@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed.
+**State:** fixed for the command, and for a repeat at the same node. Open for a program's repeat at another node, which `TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess` plays as expected to fail. Keeping the unfinished forget in the store was not tried.
 
 **Found by:** a model-run outside test of the core.
 

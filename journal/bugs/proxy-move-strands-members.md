@@ -1,6 +1,6 @@
 # A dead proxy moved a lesson to a standby that members' media could not reach
 
-**State.** Fixed. No release had it: it came with [the move off a dead proxy](owners-proxy-dies.md).
+**State.** Fixed where the members have tried that standby. One that was named or restarted after the proxy died is still tried once, which a test marks as expected to fail. No release had it: it came with [the move off a dead proxy](owners-proxy-dies.md).
 
 **Found by.** A model-run outside test.
 
