@@ -91,5 +91,6 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` | The refusal must no longer be final, which was [the bug](bugs/honest-seen-beside-bcdecc3.md). |
 | `TestALyingClientMovesARoomOnlyOnce` | It complains until the room has moved, in place of 20 times. |
 | `internal/node/leftout_test.go` | Calls are repeated on `unavailable`, as the manual asks of any caller. |
-
-Only their authors have read the changes to [the test of a narrow path](bugs/narrow-path-test-failed-once.md), to `format_test.go` and `member/damage_test.go` in `internal/store`, and to `web/test/lib`, which ignores Firefox's log line for a failed probe.
+| `TestRoutersReportOfANarrowPathBinds` | It [no longer shows that one report is enough](bugs/narrow-path-test-failed-once.md). |
+| `web/test/lib/tab.js` | It takes clones of received tracks, ignores Firefox's cross-origin errors for `/sdk/index.js`, and takes a connection for left once its tracks are disabled. |
+| `TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken` | It gives the packet up by hand, so it no longer covers the timer that does. |

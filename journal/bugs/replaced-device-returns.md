@@ -17,3 +17,6 @@
 **Limits:** where the order is not certain, the older client gets in as before. That is so if it had never been admitted, if no relay knew it to be a second older (as when all of the room's relays died, and the younger is the first to place the room again), or if the younger came and went on an owner of 4f52032 or earlier. Such an owner also ignores a mark. `TestAnOlderClientThatHadNeverGotInStaysOut` in `internal/node` plays the first case, and is expected to fail.
 
 **What failed:** storing the time at which the youngest client began was considered. One fast clock would then lock a member out with a final error, and two clients that began close together could each be refused for the other.
+
+**Also open:** a model-run outside test of the fix found that a younger client does not count if its socket drops before its media is up (8 of 24; 0 of 8 if it stays for 2 s).
+By reading, `Shown` in `internal/signal/stays.go` is taken from the socket, and should be kept on the session. No test plays that case.
