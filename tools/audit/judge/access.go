@@ -111,16 +111,20 @@ func (t *trial) races() *Check {
 	return c
 }
 
+// hasSuccessor reports whether a later device of the member had come. One that has answered a ping may have lost its welcome.
+func (t *trial) hasSuccessor(refusal record.Refusal) bool {
+	isLater := func(who record.Person) bool {
+		return who.Room == refusal.Room && who.Member == refusal.Member && who.Since > refusal.Since && who.Since < refusal.At
+	}
+	return slices.ContainsFunc(t.Sessions, func(s *record.Session) bool { return isLater(s.Person) }) ||
+		slices.ContainsFunc(t.Pings, func(p record.Ping) bool { return isLater(p.Person) && p.At < refusal.At })
+}
+
 // admitted wants no stay to be ended but by its member's removal, its room's deletion, or the same member's later device.
 func (t *trial) admitted() *Check {
 	c := &Check{Name: "admitted", Unit: "sessions", Checked: len(t.Sessions)}
 	for _, refusal := range t.Refusals {
-		if refusal.Code == "replaced" && slices.ContainsFunc(t.Sessions, func(s *record.Session) bool {
-			return s.Room == refusal.Room && s.Member == refusal.Member && s.Since > refusal.Since && s.Since < refusal.At
-		}) {
-			continue
-		}
-		if refusal.Code == "replaced" && t.lostRace(refusal.Person) {
+		if refusal.Code == "replaced" && (t.hasSuccessor(refusal) || t.lostRace(refusal.Person)) {
 			continue
 		}
 		key := map[string]string{"removed": refusal.Member, "no_room": record.BudgetKey}[refusal.Code]

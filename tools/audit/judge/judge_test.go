@@ -153,6 +153,11 @@ func TestEveryCheckCanFail(t *testing.T) {
 			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "r", Member: "guest", Since: 3 * ms}})
 			r.Refusals[0].Code = "replaced"
 		}},
+		{"admitted", "replaced, with a ping of the device itself", func(r *record.Record, _ *record.Session) { replaceByPing(r).Person = guest }},
+		{"admitted", "replaced by an earlier device's ping", func(r *record.Record, _ *record.Session) { replaceByPing(r).Since = 3 * ms }},
+		{"admitted", "replaced by another member's ping", func(r *record.Record, _ *record.Session) { replaceByPing(r).Member = "ann" }},
+		{"admitted", "replaced by a ping in another room", func(r *record.Record, _ *record.Session) { replaceByPing(r).Room = "other" }},
+		{"admitted", "replaced before the later device had answered", func(r *record.Record, _ *record.Session) { replaceByPing(r).At = 3000 * ms }},
 		{"admitted", "sent away for a deletion before their token", func(r *record.Record, _ *record.Session) {
 			remake(r, false)
 			endAt(r, 8000)
@@ -306,6 +311,7 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 			silence(r.Sessions[bobNew], record.Video, 0, never)
 		},
 		"the younger of two devices that began together is replaced": race,
+		"a later device that answered a ping got no welcome":         func(r *record.Record) { replaceByPing(r) },
 		"media from a relay that a restore still waits for": func(r *record.Record) {
 			remake(r, true)
 			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 12000)}}

@@ -157,6 +157,14 @@ func race(r *record.Record) {
 	r.Refusals = append(r.Refusals, record.Refusal{Person: younger, At: 30 * ms, Code: "replaced"})
 }
 
+// replaceByPing has the guest replaced by a later device, which has answered a ping and has no session.
+func replaceByPing(r *record.Record) *record.Ping {
+	later := guest
+	later.Since = 2000 * ms
+	r.Refusals[0].Code, r.Pings = "replaced", []record.Ping{{Person: later, At: 2900 * ms}}
+	return &r.Pings[0]
+}
+
 func tighten(r *record.Record) { r.Writes[0].Value, r.Reads = tight, nil }
 
 // remake deletes the room at 8 s, and makes it again for ann at 9 s. A hasty deletion was left pending.

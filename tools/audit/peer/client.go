@@ -116,7 +116,7 @@ type rules interface {
 func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
-	c.stubborn = c.Habits.Stubborn
+	c.stubborn, c.Dialer.pinged = c.Habits.Stubborn, c.notePing
 	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
 	if !c.Habits.Direct {
 		warm := newWarm(c)
@@ -179,6 +179,11 @@ func (c *Client) note(e event) bool {
 		c.noteAttach(e)
 	}
 	return false
+}
+
+func (c *Client) notePing() {
+	ping := record.Ping{Person: c.Person, At: c.Recorder.Now()}
+	c.Recorder.Edit(func(r *record.Record) { r.Pings = append(r.Pings, ping) })
 }
 
 func (c *Client) leave() {

@@ -91,6 +91,7 @@ type Dialer struct {
 	Local    netip.Addr
 	TLS      *tls.Config
 	Compress bool // Offers permessage-deflate, as browsers do.
+	pinged   func()
 }
 
 var errUncompressed = errors.New("the relay declined permessage-deflate")
@@ -102,6 +103,9 @@ func (d Dialer) dial(ctx context.Context, url, query, token, client string, age 
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return d.race(ctx, address) },
 	}
 	options := websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{"brightrelay.v1", "token." + token}}
+	if d.pinged != nil {
+		options.OnPingReceived = func(context.Context, []byte) bool { d.pinged(); return true }
+	}
 	if d.Compress {
 		options.CompressionMode = websocket.CompressionContextTakeover
 	}

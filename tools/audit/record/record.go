@@ -26,6 +26,7 @@ type Record struct {
 	Sessions []*Session
 	Routes   []Route
 	Refusals []Refusal
+	Pings    []Ping
 	Replays  []Replay
 	// Attaches are tries to reach a connection again after a final error, whenever its cause was acknowledged.
 	Attaches []Replay
@@ -156,6 +157,12 @@ type Refusal struct {
 	Person
 	At   Time
 	Code string
+}
+
+// Ping is a relay's WebSocket ping, which a device has answered. That is all that it takes to replace an older one.
+type Ping struct {
+	Person
+	At Time
 }
 
 // Replay is a try of a token after its member's removal was acknowledged.
