@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/knownbug"
 )
 
 func TestAClientsConnectionDoesNotBackOffWhileItIsThin(t *testing.T) {
@@ -28,7 +30,25 @@ func TestAClientsConnectionDoesNotBackOffWhileItIsThin(t *testing.T) {
 
 func TestWhatWasSentIntoALongCutArrivesSoonAfterIt(t *testing.T) {
 	t.Parallel()
-	const cut = 9 * time.Second
+	sendIntoCut(t, 9*time.Second, func(fd int) {
+		if _, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
+			t.Skip("this kernel cannot cap its timeouts")
+		}
+	})
+}
+
+func TestWhatWasSentIntoACutArrivesSoonAfterItBeforeLinux615(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "offer-waits-out-back-off", func(t testing.TB) {
+		sendIntoCut(t, 5*time.Second, func(fd int) {
+			const kernelsOwn = 2 * time.Minute // an older one refuses the option, and has this limit anyway
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(kernelsOwn.Milliseconds()))
+		})
+	})
+}
+
+// sendIntoCut writes to a client that is cut off. Prepare gets the relay's socket first.
+func sendIntoCut(t testing.TB, cut time.Duration, prepare func(fd int)) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -44,11 +64,8 @@ func TestWhatWasSentIntoALongCutArrivesSoonAfterIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer server.Close()
-	if onSocket(server, func(fd int) error {
-		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
-		return err
-	}) != nil {
-		t.Skip("this kernel cannot cap its timeouts")
+	if err := onSocket(server, func(fd int) error { prepare(fd); return nil }); err != nil {
+		t.Fatal(err)
 	}
 
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
