@@ -44,23 +44,130 @@ func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {
 	enter(t, n.url, joinAs(tokens["ann"])).expectAlive()
 }
 
+func TestAYoungerClientCountsThoughItsSocketEndsBeforeItsMediaIsUp(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	token := makeRoom(t, n.api, "maths", "ann")["ann"]
+	laptop, phone := joinAs(token), joinAs(token)
+	laptop.Age, phone.Standbys = time.Hour, true
+	comeAndDrop(t, n, laptop)
+	n.awaitEmpty(t)
+	comeAndDrop(t, n, phone)
+	n.awaitEmpty(t)
+	expectReplaced(t, n, laptop, true)
+}
+
+func TestAClientStaysOutThoughNoRelayThatKnewItsAgeIsLeft(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	same := []string{"--data-dir", t.TempDir(), "--peer-listen", freeAddress(t)}
+	n := s.start("first", same...)
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob", "cy")
+	laptops := map[string]protocol.Join{}
+	for member, token := range tokens {
+		laptops[member] = joinAs(token)
+		enter(t, n.url, laptops[member]).expectAlive()
+	}
+
+	n.stop() // for an hour, by the clients' ages
+	n = s.start("first", same...)
+	for _, token := range tokens {
+		phone := joinAs(token)
+		phone.Age = 30 * time.Minute
+		comeAndLeave(t, n, phone)
+	}
+	n.awaitEmpty(t)
+	expectReplaced(t, n, anHourOld(laptops["ann"]), true)
+
+	comeAndDrop(t, n, laptops["bob"]) // a slow dial gets in, and then it is the member's only device
+	n.awaitEmpty(t)
+	expectReplaced(t, n, anHourOld(laptops["bob"]), false)
+
+	t.Run("and the relay that saw the younger has gone too", func(t *testing.T) {
+		n.stop()
+		playOlderClientsReturn(t, s.start("first", same...), anHourOld(laptops["cy"]))
+	})
+}
+
+// A reloaded page has a new ID. If its clock is set forward, it says that it is older than the page before it.
+func TestAClientIsNotReplacedByOneThatHadGoneBeforeItCame(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	tokens := makeRoom(t, n.api, "maths", "left", "dropped", "hangs", "lives")
+	comeAndLeave(t, n, joinAs(tokens["left"]))
+	expectReplaced(t, n, anHourOld(joinAs(tokens["left"])), false)
+	comeAndDrop(t, n, joinAs(tokens["dropped"]))
+	expectReplaced(t, n, anHourOld(joinAs(tokens["dropped"])), false)
+	enter(t, n.url, joinAs(tokens["hangs"])).expectAlive()
+	expectReplaced(t, n, anHourOld(joinAs(tokens["hangs"])), false)
+
+	// On a stalled machine the phone's answer is late, and then it must dial again.
+	eventually(t, "a client that answers keeps an older one out", func(context.Context) error {
+		phone := enter(t, n.url, joinAs(tokens["lives"]))
+		go func() {
+			for err := error(nil); err == nil; { // a read answers pings
+				_, _, err = phone.conn.Read(t.Context())
+			}
+		}()
+		if m := dialUntilAnswered(t, n, anHourOld(joinAs(tokens["lives"]))); m.Error == nil || m.Error.Code != protocol.CodeReplaced {
+			return fmt.Errorf("the older got %+v", m)
+		}
+		return nil
+	})
+}
+
 func TestAnOlderClientThatHadNeverGotInStaysOut(t *testing.T) {
 	t.Parallel()
 	n := newSite(t).start("first")
 	token := makeRoom(t, n.api, "maths", "ann")["ann"]
-	phone := enter(t, n.url, joinAs(token))
-	phone.expectAlive()
-	phone.send(protocol.Message{Type: protocol.TypeLeave})
+	comeAndLeave(t, n, joinAs(token))
 	n.awaitEmpty(t)
+	playOlderClientsReturn(t, n, anHourOld(joinAs(token)))
+}
 
-	laptop := joinAs(token)
-	laptop.Age = time.Hour
-	answer := dial(t, n.url, laptop).next(protocol.TypeWelcome)
+func playOlderClientsReturn(t *testing.T, n *local, older protocol.Join) {
+	answer := dialUntilAnswered(t, n, older)
 	knownbug.Expect(t, "replaced-device-returns", func(t testing.TB) {
 		if answer.Error == nil || answer.Error.Code != protocol.CodeReplaced {
 			t.Errorf("the older client got %+v", answer)
 		}
 	})
+}
+
+func anHourOld(join protocol.Join) protocol.Join {
+	join.Age = time.Hour
+	return join
+}
+
+// dialUntilAnswered dials until the client is welcomed, or refused for good.
+func dialUntilAnswered(t *testing.T, n *local, join protocol.Join) (m protocol.Message) {
+	t.Helper()
+	eventually(t, "get an answer", func(context.Context) error {
+		if m = dial(t, n.url, join).next(protocol.TypeWelcome); m.Error != nil && !m.Error.Final {
+			return m.Error
+		}
+		return nil
+	})
+	return m
+}
+
+func expectReplaced(t *testing.T, n *local, join protocol.Join, want bool) {
+	t.Helper()
+	if refusal := dialUntilAnswered(t, n, join).Error; (refusal != nil) != want || want && refusal.Code != protocol.CodeReplaced {
+		t.Errorf("the client's refusal is %v", refusal)
+	}
+}
+
+func comeAndDrop(t *testing.T, n *local, join protocol.Join) {
+	s := enter(t, n.url, join)
+	s.expectAlive()
+	_ = s.conn.CloseNow()
+}
+
+func comeAndLeave(t *testing.T, n *local, join protocol.Join) {
+	s := enter(t, n.url, join)
+	s.expectAlive()
+	s.send(protocol.Message{Type: protocol.TypeLeave})
 }
 
 // awaitEmpty waits until the stored record of the only room lists no client.

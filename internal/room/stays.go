@@ -36,6 +36,8 @@ type Stay struct {
 	Age    time.Duration
 	// Shown says that its dial was not given up, Ended that the session is over, and Left that it said "leave".
 	Shown, Ended, Left bool
+	// Found are the Rivals that the room had when the session began.
+	Found []string
 }
 
 func memberOf(client string) string {
@@ -50,6 +52,28 @@ func (r Room) Listed() []string {
 		clients = append(clients, former.Clients...)
 	}
 	return clients
+}
+
+// Rivals returns the other clients of the same member that are listed or absent.
+func (r Room) Rivals(client string) (rivals []string) {
+	note := func(other string) {
+		if other != client && memberOf(other) == memberOf(client) && !slices.Contains(rivals, other) {
+			rivals = append(rivals, other)
+		}
+	}
+	for _, listed := range r.Listed() {
+		note(listed)
+	}
+	for _, a := range r.Absent {
+		note(a.Client)
+	}
+	return rivals
+}
+
+// Replaces reports whether a stay keeps out a client of that age. It never keeps out one that came after it, whatever
+// that says of its age: a page that was reloaded may have had its clock set forward.
+func (r Room) Replaces(stay Stay, client string, age time.Duration) bool {
+	return stay.Shown && slices.Contains(stay.Found, client) && age > stay.Age+ClearlyOlder && !r.IsReplaced(stay.Client)
 }
 
 func (r Room) absentIndex(client string) int {
@@ -84,7 +108,7 @@ func (r *Room) NoteStays(p Presence, knownFor func(client string) time.Duration)
 		}
 	}
 	for _, stay := range p.Stays {
-		if stay.Shown && slices.Contains(r.Clients, stay.Client) && !r.IsReplaced(stay.Client) {
+		if slices.Contains(r.Clients, stay.Client) {
 			urgent = r.replaceOlder(stay, p.Clients) || urgent
 		}
 	}
@@ -95,8 +119,7 @@ func (r *Room) NoteStays(p Presence, knownFor func(client string) time.Duration)
 // replaceOlder leaves out a client that is coming back just now, since the owner compares the two sessions.
 func (r *Room) replaceOlder(younger Stay, present []string) (changed bool) {
 	for i, a := range r.Absent {
-		isRival := a.Client != younger.Client && memberOf(a.Client) == memberOf(younger.Client)
-		if isRival && !a.Replaced && a.Age() > younger.Age+ClearlyOlder && !slices.Contains(present, a.Client) {
+		if !a.Replaced && r.Replaces(younger, a.Client, a.Age()) && !slices.Contains(present, a.Client) {
 			r.Absent[i].Replaced, changed = true, true
 		}
 	}

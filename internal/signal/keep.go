@@ -26,7 +26,8 @@ func (l *lesson) stepDown(reason *protocol.Error) {
 		if s.socket != nil {
 			s.socket.hangUp(nil, 0) // an error would end the connection
 		}
-		s.socket, s.active, s.served = nil, false, true
+		s.setSocket(nil)
+		s.active, s.served = false, true
 		s.negotiation = newNegotiation(s.negotiation.id)
 		s.paused, s.needs, s.sampled = nil, nil, media.PeerStats{}
 		s.media.SetLinks(s.uplinkBps, s.downlink)

@@ -89,7 +89,8 @@ func (s *session) awaitAnswer(within time.Duration, latest time.Time) {
 func (s *session) dropSocket() {
 	s.lesson.hub.count("sockets_stalled")
 	s.socket.hangUp(nil, 0)
-	s.socket, s.socketless = nil, time.Now()
+	s.setSocket(nil)
+	s.socketless = time.Now()
 }
 
 // nextOffer returns the session's next offer, and whether one is due.

@@ -13,11 +13,15 @@ import (
 // answersWithin spans a few of TCP's repeats. A client that is slower dials again.
 const answersWithin = 2 * time.Second
 
-var errGivenUp = protocol.NewError(protocol.CodeUnavailable, "this member has another connection, and this one does not answer")
+var (
+	errGivenUp     = protocol.NewError(protocol.CodeUnavailable, "this member has another connection, and this one does not answer")
+	errSilentRival = protocol.NewError(protocol.CodeUnavailable, "this member has a newer connection, which does not answer")
+)
 
 // settleRivals ends the member's present session, or refuses the new one, if the one that would stay has been given up.
 // It also refuses a client that was replaced while it was away. It may release the lock for a while.
 func (l *lesson) settleRivals(s *session, k *socket) *protocol.Error {
+	var confirmed *session // it has answered since this dial came
 	for {
 		old := l.sessionOf(s.claims.Member)
 		switch {
@@ -34,10 +38,16 @@ func (l *lesson) settleRivals(s *session, k *socket) *protocol.Error {
 			if k.readAhead(); !l.answers(k) {
 				return errGivenUp
 			}
-		case old.connected || old.socket != nil && old.socket.answered.Load():
+		case old == confirmed:
 			return nil
 		default:
-			if asked := old.socket; (asked == nil || !l.answers(asked)) && (old.socket == nil || old.socket == asked) && !old.connected {
+			switch asked := old.socket; {
+			case asked != nil && l.answers(asked):
+				confirmed = old
+			case old.ended || old.socket != nil && old.socket != asked: // look again
+			case old.connected:
+				return errSilentRival // it may be the page from before a reload, and then it ends by itself
+			default:
 				l.end(old, nil) // if it is there after all, it dials again, and stays
 			}
 		}
@@ -50,10 +60,11 @@ func (l *lesson) answers(k *socket) bool {
 	defer l.mu.Lock()
 	ctx, cancel := context.WithTimeout(context.Background(), answersWithin)
 	defer cancel()
-	if k.conn.Ping(ctx) == nil {
-		k.answered.Store(true)
+	if k.conn.Ping(ctx) != nil {
+		return false
 	}
-	return k.answered.Load()
+	k.answered.Store(true)
+	return true
 }
 
 type frame struct {

@@ -52,8 +52,11 @@ type session struct {
 	served       bool         // it has been, in an earlier epoch
 	spare        bool         // it is kept, and the room has not named this relay since
 	connected    bool
+	answered     bool // on an earlier socket
 	ended        bool
-	identity     string // of its room
+	identity     string      // of its room
+	tenure       room.Tenure // in which it began
+	found        []string    // see room.Stay
 	switched     uint64
 	search       search
 	doubt        doubt
@@ -96,7 +99,8 @@ func (s *session) lose(k *socket) {
 	switch {
 	case s.socket != k:
 	case s.mirrored:
-		s.socket, s.socketless = nil, time.Now()
+		s.setSocket(nil)
+		s.socketless = time.Now()
 	default:
 		s.lesson.end(s, nil)
 	}

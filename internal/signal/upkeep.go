@@ -65,6 +65,7 @@ func (l *lesson) forgetSince(old room.Room) {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)
 			delete(l.pathless, was.ID)
+			delete(l.lastStays, was.ID)
 		}
 	}
 }

@@ -14,9 +14,19 @@
 
 **Cost:** one more write when a member joins whose earlier client went without a `leave` on its session. Other joins, and takeovers, cost none. About 60 bytes of the record for each absent client, of which six are kept for a member.
 
-**Limits:** where the order is not certain, the older client gets in as before. That is so if it had never been admitted, if no relay knew it to be a second older (as when all of the room's relays died, and the younger is the first to place the room again), or if the younger came and went on an owner of 4f52032 or earlier. Such an owner also ignores a mark. `TestAnOlderClientThatHadNeverGotInStaysOut` in `internal/node` plays the first case, and is expected to fail.
+**A younger client whose socket ended before its media was up** did not count at first (8 of 24, in a model-run outside test), since the proof that it was there went with the socket.
+The session now keeps it, and that case gives 0 of 24. `TestAYoungerClientCountsThoughItsSocketEndsBeforeItsMediaIsUp` plays it.
+
+**When all of the room's relays died,** no relay knows the absent client's age, so the record gets no mark if the younger began during the outage. The owner now remembers each member's last stay,
+and compares it with the age in the older client's own dial. On real nodes 8 of 8 got in before, and none now. `TestAClientStaysOutThoughNoRelayThatKnewItsAgeIsLeft` plays it.
+
+**Limits:** where the order is not certain, the older client gets in as before.
+
+- *After all relays died, the room moves again, or stands empty for a minute,* before the older returns. The last part of that test plays it, and is expected to fail.
+  A verdict would need the most time that can have passed since the younger came. With no relay that has seen it pass, only a time of day can tell.
+- *It had never been admitted.* `TestAnOlderClientThatHadNeverGotInStaysOut` is expected to fail. Letting the last stay keep out any older client was tried, and passes that test.
+  But it locks out [a reloaded page whose clock was set forward](replaced-by-an-earlier-page.md), which sends the very same dial: an unknown ID with a high age, after another client has gone.
+  So no relay can tell them apart, and neither can the SDK, to which a step looks like a sleep.
+- *The younger came and went on an owner of 4f52032 or earlier.* Such an owner also ignores a mark.
 
 **What failed:** storing the time at which the youngest client began was considered. One fast clock would then lock a member out with a final error, and two clients that began close together could each be refused for the other.
-
-**Also open:** a model-run outside test of the fix found that a younger client does not count if its socket drops before its media is up (8 of 24; 0 of 8 if it stays for 2 s).
-By reading, `Shown` in `internal/signal/stays.go` is taken from the socket, and should be kept on the session. No test plays that case.

@@ -10,8 +10,8 @@ import (
 func TestOnlyAClearlyYoungerClientThatHasShownItselfReplacesAnAbsentOne(t *testing.T) {
 	const laptop, phone = "ann/laptop", "ann/phone"
 	for name, c := range map[string]struct {
-		newcomer       room.Stay
-		left, replaced bool
+		newcomer                  room.Stay
+		left, cameFirst, replaced bool
 	}{
 		"younger":         {newcomer: room.Stay{Client: phone, Shown: true}, replaced: true},
 		"come and gone":   {newcomer: room.Stay{Client: phone, Shown: true, Ended: true, Left: true}, replaced: true},
@@ -20,6 +20,7 @@ func TestOnlyAClearlyYoungerClientThatHasShownItselfReplacesAnAbsentOne(t *testi
 		"close together":  {newcomer: room.Stay{Client: phone, Shown: true, Age: 10 * time.Second}},
 		"another member":  {newcomer: room.Stay{Client: "bob/phone", Shown: true}},
 		"the same client": {newcomer: room.Stay{Client: laptop, Shown: true}},
+		"here before it":  {newcomer: room.Stay{Client: phone, Shown: true}, cameFirst: true},
 		"after a leave":   {newcomer: room.Stay{Client: phone, Shown: true}, left: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -33,6 +34,9 @@ func TestOnlyAClearlyYoungerClientThatHasShownItselfReplacesAnAbsentOne(t *testi
 			f, r := newFixture(1), before.room("r")
 			r.Clients = []string{c.newcomer.Client}
 			f.write(r)
+			if !c.cameFirst {
+				c.newcomer.Found = r.Rivals(c.newcomer.Client)
+			}
 			present := room.Presence{Stays: []room.Stay{c.newcomer}}
 			if !c.newcomer.Ended {
 				present.Clients = r.Clients
