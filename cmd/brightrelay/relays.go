@@ -53,6 +53,13 @@ type relaysForget struct{ relayArg }
 func (r relaysForget) Run(parent *relaysCommand) error {
 	parent.Admin.Wait = 0
 	err := order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		relays, err := c.Relays(ctx)
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(relays, func(listed api.Relay) bool { return listed.Name == r.Relay }); i >= 0 {
+			return c.ForgetProcess(ctx, relays[i])
+		}
 		return c.ForgetRelay(ctx, r.Relay)
 	}, r.Relay+" is forgotten")
 	if code := api.CodeOf(err); code == api.CodeUnavailable || code == api.CodeBusy {

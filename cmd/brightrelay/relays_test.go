@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -27,12 +28,20 @@ func TestTheListOfRelaysShowsMembersThatAreOutOfTheStore(t *testing.T) {
 }
 
 func TestTheCommandDoesNotRepeatAForget(t *testing.T) {
+	const started = "2030-01-01T12:00:00.123456789Z"
 	var tries atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
+		if r.URL.Path == "/v1/relays" {
+			_, _ = io.WriteString(w, `{"relays":[{"name":"n3"},{"name":"n4","started":"`+started+`"}]}`)
+			return
+		}
 		if r.Method != http.MethodDelete || tries.Add(1) > 1 {
 			w.WriteHeader(http.StatusNoContent)
 			return
+		}
+		if r.URL.Query().Get("started") != started {
+			t.Errorf("%s does not name the listed process", r.URL)
 		}
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodeUnavailable})

@@ -228,6 +228,8 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"POST /v1/restore", `{"rooms":[{"v":1,"id":"c"}]}`, CodeInvalid, "rooms[0]"},
 		{"PUT /v1/relays/n9/drain", "", CodeNotFound, ""},
 		{"DELETE /v1/relays/n0", "", CodeRelayAlive, ""},
+		{"DELETE /v1/relays/gone?started=", "", CodeInvalid, "started"},
+		{"DELETE /v1/relays/gone?start=2030-01-01T12:00:00Z", "", CodeInvalid, ""},
 		{"POST /v1/rooms", "", CodeMethod, ""},
 		{"GET /v1/lessons", "", CodeNotFound, ""},
 	} {

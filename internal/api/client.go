@@ -132,6 +132,17 @@ func (c *Client) ForgetRelay(ctx context.Context, relay string) error {
 	return c.do(ctx, http.MethodDelete, relayPath(relay), nil, nil)
 }
 
+// ForgetProcess is ForgetRelay, unless the relay has had a later process than the one that RelayList gave.
+func (c *Client) ForgetProcess(ctx context.Context, relay Relay) error {
+	if !relay.Started.IsZero() {
+		err := c.do(ctx, http.MethodDelete, relayPath(relay.Name)+"?started="+url.QueryEscape(relay.Started.Format(time.RFC3339Nano)), nil, nil)
+		if CodeOf(err) != CodeInvalid { // as it is at a node of 1fc6ab4 or earlier, behind the same URL
+			return err
+		}
+	}
+	return c.ForgetRelay(ctx, relay.Name)
+}
+
 // Backup returns the first page of a backup, or the one after a page's Next.
 func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
 	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?after="+url.QueryEscape(next), nil)

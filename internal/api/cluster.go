@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
 )
@@ -19,7 +20,8 @@ type Cluster interface {
 	// Admit edits the relay's recent calls, and its error abandons the change.
 	Drain(ctx context.Context, relay string, drain bool, admit func(*room.Calls) error) error
 	// Forget declares a relay gone for good, or returns ErrNoRelay or RelayAlive.
-	Forget(ctx context.Context, relay string) error
+	// Started names the process that is meant, unless it is zero.
+	Forget(ctx context.Context, relay string, started time.Time) error
 	// Stats asks the room's owner for its people's samples. Only the ID of each
 	// Member need be set, and people who never joined may be left out.
 	Stats(ctx context.Context, r room.Room) ([]PersonStats, error)

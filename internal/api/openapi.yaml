@@ -123,6 +123,11 @@ paths:
     delete:
       operationId: forgetRelay
       summary: Declare a stopped relay gone for good
+      parameters:
+        - name: started
+          in: query
+          description: The process that is meant, as the list of relays gives it. Without this, the first forget of a relay that started again in the last five minutes is refused.
+          schema: {type: string, format: date-time}
       responses:
         "204": {description: No change waits for the relay any more.}
         default: {$ref: "#/components/responses/Error"}
@@ -266,6 +271,7 @@ components:
         rooms: {type: integer}
         standby_rooms: {type: integer}
         people: {type: integer}
+        started: {type: string, format: date-time, description: "When its latest process started, by its own clock."}
         streams: {type: integer, description: Outgoing video streams.}
         capacity: {type: integer, description: In outgoing video streams.}
         reserved: {type: integer, description: The streams that its rooms would have with every member present.}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -36,7 +37,11 @@ func (s *server) drain(r *http.Request) (any, error) {
 }
 
 func (s *server) forgetRelay(r *http.Request) (any, error) {
-	return nil, s.Cluster.Forget(r.Context(), r.PathValue("relay"))
+	var started time.Time
+	if query := r.URL.Query(); query.Has("started") && started.UnmarshalText([]byte(query.Get("started"))) != nil {
+		return nil, invalid("started", "must be the relay's `started`, as the list of relays gives it")
+	}
+	return nil, s.Cluster.Forget(r.Context(), r.PathValue("relay"), started)
 }
 
 func (s *server) lessonStats(r *http.Request) (any, error) {

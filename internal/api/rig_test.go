@@ -60,7 +60,7 @@ func (c *fakeCluster) Drain(_ context.Context, relay string, drain bool, admit f
 	return nil
 }
 
-func (c *fakeCluster) Forget(_ context.Context, relay string) error {
+func (c *fakeCluster) Forget(_ context.Context, relay string, _ time.Time) error {
 	if relay == "n0" {
 		return RelayAlive("it answers")
 	}

@@ -65,7 +65,7 @@ func (s *server) routes() map[string]handler {
 		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/relays":                               s.listRelays,
-		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay),
+		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
 		"DELETE /v1/relays/{relay}/drain":              plainChange(s.drain),
 		"GET /v1/backup":                               s.backup,

@@ -73,6 +73,8 @@ type Relay struct {
 	URL      string `json:"url"`
 	Alive    bool   `json:"alive"`
 	Draining bool   `json:"draining"`
+	// Started tells the relay's latest process from its others. Nodes of 1fc6ab4 and earlier leave it out.
+	Started time.Time `json:"started,omitzero"`
 	// Unfit says why it cannot carry lessons. It is then draining too.
 	Unfit string `json:"unfit,omitempty"`
 	// StoreLeader is filled in by the handler.

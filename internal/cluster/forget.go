@@ -84,44 +84,33 @@ func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string)
 
 // Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless
 // it can still be heard. A relay that embeds a member stays one of the store's, and may be replaced later.
-func (c *Cluster) Forget(ctx context.Context, relay string) error {
-	meant := entryOf(ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return p.Relays() }), relay)
+func (c *Cluster) Forget(ctx context.Context, relay string, started time.Time) error {
 	entries, err := c.config.Store.Relays(ctx)
-	if err == nil {
-		meant = entryOf(entries, relay)
-	} else if !c.hasJoined() {
-		return err
-	}
-	first := c.forgets.begin(meant, c.now())
-	if err == nil && sameProcess(first, meant) != nil {
-		err = api.RelayAlive("it has started again after an earlier try to forget it")
-	}
-	if err == nil {
-		err = c.forgetProcess(ctx, meant)
-	}
-	if code := api.CodeOf(err); err == nil || code == api.CodeRelayAlive || code == api.CodeNotFound {
-		c.forgets.end(relay)
-	}
-	return err
-}
-
-func (c *Cluster) forgetProcess(ctx context.Context, entry store.Relay) error {
-	relay := entry.Name
-	rooms, err := c.config.Store.Assigned(ctx, relay)
 	if err != nil {
 		return err
 	}
+	entry := entryOf(entries, relay)
 	leftOut, urls, err := c.config.Store.LeftOut(ctx)
 	if err != nil {
 		return err
 	}
-	if entry.URL == "" && len(rooms) == 0 && !slices.Contains(leftOut, relay) && !c.hasUnreadableEntry(ctx, relay) {
-		return api.ErrNoRelay
+	if entry.URL == "" && !slices.Contains(leftOut, relay) {
+		if err := c.expectTrace(ctx, relay); err != nil {
+			return err
+		}
 	}
 	if !c.hasJoined() {
 		return errStarting
 	}
 	if err := errors.Join(c.expectSilence(ctx, entry, urls[relay]), ctx.Err()); err != nil {
+		return err
+	}
+	if started.IsZero() {
+		err = c.refuseIfMeantForEarlier(ctx, entry)
+	} else {
+		err = sameProcess(store.Relay{Started: started}, entry)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
@@ -185,10 +174,16 @@ func sameProcess(ended, now store.Relay) error {
 	return nil
 }
 
-// hasUnreadableEntry writes nothing.
-func (c *Cluster) hasUnreadableEntry(ctx context.Context, relay string) bool {
+// expectTrace returns ErrNoRelay unless a room names the relay, or it has an entry that cannot be read. It writes nothing.
+func (c *Cluster) expectTrace(ctx context.Context, relay string) error {
+	if rooms, err := c.config.Store.Assigned(ctx, relay); err != nil || len(rooms) > 0 {
+		return err
+	}
 	_, err := c.config.Store.UpdateRelay(ctx, relay, func(*store.Relay) error { return api.ErrNoRelay })
-	return errors.Is(err, store.ErrUnreadable)
+	if errors.Is(err, store.ErrUnreadable) {
+		return nil
+	}
+	return err
 }
 
 // expectSilence listens for a relay in every way that this node can, and says how it was heard.

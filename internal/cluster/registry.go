@@ -54,10 +54,17 @@ func (c *Cluster) checkURL(ctx context.Context) error {
 }
 
 func (c *Cluster) register(ctx context.Context) error {
-	_, err := c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
+	isKnown, err := c.config.Store.HasKnownRelay(ctx, c.name)
+	if err != nil {
+		return err
+	}
+	_, err = c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
 		earlier := *entry
 		*entry = c.config.Self
-		entry.Calls, entry.KeysInUse = earlier.Calls, earlier.KeysInUse
+		entry.Calls, entry.KeysInUse, entry.Unmistaken = earlier.Calls, earlier.KeysInUse, earlier.Unmistaken
+		if !isKnown {
+			entry.Unmistaken = entry.Started
+		}
 		return nil
 	})
 	if errors.Is(err, store.ErrUnreadable) { // nothing of the old entry is kept, so the next try may start from none
@@ -103,7 +110,13 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 // That one may have restarted, and lost its standby sessions.
 func (c *Cluster) setRelays(entries map[string]store.Relay, changed []store.Relay) {
 	var rerouted []room.Room
-	c.with(func(p *plan.Planner, _ time.Duration) {
+	c.with(func(p *plan.Planner, now time.Duration) {
+		for _, entry := range changed {
+			if known, _ := p.Relay(entry.Name); c.hasJoined() && !known.Started.Equal(entry.Started) {
+				c.appeared[entry.Name] = now
+			}
+		}
+		maps.DeleteFunc(c.appeared, func(_ string, at time.Duration) bool { return now-at > repeatsWithin })
 		p.SetRelays(slices.Collect(maps.Values(entries)))
 		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok })
 		for _, id := range p.Rooms(func(r *room.Room) bool {

@@ -15,7 +15,8 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 )
 
@@ -42,14 +43,16 @@ func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {
 	}
 }
 
-// The node may be paused while it listens, for long enough that the relay returns, takes lessons and is cut off.
 // registerElder stores the entry of a process that has just started.
-func (s *site) registerElder(url string) {
-	entry := fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, time.Now().Format(time.RFC3339Nano))
+func (s *site) registerElder(url string) { s.registerElderAt(url, time.Now()) }
+
+func (s *site) registerElderAt(url string, started time.Time) {
+	entry := fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, started.Format(time.RFC3339Nano))
 	const key = "brightrelay/relays/elder"
 	s.put(key, string(checksum.Add([]byte(key), entry)))
 }
 
+// The node may be paused while it listens, for long enough that the relay returns, takes lessons and is cut off.
 func TestARelayThatStartsAgainDuringAForgetIsStillAwaited(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -62,7 +65,7 @@ func TestARelayThatStartsAgainDuringAForgetIsStillAwaited(t *testing.T) {
 	expectAnswer(t, n.restore(t, page), api.CodePending, "elder")
 	s.registerElder(stranger.URL)
 
-	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again")
+	expectAnswer(t, n.forgetProcess(t, n.listedElder(t)), api.CodeRelayAlive, "since it has started again")
 	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
 }
 
@@ -92,12 +95,10 @@ func TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess(t *testing.T) {
 	s := newSite(t)
 	n, other := s.start("first"), s.start("second")
 	s.restartElderAfterATry(t, n)
-	answer := other.forgetElder(t)
-	knownbug.Expect(t, "late-forget", func(t testing.TB) {
-		if api.CodeOf(answer) != api.CodeRelayAlive {
-			t.Errorf("the repeat got %v", answer)
-		}
-	})
+	expectAnswer(t, other.forgetElder(t), api.CodeRelayAlive, "started again")
+	if err := n.forgetElder(t); err != nil {
+		t.Errorf("a new forget, after that refusal: %v", err)
+	}
 }
 
 func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
@@ -105,9 +106,106 @@ func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
 	s := newSite(t)
 	n := s.start("first")
 	s.restartElderAfterATry(t, n)
-	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "started again after an earlier try")
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "meant for the process before")
 	expectAnswer(t, n.removeAnn(t), api.CodePending, "")
 	if err := n.forgetElder(t); err != nil {
 		t.Errorf("a new forget, after that refusal: %v", err)
+	}
+}
+
+func (n *local) listedElder(t *testing.T) (elder api.Relay) {
+	t.Helper()
+	eventually(t, "list the elder", func(ctx context.Context) error {
+		relays, err := n.api.Relays(ctx)
+		if err != nil || relays[0].Name != "elder" {
+			return fmt.Errorf("%v, %w", relays, err)
+		}
+		elder = relays[0]
+		return nil
+	})
+	return elder
+}
+
+func (n *local) forgetProcess(t *testing.T, process api.Relay) error {
+	return onceSilent(t, func(ctx context.Context) error { return n.api.ForgetProcess(ctx, process) })
+}
+
+func (n *local) forgetSilentElder(t *testing.T) error {
+	return onceSilent(t, func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
+}
+
+// onceSilent repeats a forget while a busy node reads a last heartbeat late.
+func onceSilent(t *testing.T, forget func(context.Context) error) (answer error) {
+	t.Helper()
+	eventually(t, "hear nothing", func(ctx context.Context) error {
+		if answer = forget(ctx); api.CodeOf(answer) == api.CodeUnavailable || strings.Contains(fmt.Sprint(answer), "heartbeats") {
+			return answer
+		}
+		return nil
+	})
+	return answer
+}
+
+// The first try may have gone to a node that was cut off, or its answer may have been lost.
+func TestAForgetThatMayBeMeantForAnEarlierProcessIsRefusedOnce(t *testing.T) {
+	t.Parallel()
+	restored := func(page api.BackupPage) func(*testing.T, *site, *local) {
+		page.NoWait = true
+		return func(t *testing.T, _ *site, n *local) { expectAnswer(t, n.restore(t, page), api.CodePending, "") }
+	}
+	for earlier, play := range map[string]func(*testing.T, *site, *local){
+		"is registered":  func(_ *testing.T, s *site, _ *local) { s.start("elder").stop() },
+		"is left out":    restored(api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: "other", Relays: []string{"elder"}}}),
+		"carried a room": restored(carriedBy("elder", "maths", nil)),
+		"is forgotten": func(t *testing.T, s *site, n *local) {
+			s.start("elder").stop()
+			if err := n.forgetSilentElder(t); err != nil {
+				t.Fatalf("forgetting the first process of a name: %v", err)
+			}
+		},
+	} {
+		t.Run("it "+earlier, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			n := s.start("first")
+			play(t, s, n)
+			s.start("elder").stop()
+			expectAnswer(t, n.forgetSilentElder(t), api.CodeRelayAlive, "meant for the process before")
+			if err := n.forgetSilentElder(t); err != nil {
+				t.Errorf("a new forget, after that refusal: %v", err)
+			}
+		})
+	}
+}
+
+func TestAProcessIsYoungIfItWasSeenToAppearWhateverItsClockSays(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	s.registerElderAt("http://"+freeAddress(t), time.Now().Add(-time.Hour))
+	n.listedElder(t)
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "meant for the process before")
+
+	s.registerElderAt("http://"+freeAddress(t), time.Now().Add(-time.Hour))
+	if err := s.start("second").forgetElder(t); err != nil {
+		t.Errorf("at a node that has only the date to go by: %v", err)
+	}
+}
+
+func TestAForgetThatNamesItsProcessMeetsNoOther(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	elder := s.start("elder")
+	before := elder.listedElder(t)
+	elder.stop()
+	elder = s.start("elder")
+	latest := elder.listedElder(t)
+	elder.stop()
+	for range 2 {
+		expectAnswer(t, n.forgetProcess(t, before), api.CodeRelayAlive, "since it has started again")
+	}
+	if err := n.forgetProcess(t, latest); err != nil {
+		t.Error(err)
 	}
 }

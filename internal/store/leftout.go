@@ -61,6 +61,10 @@ func (l leftOut) restoreOf(origin Origin) (restore, bool) {
 	return restore{Backup: backup}, false
 }
 
+func (l leftOut) names(relay string) bool {
+	return slices.Contains(l.Awaited, relay) || slices.ContainsFunc(l.Restores, func(r restore) bool { return slices.Contains(r.Tracked, relay) })
+}
+
 // AwaitRelaysOf makes a backup's relays LeftOut, unless it is of this store's past, whose own records show who may serve a room.
 func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
 	registry, err := s.readPrefix(ctx, layout.Relays)

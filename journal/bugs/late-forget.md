@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed for the command, and for a repeat at the same node. Open for a program's repeat at another node, which `TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess` plays as expected to fail. Keeping the unfinished forget in the store was not tried.
+**State:** fixed.
 
 **Found by:** a model-run outside test of the core.
 
@@ -20,7 +20,7 @@ The entry is deleted under the same condition. Otherwise the answer is `relay_al
 
 ## The repeat
 
-**State:** fixed for the command, and for a program that repeats at the same node.
+**State:** fixed. The nodes' memory of tries has since given way to the rule in the next section.
 
 A later model-run outside test cut the node off for 6 s in place of the pause. The first try ended as `unavailable`, the command repeated it, and the repeat read the start time anew. It forgot the next process (3 of 3).
 
@@ -31,3 +31,23 @@ A later model-run outside test cut the node off for 6 s in place of the pause. T
 **Cost:** after `unavailable`, the operator runs the command again. A repeat at another node is a new forget, and the manual says so. A try is dated by its first read, so one that is held up before that, for at most its deadline of 12 s, is about the process that it then finds.
 
 **What failed:** on paper, having the command read the start time and send it. Earlier nodes would ignore it, and earlier commands would not send it.
+
+## The repeat at another node
+
+**State:** fixed. `TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess` had played it as expected to fail.
+
+**Cause:** only the node that took the first try knew of it. No node knew of a try that a starting node had refused, or of a success whose answer was lost.
+
+**Fix:** nothing rests on the first try. A call may name its process by `started`, which the command reads from the list of relays. One that names none is refused once
+if the process is under five minutes old and the store knew its name before: by an entry, a deleted entry's fence, a room or a backup. The entry's `unmistaken` notes that refusal for all nodes.
+Age goes by the process's date and by when the node saw it appear, so one wrong clock does not hide it.
+
+**Test:** that one, `TestAForgetThatMayBeMeantForAnEarlierProcessIsRefusedOnce`, `TestAForgetThatNamesItsProcessMeetsNoOther` and `TestAProcessIsYoungIfItWasSeenToAppearWhateverItsClockSays` in `internal/node`.
+
+**Cost:** a program that names no process, or an earlier release's command, gets one `relay_alive` for a relay that died within five minutes of a restart. So it does for any young process of an earlier release,
+and for a new name whose fence a deleted room shares. A node reads the store once more as it starts, and the command lists the relays first. Each run of the command is a new word, so the operator checks again before the next.
+
+**Limit:** a call that names no process is the same whether it is a repeat or a new word. So if the refusal's own answer is lost too, the next repeat passes. Refusing for all five minutes would close that,
+and would leave every earlier program unable to forget such a relay meanwhile. `started` has no such limit.
+
+**What failed:** on paper, storing each unfinished forget. A try is most often `unavailable` because its node cannot reach the store.
