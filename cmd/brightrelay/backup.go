@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,9 @@ type backupFile[Room any] struct {
 	Version int           `json:"brightrelay_backup"`
 	Taken   time.Time     `json:"taken"`
 	Origin  *store.Origin `json:"origin,omitempty"`
-	Rooms   []Room        `json:"rooms"`
+	// Mark is known to the store from this backup on.
+	Mark  string `json:"mark,omitempty"`
+	Rooms []Room `json:"rooms"`
 }
 
 type backupCommand struct {
@@ -39,78 +42,83 @@ type backupCommand struct {
 
 func (c *backupCommand) Run() error {
 	taken := time.Now().UTC()
-	found, badKeys, err := c.read()
+	found, err := c.read()
 	if err != nil {
 		return err
 	}
 	path := string(c.File)
 	var incomplete error
-	if len(badKeys) > 0 {
+	if len(found.Unreadable) > 0 {
 		path += incompleteSuffix
 		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read, so their rooms may be missing from %s, or out of date: "+
 			"a removed member or a deleted room may be back",
-			c.File, badKeys, path)
+			c.File, found.Unreadable, path)
 	}
 	api.StampOrigin(found.Rooms, found.Origin)
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
-	if err := keepUnlessSuperseded(path, backup); err != nil {
+	if len(found.Marks) > 0 {
+		backup.Mark = found.Marks[len(found.Marks)-1]
+	}
+	if err := keepUnlessSuperseded(path, found); err != nil {
 		return errors.Join(incomplete, err)
 	}
 	if err := backup.write(path); err != nil {
 		return errors.Join(incomplete, err)
 	}
-	return errors.Join(incomplete, show(&c.Admin, map[string]int{"saved": len(backup.Rooms), "unreadable": len(badKeys)}, func(w io.Writer, _ map[string]int) {
+	return errors.Join(incomplete, show(&c.Admin, map[string]int{"saved": len(backup.Rooms), "unreadable": len(found.Unreadable)}, func(w io.Writer, _ map[string]int) {
 		fmt.Fprintf(w, "saved %d rooms to %s\n", len(backup.Rooms), path)
 	}))
 }
 
-func (c *backupCommand) read() (all store.Backup, badKeys []string, err error) {
+// read returns all the pages as one.
+func (c *backupCommand) read() (api.BackupPage, error) {
 	if c.FromDisk != "" {
-		return store.Salvage(context.Background(), c.FromDisk)
+		found, badKeys, err := store.Salvage(context.Background(), c.FromDisk)
+		return api.BackupPage{Rooms: found.Rooms, Origin: found.Origin, Unreadable: badKeys}, err
 	}
+	var all api.BackupPage
 	for next, more := "", true; more; more = next != "" {
 		page, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.BackupPage, error) {
+			if next == "" {
+				return client.MarkedBackup(ctx)
+			}
 			return client.Backup(ctx, next)
 		})
 		if err != nil {
-			return store.Backup{}, nil, err
+			return api.BackupPage{}, err
 		}
 		all.Rooms, all.Origin, next = append(all.Rooms, page.Rooms...), page.Origin, page.Next
-		badKeys = append(badKeys, page.Unreadable...)
+		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)
 	}
-	return all, badKeys, nil
+	return all, nil
 }
 
-// origin is empty if the command or the node was of an earlier release.
-func (b backupFile[Room]) origin() store.Origin {
-	if b.Origin == nil {
-		return store.Origin{}
-	}
-	return *b.Origin
-}
-
-// roomMark tells a room from a later one with its ID. It takes any value, as a file may have been edited.
-type roomMark struct {
+// roomKey tells a room from a later one with its ID. It takes any value, as a file may have been edited.
+type roomKey struct {
 	ID      any `json:"id"`
 	Created any `json:"created"`
 }
 
 // supersedes reports whether a backup is of a later state of the earlier one's store.
-// If neither names its store, a room that is gone may have been lost as well as deleted.
-func supersedes(backup backupFile[room.Room], earlier backupFile[roomMark]) bool {
-	if now, then := backup.origin(), earlier.origin(); now.Store != "" || then.Store != "" {
-		return now.Store == then.Store && now.Revision >= then.Revision
+// If neither has a mark, as with nodes of earlier releases, a room that is gone may have been lost as well as deleted.
+func supersedes(backup api.BackupPage, earlier backupFile[roomKey]) bool {
+	now, then := cmp.Or(backup.Origin, &store.Origin{}), cmp.Or(earlier.Origin, &store.Origin{})
+	if now.Store != then.Store || now.Revision < then.Revision {
+		return false
+	}
+	if earlier.Mark != "" || len(backup.Marks) > 0 {
+		return slices.Contains(backup.Marks, earlier.Mark)
 	}
 	created := map[string]string{}
 	for _, r := range backup.Rooms {
 		created[r.ID] = r.Created.Format(time.RFC3339Nano)
 	}
-	return !slices.ContainsFunc(earlier.Rooms, func(r roomMark) bool { return created[fmt.Sprint(r.ID)] != fmt.Sprint(r.Created) })
+	return !slices.ContainsFunc(earlier.Rooms, func(r roomKey) bool { return created[fmt.Sprint(r.ID)] != fmt.Sprint(r.Created) })
 }
 
 // keepUnlessSuperseded copies a backup that is about to be replaced. A store that was
 // founded after a loss is empty, and this file may be all that is left of the one before.
-func keepUnlessSuperseded(path string, backup backupFile[room.Room]) error {
+func keepUnlessSuperseded(path string, backup api.BackupPage) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return nil //nolint:nilerr // the write says what is wrong, if anything
 	}
@@ -118,7 +126,7 @@ func keepUnlessSuperseded(path string, backup backupFile[room.Room]) error {
 	if err != nil {
 		return err
 	}
-	var earlier backupFile[roomMark]
+	var earlier backupFile[roomKey]
 	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || supersedes(backup, earlier) {
 		return nil //nolint:nilerr // nothing could be restored from it
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -21,9 +22,11 @@ func TestABackupOfANewStoreKeepsTheLastOfTheOneBefore(t *testing.T) {
 	node := httptest.NewServer(api.NewHandler(api.Config{Store: c.Stores[0], Cluster: noRelays{}, APIKeys: c.Keys.APIKeys}))
 	defer node.Close()
 	captureOutput(t)
+	marks, err := c.Stores[0].MarkBackup(t.Context())
+	must(t, err)
 	for of, copies := range map[*store.Origin]int{{Store: "lost"}: 1, nil: 1, {Store: c.Stores[0].Identity()}: 0} {
 		path := filepath.Join(t.TempDir(), "rooms.json")
-		must(t, backupFile[room.Room]{Version: backupVersion, Origin: of, Rooms: pagesOfRooms(2)}.write(path))
+		must(t, backupFile[room.Room]{Version: backupVersion, Origin: of, Mark: marks[0], Rooms: pagesOfRooms(2)}.write(path))
 		backup := backupCommand{Admin: admin{URL: node.URL, APIKey: c.Keys.APIKeys[0], Wait: time.Minute}, File: outputFile(path)}
 		must(t, backup.Run())
 		must(t, backup.Run())
@@ -36,6 +39,46 @@ func TestABackupOfANewStoreKeepsTheLastOfTheOneBefore(t *testing.T) {
 				t.Errorf("%s has %d rooms, %v", path, len(saved.Rooms), err)
 			}
 		}
+	}
+}
+
+func TestABackupIsKeptIfItsStoreHasGoneBackAndThenPassedIt(t *testing.T) {
+	c, image, path := storetest.NewCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "rooms.json")
+	captureOutput(t)
+	whileStopped := func(do func() error) {
+		c.Stop(0)
+		must(t, do())
+		c.Start(0)
+		c.AwaitReady()
+	}
+	// backUp writes a room that often first, and returns the files that have been kept.
+	backUp := func(id string, writes int) []string {
+		for range writes {
+			_, err := c.Stores[0].Upsert(t.Context(), id, func(r *room.Room) error { *r = room.New(id, time.Unix(0, 0)); return nil })
+			must(t, err)
+		}
+		node := httptest.NewServer(api.NewHandler(api.Config{Store: c.Stores[0], Cluster: noRelays{}, APIKeys: c.Keys.APIKeys}))
+		defer node.Close()
+		must(t, (&backupCommand{Admin: admin{URL: node.URL, APIKey: c.Keys.APIKeys[0], Wait: time.Minute}, File: outputFile(path)}).Run())
+		kept, _ := filepath.Glob(path + ".*")
+		return kept
+	}
+	backUp("early", 1)
+	whileStopped(func() error { return os.CopyFS(image, os.DirFS(c.Dir(0))) })
+	if kept := backUp("lost", 1); kept != nil {
+		t.Fatalf("after a restart, it kept %v", kept)
+	}
+	whileStopped(func() error { return errors.Join(os.RemoveAll(c.Dir(0)), os.Rename(image, c.Dir(0))) })
+	kept := backUp("early", 10)
+	if len(kept) != 1 {
+		t.Fatalf("it kept %v", kept)
+	}
+	before, _, err := readBackup(kept[0])
+	must(t, err)
+	after, _, err := readBackup(path)
+	must(t, err)
+	if len(before.Rooms) != 2 || len(after.Rooms) != 1 || after.Origin.Store != before.Origin.Store || after.Origin.Revision <= before.Origin.Revision {
+		t.Errorf("before: %+v, after: %+v", before, after)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -17,6 +18,8 @@ func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		earlier, next *store.Origin
 		rooms         []room.Room
+		mark          string
+		marks         []string
 		copies        int
 	}{
 		"unnamed, and empty":           {copies: 1},
@@ -25,11 +28,15 @@ func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
 		"unnamed, with one more room":  {rooms: []room.Room{a, b}},
 		"gone back":                    {earlier: at(9), next: at(8), rooms: []room.Room{a}, copies: 1},
 		"unchanged":                    {earlier: at(9), next: at(9), rooms: []room.Room{a}},
-		"gone on":                      {earlier: at(9), next: at(10)},
+		"gone on":                      {earlier: at(9), next: at(10), mark: "x", marks: []string{"x", "y"}},
+		"gone back and on":             {earlier: at(9), next: at(10), mark: "x", marks: []string{"y"}, rooms: []room.Room{a}, copies: 1},
+		"no longer marked":             {earlier: at(9), next: at(10), mark: "x", rooms: []room.Room{a}, copies: 1},
+		"first marked":                 {earlier: at(9), next: at(10), marks: []string{"y"}, rooms: []room.Room{a}, copies: 1},
+		"unmarked, and empty":          {earlier: at(9), next: at(10), copies: 1},
 	} {
 		path := filepath.Join(t.TempDir(), "rooms.json")
-		must(t, backupFile[room.Room]{Version: backupVersion, Origin: c.earlier, Rooms: []room.Room{a}}.write(path))
-		must(t, keepUnlessSuperseded(path, backupFile[room.Room]{Origin: c.next, Rooms: c.rooms}))
+		must(t, backupFile[room.Room]{Version: backupVersion, Origin: c.earlier, Mark: c.mark, Rooms: []room.Room{a}}.write(path))
+		must(t, keepUnlessSuperseded(path, api.BackupPage{Origin: c.next, Marks: c.marks, Rooms: c.rooms}))
 		if kept, _ := filepath.Glob(path + ".*"); len(kept) != c.copies {
 			t.Errorf("%s: it kept %v", name, kept)
 		}

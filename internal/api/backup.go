@@ -48,6 +48,9 @@ func (s *server) backup(r *http.Request) (any, error) {
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
 	StampOrigin(page.Rooms, page.Origin)
+	if err == nil && revision == 0 && r.URL.Query().Get("mark") == "true" {
+		page.Marks, _ = s.Store.MarkBackup(r.Context()) // a store that takes no writes needs its backup most
+	}
 	return page, err
 }
 

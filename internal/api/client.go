@@ -148,6 +148,11 @@ func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
 	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?after="+url.QueryEscape(next), nil)
 }
 
+// MarkedBackup is the first page of a Backup, with Marks if the node can give them.
+func (c *Client) MarkedBackup(ctx context.Context) (BackupPage, error) {
+	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?mark=true", nil)
+}
+
 // Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
 func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {
 	query := url.Values{"run": {page.Run}}

@@ -150,7 +150,9 @@ paths:
       operationId: backup
       summary: Read all rooms as they were at one instant
       description: Ask for the last page within 3 minutes of the first.
-      parameters: [{$ref: "#/components/parameters/after"}]
+      parameters:
+        - {$ref: "#/components/parameters/after"}
+        - {name: mark, in: query, description: "For the first page, which then has `marks` unless the store takes no writes.", schema: {type: boolean}}
       responses:
         "200":
           description: A page.
@@ -338,6 +340,7 @@ components:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}
+        marks: {type: array, items: {type: string}, description: "The last is this backup's. An earlier backup whose mark is not here may have what this one lacks, so keep it."}
         origin:
           type: object
           description: The store that was backed up. Once another store is given this, all its changes are pending until each of these relays has joined its cluster or is forgotten. Some of the rooms carry a copy, which counts for a page that has none.

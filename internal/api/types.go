@@ -145,6 +145,8 @@ type BackupPage struct {
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Origin is on every page, and in some of its rooms. A restore that is given either makes all changes wait for those relays.
 	Origin *store.Origin `json:"origin,omitempty"`
+	// Marks are those of the latest backups in the store's past, and last this one's. Only a first page that asked for them has any.
+	Marks []string `json:"marks,omitempty"`
 	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
 	Run string `json:"-"`
 	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.

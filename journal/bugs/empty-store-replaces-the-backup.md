@@ -24,4 +24,20 @@
 
 **Test:** `TestABackupIsKeptUnlessTheNextIsKnownToFollowIt` in `cmd/brightrelay`.
 
-**Cost:** until the nodes are upgraded, each backup after a room was deleted or expired leaves one more file. A store that went back, and has since passed the file's revision, looks like one whose rooms were deleted.
+**Cost:** until the nodes are upgraded, each backup after a room was deleted or expired leaves one more file.
+
+## A store that has gone back, and has since passed the file's revision
+
+**State:** fixed. It was found by reading the last fix.
+
+**Cause:** a store that goes back uses its revisions again, so it looked like one whose rooms had been deleted.
+
+**Fix:** once a backup's revision is fixed, the node writes a random mark into the store, and the file holds it. A store that has that mark has the whole backup in its past. Any other file is kept.
+If neither backup has a mark, the file is kept when one of its rooms is gone.
+
+**Test:** `TestABackupIsKeptIfItsStoreHasGoneBackAndThenPassedIt` in `cmd/brightrelay`.
+
+**Cost:** a write of up to 15 kB for each backup, and 2.5 s if the store takes no writes. One more file is left by the first backup after the upgrade, and by one over a file that is 1,000 backups old.
+With nodes of earlier releases, a store that went back and lost only changes within rooms is still not noticed.
+
+**What failed:** on paper, putting the mark in `origin`. Nodes of 1fc6ab4 would refuse that field, and restore without waiting for the backup's relays.

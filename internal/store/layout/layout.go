@@ -20,6 +20,8 @@ const (
 	Epoch     = root + "epoch"
 	// LeftOut names the relays of earlier stores that changes wait for.
 	LeftOut = root + "left-out"
+	// BackupMarks shows which backups are of this store's past.
+	BackupMarks = root + "backup-marks"
 	// Label is written once, before a node makes any other call.
 	Label = root + "identity"
 	// Sweep is first written in a store's first minutes, and never deleted.
