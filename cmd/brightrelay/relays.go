@@ -98,4 +98,7 @@ func printRelays(w io.Writer, list api.RelayList) {
 			fmt.Fprintf(w, "%s takes no lessons: %s\n", r.Name, r.Unfit)
 		}
 	}
+	if list.Stale {
+		fmt.Fprintln(w, "the store has not confirmed this list, so it may be out of date: ask another node")
+	}
 }

@@ -19,8 +19,9 @@ func TestTheListOfRelaysShowsMembersThatAreOutOfTheStore(t *testing.T) {
 	printRelays(&table, api.RelayList{
 		Relays:          []api.Relay{{Name: "well", Alive: true}, {Name: "hung", Alive: true}},
 		StoreMembersOut: []string{"forgotten", "hung"},
+		Stale:           true,
 	})
-	for _, line := range []string{"well\tup", "hung\tout of the store", "forgotten\tmissing store member"} {
+	for _, line := range []string{"well\tup", "hung\tout of the store", "forgotten\tmissing store member", "may be out of date"} {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("%q is not in\n%s", line, &table)
 		}

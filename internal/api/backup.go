@@ -155,6 +155,10 @@ func (s *server) awaitRestored(r *http.Request, rooms []room.Room, hasOrigin boo
 		for _, record := range rooms {
 			carriers = append(carriers, record.Carriers()...)
 		}
+		if hasOrigin {
+			leftOut, _, _ := s.Store.LeftOut(r.Context()) // the rooms are stored, so the answer is pending in any case
+			carriers = append(carriers, leftOut...)
+		}
 		return JoinPending(Pending(silentOf(r.Context(), s.Cluster, carriers)...))
 	}
 	var applying sync.WaitGroup

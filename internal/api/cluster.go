@@ -14,6 +14,8 @@ type Cluster interface {
 	AwaitApplied(ctx context.Context, r room.Room) error
 	// JoinURLs lists where a member of the room can join, the best first.
 	JoinURLs(r room.Room) []string
+	// KnowsRegistry waits briefly until Relays has every change that was stored before the call, and reports whether it has.
+	KnowsRegistry(ctx context.Context) bool
 	// Relays lists every relay with its load.
 	Relays(ctx context.Context) ([]Relay, error)
 	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.

@@ -284,6 +284,7 @@ components:
       required: [relays]
       properties:
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        stale: {type: boolean, description: "True if the store has not confirmed the list, which is then the last that this node knew. Absent otherwise."}
         store_members_out:
           description: The store's members that are not in its quorum, forgotten ones too. Absent if there are none.
           type: array

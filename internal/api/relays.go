@@ -14,8 +14,9 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 	leader, out := make(chan string, 1), make(chan []string, 1)
 	go func() { out <- s.Store.MembersOut(r.Context()) }()
 	go func() { leader <- s.Store.Leader(r.Context()) }()
+	isCurrent := s.Cluster.KnowsRegistry(r.Context())
 	relays, err := s.Cluster.Relays(r.Context())
-	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out}, <-leader
+	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out, Stale: !isCurrent}, <-leader
 	for i := range list.Relays {
 		list.Relays[i].StoreLeader = list.Relays[i].Name == name
 	}

@@ -45,6 +45,8 @@ func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 
 func (c *fakeCluster) JoinURLs(room.Room) []string { return []string{"https://n0.example"} }
 
+func (c *fakeCluster) KnowsRegistry(context.Context) bool { return true }
+
 func (c *fakeCluster) Relays(context.Context) ([]Relay, error) {
 	return []Relay{{Name: "n0", Alive: true, Draining: c.draining.Load()}}, nil
 }

@@ -95,6 +95,8 @@ type RelayList struct {
 	Relays []Relay `json:"relays"`
 	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
 	StoreMembersOut []string `json:"store_members_out,omitempty"`
+	// Stale says that the store has not confirmed the list. It is the last that this node knew.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // LessonStats shows how each person's link has been doing.

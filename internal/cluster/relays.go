@@ -6,11 +6,16 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/store"
 )
+
+// catchUpWithin is no longer than a list of relays waits for a dead member of the store.
+const catchUpWithin = 500 * time.Millisecond
 
 // Ready returns nil if this node takes joins, and otherwise says why not.
 func (c *Cluster) Ready(ctx context.Context) error {
@@ -43,6 +48,21 @@ func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
 		Reserved: r.Reserved, Limit: r.Limit,
 	}
+}
+
+// KnowsRegistry implements api.Cluster.
+func (c *Cluster) KnowsRegistry(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
+	defer cancel()
+	return until(ctx, func() bool {
+		stored, err := c.config.Store.Relays(ctx)
+		return err == nil && ask(c, func(p *plan.Planner, _ time.Duration) bool {
+			return len(p.Relays()) == len(stored) && !slices.ContainsFunc(stored, func(entry store.Relay) bool {
+				known, _ := p.Relay(entry.Name)
+				return !known.Started.Equal(entry.Started) || known.Draining != entry.Draining
+			})
+		})
+	})
 }
 
 // Relays implements api.Cluster. It works without the store.

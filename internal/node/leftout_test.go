@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,4 +171,14 @@ func TestARelayThatHasJustStoppedIsNotTakenForRunning(t *testing.T) {
 		elder.stop()
 		return n.forgetElder(t)
 	})
+}
+
+func TestARestoreThatDoesNotWaitNamesARelayThatOnlyItsOriginLists(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	page := api.BackupPage{Rooms: []room.Room{room.New("maths", time.Now())}, NoWait: true}
+	api.StampOrigin(page.Rooms, &store.Origin{Store: "earlier", Relays: []string{"elder", "first"}})
+	if pending := api.JoinPending(n.restore(t, page)); pending == nil || !slices.Equal(pending.Relays, []string{"elder"}) {
+		t.Errorf("got %+v", pending)
+	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -95,6 +97,34 @@ func TestARelayThatCanStillBeHeardIsNotForgotten(t *testing.T) {
 	})
 	time.Sleep(time.Second) // for its last heartbeat to age, and for a new connection to its member
 	expectRefusal("its member of the store answers")
+}
+
+func TestACutOffNodeDoesNotGiveItsListOfRelaysAsCurrent(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 4, "--shards", "1")
+	sound, cut, gone := c.Nodes[0], c.Nodes[1], c.Nodes[3]
+	gone.Kill()
+	heal := cut.Isolate()
+	eventually(t, "forget", func(ctx context.Context) error {
+		if err := sound.API().ForgetRelay(ctx, gone.Name); api.CodeOf(err) != api.CodeNotFound {
+			return cmp.Or(err, errors.New("it was still there"))
+		}
+		return nil
+	})
+	if list, err := cut.API().RelayList(t.Context()); err != nil || !list.Stale || len(list.Relays) != 4 {
+		t.Errorf("while it is cut off: %+v, %v", list, err)
+	}
+	heal()
+	eventually(t, "confirm the list", func(ctx context.Context) error {
+		list, err := cut.API().RelayList(ctx)
+		if err != nil || list.Stale {
+			return fmt.Errorf("%+v, %w", list, err)
+		}
+		if len(list.Relays) != 3 {
+			t.Errorf("it confirmed %+v", list)
+		}
+		return nil
+	})
 }
 
 // The elder is only an entry in the registry, as a node of the last release is while it is cut off.
