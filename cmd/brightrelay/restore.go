@@ -134,7 +134,7 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 		return sound, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
-		if err := needFields(data, "rooms"); err != nil {
+		if err := fieldsOf(data).need("rooms"); err != nil {
 			return sound, nil, err
 		}
 	}
@@ -144,9 +144,10 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 	for i, record := range backup.Rooms {
 		var r room.Room
 		err := json.Unmarshal(record, &r)
-		err = cmp.Or(err, needFields(record, "ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
+		fields := fieldsOf(record)
+		err = cmp.Or(err, fields.need("ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
 		if err == nil && len(r.Members) == 0 {
-			err = checkEmpty(record)
+			err = fields.checkEmpty()
 		}
 		if first, twice := firsts[r.ID]; err == nil && twice && !bytes.Equal(first, record) {
 			err = errors.New("an earlier room has the same ID")
@@ -162,12 +163,20 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 	return sound, errors.Join(problems...), nil
 }
 
+// jsonFields are those of an object, as the file spells them.
+type jsonFields map[string]json.RawMessage
+
+// fieldsOf has none for what is no object.
+func fieldsOf(object []byte) (fields jsonFields) {
+	_ = json.Unmarshal(object, &fields)
+	return fields
+}
+
 // checkEmpty finds the members of a room that seems to have none. An empty room is written without
 // the field, and a later release may add any other, so a misspelt one shows only by what it holds.
-func checkEmpty(record []byte) error {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(record, &fields); err != nil || fields["members"] != nil {
-		return err
+func (fields jsonFields) checkEmpty() error {
+	if fields["members"] != nil {
+		return nil
 	}
 	for name, value := range fields {
 		var members []room.Member
@@ -178,12 +187,8 @@ func checkEmpty(record []byte) error {
 	return nil
 }
 
-// needFields tells a field that was left out or misspelt from one that is zero.
-func needFields(object []byte, names ...string) error {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(object, &fields); err != nil {
-		return err
-	}
+// need tells a field that was left out or misspelt from one that is zero.
+func (fields jsonFields) need(names ...string) error {
 	for _, name := range names {
 		if _, ok := fields[name]; !ok {
 			return fmt.Errorf("it has no %q", name)

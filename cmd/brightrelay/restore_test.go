@@ -22,16 +22,26 @@ import (
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
-func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
-	stored := map[string]string{} // the run that stored each room
-	tries := map[string]int{}
+// restoringNode tells the time, and leaves the answer to each page to the test.
+func restoringNode(t *testing.T, answer func(http.ResponseWriter, *http.Request, api.BackupPage)) *httptest.Server {
+	t.Helper()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
 		var page api.BackupPage
 		if json.NewDecoder(r.Body).Decode(&page) != nil {
-			w.WriteHeader(http.StatusNoContent) // it asks for the time
+			w.WriteHeader(http.StatusNoContent)
 			return
 		}
+		answer(w, r, page)
+	}))
+	t.Cleanup(node.Close)
+	return node
+}
+
+func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
+	stored := map[string]string{} // the run that stored each room
+	tries := map[string]int{}
+	node := restoringNode(t, func(w http.ResponseWriter, r *http.Request, page api.BackupPage) {
 		var result api.RestoreResult
 		run := r.URL.Query().Get("run")
 		if tries[run]++; tries[run] > 2 != r.URL.Query().Has("stored") {
@@ -50,8 +60,7 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 			return
 		}
 		_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodePending, Stored: &result})
-	}))
-	defer node.Close()
+	})
 	var rooms []room.Room
 	for i := range api.MaxRestoreRooms + 2 {
 		rooms = append(rooms, room.New(fmt.Sprint("room-", i), time.Now()))
@@ -75,21 +84,14 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 func TestAPendingRestoreNamesTheRelaysOfEveryPage(t *testing.T) {
 	awaited := []string{"a", "a", "b", "b", "c"} // by page
 	var waits []int
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
-		var page api.BackupPage
-		if json.NewDecoder(r.Body).Decode(&page) != nil {
-			w.WriteHeader(http.StatusNoContent) // it asks for the time
-			return
-		}
+	node := restoringNode(t, func(w http.ResponseWriter, r *http.Request, page api.BackupPage) {
 		number := int(page.Rooms[0].ID[0] - '0')
 		if r.URL.Query().Has("stored") {
 			waits = append(waits, number)
 		}
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_ = json.NewEncoder(w).Encode(api.Pending(awaited[number]))
-	}))
-	defer node.Close()
+	})
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
 	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: pagesOfRooms(4*api.MaxRestoreRooms + 1)}.write(c.File))
 	pending := api.JoinPending(c.Run())
@@ -109,13 +111,7 @@ func pagesOfRooms(count int) (rooms []room.Room) {
 func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
 	for want, confirms := range map[string]bool{"store 0, hurry 1, hurry 2, wait 0": false, "store 0, hurry 1, hurry 2, wait 0, wait 1, wait 2": true} {
 		var calls []string
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
-			var page api.BackupPage
-			if json.NewDecoder(r.Body).Decode(&page) != nil {
-				w.WriteHeader(http.StatusNoContent) // it asks for the time
-				return
-			}
+		node := restoringNode(t, func(w http.ResponseWriter, r *http.Request, page api.BackupPage) {
 			kind := "store"
 			if r.URL.Query().Has("wait") {
 				kind = "hurry"
@@ -129,7 +125,7 @@ func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
 			}
 			w.WriteHeader(http.StatusServiceUnavailable)
 			_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodePending, Stored: &api.RestoreResult{}})
-		}))
+		})
 		rooms := pagesOfRooms(2*api.MaxRestoreRooms + 1)
 		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: 300 * time.Millisecond}, File: filepath.Join(t.TempDir(), "rooms.json")}
 		must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
