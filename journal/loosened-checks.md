@@ -74,7 +74,7 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | `TestEveryFastFlapIsFoundOutInTime` | It must now pass, on more links and phases. A proof by silences counts too. |
 | `TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack` | It seats two members in place of one, since a tutor alone is [now booked for sound only](bugs/waiting-tutors-close-cluster.md). |
 | The stand-ins' measure of a resume | A stall that ends on the camera's other encoding is no longer charged to a resume. Figures from before cc7a9ea cannot be compared with later ones. |
-| `sent()` in `web/test/choice.test.js` | It ignores video tracks with no label, so it would miss a canvas that is left on a Firefox sender. It now first asserts that real devices are seen. |
+| `sent()` in `web/test/choice.test.js` | For a while it ignored video tracks with no label. It now ignores only a canvas that is wholly black, and only in Firefox, whose idle senders [need one](bugs/firefox-floods-after-off.md). It first asserts that real devices are seen. That repair is described by its author. |
 | `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce` | For a while it counted one try. Now each page's first try is stored and answered `unavailable`, and the command's printed total is checked after that and the waits. |
 | The audit's `budget` | A device that a pending restore left behind has [its own bucket](bugs/two-buckets-in-a-rebuild.md). That is as strict as the promise. |
 
@@ -85,7 +85,7 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | Test | How it differs |
 | --- | --- |
 | `web/test/cover.test.js` | It [reads its clock by a majority of five rows](bugs/cover-test-misreads.md), so two wrong rows go unseen. It ignores frames while the element is paused. It is stricter on times that were never drawn, on page errors and on a tile that grows. |
-| `web/test/moves.test.js`, against 899ec60 | Its cameras are small. Its limit of 400 ms on listeners' buffers is gone, since it failed on busy cores before any reuse. That limit measured [a delay that is real](bugs/reuse-brings-back-delay.md), and nothing checks that now. |
+| `web/test/moves.test.js`, against 899ec60 | Its cameras are small. Its limit of 400 ms on listeners' buffers is gone, since it failed on busy cores before any reuse. That limit measured [a delay that was real](bugs/reuse-brings-back-delay.md). `delay.test.js` now holds the 400 ms at each move, for the buffer with which sound starts. What the buffer grows to afterwards is the machine's doing, and has no limit. That repair is described by its author. |
 | `TestAFaultThatAllNodesShareMakesNoneUnfit` | It no longer has four different keys. That behaviour changed, and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` has it. |
 | `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons` | It must now pass. Its lessons start only once the relay is unfit. |
 | `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` | The refusal must no longer be final, which was [the bug](bugs/honest-seen-beside-bcdecc3.md). |

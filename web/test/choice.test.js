@@ -25,11 +25,29 @@ function watchDevices() {
   };
 }
 
-/** Runs in a page. The kinds of the tracks that it gives to its senders, but for Firefox's blank one, which is a canvas's and so has no label. */
+/** Runs before the classroom. It notes which canvas a track is of. */
+function watchCanvases() {
+  const { captureStream } = HTMLCanvasElement.prototype;
+  const canvases = Object.assign(window, { canvases: new WeakMap() }).canvases;
+  HTMLCanvasElement.prototype.captureStream = function (rate) {
+    const stream = captureStream.call(this, rate);
+    canvases.set(stream.getTracks()[0], this);
+    return stream;
+  };
+}
+
+/** Runs in a page. The kinds of the tracks that it gives to its senders, but for the black canvas that Firefox's idle ones need. */
 function sent() {
+  /** @param {MediaStreamTrack} track */
+  function isBlank(track) {
+    /** @type {HTMLCanvasElement | undefined} */
+    const canvas = Reflect.get(window, "canvases").get(track);
+    const pixels = canvas?.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height).data;
+    return navigator.userAgent.includes("Firefox/") && pixels?.every((value, i) => value === 0 || i % 4 === 3);
+  }
   const connections = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ signalingState }) => signalingState !== "closed");
   const tracks = connections.flatMap((connection) => connection.getSenders()).flatMap(({ track }) => (track?.enabled ? track : []));
-  return [...new Set(tracks.filter(({ kind, label }) => kind === "audio" || label !== "").map(({ kind }) => kind))].sort().join();
+  return [...new Set(tracks.filter((track) => !isBlank(track)).map(({ kind }) => kind))].sort().join();
 }
 
 /** @type {(tab: Tab, type: string, kind: "audio" | "video", field: string) => Promise<number>} */
@@ -45,7 +63,7 @@ const stops = (what, count) => until(`${what} to stop`, async () => -(await coun
 test("a person's choice", async (t) => {
   const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   /** @type {(browser: Browser, member: Member) => Promise<Tab>} */
-  const enter = (browser, member) => Tab.join(browser, cluster.info.api, member, [watchDevices, meddleWithSockets]);
+  const enter = (browser, member) => Tab.join(browser, cluster.info.api, member, [watchDevices, watchCanvases, meddleWithSockets]);
   const showsMuted = (/** @type {Tab} */ tab) => tab.page.evaluate(() => Boolean(document.querySelector(".tile:not(.self).silent")));
 
   for (const [name, browser] of Object.entries({ Chromium: chrome, Firefox: fox })) {
