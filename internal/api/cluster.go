@@ -18,6 +18,8 @@ type Cluster interface {
 	KnowsRegistry(ctx context.Context) bool
 	// Relays lists every relay with its load.
 	Relays(ctx context.Context) ([]Relay, error)
+	// MayHaveNamesake reports whether an earlier store's relay may still run at a URL, though a relay of this cluster has its name.
+	MayHaveNamesake(ctx context.Context, relay, url string) bool
 	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
 	// Admit edits the relay's recent calls, and its error abandons the change.
 	Drain(ctx context.Context, relay string, drain bool, admit func(*room.Calls) error) error

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -96,15 +97,33 @@ func (s *server) dropForgotten(ctx context.Context, origins []store.Origin, room
 
 // LeftOut is Store.LeftOut, less the relays that now run in this cluster. An entry in the
 // registry does not show that: a store that is brought back has those from before.
-func LeftOut(ctx context.Context, s *store.Store, cluster Cluster) (relays []string, urls map[string]string, err error) {
-	if relays, urls, err = s.LeftOut(ctx); err != nil {
-		return nil, nil, err
+// A new machine may have only the name of one, which is then awaited as its store.Namesake.
+func LeftOut(ctx context.Context, s *store.Store, cluster Cluster) ([]string, error) {
+	relays, urls, err := s.LeftOut(ctx)
+	if err != nil {
+		return nil, err
 	}
 	silent := silentOf(ctx, cluster, relays)
-	if back := slices.DeleteFunc(relays, func(name string) bool { return slices.Contains(silent, name) }); len(back) > 0 {
-		err = s.StopAwaiting(ctx, back...)
+	back := slices.DeleteFunc(relays, func(name string) bool { return slices.Contains(silent, name) })
+	if len(back) == 0 {
+		return silent, nil
 	}
-	return silent, urls, err
+	var asking sync.WaitGroup
+	mayHave := make([]bool, len(back))
+	for i, name := range back {
+		asking.Go(func() { mayHave[i] = cluster.MayHaveNamesake(ctx, name, urls[name]) })
+	}
+	asking.Wait()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	namesakes := map[string]string{}
+	for i, name := range back {
+		if mayHave[i] {
+			namesakes[store.Namesake(name)] = urls[name]
+		}
+	}
+	return s.AwaitInstead(ctx, back, namesakes)
 }
 
 // silentOf returns those of some relays that this node does not hear.

@@ -45,7 +45,7 @@ func (s *server) awaitLeftOut(ctx context.Context) error {
 	defer cancel()
 	var awaited []string
 	for {
-		if relays, _, err := LeftOut(ctx, s.Store, s.Cluster); err == nil && len(relays) == 0 {
+		if relays, err := LeftOut(ctx, s.Store, s.Cluster); err == nil && len(relays) == 0 {
 			return nil
 		} else if err == nil {
 			awaited = relays

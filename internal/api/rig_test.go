@@ -47,6 +47,8 @@ func (c *fakeCluster) JoinURLs(room.Room) []string { return []string{"https://n0
 
 func (c *fakeCluster) KnowsRegistry(context.Context) bool { return true }
 
+func (c *fakeCluster) MayHaveNamesake(context.Context, string, string) bool { return false }
+
 func (c *fakeCluster) Relays(context.Context) ([]Relay, error) {
 	return []Relay{{Name: "n0", Alive: true, Draining: c.draining.Load()}}, nil
 }

@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -18,9 +16,6 @@ import (
 )
 
 // Changes may wait for good for a relay that never returns. This file shows that, and lets an operator end it.
-
-// RelayHeader names the relay in an answer to /healthz, since its address may have gone to another machine.
-const RelayHeader = "Brightrelay-Relay"
 
 const (
 	// listenFor spans many pings on a lossy network, and a TLS handshake.
@@ -78,7 +73,7 @@ func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string)
 		registered = append(registered, relay.Name)
 	}
 	carriers, _ = c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
-	leftOut, _, _ = api.LeftOut(ctx, c.config.Store, c)
+	leftOut, _ = api.LeftOut(ctx, c.config.Store, c)
 	return carriers, leftOut
 }
 
@@ -196,7 +191,7 @@ func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsU
 		"its member of the store answers": func() bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
 	}
 	for _, url := range []string{relay.URL, backupsURL} {
-		signs["it answers at "+url] = func() bool { return answersClients(ctx, relay.Name, url) }
+		signs["it answers at "+url] = func() bool { return c.answersClients(ctx, relay.Name, url) }
 	}
 	var ways sync.WaitGroup
 	names := slices.Sorted(maps.Keys(signs))
@@ -221,19 +216,4 @@ func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
 		c.probe(relay)
 		return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Peers.HeardSince(began, relay) })
 	})
-}
-
-func answersClients(ctx context.Context, relay, url string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/healthz", nil)
-	if err != nil {
-		return false
-	}
-	//nolint:gosec // Nothing secret is sent, and a false answer can only keep a relay from being forgotten.
-	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.Header.Get(RelayHeader) == relay
 }

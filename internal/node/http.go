@@ -110,6 +110,7 @@ func (n *node) serve(listener net.Listener, handler http.Handler) {
 func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 	const stuckAfter = 5 * time.Second
 	w.Header().Set(cluster.RelayHeader, n.Name)
+	w.Header().Set(cluster.StoreHeader, n.store.Identity())
 	if n.engine.Overdue() > stuckAfter {
 		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
 		return

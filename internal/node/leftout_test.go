@@ -3,7 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,13 +47,16 @@ func (n *local) removeAnn(t *testing.T) error {
 	return err
 }
 
-// backUpRunningCluster leaves its relays "first" and "elder" running. Another site reaches them only at their URLs.
+// backUpRunningCluster leaves its relay "elder" running. Another site reaches it only at its URL.
 func backUpRunningCluster(t *testing.T) (_ api.BackupPage, stopElder func()) {
 	t.Helper()
 	s := newSite(t)
 	first, elder := s.start("first"), s.start("elder")
 	makeRoom(t, first.api, "maths", "ann")
-	return first.backUp(t), func() { elder.stop() }
+	backup := first.backUp(t)
+	delete(backup.Origin.URLs, "first") // which stands for a machine that the other site has taken over
+	api.StampOrigin(backup.Rooms, backup.Origin)
+	return backup, func() { elder.stop() }
 }
 
 func TestALeftOutRelayIsNotForgottenWhileItAnswersAtItsURL(t *testing.T) {
@@ -181,4 +187,45 @@ func TestARestoreThatDoesNotWaitNamesARelayThatOnlyItsOriginLists(t *testing.T) 
 	if pending := api.JoinPending(n.restore(t, page)); pending == nil || !slices.Equal(pending.Relays, []string{"elder"}) {
 		t.Errorf("got %+v", pending)
 	}
+}
+
+func TestARelayIsAwaitedThoughANewMachineHasItsName(t *testing.T) {
+	t.Parallel()
+	const namesake = "first@earlier"
+	old := newSite(t).start("first")
+	makeRoom(t, old.api, "maths", "ann")
+	backup, n := old.backUp(t), newSite(t).start("first")
+	expectAnswer(t, n.restore(t, backup), api.CodePending, "relays forget "+namesake)
+	expectAnswer(t, n.forgetProcess(t, api.Relay{Name: namesake}), api.CodeRelayAlive, "answers at "+old.url)
+	old.stop()
+	expectAnswer(t, n.removeAnn(t), api.CodePending, "relays forget "+namesake)
+	if err := n.forgetProcess(t, api.Relay{Name: namesake}); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "acknowledge the same restore", func(ctx context.Context) error {
+		_, err := n.api.Restore(ctx, backup)
+		return err
+	})
+}
+
+func TestSilenceAtANamesakesURLIsNoSignOfItsEnd(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	restore := func(url string) error {
+		return n.restore(t, api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: "earlier", Relays: []string{"first"}, URLs: map[string]string{"first": url}}})
+	}
+	for _, ended := range []string{n.url, "http://" + freeAddress(t)} {
+		if err := restore(ended); err != nil {
+			t.Errorf("with the URL %s: %v", ended, err)
+		}
+	}
+	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer paused.Close()
+	expectAnswer(t, restore(paused.URL), api.CodePending, "")
+	eventually(t, "name it", func(context.Context) error {
+		if err := restore(paused.URL); !strings.Contains(fmt.Sprint(err), "relays forget first@earlier") {
+			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
 }

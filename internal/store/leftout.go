@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
@@ -18,6 +19,12 @@ import (
 // UnknownRelays stands for the relays whose names were in a record that cannot be read.
 // It is awaited, backed up and forgotten like any of them.
 const UnknownRelays = "unknown-relays"
+
+// Namesake is what an earlier store's relay is awaited and forgotten as, once a relay of this cluster has its name.
+func Namesake(relay string) string {
+	const suffix = "@earlier"
+	return relay[:min(len(relay), room.MaxIDLength-len(suffix))] + suffix
+}
 
 // maxRestores are remembered. To repeat an older one only begins its wait again.
 const maxRestores = 16
@@ -82,8 +89,10 @@ func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
 			record.Restores, changed = append(record.Restores[max(0, len(record.Restores)+1-maxRestores):], begun), true
 		}
 		for _, name := range origin.Relays {
-			if !isOwn && slices.Contains(record.Awaited, name) && record.URLs[name] != origin.URLs[name] {
-				record.URLs[name], changed = origin.URLs[name], true
+			for _, as := range []string{name, Namesake(name)} {
+				if !isOwn && slices.Contains(record.Awaited, as) && record.URLs[as] != origin.URLs[name] {
+					record.URLs[as], changed = origin.URLs[name], true
+				}
 			}
 		}
 		return changed
@@ -103,12 +112,21 @@ func (s *Store) Forgotten(ctx context.Context, origin Origin) ([]string, error) 
 
 // StopAwaiting is for relays whose processes of the earlier store have ended.
 func (s *Store) StopAwaiting(ctx context.Context, relays ...string) error {
-	return s.editLeftOut(ctx, func(record *leftOut) bool {
-		before := len(record.Awaited)
-		record.Awaited = without(record.Awaited, relays)
+	_, err := s.AwaitInstead(ctx, relays, nil)
+	return err
+}
+
+// AwaitInstead is StopAwaiting that begins to await others, with their URLs. It returns all that are then awaited.
+func (s *Store) AwaitInstead(ctx context.Context, relays []string, others map[string]string) (awaited []string, _ error) {
+	err := s.editLeftOut(ctx, func(record *leftOut) bool {
+		before := record.Awaited
+		awaited = sortedSet(without(before, relays), slices.Collect(maps.Keys(others)))
 		maps.DeleteFunc(record.URLs, func(name, _ string) bool { return slices.Contains(relays, name) })
-		return len(record.Awaited) < before
+		maps.Copy(record.URLs, others)
+		record.Awaited = awaited
+		return !slices.Equal(awaited, before)
 	})
+	return awaited, err
 }
 
 // LeftOut lists the relays that may still serve an earlier store's rooms, and the URLs that backups gave for them.
