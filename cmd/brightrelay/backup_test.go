@@ -93,6 +93,7 @@ func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
 	}{
 		{`"ratio"`, `"ration"`, `no "ratio"`, 1},
 		{`"burst_bytes"`, `"burst-bytes"`, `no "burst_bytes"`, 1},
+		{`"ratio":0.6`, `"ratio":null`, `no "ratio"`, 1},
 		{`"0-1"`, `"0-0"`, "the same ID", 1},
 		{`"rooms"`, `"room"`, `no "rooms"`, 0},
 	} {

@@ -71,7 +71,7 @@ func (r relaysForget) Run(parent *relaysCommand) error {
 func printRelays(w io.Writer, list api.RelayList) {
 	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tRESERVED\tURL")
 	for _, r := range list.Relays {
-		state := "up"
+		state, isOut := "up", slices.Contains(list.StoreMembersOut, r.Name)
 		switch {
 		case !r.Alive:
 			state = "down"
@@ -79,8 +79,11 @@ func printRelays(w io.Writer, list api.RelayList) {
 			state = "unfit"
 		case r.Draining:
 			state = "draining"
-		case slices.Contains(list.StoreMembersOut, r.Name):
+		case isOut:
 			state = "out of the store"
+		}
+		if isOut && r.Alive && (r.Unfit != "" || r.Draining) {
+			state += ", out of the store"
 		}
 		if r.StoreLeader {
 			state += ", store leader"

@@ -17,11 +17,11 @@ import (
 func TestTheListOfRelaysShowsMembersThatAreOutOfTheStore(t *testing.T) {
 	var table strings.Builder
 	printRelays(&table, api.RelayList{
-		Relays:          []api.Relay{{Name: "well", Alive: true}, {Name: "hung", Alive: true}},
-		StoreMembersOut: []string{"forgotten", "hung"},
+		Relays:          []api.Relay{{Name: "well", Alive: true}, {Name: "hung", Alive: true}, {Name: "both", Alive: true, Draining: true}},
+		StoreMembersOut: []string{"forgotten", "hung", "both"},
 		Stale:           true,
 	})
-	for _, line := range []string{"well\tup", "hung\tout of the store", "forgotten\tmissing store member", "may be out of date"} {
+	for _, line := range []string{"well\tup", "hung\tout of the store", "both\tdraining, out of the store", "forgotten\tmissing store member", "may be out of date"} {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("%q is not in\n%s", line, &table)
 		}

@@ -134,8 +134,8 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 		return sound, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
-		if err := fieldsOf(data).need("rooms"); err != nil {
-			return sound, nil, err
+		if fieldsOf(data)["rooms"] == nil {
+			return sound, nil, errors.New(`it has no "rooms"`)
 		}
 	}
 	sound.Origin = backup.Origin
@@ -187,10 +187,10 @@ func (fields jsonFields) checkEmpty() error {
 	return nil
 }
 
-// need tells a field that was left out or misspelt from one that is zero.
+// need tells a field that was left out, misspelt or null from one that is zero.
 func (fields jsonFields) need(names ...string) error {
 	for _, name := range names {
-		if _, ok := fields[name]; !ok {
+		if value := fields[name]; value == nil || string(value) == "null" {
 			return fmt.Errorf("it has no %q", name)
 		}
 	}

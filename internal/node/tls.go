@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"sync"
 	"time"
 
@@ -52,7 +53,10 @@ func (n *node) publicTLS() (*tls.Config, error) {
 	}}, nil
 }
 
-// loadChain refuses a file that ends within a certificate, where crypto/tls would serve those before it.
+// pemBegins finds the start of a block, also after a byte order mark, which joining an editor's files leaves there.
+var pemBegins = regexp.MustCompile(`(?m)^[\x{FEFF} \t]*(-----BEGIN )`)
+
+// loadChain refuses a file with a certificate that cannot be read, where crypto/tls would serve the others.
 func loadChain(certFile, keyFile string) (tls.Certificate, error) {
 	chain, err := os.ReadFile(certFile)
 	if err != nil {
@@ -62,12 +66,17 @@ func loadChain(certFile, keyFile string) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	rest := chain
-	for block := new(pem.Block); block != nil; {
-		block, rest = pem.Decode(rest)
+	chain = pemBegins.ReplaceAll(chain, []byte("$1"))
+	unread := len(pemBegins.FindAll(chain, -1))
+	block, rest := pem.Decode(chain)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		unread--
 	}
 	if bytes.HasPrefix(rest, []byte("-")) || bytes.Contains(rest, []byte("\n-")) {
 		return tls.Certificate{}, fmt.Errorf("%s is cut short: its last certificate has no end", certFile)
+	}
+	if unread > 0 {
+		return tls.Certificate{}, fmt.Errorf("%s has a certificate that cannot be read", certFile)
 	}
 	return tls.X509KeyPair(chain, key)
 }

@@ -25,6 +25,18 @@ func TestAChainThatIsCutShortIsNotTaken(t *testing.T) {
 			t.Errorf("taken with %d of the second certificate's %d bytes", written, len(authority))
 		}
 	}
+	if load(slices.Concat(authority[:len(authority)/2], []byte("\n"), authority)) == nil {
+		t.Error("taken with half of its middle certificate")
+	}
+	for _, stray := range []string{"\ufeff", " "} {
+		file := filepath.Join(t.TempDir(), "chain")
+		if err := os.WriteFile(file, slices.Concat(leaf, []byte(stray), authority, authority), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if chain, err := loadChain(file, keys.Path(pki.ServerKeyFile)); len(chain.Certificate) != 3 {
+			t.Errorf("with %q before the middle one: %d certificates, %v", stray, len(chain.Certificate), err)
+		}
+	}
 	if err := load(append(authority, "\r\nRenewed in May\n"...)); err != nil {
 		t.Error(err)
 	}

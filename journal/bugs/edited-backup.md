@@ -15,3 +15,7 @@
 **Cost:** the command decodes each room once more. If a later release adds a second list of members, this command restores an empty room that has one only once `"members": []` is added.
 
 **What failed:** needing `members`, or refusing unknown fields. An empty room is written without it, and a later release may add any other. So the slip shows only by what the field holds.
+
+## A budget of `null`
+
+**State:** fixed. A later model-run outside test restored `"ratio": null` with exit 0, and got another budget. `null` now counts as left out, and `TestASlipInAnEditedBackupIsNamed` plays it.

@@ -15,3 +15,11 @@
 **Cost.** Two small files are read each second while TLS clients come. A node does not start on such a file, and says why.
 
 **What failed.** Nothing was tried before this fix.
+
+## A certificate in the middle
+
+**State:** fixed. A later model-run outside test put a byte order mark or a space before the middle certificate. The node served without it, and clients could not verify it (3 of 3).
+
+**Fix:** such marks are passed over, and a file with any block that still cannot be read is refused. The same test plays both.
+
+**Cost:** a node no longer starts with such a file.
