@@ -71,7 +71,13 @@ func checkNodeURLs(flag string, urls ...string) error {
 
 // ask makes a call, and repeats it while the node says to. A node that cannot be
 // reached is reported at once, since the likeliest cause is a wrong --url.
-func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (answer T, err error) {
+func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (T, error) {
+	answer, err := askQuietly(a, call)
+	return answer, a.report(err)
+}
+
+// askQuietly is ask for a refusal that need not be the command's last word.
+func askQuietly[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (answer T, err error) {
 	if a.client == nil {
 		if err := a.connect(); err != nil {
 			return answer, err
@@ -79,15 +85,12 @@ func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (a
 	}
 	patience, cancel := context.WithTimeout(context.Background(), a.Wait)
 	defer cancel()
-	refusal := api.Retry(patience, func() error {
+	_ = api.Retry(patience, func() error {
 		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" {
 			return nil
 		}
 		return err
 	})
-	if refusal != nil && a.JSON {
-		return answer, a.report(refusal)
-	}
 	return answer, err
 }
 

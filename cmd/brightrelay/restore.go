@@ -19,6 +19,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/textfile"
 )
 
+// smallPageRooms are for a store too slow to take a full page in the time of one call.
+const smallPageRooms = 50
+
 type restoreCommand struct {
 	Admin admin  `embed:""`
 	File  string `arg:"" type:"existingfile" help:"A file that the backup command wrote."`
@@ -31,16 +34,24 @@ func (c *restoreCommand) Run() error {
 	}
 	unconfirmed, err := c.giveOrigin(sound.Origin)
 	if err != nil {
-		return fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err)
+		return c.Admin.report(fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err))
 	}
-	api.StampOrigin(sound.Rooms, sound.Origin) // the file's own may have been edited
 	var total api.RestoreResult
-	for rooms := range slices.Chunk(sound.Rooms, api.MaxRestoreRooms) {
+	run := rand.Text()
+	for done, size := 0, api.MaxRestoreRooms; done < len(sound.Rooms); {
+		rooms := sound.Rooms[done:min(done+size, len(sound.Rooms))]
+		api.StampOrigin(rooms, sound.Origin) // the file's own may have been edited
 		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
-		result, pending, err := c.storePage(api.BackupPage{Rooms: rooms, Run: rand.Text(), NoWait: len(unconfirmed) > 0})
-		if err != nil {
-			return fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err)
+		page := api.BackupPage{Rooms: rooms, Run: fmt.Sprint(run, done/api.MaxRestoreRooms), NoWait: len(unconfirmed) > 0}
+		result, pending, err := c.storePage(page)
+		if api.CodeOf(err) == api.CodeUnavailable && len(rooms) > smallPageRooms {
+			size = smallPageRooms
+			continue
 		}
+		if err != nil {
+			return c.Admin.report(fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err))
+		}
+		done += len(rooms)
 		unconfirmed = append(unconfirmed, pending...)
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 		total.Unreadable = append(total.Unreadable, result.Unreadable...)
@@ -76,7 +87,7 @@ func (c *restoreCommand) giveOrigin(origin *store.Origin) ([]pendingPage, error)
 
 // storePage returns once a page is stored, though relays may have yet to confirm it.
 func (c *restoreCommand) storePage(page api.BackupPage) (_ api.RestoreResult, unconfirmed []pendingPage, _ error) {
-	result, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+	result, err := askQuietly(&c.Admin, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 		result, err := client.Restore(ctx, page)
 		if pending, ok := errors.AsType[*api.Error](err); ok && pending.Code == api.CodePending {
 			unconfirmed = []pendingPage{{page, pending.Relays}}
@@ -98,10 +109,10 @@ func (c *restoreCommand) confirm(pages []pendingPage) error {
 		}
 		page.Stored, page.NoWait = true, false
 		flags := c.Admin
-		if flags.JSON = false; pending != nil {
+		if pending != nil {
 			flags.Wait = 0
 		}
-		_, err := ask(&flags, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
+		_, err := askQuietly(&flags, func(ctx context.Context, client *api.Client) (api.RestoreResult, error) {
 			return client.Restore(ctx, page.BackupPage)
 		})
 		if api.CodeOf(err) == api.CodePending {

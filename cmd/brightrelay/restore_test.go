@@ -20,6 +20,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 // restoringNode tells the time, and leaves the answer to each page to the test.
@@ -154,6 +155,36 @@ func TestABackupThatAnEditorSavedGivesTheSameRoomsOrNamesTheCause(t *testing.T) 
 		rooms := backup.Rooms
 		if usable && (len(rooms) != 1 || rooms[0].Members[0].Name != name) || !usable && !strings.Contains(fmt.Sprint(err), "UTF-8") {
 			t.Errorf("in %v: got %v, %v", as, rooms, err)
+		}
+	}
+}
+
+func TestARestoreGoesOnInSmallPagesIfTheStoreIsTooSlowForLargeOnes(t *testing.T) {
+	captureOutput(t)
+	for takes, want := range map[int]int{smallPageRooms: api.MaxRestoreRooms + 1, 0: 0} {
+		stored, runs := 0, map[string]string{}
+		node := restoringNode(t, func(w http.ResponseWriter, r *http.Request, page api.BackupPage) {
+			for _, saved := range page.Rooms { // another run would count what a failed try has stored as kept
+				run := r.URL.Query().Get("run")
+				if runs[saved.ID] = cmp.Or(runs[saved.ID], run); runs[saved.ID] != run {
+					t.Errorf("%s came in two runs", saved.ID)
+				}
+			}
+			if page.Origin == nil && page.Rooms[0].Origin() == nil {
+				t.Errorf("the page from %s has no origin", page.Rooms[0].ID)
+			}
+			if len(page.Rooms) > takes {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodeUnavailable})
+				return
+			}
+			stored += len(page.Rooms)
+			_ = json.NewEncoder(w).Encode(api.RestoreResult{Restored: len(page.Rooms)})
+		})
+		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
+		must(t, backupFile[room.Room]{Version: backupVersion, Origin: &store.Origin{Store: "earlier"}, Rooms: pagesOfRooms(api.MaxRestoreRooms + 1)}.write(c.File))
+		if err := c.Run(); stored != want || (err == nil) != (want > 0) {
+			t.Errorf("with pages of up to %d, it stored %d: %v", takes, stored, err)
 		}
 	}
 }
