@@ -51,6 +51,8 @@ type front struct {
 	cluster atomic.Uint64
 	// members, unless nil, are the IDs that it lists.
 	members atomic.Pointer[[]uint64]
+	// listings counts the lists that it has given.
+	listings atomic.Int64
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -74,6 +76,7 @@ func (f *front) MemberList(ctx context.Context, request *pb.MemberListRequest) (
 	if ids == nil {
 		return f.UnimplementedClusterServer.MemberList(ctx, request)
 	}
+	f.listings.Add(1)
 	list := &pb.MemberListResponse{Header: &pb.ResponseHeader{}}
 	for _, id := range *ids {
 		list.Members = append(list.Members, &pb.Member{ID: id})

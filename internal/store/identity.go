@@ -145,11 +145,11 @@ func (s *Store) identify(ctx context.Context) {
 	for _, e := range s.endpoints {
 		asking.Go(func() {
 			response, err := e.askLabel(ctx)
-			var members membership
+			var listed vetting
 			if err == nil && s.isExternal() {
-				members, err = e.askMembership(ctx)
+				listed, err = e.askMembership(ctx)
 			}
-			answers <- answer{response, members, err}
+			answers <- answer{response, listed.members, err}
 		})
 	}
 	votes, revisions := map[claim]int{}, map[claim]int64{}

@@ -38,47 +38,70 @@ func (m membership) holdsMostOf(other membership) bool {
 	return len(other) == 0 || 2*shared > len(other)
 }
 
-func (e *endpoint) askMembership(ctx context.Context, options ...grpc.CallOption) (ids membership, _ error) {
-	list, err := pb.NewClusterClient(e.conn).MemberList(ctx, &pb.MemberListRequest{}, options...)
+func (e *endpoint) askMembership(ctx context.Context) (listed vetting, _ error) {
+	var answered peer.Peer
+	list, err := pb.NewClusterClient(e.conn).MemberList(ctx, &pb.MemberListRequest{}, grpc.Peer(&answered))
+	listed.speaker = speakerOf(answered, list.GetHeader())
 	if code := status.Code(err); code == codes.Unimplemented || code == codes.PermissionDenied {
-		return nil, nil
+		return listed, nil
 	}
 	for _, m := range list.GetMembers() {
-		ids = append(ids, m.ID)
+		listed.members = append(listed.members, m.ID)
 	}
-	slices.Sort(ids)
-	return ids, err
+	slices.Sort(listed.members)
+	return listed, err
 }
 
 // followMembership keeps the known list up to date while members are replaced, even once most endpoints are gone.
 // Afterwards, nothing tells the result from a member that was forced to run alone and given new fellows.
 func (s *Store) followMembership(ctx context.Context, e *endpoint) {
+	var seen lineage
 	for wait.Sleep(ctx, followEvery) {
-		if known := s.membership.Load(); s.Identity() != "" && len(*known) > 0 {
-			if next := s.nextMembership(ctx, e, *known); next != nil {
-				s.membership.CompareAndSwap(known, &next)
-			}
-		}
+		s.renewMembership(ctx, e, &seen)
 	}
 }
 
-// nextMembership returns an endpoint's list if that has come from the known one, and otherwise nil.
-func (s *Store) nextMembership(ctx context.Context, e *endpoint, known membership) membership {
+// renewMembership adopts an endpoint's list if that has come from the known one.
+func (s *Store) renewMembership(ctx context.Context, e *endpoint, seen *lineage) {
+	known := s.membership.Load()
+	if known == nil || len(*known) == 0 || s.Identity() == "" {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	if listed, err := e.askMembership(ctx); err != nil || slices.Equal(listed, known) || !listed.holdsMostOf(known) {
-		return nil
+	if listed, err := e.askMembership(ctx); err != nil || !seen.follows(*known, listed) {
+		return
 	}
 	// A member that is cut off gives an old list. One that has just answered through the log does not.
 	floor := s.latest.Load()
 	answer, err := e.askLabel(ctx)
 	if err != nil || s.sourceOf(labelIn(answer), answer.Header) != s.identity.Load().source || answer.Header.Revision < floor {
-		return nil
+		return
 	}
-	if listed, err := e.askMembership(ctx); err == nil && listed.holdsMostOf(known) {
-		return listed
+	if listed, err := e.askMembership(ctx); err == nil && seen.follows(*known, listed) {
+		s.membership.CompareAndSwap(known, &listed.members)
 	}
-	return nil
+}
+
+// lineage is what one endpoint has shown of how its list changed. The survivor of two members
+// lists only itself, as a forced one does, but it got there without a restart.
+type lineage struct {
+	from vetting    // the last answer that listed most of the known members
+	to   membership // what the same speaker has listed since
+}
+
+// follows notes a list, and reports whether it is a later form of the known one.
+func (l *lineage) follows(known membership, listed vetting) bool {
+	switch {
+	case listed.members.holdsMostOf(known):
+		*l = lineage{from: listed}
+		return !slices.Equal(listed.members, known)
+	case !l.from.members.holdsMostOf(known):
+		*l = lineage{}
+	case listed.speaker == l.from.speaker:
+		l.to = listed.members // kept, since an election may come before it is adopted
+	}
+	return len(l.to) > 0 && slices.Equal(listed.members, l.to)
 }
 
 // whyUnavailable is the error of a call whose time has run out.
@@ -95,6 +118,10 @@ type speaker struct {
 	connection net.Addr
 	// member and term show most restarts behind a proxy that keeps the connection.
 	member, term uint64
+}
+
+func speakerOf(answered peer.Peer, header *pb.ResponseHeader) speaker {
+	return speaker{answered.LocalAddr, header.GetMemberId(), header.GetRaftTerm()}
 }
 
 // vetting is the list of members that a speaker gave.
@@ -118,26 +145,26 @@ type vettedConn struct {
 }
 
 func (c vettedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	var answered, listed peer.Peer
+	var answered peer.Peer
 	if err := c.ClientConnInterface.Invoke(ctx, method, request, reply, append(options, grpc.Peer(&answered))...); err != nil {
 		return err
 	}
 	header := reply.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader()
-	from, known := speaker{answered.LocalAddr, header.GetMemberId(), header.GetRaftTerm()}, *c.store.membership.Load()
+	from, known := speakerOf(answered, header), *c.store.membership.Load()
 	if last := c.endpoint.vetted.Load(); last != nil && last.speaker == from && last.members.holdsMostOf(known) {
 		return nil
 	}
-	members, err := c.endpoint.askMembership(ctx, grpc.Peer(&listed))
+	listed, err := c.endpoint.askMembership(ctx)
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error()) // never final, as the call itself may have taken effect
 	}
-	if !members.holdsMostOf(known) {
+	if !listed.members.holdsMostOf(known) {
 		c.store.outsiderAt.Store(new(time.Now()))
 		return c.store.doubt()
 	}
-	if listed.LocalAddr != from.connection {
+	if listed.connection != from.connection {
 		return c.store.doubt()
 	}
-	c.endpoint.vetted.Store(&vetting{from, members})
+	c.endpoint.vetted.Store(&vetting{from, listed.members})
 	return nil
 }

@@ -184,3 +184,27 @@ func TestANodeFollowsMembersThatMoveOneByOneAndNamesOneThatIsForced(t *testing.T
 		return strings.Contains(err.Error(), "--force-new-cluster")
 	})
 }
+
+func TestANodeTellsAnEtcdThatShrinksToOneMemberFromAForcedOne(t *testing.T) {
+	t.Parallel()
+	c, stays, goes := storetest.NewCluster(t, 1), listing(1, 2), listing(1, 2)
+	first, restartAs := switchboard(t, stays.serve(t, c))
+	s := external(t, first, goes.serve(t, c))
+	storetest.AwaitReady(t, s)
+	put(t, s, "room", "", "")
+	goes.cut.Store(true)
+	becomes := func(f *front) {
+		restartAs(f.serve(t, c))
+		eventually(t, "a few looks at its list", func() bool { return f.listings.Load() > 3 })
+	}
+
+	becomes(listing(1))
+	refusesToAnswer(t, s, "room")
+
+	stays = listing(1, 2)
+	becomes(stays)
+	stays.members.Store(&[]uint64{1})
+	eventually(t, "the new list", func() bool { return slices.Equal(s.Membership(), []uint64{1}) })
+	restartAs(listing(1).serve(t, c))
+	patiently(t, func() (room.Room, error) { return s.Get(t.Context(), "room") })
+}
