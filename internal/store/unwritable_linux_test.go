@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -81,16 +82,77 @@ func TestAColdStartBesideAFullDiskWithNoStore(t *testing.T) {
 	}
 }
 
-// Opening a pipe to write hangs until it has a reader, as opening a file does until its disk is thawed.
 func TestAColdStartBesideADiskWhoseWritesHang(t *testing.T) {
 	t.Parallel()
-	startColdBeside(t, true, func(dir string) func() {
-		lock := filepath.Join(dir, "store", "lock")
-		must(t, errors.Join(os.Remove(lock), unix.Mkfifo(lock, 0o600)))
-		return func() {
-			reader, err := os.OpenFile(lock, os.O_RDONLY|unix.O_NONBLOCK, 0)
-			must(t, err)
-			t.Cleanup(func() { _ = reader.Close() })
+	startColdBeside(t, true, func(dir string) func() { return hangWrites(t, dir) })
+}
+
+// Opening a pipe to write hangs until it has a reader, as opening a file does until its disk is thawed.
+func hangWrites(t *testing.T, dir string) (mend func()) {
+	lock := filepath.Join(dir, "store", "lock")
+	must(t, errors.Join(os.Remove(lock), unix.Mkfifo(lock, 0o600)))
+	return func() {
+		reader, err := os.OpenFile(lock, os.O_RDONLY|unix.O_NONBLOCK, 0)
+		must(t, err)
+		t.Cleanup(func() { _ = reader.Close() })
+	}
+}
+
+func TestAStoreIsFoundedThoughTheFirstDiskTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	stopAll(c)
+	for i := range c.Stores {
+		must(t, os.RemoveAll(filepath.Join(c.Dir(i), "store", "etcd")))
+	}
+	mend := hangWrites(t, c.Dir(0))
+	startAll(c)
+	storetest.AwaitReady(t, c.Stores[1])
+	saved := put(t, c.Stores[1], "saved", "", "")
+
+	mend()
+	c.AwaitReady()
+	c.Stop(1)
+	holdsOnly(t, c.Stores[0], saved)
+}
+
+// The frozen disk is the only one with a change, so the others must read it. Its database has nothing
+// to commit, so only raft's log hangs, and the member goes on reporting.
+func TestTheOthersRestartBesideADiskThatFrozeUnderItsMember(t *testing.T) {
+	t.Parallel()
+	if !withOwnMounts(t) {
+		return
+	}
+	const frozen, witness, lagging = 0, 1, 2
+	c, f := storetest.NewCluster(t, 3), &front{}
+	c.Stop(frozen)
+	freeze := storetest.FreezableDisk(t, c.Dir(frozen))
+	c.Start(frozen)
+	c.AwaitReady()
+	earlier := copyDisk(t, c, witness)
+	c.Stop(lagging)
+	saved := put(t, c.Stores[frozen], "saved", "", "")
+	f.serve(t, c)
+	f.flush(t)
+	thaw := freeze()
+	if _, err := c.Stores[witness].Upsert(t.Context(), "refused", func(*room.Room) error { return nil }); err == nil {
+		t.Fatal("the frozen disk has taken a write")
+	}
+	c.Stop(witness)
+	must(t, badDisks["old"](c.Dir(witness), earlier))
+
+	c.Start(witness)
+	c.Start(lagging)
+	storetest.AwaitReady(t, c.Stores[witness])
+	later := put(t, c.Stores[witness], "later", "", "")
+	awaitWaiting(t, c.Stores[frozen], "its disk: a write hangs")
+
+	thaw()
+	c.AwaitReady()
+	c.Stop(witness)
+	for _, want := range []room.Room{saved, later} {
+		if got := get(t, c.Stores[frozen], want.ID); got.Revision != want.Revision {
+			t.Errorf("got %+v, want %+v", got, want)
 		}
-	})
+	}
 }

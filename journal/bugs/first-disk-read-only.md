@@ -1,17 +1,19 @@
-# No store is founded if the first member's disk takes no writes
+# No store was founded if the first member's disk took no writes
 
-**State:** open. 4f52032 has it too.
+**State:** fixed. 4f52032 and 1fc6ab4 have it.
 
 **Found by:** a model-run outside test of the fix for a cold start beside a disk that takes no writes.
 
 **How it showed:** with three empty disks, of which the first member's was read-only, the others waited for it to found the store (2 of 2).
 
-**Cause:** the founder is always the first member that is present, in `internal/store/member/decide.go`.
+**Cause:** the founder was always the first member by name.
 
-**Fix:** none. Untried: pass over a member that cannot write.
+**Fix:** it is the first whose disk takes writes (`found` in `internal/store/member/decide.go`). Every member must still answer, with an empty disk.
+A disk can be mended at any moment, so a founder first says in its answers that it is one, and then asks all again. It yields to any other that says so. Of two founders, at least one therefore hears of the other.
+A member of an earlier release never says that it cannot write, and is not passed over.
 
-**Test:** none.
+**Test:** `TestAStoreIsFoundedThoughTheFirstDiskTakesNoWrites` in `internal/store`. In `internal/store/member`, `TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain` and `TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites`.
 
-**Cost:** none.
+**Cost:** one more survey at the founding.
 
-**What failed:** nothing was tried.
+**What failed:** only passing over the first member. Without the second survey, the test's member founds a store beside another.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -16,8 +17,10 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -104,6 +107,33 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	if moved := s.room("lesson"); moved.Epoch != 1 {
 		t.Errorf("the lesson moved: %+v", moved)
 	}
+}
+
+func TestANodeRestartsOnADiskThatFrozeUnderIt(t *testing.T) {
+	needsOwnCluster(t)
+	dir := t.TempDir()
+	freeze := storetest.FreezableDisk(t, filepath.Join(dir, "n0"))
+	local, err := harness.Start(t.Context(), harness.Config{Binary: harnesstest.Binary(t), Nodes: 3, Dir: dir})
+	must(t, err)
+	t.Cleanup(local.Close)
+	frozen, sound := local.Nodes[0], local.Nodes[1]
+	freeze()
+	eventually(t, "a write that hangs", func() bool {
+		_, _ = sound.API().PutRoom(t.Context(), rand.Text(), api.RoomChange{})
+		threads, _ := procfs.AllThreads(frozen.StorePID())
+		return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			stat, err := thread.Stat()
+			return err == nil && stat.State == "D"
+		})
+	})
+	knownbug.Expect(t, "restart-on-a-frozen-disk", func(tb testing.TB) {
+		must(t, frozen.Restart(harness.KeptDisk))
+		for deadline := time.Now().Add(patience); !strings.Contains(frozen.LogTail(), "store member cannot write"); time.Sleep(10 * time.Millisecond) {
+			if err := frozen.Crash(); err != nil || time.Now().After(deadline) {
+				tb.Fatal("no member shows the disk to the others: ", err)
+			}
+		}
+	})
 }
 
 func TestAMemberDiesWithItsNodeEvenWhilePaused(t *testing.T) {

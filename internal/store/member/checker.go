@@ -14,6 +14,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
 )
 
 // A loop among the pages makes bbolt grow its stack or its heap without end. Checking a
@@ -52,7 +53,10 @@ func runChecker() {
 		fmt.Fprintf(os.Stderr, "%.300s\n", err)
 		os.Exit(1)
 	}
-	path := os.Args[1]
+	path, err := withoutLock(os.Args[1])
+	if err != nil {
+		return // with no verdict, since the file may be sound
+	}
 	file, err := os.Stat(path)
 	if err != nil {
 		fail(err)
@@ -75,6 +79,18 @@ func runChecker() {
 		fail(err)
 	}
 	_ = json.NewEncoder(os.Stdout).Encode(db)
+}
+
+// withoutLock returns the path, or that of a copy if the file is locked. A member that was killed keeps its lock while
+// its write hangs. bbolt would not open the file, and the only disk with a change could pass for damaged.
+func withoutLock(path string) (string, error) {
+	if file, err := os.Open(path); err == nil { // otherwise the check meets the same error
+		defer file.Close()
+		if errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
+			return copyToMemory(file)
+		}
+	}
+	return path, nil
 }
 
 func walkDatabase(path string, visit func(bucket, key, value []byte) error) error {

@@ -54,13 +54,14 @@ type orders struct {
 	Config
 	// Reached is how far an earlier child of the same parent had got, or zero.
 	Reached progress
-	// Unlocked says why the parent could not lock the directory, if so. The child then only reads it.
-	Unlocked string
+	// Unwritable says why the child may only read the directory, if so.
+	Unwritable string
 }
 
 // report is one line of a member's standard output: its state, its last words, or a log record.
 type report struct {
 	State     *State `json:"state,omitempty"`
+	Stalled   bool   `json:"stalled,omitempty"`
 	Failure   string `json:"failure,omitempty"`
 	Refusal   string `json:"refusal,omitempty"`
 	Dismissal string `json:"dismissal,omitempty"`
@@ -126,7 +127,7 @@ func serveParent() error {
 		case err := <-ended:
 			return err
 		case <-time.After(reportInterval):
-			report{State: m.state()}.send()
+			report{State: m.state(), Stalled: m.isStalled()}.send()
 		}
 	}
 }

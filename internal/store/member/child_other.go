@@ -4,6 +4,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 )
@@ -14,3 +15,5 @@ func selfCommand(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func markAsChild() {}
+
+func copyToMemory(*os.File) (string, error) { return "", errors.ErrUnsupported }

@@ -61,12 +61,17 @@ func decide(self string, members []string, answers map[string]status) (decision,
 }
 
 // found has one member found the store and the others copy it, so that all have the same identity.
+// That is the first whose disk takes writes. As that can change, each yields to one that has said that it will.
 func found(self string, present []string, answers map[string]status) (decision, error) {
-	switch begun := slices.IndexFunc(present, func(name string) bool { return !answers[name].isBlank() }); {
-	case begun >= 0:
+	if begun := slices.IndexFunc(present, func(name string) bool { return !answers[name].isBlank() }); begun >= 0 {
 		return decision{donor: present[begun], term: bootstrapTerm}, nil
-	case present[0] != self:
-		return decision{}, fmt.Errorf("waiting for %s to found the store", present[0])
+	}
+	founder := slices.IndexFunc(present, func(name string) bool { return name != self && answers[name].Founding })
+	if founder < 0 {
+		founder = slices.IndexFunc(present, func(name string) bool { return name == self || !answers[name].Unwritable })
+	}
+	if present[founder] != self {
+		return decision{}, fmt.Errorf("waiting for %s to found the store", present[founder])
 	}
 	return decision{}, nil
 }

@@ -17,3 +17,30 @@ func TestAnAbsentMemberIsNamedBeforeAnyAdviceToRestore(t *testing.T) {
 		t.Errorf("with the last disk: %v", err)
 	}
 }
+
+func TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites(t *testing.T) {
+	members := []string{"a", "b", "c"}
+	unwritable, founding := status{Unwritable: true}, status{Founding: true}
+	for name, c := range map[string]struct {
+		answers  map[string]status
+		founders string
+	}{
+		"the first is passed over":      {map[string]status{"a": unwritable, "b": {}, "c": {}}, "b"},
+		"so is the second":              {map[string]status{"a": unwritable, "b": unwritable, "c": {}}, "c"},
+		"the first is mended meanwhile": {map[string]status{"a": {}, "b": founding, "c": {}}, ""},
+		"two have said that they will":  {map[string]status{"a": founding, "b": founding, "c": {}}, ""},
+		"the first is absent":           {map[string]status{"b": {}, "c": {}}, ""},
+		"it holds a store":              {map[string]status{"a": {Unwritable: true, diskState: diskState{Last: position{2, 9}, Term: 2}}, "b": {}, "c": {}}, ""},
+		"it cannot be read":             {map[string]status{"a": {Unwritable: true, diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, ""},
+	} {
+		var founders string
+		for self, own := range c.answers {
+			if d, err := decide(self, members, c.answers); !own.Unwritable && err == nil && d.donor == "" {
+				founders += self
+			}
+		}
+		if founders != c.founders {
+			t.Errorf("%s: founded by %q", name, founders)
+		}
+	}
+}

@@ -37,8 +37,8 @@ const (
 	minRestartPause = 100 * time.Millisecond
 	maxRestartPause = 5 * time.Second
 	settledAfter    = 30 * time.Second
-	// maxMissedReports end a child that hangs. They are counted and not timed, so
-	// that a pause of the whole machine misses only one.
+	// maxMissedReports end a child that hangs, and one that says it is stalled counts as missed.
+	// They are counted and not timed, so that a pause of the whole machine misses only one.
 	maxMissedReports = int64(10 * time.Second / reportInterval)
 	// stopWithin is ample for handing over the lead.
 	stopWithin = 5 * time.Second
@@ -164,20 +164,22 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	_ = json.NewEncoder(input).Encode(o) // it fails only if the child has ended
 
 	var missed atomic.Int64
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go m.passSuspects(watching, input)
-	go func() {
+	watcher.Go(func() {
 		for wait.Sleep(watching, reportInterval) {
 			if missed.Add(1) > maxMissedReports {
-				// One that hangs on its disk outlasts the signal.
 				m.update(func(s *State) { s.Waiting, s.Leading, s.HasLeader = "it hangs", false, false })
 				m.log.Error("store member hangs, and is killed")
 				_ = child.Process.Kill()
+				m.showDiskOfKilled(watching, o)
 				return
 			}
 		}
-	}()
+	})
 	reason := m.readReports(output, func() { missed.Store(0) })
 	if err := child.Wait(); reason == nil && !errors.Is(err, context.Canceled) {
 		return err
@@ -186,13 +188,16 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 }
 
 // readReports returns when the child has ended, with the reason if it gave one.
-func (m *Member) readReports(output io.Reader, heard func()) (reason error) {
-	for lines := bufio.NewScanner(output); lines.Scan(); heard() {
+func (m *Member) readReports(output io.Reader, atWork func()) (reason error) {
+	for lines := bufio.NewScanner(output); lines.Scan(); {
 		var r report
 		switch err := json.Unmarshal(lines.Bytes(), &r); {
 		case err != nil:
 			m.log.Warn("store member wrote something unexpected", "line", lines.Text())
 		case r.State != nil:
+			if !r.Stalled {
+				atWork()
+			}
 			m.update(func(s *State) {
 				r.State.Reached, r.State.Restarts, r.State.PID = s.Reached.then(r.State.Reached), s.Restarts, s.PID
 				*s = *r.State

@@ -52,6 +52,10 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			return absences
 		}
 		d, err := decide(m.config.Name, m.names(), answers)
+		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
+		if founds := err == nil && d.donor == ""; !m.founding.Swap(founds) && founds {
+			continue
+		}
 		if err == nil && d.donor != "" {
 			err = m.stage(ctx, d, answers[d.donor].diskState)
 			// A running member's list may be damaged, so it takes two of them to show that this one's is wrong.

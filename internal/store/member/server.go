@@ -38,6 +38,8 @@ type server struct {
 	inspection inspection
 	etcd       atomic.Pointer[running]
 	waiting    atomic.Pointer[string]
+	// writable and founding are told in each survey.
+	writable, founding atomic.Bool
 
 	// donorPatience is how long a stopped donor may check its disk before it sends a copy. It doubles whenever it runs out.
 	donorPatience time.Duration

@@ -51,6 +51,10 @@ type status struct {
 	Running bool `json:"running"`
 	// Serving says that it has a leader. Of its diskState, only Store is then set.
 	Serving bool `json:"serving"`
+	// Unwritable says that its disk has taken no write yet, so that another should found the store.
+	Unwritable bool `json:"unwritable,omitempty"`
+	// Founding says that it is about to found the store, or has done so.
+	Founding bool `json:"founding,omitempty"`
 	diskState
 }
 
@@ -133,7 +137,7 @@ func (m *server) status() (status, error) {
 	etcd := m.etcd.Load()
 	if etcd == nil {
 		disk, err := m.stopped()
-		return status{diskState: disk}, err
+		return status{Unwritable: !m.writable.Load(), Founding: m.founding.Load(), diskState: disk}, err
 	}
 	store := etcd.store()
 	if etcd.Lead() != 0 {
@@ -145,7 +149,7 @@ func (m *server) status() (status, error) {
 	}
 	disk := log.diskState()
 	disk.Store = log.storeOf(store)
-	return status{Running: true, diskState: disk}, nil
+	return status{Running: true, Founding: m.founding.Load(), diskState: disk}, nil
 }
 
 func (m *server) names() []string { return slices.Sorted(maps.Keys(m.config.Members)) }

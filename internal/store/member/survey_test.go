@@ -106,7 +106,7 @@ func TestDecisions(t *testing.T) {
 		"two are empty, one used": {map[string]status{"a": {}, "b": {}, "c": {diskState: used}}, nil},
 		"one has just begun":      {map[string]status{"a": {}, "b": fresh, "c": {}}, &decision{donor: "b", term: 1}},
 		"a quorum serves":         {map[string]status{"b": {Running: true, Serving: true}}, &decision{donor: "b", live: true}},
-		"a quorum is electing":    {map[string]status{"a": {}, "b": {true, false, used}, "c": {true, false, used}}, nil},
+		"a quorum is electing":    {map[string]status{"a": {}, "b": {Running: true, diskState: used}, "c": {Running: true, diskState: used}}, nil},
 		"all are damaged":         {map[string]status{"a": {diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, nil},
 		"a tie needs no copy":     {map[string]status{"a": {diskState: used}, "b": {diskState: used}, "c": {}}, &decision{donor: "a", term: 4}},
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,10 +24,15 @@ const diskPause = time.Second
 
 var errDiskHangs = errors.New("a write hangs")
 
-// isDiskFault tells what may pass from a wrong setting, and from a directory that is in use.
+// isDiskFault takes any error of the system for one that may pass, unless it says that the path is wrong.
+// A directory that is in use gives no such error.
 func isDiskFault(err error) bool {
-	faults := []error{errDiskHangs, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO}
-	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, errDiskHangs) || ok && !slices.Contains(wrongPath, errno)
+}
+
+var wrongPath = []syscall.Errno{
+	syscall.EACCES, syscall.ENOENT, syscall.EEXIST, syscall.ENOTDIR, syscall.EISDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL,
 }
 
 // lockAtStart gives up on a disk that hangs only where other members may be waiting.
@@ -67,7 +73,7 @@ func lockWithin(ctx context.Context, dir string) (*fileutil.LockedFile, error) {
 // showDiskUntilLocked runs a child that only reads, and ends it once the directory is this node's.
 func (m *Member) showDiskUntilLocked(ctx context.Context, c Config, fault error) error {
 	ctx, stop := context.WithCancel(ctx)
-	reader, ended := orders{Config: c, Unlocked: fault.Error()}, make(chan error)
+	reader, ended := orders{Config: c, Unwritable: fault.Error()}, make(chan error)
 	go func() {
 		err := m.keepRunning(ctx, reader)
 		stop()
@@ -83,6 +89,28 @@ func (m *Member) showDiskUntilLocked(ctx context.Context, c Config, fault error)
 	return errors.Join(refusal, fault)
 }
 
+// showDiskOfKilled runs a child that only reads until ctx ends, beside one that hangs in a write and so outlasts its kill.
+// That one never runs again. So the disk holds all that it has acknowledged, and a write that lands later is as one that a crash cut short.
+func (m *Member) showDiskOfKilled(ctx context.Context, killed orders) {
+	if len(killed.Members) > 1 && killed.Unwritable == "" && wait.Sleep(ctx, diskPause) {
+		_ = m.keepRunning(ctx, orders{Config: killed.Config, Unwritable: errDiskHangs.Error()}) // the next child meets any refusal too
+	}
+}
+
+// isStalled reports whether raft's loop has stopped, as it does in a write that hangs. The member
+// would go on saying that it has a leader, and the others would wait for its copy in vain.
+func (m *server) isStalled() bool {
+	etcd := m.etcd.Load()
+	if etcd == nil || len(m.config.Members) == 1 {
+		return false
+	}
+	loop := pointerTo(etcd.EtcdServer, "r").Interface()
+	ticks := *pointerTo(loop, "tickMu").Interface().(**sync.RWMutex)
+	ticks.RLock()
+	defer ticks.RUnlock()
+	return time.Since(*pointerTo(loop, "latestTickTs").Interface().(*time.Time)) > electionTimeout
+}
+
 // awaitWritable makes the child's first writes.
 func (m *server) awaitWritable(ctx context.Context) error {
 	m.waiting.Store(new("trying a write to its disk"))
@@ -91,6 +119,7 @@ func (m *server) awaitWritable(ctx context.Context) error {
 	for began := time.Now(); ; {
 		err := m.prepareDisk()
 		if err == nil {
+			m.writable.Store(true)
 			if time.Since(began) >= diskPause {
 				m.inspection.forget() // a failing disk loses data without changing a file's date
 			}
@@ -106,8 +135,8 @@ func (m *server) awaitWritable(ctx context.Context) error {
 
 // prepareDisk clears up after a start that was cut short, and then looks for space.
 func (m *server) prepareDisk() error {
-	if m.config.Unlocked != "" {
-		return errors.New(m.config.Unlocked)
+	if m.config.Unwritable != "" {
+		return errors.New(m.config.Unwritable)
 	}
 	// On a frozen disk this hangs, and so it comes before the lock, which would keep surveys waiting.
 	if err := os.RemoveAll(m.stagingDir()); err != nil {

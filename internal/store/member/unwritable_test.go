@@ -1,0 +1,87 @@
+package member
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/pki"
+)
+
+func TestOnlyAWrongPathOrADirectoryInUseIsNoFaultOfTheDisk(t *testing.T) {
+	t.Parallel()
+	for _, errno := range []syscall.Errno{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.ESTALE, syscall.EPERM, syscall.EBADMSG, syscall.ENOTCONN} {
+		if !isDiskFault(&fs.PathError{Op: "open", Err: errno}) {
+			t.Errorf("%v ends the node", errno)
+		}
+	}
+	dir := t.TempDir()
+	defer must(lockDir(dir)).Close()
+	must(0, os.Symlink("nowhere", filepath.Join(dir, "link")))
+	for _, wrong := range []string{dir, filepath.Join(dir, "lock", "store"), filepath.Join(dir, "link", "store")} {
+		if _, err := lockDir(wrong); err == nil || isDiskFault(err) {
+			t.Errorf("%s: got %v", wrong, err)
+		}
+	}
+}
+
+// answering stands in for the other members.
+type answering func(name string) status
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	name := r.Header.Get(AddresseeHeader)
+	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{Conn: connTo{name: name}})
+	answer := must(json.Marshal(a(name)))
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(answer))}, nil
+}
+
+// connTo has an address of its own, since a survey counts each address once.
+type connTo struct {
+	net.Conn
+	name string
+}
+
+func (c connTo) RemoteAddr() net.Addr { return &net.UnixAddr{Name: c.name} }
+
+// The second member passes over the first, whose disk is then mended. That one says that it founds the store just after it was asked.
+func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
+	t.Parallel()
+	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys")))
+	config := Config{Name: "b", Members: map[string]string{"a": "127.0.0.1:1", "b": "127.0.0.1:2", "c": "127.0.0.1:3"}, Dir: t.TempDir(), KeysDir: keys.Dir}
+	m := must(newServer(orders{Config: config}, must(net.Listen("tcp", "127.0.0.1:0")), slog.New(slog.DiscardHandler)))
+	t.Cleanup(func() { halt(m) })
+	var asked atomic.Int32
+	m.peers.Transport = answering(func(name string) status {
+		if name != "a" {
+			return status{}
+		}
+		round := asked.Add(1)
+		if round == 2 && !must(m.status()).Founding {
+			t.Error("the first member could not have heard of it")
+		}
+		return status{Unwritable: round == 1, Founding: round > 1}
+	})
+	var starting sync.WaitGroup
+	starting.Go(func() { _ = m.recoverAndStart(t.Context()) })
+	t.Cleanup(starting.Wait)
+	eventually(t, "a wait for the first member", func() bool {
+		if m.etcd.Load() != nil {
+			t.Fatal("it has founded a second store")
+		}
+		return m.state().Waiting == "waiting for a to found the store"
+	})
+	if must(m.status()).Founding {
+		t.Error("it would keep the first member waiting too")
+	}
+}
