@@ -35,6 +35,8 @@ type front struct {
 	member *grpc.ClientConn
 	// secured has it speak TLS, as a member does.
 	secured bool
+	// caches has it answer a plain read without a quorum as etcd's grpc-proxy does from its cache, with no cluster ID.
+	caches bool
 	// beforeWrite runs before a write is passed on. Its error refuses the write.
 	beforeWrite func(*pb.TxnRequest) error
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
@@ -68,7 +70,11 @@ func (f *front) renameCluster(ctx context.Context, request any, _ *grpc.UnarySer
 }
 
 func (f *front) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return pb.NewKVClient(f.member).Range(ctx, request)
+	response, err := pb.NewKVClient(f.member).Range(ctx, request)
+	if err == nil && f.caches && request.Serializable {
+		response.Header = &pb.ResponseHeader{Revision: response.Header.Revision}
+	}
+	return response, err
 }
 
 func (f *front) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {

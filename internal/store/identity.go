@@ -248,8 +248,11 @@ func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
 	if err != nil {
 		return err
 	}
-	found, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Label), Serializable: true})
-	if err != nil || len(found.Kvs) > 0 && s.sourceOf(label(found.Kvs[0].Value), found.Header) == known {
+	// In a transaction, since etcd's proxy answers a plain read from its cache.
+	read := getOp(layout.Label)
+	read.GetRequestRange().Serializable = true
+	found, err := kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{read}})
+	if err != nil || s.sourceOf(labelIn(found), found.Header) == known {
 		return err
 	}
 	return s.doubt()

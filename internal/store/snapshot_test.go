@@ -208,3 +208,14 @@ func TestANodeTellsAnEtcdThatShrinksToOneMemberFromAForcedOne(t *testing.T) {
 	restartAs(listing(1).serve(t, c))
 	patiently(t, func() (room.Room, error) { return s.Get(t.Context(), "room") })
 }
+
+func TestWatchesAndPagesPassEtcdsCachingProxy(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	s := external(t, (&front{caches: true}).serve(t, c))
+	first := put(t, s, "room", "relay", "")
+	holdsOnly(t, s, first)
+	watched := watchRelay(t, s, "relay")
+	watched.await(t, first)
+	watched.await(t, first, put(t, s, "second", "relay", ""))
+}
