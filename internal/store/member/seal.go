@@ -45,7 +45,7 @@ func private[T any](etcd *etcdserver.EtcdServer, path ...string) *T {
 func pointerTo(owner any, path ...string) reflect.Value {
 	field := reflect.ValueOf(owner)
 	for _, name := range path {
-		field = field.Elem().FieldByName(name)
+		field = reflect.Indirect(field).FieldByName(name)
 	}
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer())
 }

@@ -104,11 +104,10 @@ func (m *server) isStalled() bool {
 	if etcd == nil || len(m.config.Members) == 1 {
 		return false
 	}
-	loop := pointerTo(etcd.EtcdServer, "r").Interface()
-	ticks := *pointerTo(loop, "tickMu").Interface().(**sync.RWMutex)
+	ticks := *private[*sync.RWMutex](etcd.EtcdServer, "r", "tickMu")
 	ticks.RLock()
 	defer ticks.RUnlock()
-	return time.Since(*pointerTo(loop, "latestTickTs").Interface().(*time.Time)) > electionTimeout
+	return time.Since(*private[time.Time](etcd.EtcdServer, "r", "latestTickTs")) > electionTimeout
 }
 
 // awaitWritable makes the child's first writes.

@@ -1,0 +1,39 @@
+package member
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// proposalWait covers the moment in which raft has lost its leader, and etcd does not show it yet.
+const proposalWait = 4 * heartbeat
+
+// promptRaft takes the messages that a peer posts while it has no stream, four at a time.
+//
+// Raft holds a forwarded proposal until it has a leader. Four of them would keep out the very heartbeats and
+// votes that give it one. So they are dropped: raft allows that, and a call that gets no answer is sent again.
+type promptRaft struct{ *etcdserver.EtcdServer }
+
+// takePostsPromptly must come before etcd starts, and before its handlers are made.
+func takePostsPromptly(etcd *etcdserver.EtcdServer) {
+	(*private[rafthttp.Transporter](etcd, "r", "transport")).(*rafthttp.Transport).Raft = promptRaft{etcd}
+}
+
+func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() != raftpb.MsgProp {
+		return r.EtcdServer.Process(ctx, m)
+	}
+	if r.Lead() == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposalWait)
+	defer cancel()
+	if err := r.EtcdServer.Process(ctx, m); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package member
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+)
+
+func TestAPostedProposalIsAppliedUnderALeaderAndHoldsUpNothingWithoutOne(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	to, from := members[0].etcd.Load(), members[1].etcd.Load()
+	post := func() {
+		put := must(proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1}, Put: &pb.PutRequest{Key: []byte(layout.Sweep)}}))
+		request := httptest.NewRequest(http.MethodPost, rafthttp.RaftPrefix, bytes.NewReader(must(proto.Marshal(&raftpb.Message{
+			Type: raftpb.MsgProp.Enum(), From: new(uint64(from.MemberID())), To: new(uint64(to.MemberID())), Entries: []*raftpb.Entry{{Data: put}},
+		}))))
+		request.Header.Set("X-Etcd-Cluster-ID", to.Cluster().ID().String())
+		request.Header.Set("X-Server-Version", version.Version)
+		var code atomic.Int64
+		go func() {
+			defer func() { _ = recover() }() // etcd's way to end a request that it still holds when it stops
+			answer := httptest.NewRecorder()
+			to.raft.ServeHTTP(answer, request)
+			code.Store(int64(answer.Code))
+		}()
+		if eventually(t, "an answer", func() bool { return code.Load() != 0 }); code.Load() != http.StatusNoContent {
+			t.Fatal("got status ", code.Load())
+		}
+	}
+	eventually(t, "the write", func() bool {
+		post()
+		return len(must(from.KV().Range(t.Context(), []byte(layout.Sweep), nil, mvcc.RangeOptions{})).KVs) > 0
+	})
+
+	halt(members[1])
+	halt(members[2])
+	eventually(t, "the loss of the leader", func() bool { return to.Lead() == 0 })
+	post()
+}
