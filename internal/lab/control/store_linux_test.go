@@ -78,7 +78,8 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		calls++
 		id := fmt.Sprint("room-", calls)
 		_, err := s.node(calls).PutRoom(t.Context(), id, api.RoomChange{Members: []api.Member{{ID: "m", Name: strings.Repeat("語", 60)}}})
-		if refusals++; err == nil {
+		// The last write before the store stops may be pending. It is stored, and so it must survive too.
+		if refusals++; err == nil || api.CodeOf(err) == api.CodePending {
 			acknowledged, refusals = append(acknowledged, id), 0
 		} else if api.CodeOf(err) != api.CodeUnavailable {
 			t.Fatal(err)
