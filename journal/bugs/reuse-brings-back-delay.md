@@ -14,11 +14,12 @@ A video receiver has a history of its own: with only the sound's cleared, the pi
 so the connection stays warm with no signalling. The SDK also forgets how long pages of slides took on it, which sized a screen's buffer.
 
 In the case above, sound was then back after 0.40 and 0.43 s, and the picture ran 0.1 to 0.2 s late. Transforms still got their frames at 10% loss, and video still decrypted after 89,000 packets, when its numbers had wrapped.
+At 15% loss, 15 faults soon after a takeover gave 30 resumes with a median of 1.23 s and a worst of 2.14 s. Side by side without the fix, those were 1.32 and 2.65 s.
 
 **Test:** `web/test/delay.test.js` makes the sound late in Chromium and Firefox, and moves the room until it is back. Without the fix, sound starts with a buffer of 1.5 to 1.8 s, against a limit of 400 ms.
 For the picture it checks only that the receiver's counts start again.
 
-**Cost:** two negotiations in the page after each move, 40 to 180 ms in all with two members. On clean links Firefox shows a reused connection's picture about 70 ms later, at the median of 50 moves each way.
+**Cost:** two negotiations in the page after each move, 40 to 180 ms in all with two members, and 100 to 370 ms with eight. On clean links Firefox shows a reused connection's picture about 70 ms later, at the median of 50 moves each way.
 A takeover that falls between the two answers loses its first packets. Forced, that gave pictures after 0.7 to 1.9 s. A connection that serves again before it is renewed keeps its history, as one does that never rested.
 
 **What failed:**
