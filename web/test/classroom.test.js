@@ -120,6 +120,18 @@ test("the pages", async (t) => {
 
     await failOver({ cluster, id, tabs }, "SIGKILL");
     await Promise.all(tabs.map((tab) => tab.plays(1)));
+
+    // A failover closes a connection during one of the rig's readings now and then. This one always closes so.
+    await tabs[1].page.evaluate(() => {
+      const connection = new RTCPeerConnection();
+      const getStats = connection.getStats.bind(connection);
+      connection.getStats = () => {
+        const asked = getStats();
+        connection.close();
+        return asked;
+      };
+    });
+    await tabs[1].plays(1);
     await closeWithoutErrors(tabs);
   });
 });

@@ -32,8 +32,8 @@ function smallCamera() {
  * @param {Tab} tab
  */
 async function sending(tab) {
-  const read = () => tab.page.evaluate(() => Promise.all(/** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map(async (one) =>
-    [...(await one.getStats()).values()].reduce((total, each) => total + (each.type === "outbound-rtp" ? (each.packetsSent ?? 0) : 0), 0))));
+  const read = async () => (await tab.statsByConnection()).map((all) =>
+    all.reduce((total, each) => total + (each.type === "outbound-rtp" ? (each.packetsSent ?? 0) : 0), 0));
   const before = await read();
   await sleep(1000);
   return (await read()).filter((sent, i) => sent > before[i]).length;

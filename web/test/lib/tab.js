@@ -22,10 +22,28 @@ function recordConnections() {
     return copy;
   };
   window.RTCPeerConnection = class extends RTCPeerConnection {
+    /** @type {Set<() => void>} */
+    #readers = new Set();
+
     /** @param {RTCConfiguration} [config] */
     constructor(config) {
       super(config);
       connections.push(this);
+    }
+
+    /** Firefox never settles a `getStats` that `close` overtakes. The page's own calls must still meet that. */
+    statsWhileOpen() {
+      return new Promise((resolve) => {
+        const none = () => resolve([]);
+        if (this.signalingState === "closed") return none();
+        this.#readers.add(none);
+        this.getStats().then((report) => resolve([...report.values()]), none).finally(() => this.#readers.delete(none));
+      });
+    }
+
+    close() {
+      super.close();
+      for (const end of this.#readers) end();
     }
   };
 }
@@ -77,14 +95,22 @@ export class Tab {
   }
 
   /**
-   * Opens the classroom with a member's token, and joins.
+   * Opens the classroom with a member's token.
    * @param {Browser} browser
    * @param {string} origin
    * @param {Pick<Member, "token" | "urls">} member
    * @param {(() => void)[]} [scripts]
    */
-  static async join(browser, origin, { token, urls }, scripts) {
-    const tab = await Tab.open(browser, `${origin}/#${new URLSearchParams([["token", token], ...urls.map((url) => ["url", url])])}`, undefined, scripts);
+  static lobby(browser, origin, { token, urls }, scripts) {
+    return Tab.open(browser, `${origin}/#${new URLSearchParams([["token", token], ...urls.map((url) => ["url", url])])}`, undefined, scripts);
+  }
+
+  /**
+   * Opens the classroom, and joins.
+   * @param {Parameters<typeof Tab.lobby>} args
+   */
+  static async join(...args) {
+    const tab = await Tab.lobby(...args);
     await tab.click("#join");
     return tab;
   }
@@ -110,20 +136,25 @@ export class Tab {
   }
 
   /**
+   * The browser's own statistics for each connection that the page has made. A closed one has none.
+   * @returns {Promise<Stats[][]>}
+   */
+  statsByConnection() {
+    return this.page.evaluate(() => {
+      /** @type {{statsWhileOpen: () => Promise<Stats[]>}[]} */
+      const connections = Reflect.get(window, "connections");
+      return Promise.all(connections.map(async (one) => (await one.statsWhileOpen()).map((stats) => ({ ...stats }))));
+    });
+  }
+
+  /**
    * The browser's own statistics, over the connections that are open.
    * @param {string} type
    * @param {"audio" | "video"} [kind]
    * @returns {Promise<Stats[]>}
    */
   async stats(type, kind) {
-    const all = await this.page.evaluate(async () => {
-      /** @type {RTCPeerConnection[]} */
-      const connections = Reflect.get(window, "connections");
-      const open = connections.filter(({ signalingState }) => signalingState !== "closed");
-      const reports = await Promise.all(open.map((connection) => connection.getStats().catch(() => [])));
-      return reports.flatMap((report) => [...report.values()].map((stats) => ({ ...stats })));
-    });
-    return all.filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
+    return (await this.statsByConnection()).flat().filter((stats) => stats.type === type && stats.kind === kind && stats.packetsReceived !== 0);
   }
 
   /** The kinds of local candidate that packets have arrived by. Others may be gathered and never used. */
