@@ -8,12 +8,10 @@ import { REJOIN_GRACE_MS } from "../sdk/people.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
-import { PATIENCE_MS, until } from "./lib/support.js";
+import { ENOUGH_CORES, PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 const RESUME_WITHIN_MS = 3000;
-/** Two tabs, three nodes and the link emulator leave fewer no idle time. */
-const ENOUGH_CORES = 4;
 
 test("failover in Chromium on mobile15", async (t) => {
   const cluster = await clusterFor(t);

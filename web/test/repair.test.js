@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { PATIENCE_MS, until } from "./lib/support.js";
+import { ENOUGH_CORES, PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** Runs in a page. Returns one small VP8 keyframe, in base64. */
@@ -20,6 +21,26 @@ async function encodeKeyframe() {
   return btoa(String.fromCharCode(...bytes));
 }
 
+/**
+ * Busy cameras fill a small machine, and a tab that joins beside them can take a minute. See journal/bugs/join-on-saturated-cores.md.
+ * @type {typeof classOf}
+ */
+async function classWithCamerasLast(browser, cluster, members) {
+  const others = members.length - 1;
+  const tabs = [];
+  for (const member of members) {
+    const tab = await Tab.lobby(browser, cluster.info.api, member);
+    await tab.shows(/Mute\s+Stop video/);
+    for (const button of ["#camera", "#join"]) await tab.click(button);
+    await tab.isWarm();
+    tabs.push(tab);
+  }
+  for (const tab of tabs) await until("every voice", () => tab.stats("inbound-rtp", "audio"), (voices) => voices.length >= others);
+  await Promise.all(tabs.map((tab) => tab.click("#camera")));
+  await Promise.all(tabs.map((tab) => tab.plays(others)));
+  return tabs;
+}
+
 test("repair in Chromium", async (t) => {
   const cluster = await clusterFor(t);
   const browser = await browserFor(t, chromium({ busyWidth: 320 }));
@@ -27,7 +48,7 @@ test("repair in Chromium", async (t) => {
   await t.test("three tabs on a lossy link play, and the estimate follows the link's capacity", async () => {
     const link = { name: "wifi8" };
     const { id, members } = await cluster.room({ link }, { link }, { link });
-    const tabs = await classOf(browser, cluster, members);
+    const tabs = await (availableParallelism() < ENOUGH_CORES ? classWithCamerasLast : classOf)(browser, cluster, members);
     /** A lossy link also brings each camera's small encoding, whose frames have under 900 bytes. @param {import("./lib/tab.js").Stats} stats */
     const isLarge = (stats) => stats.bytesReceived / stats.framesDecoded > 1200;
     for (const tab of tabs) {

@@ -13,6 +13,8 @@ export const WEB = join(import.meta.dirname, "../..");
 
 /** Tests wait for a condition, never for a time, so a busy machine only makes them slower. */
 export const PATIENCE_MS = 60_000;
+/** Two tabs, three nodes and the link emulator leave fewer no idle time. */
+export const ENOUGH_CORES = 4;
 
 export const scratch = mkdtempSync(join(tmpdir(), "brightrelay-web-"));
 /** @type {import("node:child_process").ChildProcess[]} */
