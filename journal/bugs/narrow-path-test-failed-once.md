@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**What failed:** making it fail again.
+**What failed:** making it fail again. A later guess was that the kernel lists an IPv4 exception only once a lookup has used it. It listed one 5 ms after a single report, also in a namespace that had been quiet for 1.5 s.
