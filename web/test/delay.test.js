@@ -34,7 +34,7 @@ async function join({ urls, token }) {
   /** The connection on which the sound was made late. @type {RTCPeerConnection | undefined} */
   let late;
   const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
-  /** @type {(report: RTCStatsReport | undefined, kind: string, field: string) => number} */
+  /** @type {(report: RTCStatsReport | Record<string, any>[] | undefined, kind: string, field: string) => number} */
   const received = (report, kind, field) => [...(report?.values() ?? [])]
     .reduce((sum, one) => sum + (one.type === "inbound-rtp" && one.kind === kind ? (one[field] ?? 0) : 0), 0);
 
@@ -66,7 +66,7 @@ async function join({ urls, token }) {
     mark: () => void (buffers = []),
     firstBufferAfter: (/** @type {string} */ left) => buffers.find(({ relay }) => relay !== left),
     async latePackets() {
-      const report = late?.signalingState === "closed" ? undefined : await late?.getStats();
+      const report = late && await Reflect.get(late, "statsWhileOpen").call(late); // see lib/tab.js
       return ["audio", "video"].map((kind) => received(report, kind, "packetsReceived"));
     },
     servesAgain: () => late === inUse(),
