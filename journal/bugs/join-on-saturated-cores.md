@@ -8,7 +8,7 @@
 
 **Cause:** three tabs with busy cameras, three nodes and the link emulator leave two cores no idle time, and a page then takes about a second for each event. In a trace with a busy loop added, the newcomer's first connection missed the SDK's 2 s and was replaced. A listener's socket was then closed from the relay's end before it had answered the offer with the newcomer's tracks, the SDK gave up its next socket before the welcome, and the offer began again. The voice came half a minute after the join. Each of those limits is there to find a dead path, and a page this slow looks like one.
 
-**Fix:** none in the product. The test is about repair and the estimate, so on fewer than four cores its tabs now join with their cameras off, and switch them on once all hear each other. Its load from then on, its assertions and its limits are the same. On more cores it is unchanged. On two cores it took 33 and 35 s, and 75 to 87 s while the rest of the machine was overloaded.
+**Fix:** none in the product. The test is about repair and the estimate, so on fewer than four cores its tabs now join with their cameras off, and switch them on once all hear each other. Its load from then on, its assertions and its limits are the same. On more cores it is unchanged. On two cores it takes 23 to 56 s, and took up to 103 s while the rest of the machine was overloaded.
 
 **Test:** none plays the slow join. To see it, have that test join with `classOf`, under `taskset` with two cores.
 

@@ -4,7 +4,7 @@
 
 **Found by:** The project's browser tests, held to two cores of a loaded machine.
 
-**How it showed:** In "failover in Chromium on mobile15", 5 of 14 resumes took over 3 s, and up to 9.6 s. On five cores of that machine, or on all 32, they took 0.5 to 0.75 s.
+**How it showed:** In "failover in Chromium on mobile15", 5 of 14 resumes took over 3 s, and up to 9.6 s. A later `make test` on two cores, on 1fc6ab4, saw 6.5 to 15.4 s. On five cores of that machine, or on all 32, they took 0.5 to 0.75 s.
 
 **Cause:** Two tabs, three nodes and the link emulator leave two such cores no idle time, even before the fault. The browser takes about two thirds. Which step of the resume then waits was not traced.
 
