@@ -1,0 +1,27 @@
+# A member that restarted between two that were cut apart waited for good
+
+**State:** open. The cure below worked on real processes, but the full tests were not run on it in time, so it is left out.
+
+**Found by:** a model-run outside test of the operator's tools.
+
+**How it showed:** the link between the two followers was cut, and the store worked. The leader was restarted, and logged `waiting for the other members to elect a leader`. Changes and joins were refused until the link was back (3 of 3). Nothing was lost.
+
+**Cause:** a starting member took a running quorum for one that will elect, with no limit.
+
+**Fix that was tried:** after four election timeouts, and only if every member says that it has no leader, it compares disks as at a cold start, and copies the most complete in a new term.
+
+The wait only spares an election. Safety does not rest on it:
+
+- Each answer comes after this member's earlier process has ended, and from a member with no leader. So no leader is left that could count an acknowledgement of that process.
+- A change that was committed with that process's help is on another disk too, and every disk is compared.
+- A candidate saves its term before it asks for votes, so the new term is past any in which that process voted.
+- If the others do elect meanwhile, they are a quorum without this member, which then merely lags.
+- A quorum that runs has a log, so no store is founded.
+
+The first point fails if a member is absent. It may be a leader that holds the forgotten acknowledgement, and completes its quorum after the survey.
+
+**Test:** none in the project.
+
+**Cost of that fix:** the store is down for those 5 s. Where an election takes over 3.2 s for another reason, the member's new term may cause one more.
+
+**What failed:** the test's first cut looked only at a connection's first request, and leaked after 5 s: raft posts messages on connections that its probes have opened.
