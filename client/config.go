@@ -36,7 +36,7 @@ type Config struct {
 	VideoBitrate, ScreenBitrate int
 
 	// OnPacket gets each packet of the others' once, as it arrives: a repaired
-	// packet comes after later ones.
+	// packet comes after later ones. Each video starts with a keyframe's first packet.
 	OnPacket func(*Packet)
 	// OnKeyframeNeeded asks for the next frame given to WriteVideo to be a keyframe.
 	OnKeyframeNeeded func()

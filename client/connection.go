@@ -61,7 +61,7 @@ type connection struct {
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
 	packet   Packet
-	gates    map[uint32]*gate // by SSRC, for the videos that are off or have just been
+	gates    map[uint32]*gate // of the videos, by SSRC
 }
 
 type heldDatagram struct {
@@ -266,8 +266,8 @@ func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packe
 	}
 	if g := c.gates[p.SSRC]; g == nil {
 		client.config.OnPacket(&c.packet)
-	} else if g.pass(&c.packet, client.config.OnPacket) {
-		delete(c.gates, p.SSRC)
+	} else {
+		g.pass(&c.packet, client.config.OnPacket)
 	}
 }
 

@@ -2,34 +2,38 @@ package client
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/endpoint"
 )
 
 const (
-	// maxGated is more than a keyframe and what follows it while its first packet is repaired.
-	maxGated = 512
+	// maxGated is how far behind the endpoint still takes a packet, such as a keyframe's first.
+	maxGated = endpoint.Window
 	// gateFor is how many numbers after the keyframe an older packet may still be repaired.
 	gateFor = 4096
 )
 
-// gate starts a video that has been off at a keyframe. What comes first may be from before the relay turned it off.
+// gate starts a video at a keyframe. The relay does too, but that one may be lost, or come
+// after packets from before the video was turned off.
 type gate struct {
-	held []Packet
-	open bool
-	from uint16 // the keyframe's first number
+	held  []Packet
+	open  bool
+	from  uint16 // the keyframe's first number
+	spent bool   // no packet older than that can still come
 }
 
-// pass delivers the packets that may go now, and reports whether the gate is of no more use.
-func (g *gate) pass(p *Packet, deliver func(*Packet)) (spent bool) {
+// pass delivers the packets that may go now.
+func (g *gate) pass(p *Packet, deliver func(*Packet)) {
 	switch {
+	case g.spent:
+		deliver(p)
 	case g.open:
 		ahead := int16(p.Seq - g.from)
 		if ahead > 0 || ahead < -gateFor { // or so far ahead that it has wrapped
 			deliver(p)
 		}
-		return ahead > gateFor || ahead < -gateFor
+		g.spent = ahead > gateFor || ahead < -gateFor
 	case codec.VP8.StartsKeyframe(p.Payload):
 		g.open, g.from = true, p.Seq
 		deliver(p)
@@ -41,11 +45,10 @@ func (g *gate) pass(p *Packet, deliver func(*Packet)) (spent bool) {
 		g.held = nil
 	default:
 		if len(g.held) == maxGated {
-			g.held = slices.Delete(g.held, 0, 1)
+			g.held = g.held[1:]
 		}
 		kept := *p
 		kept.RTP, kept.Payload = bytes.Clone(p.RTP), bytes.Clone(p.Payload)
 		g.held = append(g.held, kept)
 	}
-	return false
 }

@@ -227,7 +227,8 @@ func (c *connection) subscribe() {
 		}
 		size := c.client.sizeOf(t.member, t.Source)
 		for _, view := range t.Views(size) {
-			if view.Size == Off && t.Source.Video() {
+			starts := c.gates[view.SSRC] == nil && !c.client.conduct.RawStarts
+			if t.Source.Video() && (starts || view.Size == Off) {
 				c.gates[view.SSRC] = new(gate)
 			}
 		}

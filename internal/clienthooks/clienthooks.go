@@ -22,6 +22,8 @@ type Conduct struct {
 	// OnNeeds, if set, makes the client adaptive, as the SDK is: it takes every encoding of a video
 	// that it shows, may view one as track.Covered, and is told which of its own somebody needs.
 	OnNeeds func(track.Needs)
+	// RawStarts delivers a new video from whichever packet comes first, so that the relay's start can be judged.
+	RawStarts bool
 	// NoStandby keeps no connections with standbys, so that every failover is cold.
 	NoStandby bool
 	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// window is how many numbers are remembered: the size of Chromium's packet buffer.
-	window = 2048
+	// Window is how many numbers are remembered: the size of Chromium's packet buffer.
+	Window = 2048
 	// firstCycle keeps extended numbers above zero, even those before the first packet.
 	firstCycle = 1 << 16
 )
@@ -40,14 +40,14 @@ type incoming struct {
 	keyframeTimestamp            uint32
 	requests                     requests
 
-	marks [window]uint8
+	marks [Window]uint8
 }
 
 func (s *incoming) mark(n int64) uint8 {
-	if n > s.highest || n <= s.highest-window {
+	if n > s.highest || n <= s.highest-Window {
 		return 0
 	}
-	return s.marks[n%window]
+	return s.marks[n%Window]
 }
 
 // ReceiveRTP takes a decrypted packet, and may overwrite it.
@@ -87,14 +87,14 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		s.reception.jitter.add(wire.Ticks(now, clockRate), p.Timestamp)
 		s.reception.received++
 	}
-	if n <= max(0, s.highest-window) || s.mark(n) != 0 {
+	if n <= max(0, s.highest-Window) || s.mark(n) != 0 {
 		e.stats.Duplicates++
 		return
 	}
-	for m := max(s.highest+1, n-window); m < n; m++ {
-		s.marks[m%window] = 0
+	for m := max(s.highest+1, n-Window); m < n; m++ {
+		s.marks[m%Window] = 0
 	}
-	s.highest, s.marks[n%window] = max(s.highest, n), markReceived
+	s.highest, s.marks[n%Window] = max(s.highest, n), markReceived
 
 	p.MissedAt = s.requests.arrived(n)
 	if !p.Resent {
@@ -118,7 +118,7 @@ func (s *incoming) start(now time.Duration, first int64) {
 
 // assemble follows what a decoder could play, to know when it is stuck.
 func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) {
-	marks := &s.marks[n%window]
+	marks := &s.marks[n%Window]
 	if p.Marker {
 		*marks |= markEndsFrame
 	}

@@ -125,7 +125,7 @@ func (e *Endpoint) requestAudio(now time.Duration, s *incoming) {
 
 func (e *Endpoint) repeatVideoNACKs(now time.Duration, s *incoming) {
 	r, rtt := &s.requests, cmp.Or(e.stats.RTT, defaultRTT)
-	r.missing = slices.DeleteFunc(r.missing, func(m missing) bool { return m.tries >= mostTries || m.n <= s.highest-window })
+	r.missing = slices.DeleteFunc(r.missing, func(m missing) bool { return m.tries >= mostTries || m.n <= s.highest-Window })
 	e.requestMissing(now, s, func(m *missing) bool { return now-m.asked >= rtt })
 }
 

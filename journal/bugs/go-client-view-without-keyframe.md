@@ -12,6 +12,6 @@
 
 **Test.** `TestAVideoThatWasOffStartsAtAKeyframeWhoseFirstPacketMayComeLate`.
 
-**Cost.** Up to 512 packets are kept for such a video.
+**Cost.** Up to 2,048 packets are kept for such a video.
 
-**What failed.** Holding back every new stream was rejected: `bench` checks through this client that the relay starts each at a keyframe, and would have seen nothing.
+**What failed.** Holding back every new stream was rejected at first, since `bench` checks through this client that the relay starts each at a keyframe. That left [another bug](go-client-first-keyframe-lost.md).
