@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -19,11 +20,12 @@ async function join({ urls, token, tutor }) {
   /** @param {string} colour */
   function source(colour) {
     const [canvas, track] = [new OffscreenCanvas(640, 360), new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" })];
-    const [pen, writer] = [Object.assign(canvas.getContext("2d") ?? {}, { fillStyle: colour }), track.writable.getWriter()];
-    Reflect.get(pen, "fillRect").call(pen, 0, 0, 640, 360);
+    const [pen, writer] = [/** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d")), track.writable.getWriter()];
+    const paint = (/** @type {string} */ fillStyle) => Object.assign(pen, { fillStyle }).fillRect(0, 0, 640, 360);
+    paint(colour);
     // The SDK takes it for the browser's own capture, and repeats nothing.
     track.getSettings = () => ({ width: 640, height: 360, displaySurface: "browser" });
-    return { track, draw: () => void writer.write(new VideoFrame(canvas, { timestamp: performance.now() * 1000 })) };
+    return { track, paint, draw: () => void writer.write(new VideoFrame(canvas, { timestamp: performance.now() * 1000 })) };
   }
   const [camera, screen] = [source("lime"), source("blue")];
   if (tutor) {
@@ -60,6 +62,11 @@ async function join({ urls, token, tutor }) {
     style: (/** @type {string} */ text) => void (lesson.people[0].video.style.cssText = text),
     share: () => lesson.setCamera(false).then(() => lesson.setScreen(screen.track)),
     draw: screen.draw,
+    paint: screen.paint,
+    /** Keeps the page's thread, and so the SDK, from running. */
+    work(/** @type {number} */ ms) {
+      for (const until = performance.now() + ms; performance.now() < until; );
+    },
     async reinsert() {
       column.remove();
       await new Promise((resolve) => setTimeout(resolve, 100));
@@ -132,6 +139,22 @@ test("elements in Chromium", async (t) => {
     });
     await becomes(student, "renewed", "blue", 10_000);
     assert.ok(!(await call(student, "seen")).includes("black"));
+  });
+
+  await t.test("and from one that comes before the SDK has followed the move", knownBug("first-frame-before-the-move"), async () => {
+    await Promise.all(tabs.map((tab) => tab.isWarm()));
+    const owner = await cluster.node(id, "owner");
+    await call(tutor, "paint", "red");
+    const busy = call(student, "work", 2000);
+    process.kill(owner.pid, "SIGKILL");
+    const moves = (/** @type {Tab} */ tab) => until("the next relay", () => call(tab, "relay"), (relay) => relay && relay !== owner.id);
+    await moves(tutor);
+    // A new encoder may drop a frame.
+    for (let i = 0; i < 3; i++) await sleep(150).then(() => call(tutor, "draw"));
+    await busy;
+    await moves(student);
+    await becomes(student, "decoded", true, 2000);
+    await becomes(student, "look", "red", 1000);
   });
   await closeWithoutErrors(tabs);
 });
