@@ -1,10 +1,12 @@
-# A still screen's first frame in a move can be missed, which costs 1.2 s
+# A still screen's first frame in a move can be missed, which costs 1.2 to 3 s
 
-**State.** Open. It breaks no promised time.
+**State.** Open. In Firefox it can pass the 3 s.
 
 **Found by.** A model-run outside test of the clients.
 
 **How it showed.** A Go member shared slides, sent one frame for each request for a keyframe, and turned the page as the owner was paused. Viewers showed that page 1.6 to 2.0 s after the fault, not 0.3 to 0.7 s. Chromium did so in 14 of 16 moves. Firefox did in 11 of 12 to kept connections, and in none of 4 to new ones. The links had no delay. With a round trip of 60 ms and a shared Chromium tab, it was 0 of 10.
+
+Another such test brought a room back to its former owner, with one viewer. Firefox then waited for its own next request, and showed the page after 3.2 to 3.4 s in 5 of 49 returns. Chromium never did.
 
 **Cause.** In six traced moves, both browsers decoded the frame at once. The page then waited for the next request for a keyframe, 1.2 s later.
 

@@ -53,9 +53,10 @@ These were played once, on real processes. The recorder of the first three rows 
 Firefox shows a kept connection's picture 0.1 to 0.2 s later than a new one's, since no event tells of its first frame, and Chromium one frame later. A hidden tab may need a second more.
 A former owner that has not heard still sends beside the new one until the client closes: about 0.3 s for a Go client with media coming, about a second in a browser, and some seconds in a hidden tab, which reads less often.
 A Go program may see an SSRC come back. Firefox's own sound passes through the worker.
-After a third to a half of the reuses, listeners played the sound about 0.25 s later than before. That was probably [the buffer's memory](reuse-brings-back-delay.md), which is now cleared.
+After a third to a half of the reuses, listeners play the sound about 0.25 s later than before. The cause is unknown.
 
-**What is left:** these need a new connection over TCP, as before.
+**What is left:** on 1fc6ab4, 13 of 462 resumes in browsers were late with `--moment after-takeover`, and the worst took 7.6 s. Seven times a viewer took someone for gone who was not. Those were not traced.
+These need a new connection over TCP, as before.
 
 - The next relay has restarted, or heard nothing from the client for 8 s, or was not named again within 6 s.
 - The former owner was cut from its cluster, and went on sending. A takeover on a kept connection looks the same to a client that misses its announcements for as long, and has no route from it either.

@@ -20,6 +20,7 @@ A relay says when it lags, and a standby that is short too leaves it its rooms [
 `TestWhatIsAdmittedInAFastSpell…` in `internal/capacity` is expected to fail. Its core is steady while lessons come, and then loses 58% of its speed as a neighbour dies. No measure can foresee that. Only planning for 45% in place of 58% would pass, and every cluster would admit a fifth less again.
 
 **Cost.** A cluster admits 27 to 30% fewer lessons: it fills to 39% with three relays in place of 55%, and to 55% with seventeen in place of 75%. The peak of tutoring needs 35 machines in place of 26.
+Two outside drills on 1fc6ab4 therefore miss their floors: three one-core relays admitted 20 classes where 24 were asked for, and 159 pairs where 200 were.
 Cores whose speed swings admit less again, by about a fifth at most: 132 to 156 people in place of 160 to 184 on a busy host. Steady cores and a lone relay admit as before.
 The store's member is another process, so what it takes counts too: in one run of `overload` on one core, the slowest refusal took 10.7 s in place of 6.1, and in `on-the-hour` 6 to 13 s in place of 7 to 8.
 When a relay lags and its peer was short of CPU, a real death is noticed 0.75 s later, and a real cut only once the owner has shed enough.

@@ -4,7 +4,7 @@ import { EPOCH_CYCLE } from "./failover.js";
 import { offeredTracks } from "./protocol.js";
 import { Publisher } from "./publisher.js";
 import { answer } from "./reports.js";
-import { setAside, takeUp, trackOf, withOtherSources } from "./reuse.js";
+import { setAside, takeUp, trackOf } from "./reuse.js";
 import { announceEnd } from "./still.js";
 import { lease, watchWithdrawn, withdraw } from "./withdrawn.js";
 import { redStripper } from "./worker.js";
@@ -17,8 +17,6 @@ import { redStripper } from "./worker.js";
 
 /** A relay announces its epoch as a jitter of so many milliseconds, plus the epoch. See docs/protocol.md. */
 const FIRST_ANNOUNCEMENT_MS = 100_000;
-/** A kept connection renews its receivers so long into its rest, since that work would hold up the next relay's first picture. */
-const RENEW_AFTER_MS = 500;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -44,13 +42,9 @@ export class Connection {
   #publisher = new Publisher();
   /** @type {Output | undefined} only the owner's has any */
   #output;
-  /** The last that was answered. @type {Description | undefined} */
-  #offer;
-  /** A PeerConnection takes one offer at a time. @type {Promise<unknown>} */
-  #negotiating = Promise.resolve();
+  #negotiated = false;
   #closed = false;
   #kept = false;
-  #renewAt = Infinity;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
   /** @type {number | undefined} */
@@ -87,7 +81,7 @@ export class Connection {
 
   /** Whether ICE is under way and has had no answer. */
   get pathless() {
-    return Boolean(this.#offer) && ["new", "checking"].includes(this.#peer.iceConnectionState);
+    return this.#negotiated && ["new", "checking"].includes(this.#peer.iceConnectionState);
   }
 
   /**
@@ -98,7 +92,7 @@ export class Connection {
     return new Promise((resolve) => {
       if (this.#closed || !offer.sdp) return resolve(undefined);
       this.#waiting.add(resolve);
-      this.#inTurn(() => this.#negotiate(offer)).then(resolve, () => {}).finally(() => this.#waiting.delete(resolve));
+      this.#negotiate(offer).then(resolve, (error) => this.#report("failed", error)).finally(() => this.#waiting.delete(resolve));
     });
   }
 
@@ -106,14 +100,13 @@ export class Connection {
   publish(output) {
     this.#output = output;
     if (this.#kept) this.#playAgain();
-    if (this.#offer && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
+    if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
   }
 
   /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
   keep() {
     [this.#kept, this.#output, this.#bytes] = [true, undefined, undefined];
-    this.#renewAt = performance.now() + RENEW_AFTER_MS;
-    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map(), smallOffsets: new Map(), pageTimes: new PageTimes() });
+    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map(), smallOffsets: new Map() });
     this.rest();
     this.#peer.getReceivers().forEach(setAside);
   }
@@ -150,7 +143,7 @@ export class Connection {
 
   /** Reports whether the owner or a kept relay has sent anything since the last reading, or a standby any media at all. */
   async read() {
-    if (this.#reading || !this.#offer) return;
+    if (this.#reading || !this.#negotiated) return;
     this.#reading = true;
     const stats = await this.#peer.getStats().then((report) => [...report.values()], () => []);
     this.#reading = false;
@@ -158,7 +151,6 @@ export class Connection {
     if (epoch !== undefined) this.#report("announced", undefined, epoch);
     if (this.#kept) {
       if ((this.straying = this.#hasGrown(stats))) this.#report("media");
-      else if (performance.now() >= this.#renewAt) this.#renewReceivers();
       return this.rest();
     }
     if (!this.#output) {
@@ -193,39 +185,13 @@ export class Connection {
     for (const resolve of this.#waiting) resolve(undefined);
   }
 
-  /**
-   * Negotiates once earlier negotiations have ended. The connection fails with it.
-   * @template T
-   * @param {() => Promise<T>} negotiation
-   */
-  #inTurn(negotiation) {
-    const result = this.#negotiating.then(negotiation);
-    this.#negotiating = result.catch((error) => this.#report("failed", error));
-    return result;
-  }
-
-  /** Has the browser forget the delays of the last epoch. The relay sees none of this. */
-  #renewReceivers() {
-    this.#renewAt = Infinity;
-    this.#inTurn(async () => {
-      if (!this.#kept || !this.#offer?.sdp) return; // it may have been put to use while it waited
-      await this.#accept({ ...this.#offer, sdp: withOtherSources(this.#offer.sdp) });
-      await this.#accept(this.#offer);
-    });
-  }
-
-  /** @param {Description} offer */
-  async #accept({ sdp = "", publish }) {
-    await this.#peer.setRemoteDescription({ type: "offer", sdp });
-    this.#publisher.accept(publish, (mid) => this.#transceiver(mid));
-    await answer(this.#peer, sdp);
-    await this.#publisher.answered();
-  }
-
   /** @param {Description} offer */
   async #negotiate(offer) {
-    await this.#accept(offer);
-    this.#offer = offer;
+    await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
+    this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
+    await answer(this.#peer, offer.sdp ?? "");
+    await this.#publisher.answered();
+    this.#negotiated = true;
     if (this.#output) this.publish(this.#output);
     this.receivers = new Map();
     /** @type {Map<string | null | undefined, string>} by mid */

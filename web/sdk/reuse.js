@@ -46,13 +46,3 @@ export function takeUp(receiver) {
   earlier.set(receiver, receiver.getSynchronizationSources()[0]?.rtpTimestamp);
   trackOf(receiver).enabled = true;
 }
-
-/**
- * An offer with other SSRCs. A receiver remembers how late its packets were, and would buffer as long in the next epoch.
- * No call clears that, but a browser starts afresh when a receiver's SSRC changes, and when it changes back.
- * @param {string} offer
- */
-export function withOtherSources(offer) {
-  const shift = Math.ceil(Math.random() * 2 ** 31);
-  return offer.replace(/^a=ssrc(:\d+|-group:FID [\d ]+)/gm, (line) => line.replace(/\d+/g, (ssrc) => String((Number(ssrc) + shift) % 2 ** 32)));
-}

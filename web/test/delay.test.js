@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { PATIENCE_MS, until } from "./lib/support.js";
+import { knownBug } from "./lib/known-bug.js";
+import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
@@ -65,15 +66,11 @@ async function join({ urls, token }) {
     },
     mark: () => void (buffers = []),
     firstBufferAfter: (/** @type {string} */ left) => buffers.find(({ relay }) => relay !== left),
-    async latePackets() {
-      const report = late && await Reflect.get(late, "statsWhileOpen").call(late); // see lib/tab.js
-      return ["audio", "video"].map((kind) => received(report, kind, "packetsReceived"));
-    },
     servesAgain: () => late === inUse(),
   } });
 }
 
-test("a lesson whose sound was late moves away, and back", async (t) => {
+test("a lesson whose sound was late moves away, and back", knownBug("reuse-brings-back-delay"), async (t) => {
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const { id, members } = await cluster.room({}, {});
   const tabs = await Promise.all(browsers.map(async (browser, i) => {
@@ -97,19 +94,12 @@ test("a lesson whose sound was late moves away, and back", async (t) => {
     return starts[0].relay;
   }
 
-  /** @returns {Promise<boolean[]>} whether each tab ends on the connection that it began on. A starved cluster may lose that, or move by itself. */
-  async function goRound() {
-    await Promise.all(tabs.flatMap((tab) => [tab.plays(1), tab.isWarm()]));
-    await until("the buffers to grow", () => ask("fallBehind", LATE_MS), (all) => Math.min(...all) >= GROWN_BUFFER_MS);
-    const [first, packets] = [await cluster.node(id, "owner"), (await ask("latePackets")).flat()];
-    let owner = await move();
-    const afresh = (/** @type {number[][]} */ all) => all.flat().every((count, i) => count === 0 || count < packets[i]);
-    await t.test("the resting receivers start afresh, for sound and picture", async () => void (await until("new counts", () => ask("latePackets"), afresh)));
-    for (let moves = 1; moves < MOST_MOVES && owner !== first.id; moves++) owner = await move();
-    return ask("servesAgain");
-  }
-
-  await until("the late connections to serve again", goRound, (all) => all.every(Boolean), 4 * PATIENCE_MS);
+  await Promise.all(tabs.flatMap((tab) => [tab.plays(1), tab.isWarm()]));
+  await until("the buffers to grow", () => ask("fallBehind", LATE_MS), (all) => Math.min(...all) >= GROWN_BUFFER_MS);
+  const first = await cluster.node(id, "owner");
+  let owner = await move();
+  for (let moves = 1; moves < MOST_MOVES && owner !== first.id; moves++) owner = await move();
+  assert.deepEqual(await ask("servesAgain"), [true, true], "the late connections serve again");
   await Promise.all(tabs.map((tab) => tab.plays(1)));
   await closeWithoutErrors(tabs);
 });
