@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 )
@@ -49,15 +50,21 @@ func (r relaysUndrain) Run(parent *relaysCommand) error {
 
 type relaysForget struct{ relayArg }
 
+// promptList is longer than a list waits for dead relays, and hardly enough for one to start, take a lesson and fall silent.
+const promptList = time.Second
+
 // Run makes one try. The operator's word is about the process that has ended by now, and a repeat could meet the next.
 func (r relaysForget) Run(parent *relaysCommand) error {
 	parent.Admin.Wait = 0
 	err := order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		asked := time.Now()
 		relays, err := c.Relays(ctx)
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(relays, func(listed api.Relay) bool { return listed.Name == r.Relay }); i >= 0 {
+		// A late list may show the next process. A call that names none leaves the node to refuse a young one.
+		i := slices.IndexFunc(relays, func(listed api.Relay) bool { return listed.Name == r.Relay })
+		if i >= 0 && time.Since(asked) < promptList {
 			return c.ForgetProcess(ctx, relays[i])
 		}
 		return c.ForgetRelay(ctx, r.Relay)

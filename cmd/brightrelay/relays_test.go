@@ -53,3 +53,26 @@ func TestTheCommandDoesNotRepeatAForget(t *testing.T) {
 		t.Errorf("after %d tries: %v", tries.Load(), err)
 	}
 }
+
+// The node is paused with the call for the list in its socket, and the relay starts again meanwhile.
+func TestTheCommandDoesNotNameAProcessFromALateList(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))
+		switch {
+		case r.URL.Path == "/v1/relays":
+			time.Sleep(promptList)
+			_, _ = io.WriteString(w, `{"relays":[{"name":"n4","started":"2001-01-01T12:00:00Z"}]}`) // by a wrong clock
+		case r.Method == http.MethodDelete && !r.URL.Query().Has("started"):
+			w.WriteHeader(http.StatusConflict)
+			_ = json.NewEncoder(w).Encode(api.Error{Code: api.CodeRelayAlive})
+		default:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	defer node.Close()
+	err := relaysForget{relayArg{"n4"}}.Run(&relaysCommand{Admin: admin{URL: node.URL, APIKey: "key"}})
+	if api.CodeOf(err) != api.CodeRelayAlive {
+		t.Errorf("the forget of a process that started after the operator's word got %v", err)
+	}
+}

@@ -51,3 +51,19 @@ and for a new name whose fence a deleted room shares. A node reads the store onc
 and would leave every earlier program unable to forget such a relay meanwhile. `started` has no such limit.
 
 **What failed:** on paper, storing each unfinished forget. A try is most often `unavailable` because its node cannot reach the store.
+
+## The command's list came late
+
+**State:** fixed. The last fix had brought it.
+
+**How it showed:** a model-run outside test ran the command once, at a node that was paused for 4 s. Meanwhile the relay started, took a lesson and was cut off. It was forgotten, and a removed member kept sound and video (3 of 3). The command of 1fc6ab4 was refused.
+
+**Cause:** the command reads `started` after the operator's word. So it named the next process, which also skipped the refusal for a young one.
+
+**Fix:** the command names the process only if the list came within a second by its own stopwatch. Otherwise it names none, and the node refuses a young successor once. A stale list needs no rule, since it can only name an earlier process.
+
+**Test:** `TestTheCommandDoesNotNameAProcessFromALateList` in `cmd/brightrelay`.
+
+**Cost:** after a slow list, a relay that died within five minutes of a restart needs a second run. A process that starts within that second is still named, and is forgotten if it has fallen silent by the time that the node listens. Nodes of 1fc6ab4 and earlier have no such refusal.
+
+**What failed:** on paper, comparing `started` with the command's own start, which needs two clocks to agree. Also failing on every slow list: over a slow link, the command could then never forget a relay.
