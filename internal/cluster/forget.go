@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -194,6 +195,8 @@ func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsU
 		signs["it answers at "+url] = func() bool { return c.answersClients(ctx, relay.Name, url) }
 	}
 	var ways sync.WaitGroup
+	var isDeaf bool
+	ways.Go(func() { isDeaf = c.isDeaf(ctx) })
 	names := slices.Sorted(maps.Keys(signs))
 	for i, name := range names {
 		ways.Go(func() {
@@ -206,7 +209,31 @@ func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsU
 	if heard := slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(heard) > 0 {
 		return api.RelayAlive(strings.Join(heard, ", and "))
 	}
+	if isDeaf {
+		return errDeaf
+	}
 	return nil
+}
+
+var errDeaf error = store.UnavailableError("this node hears none of the others, which may hear the relay; ask another node")
+
+// isDeaf reports whether no peer is heard until ctx ends, though one's member of the store answers.
+func (c *Cluster) isDeaf(ctx context.Context) bool {
+	began := c.now()
+	peers := ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) })
+	peers = slices.DeleteFunc(peers, func(peer store.Relay) bool { return peer.Name == c.name })
+	var asking sync.WaitGroup
+	var oneRuns atomic.Bool
+	for _, peer := range peers {
+		asking.Go(func() { oneRuns.CompareAndSwap(false, c.config.Store.MemberAnswers(ctx, peer.Name)) })
+	}
+	hearsOne := until(ctx, func() bool {
+		return ask(c, func(p *plan.Planner, _ time.Duration) bool {
+			return slices.ContainsFunc(peers, func(peer store.Relay) bool { return p.Peers.HeardSince(began, peer.Name) })
+		})
+	})
+	asking.Wait()
+	return oneRuns.Load() && !hearsOne
 }
 
 // answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.

@@ -99,6 +99,28 @@ func TestARelayThatCanStillBeHeardIsNotForgotten(t *testing.T) {
 	expectRefusal("its member of the store answers")
 }
 
+func TestANodeThatHearsNoPeerForgetsNoRelay(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 4, "--shards", "1")
+	deaf, silent := c.Nodes[0], c.Nodes[3]
+	in, out := deaf.Routes(deaf.Peers()...)
+	heal := c.CutPeerPort(append(in, out...)...)
+	silent.Kill()
+	process := must(deaf.API().Relays(t.Context()))[silent.Index]
+	eventually(t, "refuse", func(ctx context.Context) error {
+		err := deaf.API().ForgetProcess(ctx, process)
+		if err == nil {
+			t.Fatal("it was forgotten, though the node could not know whether others hear it")
+		}
+		if api.CodeOf(err) == api.CodeUnavailable && strings.Contains(err.Error(), "hears none of the others") {
+			return nil
+		}
+		return err
+	})
+	heal()
+	eventually(t, "forget", func(ctx context.Context) error { return deaf.API().ForgetProcess(ctx, process) })
+}
+
 func TestACutOffNodeDoesNotGiveItsListOfRelaysAsCurrent(t *testing.T) {
 	t.Parallel()
 	c := harnesstest.Start(t, 4, "--shards", "1")
