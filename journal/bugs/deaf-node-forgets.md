@@ -1,6 +1,6 @@
 # A node that hears no peer forgets a relay that others hear
 
-**State:** open. The manual promised more than the guard can do.
+**State:** fixed where another node embeds a member of the store. Open with an external etcd, and at the node of a store of one.
 
 **Found by:** a model-run outside test of the operator's tools, as a lead that it saw once or twice.
 
@@ -8,10 +8,10 @@
 
 **Cause:** a forget takes the operator's word that a relay is off, and here that word was false. The guard against such a slip learns what neighbours hear from their heartbeats, and this node got none.
 
-**Fix:** none. The runbook now says whose hearing counts.
+**Fix:** a node that hears no peer while another node's member of the store answers knows that it is the deaf one, and answers `unavailable`. The tester's case is then refused.
 
-**Test:** none.
+**Test:** `TestANodeThatHearsNoPeerForgetsNoRelay` in `internal/node`, which fails without the fix. No test plays what is open.
 
-**Cost:** none.
+**Cost:** while no heartbeats pass between any of the running nodes, none can forget a relay.
 
-**What failed:** on paper, refusing whenever a node hears nobody. The last node of a cluster whose other relays are gone for good could then never forget them. Asking the others through the store would work, and was not built.
+**What failed:** on paper, refusing whenever a node hears nobody. The last node of a cluster whose other relays are gone for good could then never forget them. Asking the others through the store would also cover an external etcd, and was not built.
