@@ -3,10 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -82,6 +85,9 @@ func (s *Store) compact(ctx context.Context, before int64) error {
 	})
 	if errors.Is(err, ErrCompacted) { // by another copy of this call
 		return nil
+	}
+	if status.Code(err) == codes.PermissionDenied {
+		return fmt.Errorf("etcd does not let this user compact its history, which grows until etcd is full: grant the user the role root: %w", err)
 	}
 	return err
 }

@@ -1,6 +1,6 @@
 # An etcd that lets only root compact was never compacted
 
-**State:** the nodes cannot cure it, since it is etcd's rule. The manual now says what to set up.
+**State:** the nodes cannot cure it, since it is etcd's rule. The manual now says what to set up, and the log names it.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -10,7 +10,7 @@
 
 **Fix:** the manual says to grant the role `root`, with which etcd 3.7.4 was compacted (1 of 1). The rest of a sweep runs in spite of the refusal.
 
-**Test:** none in the project.
+**Test:** `TestASweepThatMayNotCompactDoesTheRestAndNamesTheCure` in `internal/store`.
 
 **Cost:** the nodes hold that role.
 
