@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +20,15 @@ import (
 type route struct {
 	home string
 	to   atomic.Pointer[string]
+	open sync.Map // of its connections
+}
+
+// divert also ends the connections that lead the earlier way.
+func (r *route) divert(to string) {
+	r.to.Store(&to)
+	for conn := range r.open.Range {
+		_ = conn.(net.Conn).Close()
+	}
 }
 
 // routedCluster has each member behind a route.
@@ -39,6 +49,8 @@ func routedCluster(t *testing.T) (c *storetest.Cluster, routes []*route) {
 
 func (r *route) carry(near net.Conn) {
 	defer near.Close()
+	r.open.Store(near, nil)
+	defer r.open.Delete(near)
 	if far, err := net.Dial("tcp", *r.to.Load()); err == nil {
 		go func() { _, _ = io.Copy(far, near); far.Close() }()
 		_, _ = io.Copy(near, far)

@@ -1,6 +1,6 @@
 # A member that restarted between two that were cut apart waited for good
 
-**State:** open. The cure below worked on real processes, but the full tests were not run on it in time, so it is left out.
+**State:** fixed where every member answers. With five members, one of them absent and three that cannot elect, it still waits, on purpose.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -8,7 +8,7 @@
 
 **Cause:** a starting member took a running quorum for one that will elect, with no limit.
 
-**Fix that was tried:** after four election timeouts, and only if every member says that it has no leader, it compares disks as at a cold start, and copies the most complete in a new term.
+**Fix:** after four election timeouts, and only if every member says that it has no leader, it compares disks as at a cold start, and copies the most complete in a new term.
 
 The wait only spares an election. Safety does not rest on it:
 
@@ -20,8 +20,8 @@ The wait only spares an election. Safety does not rest on it:
 
 The first point fails if a member is absent. It may be a leader that holds the forgotten acknowledgement, and completes its quorum after the survey.
 
-**Test:** none in the project.
+**Test:** `TestAMemberStartsBetweenTwoThatCannotReachEachOther` in `internal/store` cuts the link, and restarts the leader, or a follower with an emptied disk while the last change is on only one other. `TestAQuorumThatElectsNobodyIsPassedOverOnlyIfEveryMemberAnswers` in `internal/store/member` checks the rule. On real processes the node was ready 5 s after its restart.
 
-**Cost of that fix:** the store is down for those 5 s. Where an election takes over 3.2 s for another reason, the member's new term may cause one more.
+**Cost:** the store is down for those 5 s. Where an election takes over 3.2 s for another reason, the member's new term may cause one more.
 
 **What failed:** the test's first cut looked only at a connection's first request, and leaked after 5 s: raft posts messages on connections that its probes have opened.

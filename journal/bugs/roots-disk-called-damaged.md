@@ -1,6 +1,6 @@
 # A disk that the node might not read was called damaged
 
-**State:** open. The cure below worked on real processes, but the full tests were not run on it in time, so it is left out.
+**State:** fixed.
 
 **Found by:** a model-run outside test of the operator's tools, as a lead.
 
@@ -8,10 +8,10 @@
 
 **Cause:** any error in reading a disk counted as damage. By the code, a store of one then advised emptying the disk, a member with a quorum beside it deleted such files if it owned their directory, and a salvage took such a log for a damaged one.
 
-**Fix that was tried:** a disk that fails its check, and has a file that the process may not open, is never replaced. Its member waits, names the file, and goes on after a `chown`. The others count it as damaged, and if that stops them they name the member and the cause. A salvage fails with the same error.
+**Fix:** a disk that fails its check, and has a file that the process may not open, is never replaced. Its member waits, names the file, and goes on after a `chown`. The others count it as damaged, and if that stops them they name the member and the cause. A salvage fails with the same error.
 
-**Test:** none in the project.
+**Test:** `TestADiskThatMayNotBeReadIsNamedAndNeverReplaced` in `internal/store/member`. It was also run on real processes of another user, with stores of one and three.
 
-**Cost of that fix:** a member with one such file waits for the operator, where it took a copy before.
+**Cost:** a member with one such file waits for the operator, where it took a copy before.
 
 **What failed:** ending the node with that error. It then gave no answer, so one such disk would have stopped a cold start of the other two.

@@ -19,39 +19,63 @@ type decision struct {
 	term uint64
 }
 
+var errElecting = errors.New("waiting for the other members to elect a leader")
+
 func quorumOf(members int) int { return members/2 + 1 }
 
 // decide picks a state that holds every acknowledged write, even if one disk is old, empty or
 // of another store, or says why there is none yet. answers includes this member's own.
 func decide(self string, members []string, answers map[string]status) (decision, error) {
-	var present, absent []string
 	running := map[uint64]int{} // by cluster
 	for _, name := range members {
-		s, answered := answers[name]
-		switch {
-		case !answered:
-			absent = append(absent, name)
-			continue
+		switch s := answers[name]; {
 		case s.Serving:
 			return decision{donor: name, live: true}, nil
 		case s.Running:
 			running[s.Store.Cluster]++
 		}
-		present = append(present, name)
+	}
+	for _, count := range running {
+		if count >= quorumOf(len(members)) {
+			return decision{}, errElecting
+		}
+	}
+	return decideByDisks(self, members, answers)
+}
+
+// decideWithoutElection is for a quorum that runs and elects nobody, as when its members reach each other only through this one.
+// Every member must have said that it has no leader. An absent one could be a leader that still counts on what this one has forgotten.
+func decideWithoutElection(self string, members []string, answers map[string]status) (decision, error) {
+	if len(answers) < len(members) {
+		return decision{}, fmt.Errorf("%w, or for every member to answer", errElecting)
+	}
+	return decideByDisks(self, members, answers)
+}
+
+// decideByDisks is for when no member that answers has a leader.
+func decideByDisks(self string, members []string, answers map[string]status) (decision, error) {
+	var present, absent []string
+	for _, name := range members {
+		if _, answered := answers[name]; answered {
+			present = append(present, name)
+		} else {
+			absent = append(absent, name)
+		}
 	}
 	quorum := quorumOf(len(members))
 	// Any quorum that acknowledged a write must overlap those present in two
 	// members, so that one of the two may have lost it.
 	needed := min(len(members), len(members)-quorum+2)
 	switch {
-	case slices.ContainsFunc(present, func(name string) bool { return running[answers[name].Store.Cluster] >= quorum }):
-		return decision{}, errors.New("waiting for the other members to elect a leader")
 	case len(present) < needed:
 		return decision{}, fmt.Errorf("no quorum is running: waiting for %v, to compare disks", absent)
 	case slices.ContainsFunc(present, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }):
 		d, err := compareDisks(self, present, answers, quorum)
 		if err != nil && len(absent) > 0 { // to restore now could lose what that disk would bring back
 			err = fmt.Errorf("waiting for %v, since the disks here are not enough to go by: if that machine is lost, start an empty one in its place", absent)
+		}
+		if i := slices.IndexFunc(present, func(name string) bool { return answers[name].NoAccess }); err != nil && i >= 0 {
+			err = fmt.Errorf("waiting for %s: %w", present[i], errNoAccess)
 		}
 		return d, err
 	case len(absent) > 0: // emptied disks look like a first start, and an absent one may hold all that was acknowledged

@@ -148,16 +148,19 @@ func (m *server) inspectDisk() (diskState, error) {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return diskState{}, nil
 	}
+	denied := checkAccess(dir) != nil // first, since a chown may be under way
 	if _, err := os.Stat(datadir.ToWALDir(dir)); errors.Is(err, fs.ErrNotExist) {
 		db, err := readDatabase(datadir.ToBackendFileName(dir)) // a first start makes that before the log, and may be cut short
 		if errors.Is(err, errNotChecked) {
 			return diskState{}, err
 		}
-		return diskState{Damaged: db.Applied > 0}, nil
+		return diskState{Damaged: db.Applied > 0 || denied, NoAccess: denied}, nil
 	}
 	disk, err := readStopped(dir)
 	if errors.Is(err, errNotChecked) {
 		return diskState{}, err
+	} else if err != nil && denied {
+		return diskState{Damaged: true, NoAccess: true}, nil
 	} else if err != nil {
 		m.log.Error("the store's disk is damaged", "dir", dir, "error", err)
 		return diskState{Damaged: true}, nil

@@ -23,8 +23,8 @@ func (m *server) stopped() (diskState, error) {
 	defer last.mu.Unlock()
 	if files := filesUnder(currentDir(m.config.Dir)); last.files == nil || !maps.EqualFunc(files, last.files, isUntouched) {
 		found, err := m.inspectDisk()
-		if err != nil {
-			return diskState{}, err
+		if err != nil || found.NoAccess { // a chown leaves the files' dates as they were
+			return found, err
 		}
 		last.files, last.found = files, found
 	}

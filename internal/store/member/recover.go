@@ -23,6 +23,8 @@ import (
 
 const (
 	surveyPause = 50 * time.Millisecond
+	// electionPatience allows for two elections. To start during one is safe, but may cost another.
+	electionPatience = 4 * electionTimeout
 	// waitLogInterval repeats the reason for a wait, which may need an operator.
 	waitLogInterval = 5 * time.Second
 )
@@ -46,12 +48,21 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	}
 	logged := time.Now()
 	var failedDonor, misfitDonor string
+	var electingSince time.Time
 	for {
 		answers, absences := m.survey(ctx, failedDonor)
 		if errors.Is(absences, errNotChecked) || errors.Is(absences, errMisconfigured) {
 			return absences
 		}
 		d, err := decide(m.config.Name, m.names(), answers)
+		switch {
+		case !errors.Is(err, errElecting):
+			electingSince = time.Time{}
+		case electingSince.IsZero():
+			electingSince = time.Now()
+		case time.Since(electingSince) > electionPatience:
+			d, err = decideWithoutElection(m.config.Name, m.names(), answers)
+		}
 		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
 		if founds := err == nil && d.donor == ""; !m.founding.Swap(founds) && founds {
 			continue
@@ -117,6 +128,8 @@ func (m *server) startAlone() error {
 	switch disk, err := m.stopped(); {
 	case err != nil:
 		return err
+	case disk.NoAccess:
+		return errNoAccess
 	case disk.Damaged || !m.config.Reached.isOn(disk):
 		return refusalError("the disk is damaged: try backup --from-disk, then empty the disk and restore")
 	case disk.members > 1:
@@ -135,6 +148,9 @@ func (m *server) startFrom(d decision, answers map[string]status) error {
 	disk, err := m.stopped()
 	if err != nil {
 		return err
+	}
+	if disk.NoAccess {
+		return errNoAccess
 	}
 	if surveyed, ok := answers[m.config.Name]; ok && !d.live && disk != surveyed.diskState {
 		return errors.New("its disk has changed since the disks were compared")

@@ -69,6 +69,9 @@ func readSalvageable(dir, scratch string) (_ stoppedDisk, badKeys []string, _ er
 	if err == nil || errors.As(err, new(badRecordsError)) {
 		return disk, disk.db.Bad, nil
 	}
+	if err := checkAccess(dir); err != nil {
+		return disk, nil, err
+	}
 	original := datadir.ToBackendFileName(dir)
 	disk.path = original
 	if disk.db, err = readDatabase(original); errors.Is(err, errNotChecked) {

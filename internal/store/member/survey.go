@@ -35,6 +35,8 @@ type diskState struct {
 	Last    position `json:"last"`
 	Term    uint64   `json:"term"` // the highest in which the member took part
 	Damaged bool     `json:"damaged,omitempty"`
+	// NoAccess says that it counts as damaged only because the member may not read it.
+	NoAccess bool `json:"no_access,omitempty"`
 	// Committed is on a quorum of its store's disks.
 	Committed position `json:"committed,omitzero"`
 	// Unused says that its log is whole, and holds no call.

@@ -137,6 +137,9 @@ func (m *server) prepareDisk() error {
 	if m.config.Unwritable != "" {
 		return errors.New(m.config.Unwritable)
 	}
+	if err := m.checkOwnAccess(); err != nil {
+		return err
+	}
 	// On a frozen disk this hangs, and so it comes before the lock, which would keep surveys waiting.
 	if err := os.RemoveAll(m.stagingDir()); err != nil {
 		return err
