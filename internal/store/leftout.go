@@ -68,6 +68,17 @@ func (l leftOut) restoreOf(origin Origin) (restore, bool) {
 	return restore{Backup: backup}, false
 }
 
+// voidOtherRestores has the other backups that name a relay wait again at their next restore.
+// It is for a relay that loses its URL, and so can be forgotten while it runs.
+func (l *leftOut) voidOtherRestores(origin Origin, relay string) {
+	backup := origin.digest()
+	for i, r := range l.Restores {
+		if r.Backup != backup && slices.Contains(r.Tracked, relay) {
+			l.Restores[i].Backup = ""
+		}
+	}
+}
+
 func (l leftOut) names(relay string) bool {
 	return slices.Contains(l.Awaited, relay) || slices.ContainsFunc(l.Restores, func(r restore) bool { return slices.Contains(r.Tracked, relay) })
 }
@@ -91,7 +102,9 @@ func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
 		for _, name := range origin.Relays {
 			for _, as := range []string{name, Namesake(name)} {
 				if !isOwn && slices.Contains(record.Awaited, as) && record.URLs[as] != origin.URLs[name] {
-					record.URLs[as], changed = origin.URLs[name], true
+					if record.URLs[as], changed = origin.URLs[name], true; record.URLs[as] == "" {
+						record.voidOtherRestores(origin, name)
+					}
 				}
 			}
 		}

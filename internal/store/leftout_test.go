@@ -67,3 +67,25 @@ func TestARelayThatWasForgottenInATrialIsAwaitedAfterAnyOtherBackup(t *testing.T
 		must(t, s.StopAwaiting(t.Context(), "elder"))
 	}
 }
+
+func TestABackupWaitsAgainAfterEachTrialOfItsCopy(t *testing.T) {
+	t.Parallel()
+	s, ctx := storetest.New(t), t.Context()
+	trial := store.Origin{Store: "earlier", Revision: 5, Relays: []string{"elder"}}
+	file := trial
+	file.URLs = map[string]string{"elder": "https://elder"}
+	must(t, s.AwaitRelaysOf(ctx, file))
+	for _, as := range []string{"elder", "elder", store.Namesake("elder")} {
+		_, err := s.AwaitInstead(ctx, []string{"elder"}, map[string]string{as: file.URLs["elder"]})
+		must(t, err)
+		must(t, s.AwaitRelaysOf(ctx, trial))
+		must(t, s.StopAwaiting(ctx, as))
+		must(t, s.AwaitRelaysOf(ctx, trial))
+		expectLeftOut(t, s, "after a repeat of the trial")
+		must(t, s.AwaitRelaysOf(ctx, file))
+		expectLeftOut(t, s, "after the file itself", "elder")
+	}
+	must(t, s.StopAwaiting(ctx, "elder"))
+	must(t, s.AwaitRelaysOf(ctx, file))
+	expectLeftOut(t, s, "after a repeat of the file")
+}
