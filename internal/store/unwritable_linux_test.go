@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -80,6 +81,35 @@ func TestAColdStartBesideAFullDiskWithNoStore(t *testing.T) {
 	if withOwnMounts(t) {
 		startColdBeside(t, false, func(dir string) func() { return mount(t, dir, "tmpfs", "nr_inodes=1", 0) })
 	}
+}
+
+// The volume is the only disk with a change. Its mount point forbids writes, and is the data directory or the store's own.
+func TestAVolumeThatIsNotMountedIsNoEmptyDisk(t *testing.T) {
+	t.Parallel()
+	if !withOwnMounts(t) {
+		return
+	}
+	const unmounted, witness, lagging = 0, 1, 2
+	c := storetest.NewCluster(t, 3)
+	earlier := copyDisk(t, c, witness)
+	c.Stop(lagging)
+	saved := put(t, c.Stores[unmounted], "saved", "", "")
+	stop(c, unmounted, witness)
+	must(t, badDisks["old"](c.Dir(witness), earlier))
+	c.Start(witness)
+	c.Start(lagging)
+
+	for _, point := range []string{c.Dir(unmounted), filepath.Join(c.Dir(unmounted), "store")} {
+		mend := mount(t, point, "tmpfs", "", unix.MS_RDONLY)
+		if err := c.TryStart(unmounted); err == nil || !strings.Contains(err.Error(), "mount its volume") {
+			t.Fatalf("on %s: got %v", point, err)
+		}
+		awaitWaiting(t, c.Stores[witness], "waiting for [n0], to compare disks")
+		mend()
+	}
+	c.Start(unmounted)
+	c.AwaitReady()
+	holdsOnly(t, c.Stores[witness], saved)
 }
 
 func TestAColdStartBesideADiskWhoseWritesHang(t *testing.T) {

@@ -13,6 +13,6 @@ The rule for choosing a disk is as it was. The unwritable disk is compared by wh
 
 **Test:** `unwritable_linux_test.go` in `internal/store`. Where the faulty disk can be read, it is the only one with an acknowledged room. A pipe stands in for the frozen disk, and the other two tests need the right to mount. A real frozen ext4 was tried by hand.
 
-**Cost:** a member of several whose `--data-dir` is on a read-only file system by mistake no longer exits. It logs `store member cannot write`, and `/readyz` fails. A hanging lock delays `serve` by 4 s.
+**Cost:** a member of several whose `--data-dir` is on a read-only file system by mistake no longer exits, unless it [holds no store](unmounted-volume-as-an-empty-disk.md). It logs `store member cannot write`, and `/readyz` fails. A hanging lock delays `serve` by 4 s.
 
 **What failed:** going on with two disks after a timeout was not built. One of the two may be old, and the silent one may then hold the only copy of a change.

@@ -1,6 +1,6 @@
 # A disk that refused writes with another error kept the store down after a cold start
 
-**State:** fixed. It was left by [the fix for a read-only disk](cold-start-beside-an-unwritable-disk.md).
+**State:** fixed. It was left by [the fix for a read-only disk](cold-start-beside-an-unwritable-disk.md). This fix in turn let [a missing volume pass for an empty disk](unmounted-volume-as-an-empty-disk.md).
 
 **Found by:** a model-run outside test, from the code.
 

@@ -74,11 +74,16 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	}
 	var acknowledged []string
 	var calls, refusals int
+	var pending bool
 	eventually(t, "three refusals in a row", func() bool {
 		calls++
 		id := fmt.Sprint("room-", calls)
 		_, err := s.node(calls).PutRoom(t.Context(), id, api.RoomChange{Members: []api.Member{{ID: "m", Name: strings.Repeat("語", 60)}}})
 		// The last write before the store stops may be pending. It is stored, and so it must survive too.
+		if pending && err == nil {
+			t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
+		}
+		pending = pending || api.CodeOf(err) == api.CodePending
 		if refusals++; err == nil || api.CodeOf(err) == api.CodePending {
 			acknowledged, refusals = append(acknowledged, id), 0
 		} else if api.CodeOf(err) != api.CodeUnavailable {

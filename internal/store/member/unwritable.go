@@ -51,7 +51,7 @@ func lockWithin(ctx context.Context, dir string) (*fileutil.LockedFile, error) {
 	go func() {
 		lock, err := lockDir(dir)
 		if err != nil {
-			failed <- err
+			failed <- refuseIfUnmounted(dir, err)
 			return
 		}
 		select {
@@ -68,6 +68,20 @@ func lockWithin(ctx context.Context, dir string) (*fileutil.LockedFile, error) {
 	case <-ctx.Done():
 		return nil, fmt.Errorf("locking %s: %w", dir, context.Cause(ctx))
 	}
+}
+
+// refuseIfUnmounted takes a place that forbids writes and holds no store for the mount point of a missing volume.
+// Shown as an empty disk, it would let the others start without what that volume holds, and then overwrite it.
+func refuseIfUnmounted(dir string, fault error) error {
+	if (errors.Is(fault, syscall.EPERM) || errors.Is(fault, syscall.EROFS)) && holdsNoStore(dir) {
+		return refusalError(fault.Error() + ", and no store is there: mount its volume, or make it writable")
+	}
+	return fault
+}
+
+func holdsNoStore(dir string) bool {
+	_, err := os.Stat(currentDir(dir))
+	return errors.Is(err, os.ErrNotExist)
 }
 
 // showDiskUntilLocked runs a child that only reads, and ends it once the directory is this node's.

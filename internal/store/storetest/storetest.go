@@ -72,25 +72,34 @@ func (c *Cluster) Dir(i int) string { return filepath.Join(c.dir, name(i)) }
 // Start starts a stopped member, and does not wait for it.
 func (c *Cluster) Start(i int) {
 	c.t.Helper()
-	c.Stores[i] = c.open(name(i), c.ports[i].lend(), c.Dir(i))
+	if err := c.TryStart(i); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// TryStart is Start for a member that may refuse.
+func (c *Cluster) TryStart(i int) (err error) {
+	if c.Stores[i], err = c.open(name(i), c.ports[i].lend(), c.Dir(i)); err != nil {
+		c.ports[i].refuse()
+	}
+	return err
 }
 
 // Client returns a store that embeds no member.
 func (c *Cluster) Client() *store.Store {
-	s := c.open("client", nil, "")
+	s, err := c.open("client", nil, "")
+	if err != nil {
+		c.t.Fatal(err)
+	}
 	c.t.Cleanup(s.Close)
 	return s
 }
 
-func (c *Cluster) open(name string, listener net.Listener, dir string) *store.Store {
-	s, err := store.Open(store.Config{
+func (c *Cluster) open(name string, listener net.Listener, dir string) (*store.Store, error) {
+	return store.Open(store.Config{
 		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys, QuotaBytes: c.QuotaBytes,
 		Log: slog.New(slog.NewTextHandler(memberLog{c.t}, nil)).With("node", name),
 	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	return s
 }
 
 // memberLog fails the test on a data race in a member's process, which shows only in its exit status.
