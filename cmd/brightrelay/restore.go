@@ -149,7 +149,9 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 			return sound, nil, errors.New(`it has no "rooms"`)
 		}
 	}
-	sound.Origin = backup.Origin
+	if sound.Origin = backup.Origin; sound.Origin != nil {
+		sound.Origin.Mark = backup.Mark
+	}
 	var problems []error
 	firsts := map[string]json.RawMessage{}
 	for i, record := range backup.Rooms {

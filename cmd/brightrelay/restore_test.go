@@ -188,3 +188,17 @@ func TestARestoreGoesOnInSmallPagesIfTheStoreIsTooSlowForLargeOnes(t *testing.T)
 		}
 	}
 }
+
+func TestARestoreGivesTheBackupsMarkInItsFirstCall(t *testing.T) {
+	var marks []string
+	node := restoringNode(t, func(w http.ResponseWriter, r *http.Request, _ api.BackupPage) {
+		marks = append(marks, r.URL.Query().Get("mark"))
+		_ = json.NewEncoder(w).Encode(api.RestoreResult{})
+	})
+	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
+	must(t, backupFile[room.Room]{Version: backupVersion, Origin: &store.Origin{Store: "earlier"}, Mark: "its-mark", Rooms: pagesOfRooms(1)}.write(c.File))
+	captureOutput(t)
+	if err := c.Run(); err != nil || len(marks) == 0 || marks[0] != "its-mark" {
+		t.Errorf("the calls had the marks %q: %v", marks, err)
+	}
+}

@@ -83,6 +83,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
 	for _, origin := range origins { // first, so that no change to a restored room misses it
+		origin.Mark = r.URL.Query().Get("mark")
 		if err := s.Store.AwaitRelaysOf(ctx, origin); err != nil {
 			return nil, err
 		}

@@ -162,6 +162,9 @@ func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, e
 	if page.NoWait {
 		query.Set("wait", "false")
 	}
+	if page.Origin != nil && page.Origin.Mark != "" {
+		query.Set("mark", page.Origin.Mark)
+	}
 	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?"+query.Encode(), page)
 }
 

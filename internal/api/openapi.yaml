@@ -166,6 +166,7 @@ paths:
       parameters:
         - {name: run, in: query, description: Any text that is new for each restore. A repeat with the same text counts what an earlier try stored as restored., schema: {type: string}}
         - {name: stored, in: query, description: For the repeat of a pending restore. It then only waits and adds no room., schema: {type: boolean}}
+        - {name: mark, in: query, description: The last of the backup's `marks`. Give it with the first page. A store that lacks it waits for the backup's relays., schema: {type: string}}
         - {name: wait, in: query, description: With false the answer is pending as soon as the rooms are stored., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}

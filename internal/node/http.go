@@ -111,6 +111,7 @@ func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 	const stuckAfter = 5 * time.Second
 	w.Header().Set(cluster.RelayHeader, n.Name)
 	w.Header().Set(cluster.StoreHeader, n.store.Identity())
+	w.Header().Set(cluster.ProcessHeader, n.cluster.Process())
 	if n.engine.Overdue() > stuckAfter {
 		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
 		return

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -228,4 +232,72 @@ func TestSilenceAtANamesakesURLIsNoSignOfItsEnd(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// posingAs is another URL of a node, where it answers as if its store had an identity.
+func posingAs(t *testing.T, n *local, identity string) string {
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(n.url)))
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		answer.Header.Set(cluster.StoreHeader, identity)
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// A store that is made from a snapshot has the identity of the first.
+func TestANamesakeIsAwaitedThoughItsStoreHasTheSameIdentity(t *testing.T) {
+	t.Parallel()
+	const namesake = "first@earlier"
+	old, n := newSite(t).start("first"), newSite(t).start("first")
+	identity := n.backUp(t).Origin.Store
+	backupWith := func(first *local) api.BackupPage {
+		urls := map[string]string{"first": posingAs(t, first, identity)}
+		return api.BackupPage{Rooms: []room.Room{}, Origin: &store.Origin{Store: identity, Revision: 1 << 40, Relays: []string{"first"}, URLs: urls}}
+	}
+	itself := backupWith(n)
+	eventually(t, "know itself at another URL", func(context.Context) error { return n.restore(t, itself) })
+	expectAnswer(t, n.restore(t, backupWith(old)), api.CodePending, "relays forget "+namesake)
+	expectAnswer(t, n.forgetProcess(t, api.Relay{Name: namesake}), api.CodeRelayAlive, "answers at http")
+}
+
+func TestABackupIsOfTheStoresPastOnlyIfTheStoreHasItsMark(t *testing.T) {
+	t.Parallel()
+	n := newSite(t).start("first")
+	backup := must(answerTo(t, n.api.MarkedBackup))
+	restore := func(mark string, relays ...string) error {
+		origin := *backup.Origin
+		origin.Mark, origin.Relays = mark, relays
+		return n.restore(t, api.BackupPage{Rooms: []room.Room{}, Origin: &origin})
+	}
+	eventually(t, "restore its own", func(context.Context) error { return restore(backup.Marks[0], "first", "retired") })
+	eventually(t, "wait for none that it hears", func(context.Context) error { return restore("lost", "first") })
+	expectAnswer(t, restore("lost", "first", "elder"), api.CodePending, "relays forget elder")
+}
+
+// The old machine runs on, and its clients stay connected, but the new cluster cannot reach it at the URL of the backup.
+func TestANamesakeThatCannotBeAskedIsAwaited(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"leads to the new machine", "refuses connections"} {
+		t.Run("its URL "+then, func(t *testing.T) {
+			t.Parallel()
+			old, n := newSite(t).start("first"), newSite(t).start("first")
+			makeRoom(t, old.api, "maths", "ann")
+			backup := old.backUp(t)
+			if backup.Origin.URLs["first"] = n.url; then == "refuses connections" {
+				backup.Origin.URLs["first"] = "http://" + freeAddress(t)
+			}
+			if err := n.restore(t, backup); err != nil {
+				expectAnswer(t, err, api.CodePending, "")
+			}
+			removal := n.removeAnn(t)
+			must(answerTo(t, func(ctx context.Context) (any, error) { return old.api.Token(ctx, "maths", "ann", 0) }))
+			knownbug.Expect(t, "new-machine-with-an-old-name", func(t testing.TB) {
+				if removal == nil {
+					t.Error("the removal was acknowledged, and the old relay still admits the member")
+				}
+			})
+		})
+	}
 }

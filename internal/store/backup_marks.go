@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,18 +15,38 @@ import (
 // maxBackupMarks are six weeks of hourly backups. An older file is only kept when it need not be.
 const maxBackupMarks = 1000
 
+type backupMarks struct {
+	Marks []string `json:"marks"`
+}
+
+// decodeBackupMarks begins anew if the record is missing or cannot be read.
+func (s *Store) decodeBackupMarks(kv *mvccpb.KeyValue) (record backupMarks) {
+	if kv != nil {
+		if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
+			s.noteUnreadable(err)
+		}
+	}
+	return record
+}
+
+// hasInPast reports whether a backup is of an earlier state of this store, which is at a revision. Without a mark it can only go by that.
+func (s *Store) hasInPast(ctx context.Context, origin Origin, revision int64) (bool, error) {
+	if mayHave := origin.Store == s.Identity() && origin.Revision <= revision; !mayHave || origin.Mark == "" {
+		return mayHave, nil
+	}
+	found, _, err := readKeys(ctx, []string{layout.BackupMarks}, s.transact)
+	if err != nil {
+		return false, err
+	}
+	return slices.Contains(s.decodeBackupMarks(found[0]).Marks, origin.Mark), nil
+}
+
 // MarkBackup adds a random mark, and returns the latest ones with that one last. Call it after a backup's revision is fixed.
 // A store that later has the mark has all of that backup in its past. Revisions cannot show that, as one that goes back uses them again.
 func (s *Store) MarkBackup(ctx context.Context) ([]string, error) {
-	var record struct {
-		Marks []string `json:"marks"`
-	}
+	var record backupMarks
 	_, err := s.swap(ctx, []string{layout.BackupMarks}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		if record.Marks = nil; current[0] != nil {
-			if err := unmarshal(current[0], func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
-				s.noteUnreadable(err) // and begin anew
-			}
-		}
+		record = s.decodeBackupMarks(current[0])
 		record.Marks = append(record.Marks[max(0, len(record.Marks)+1-maxBackupMarks):], rand.Text()[:12])
 		value, err := json.Marshal(record)
 		return []*pb.RequestOp{putOp(layout.BackupMarks, value)}, err

@@ -89,7 +89,10 @@ func (s *Store) AwaitRelaysOf(ctx context.Context, origin Origin) error {
 	if err != nil {
 		return err
 	}
-	isOwn := origin.Store == s.Identity() && origin.Revision <= registry.Header.Revision
+	isOwn, err := s.hasInPast(ctx, origin, registry.Header.Revision)
+	if err != nil {
+		return err
+	}
 	return s.editLeftOut(ctx, func(record *leftOut) (changed bool) {
 		if begun, isRepeat := record.restoreOf(origin); !isRepeat {
 			if begun.Tracked = origin.Relays; !isOwn {

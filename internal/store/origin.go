@@ -24,6 +24,8 @@ type Origin struct {
 	Relays []string `json:"relays"`
 	// URLs says, by name, where to listen for a relay before it is forgotten.
 	URLs map[string]string `json:"urls,omitempty"`
+	// Mark is the backup's, if a restore was given it. It travels apart, since earlier releases refuse a field that they do not know.
+	Mark string `json:"-"`
 }
 
 // JSON is the form in which a room of a backup carries it.

@@ -1,6 +1,6 @@
 # A new machine with an old relay's name ended the wait for that relay
 
-**State:** fixed.
+**State:** fixed where the old machine answers or is silent at its URL. Open in the cases under Limit.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -15,7 +15,9 @@ the wait goes on under the name `NAME@earlier` until that is forgotten. Backups 
 
 **Cost:** up to a second, once after a restore. A machine that is off, and whose successor has another URL, must now be forgotten.
 
-**Limit:** an old machine whose name and URL have both been taken cannot be asked, and looks the same as one that has restarted. A firewall that resets connections passes for a closed port.
-A node of 1fc6ab4 in the new cluster still goes by the name.
+**Limit:** an old machine whose name and URL have both been taken cannot be asked, and looks the same as one that has restarted. A firewall that rejects connections passes for a closed port, which a later outside test showed with nft.
+`TestANamesakeThatCannotBeAskedIsAwaited` in `internal/node` plays both, and is expected to fail.
+A node of 1fc6ab4 in the new cluster still goes by the name, and forgets `NAME@earlier` while that answers.
 
 **What failed:** on paper, asking again at each change. One lost answer would then have ended the wait.
+Also on paper, awaiting a namesake in the open cases. The new cluster gets the same answers as when the old relay has stopped, so every rebuild on the same machines would wait for an operator to forget each relay.

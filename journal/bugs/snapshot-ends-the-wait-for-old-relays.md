@@ -1,0 +1,21 @@
+# A store that was made from a snapshot ended the wait for old relays
+
+**State:** fixed.
+
+**Found by:** a model-run outside test of the operator's tools.
+
+**How it showed:** new machines got an external etcd from an older snapshot, and the latest backup was restored there while one old relay still ran. The restore and a removal were acknowledged, and the member played on.
+It took either new machines with the old names, or a new store that had passed the backup's revision.
+
+**Cause:** a snapshot keeps the store's identity and uses its revisions again. So the old relay's answer at its URL passed for that of its successor, and the backup for one of the new store's past.
+
+**Fix:** `/healthz` names the process too, and at an earlier URL any other process than the registry's is a namesake.
+`restore` gives the backup's mark, and a store that lacks it waits for the backup's relays like any other store. The mark is in the query, since released nodes refuse an unknown field in the body.
+
+**Test:** `TestANamesakeIsAwaitedThoughItsStoreHasTheSameIdentity` and `TestABackupIsOfTheStoresPastOnlyIfTheStoreHasItsMark` in `internal/node`, and `TestARestoreGivesTheBackupsMarkInItsFirstCall` in `cmd/brightrelay`.
+
+**Cost:** one more read in a restore. A store's own backup that is over 1,000 backups old now waits for those of its relays that are not heard.
+
+**Limit:** a backup without a mark, such as one from a disk, still goes by revisions. So does a node or a command of 1fc6ab4.
+
+**What failed:** on paper, taking every backup without a mark for another store's. To restore one deleted room would then hold up all changes, for any relay that was retired since.
