@@ -41,3 +41,5 @@ If neither backup has a mark, the file is kept when one of its rooms is gone.
 With nodes of earlier releases, a store that went back and lost only changes within rooms is still not noticed.
 
 **What failed:** on paper, putting the mark in `origin`. Nodes of 1fc6ab4 would refuse that field, and restore without waiting for the backup's relays.
+
+**A further cost of the mark:** it is a write, so on a full disk it can stop a quiet store, as any other would. That backup succeeds, and later ones fail until there is space. A model-run outside test saw this in 3 runs of 3 with 1,200 rooms.

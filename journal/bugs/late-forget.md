@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed.
+**State:** fixed, but for the limit under "The repeat at another node", which no test plays.
 
 **Found by:** a model-run outside test of the core.
 

@@ -157,11 +157,12 @@ func (m *server) inspectDisk() (diskState, error) {
 		return diskState{Damaged: db.Applied > 0 || denied, NoAccess: denied}, nil
 	}
 	disk, err := readStopped(dir)
-	if errors.Is(err, errNotChecked) {
+	switch {
+	case errors.Is(err, errNotChecked):
 		return diskState{}, err
-	} else if err != nil && denied {
+	case err != nil && denied:
 		return diskState{Damaged: true, NoAccess: true}, nil
-	} else if err != nil {
+	case err != nil:
 		m.log.Error("the store's disk is damaged", "dir", dir, "error", err)
 		return diskState{Damaged: true}, nil
 	}
