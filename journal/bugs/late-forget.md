@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed, but for the limit under "The repeat at another node", which no test plays.
+**State:** fixed for calls that send `started`. It stays open for one that does not, if the refusal's own answer is lost too. No test plays that limit.
 
 **Found by:** a model-run outside test of the core.
 
