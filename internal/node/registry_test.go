@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -111,6 +112,20 @@ func TestTheRepeatOfAForgetIsAboutTheSameProcess(t *testing.T) {
 	if err := n.forgetElder(t); err != nil {
 		t.Errorf("a new forget, after that refusal: %v", err)
 	}
+}
+
+func TestTheRepeatOfAForgetWhoseRefusalWasLostIsAboutTheSameProcess(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first")
+	s.restartElderAfterATry(t, n)
+	expectAnswer(t, n.forgetElder(t), api.CodeRelayAlive, "meant for the process before") // the caller never gets this answer
+	repeat := n.forgetElder(t)
+	knownbug.Expect(t, "late-forget", func(t testing.TB) {
+		if repeat == nil {
+			t.Error("the second repeat forgot the relay's next process")
+		}
+	})
 }
 
 func (n *local) listedElder(t *testing.T) (elder api.Relay) {

@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed for calls that send `started`. It stays open for one that does not, if the refusal's own answer is lost too. No test plays that limit.
+**State:** fixed for calls that send `started`. It stays open for one that does not, if the refusal's own answer is lost too. `TestTheRepeatOfAForgetWhoseRefusalWasLostIsAboutTheSameProcess` in `internal/node` plays that, and is expected to fail.
 
 **Found by:** a model-run outside test of the core.
 
