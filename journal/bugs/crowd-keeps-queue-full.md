@@ -1,6 +1,6 @@
 # A crowd keeps a shared queue full, and loses its sound
 
-**State:** fixed.
+**State:** fixed in `sim`, but not in every run on real processes.
 
 **Found by:** `sim`, in [the work on the estimator](../estimator.md#a-crowd-or-a-download). A model-run outside test under load showed it on real processes and a kernel's queue.
 
@@ -20,7 +20,7 @@ After a drain the link counts as a crowd's for ten minutes. The floor of 350 cat
 | 200 kbit/s, 100 and 300 ms | 26%, 98% | 0, 0 |
 | 280 kbit/s, 500 ms | 40% | 0 |
 
-On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced.
+On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced. A run on d97f941 was wrong again: 15% of the sound was on time, with 33 of 50 videos paused. That was not traced either, and no test plays it.
 
 **Cost:** in late frames. Thirty SDK viewers on 0.22 of their need, whose sound was on time before too: 2% became 8%, since small encodings have no floor there either.
 One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that link, which lose over 15%: 82% became 99%, and late sound 17% became 26%, since the least estimate leaves no room for its repair. Six other downloads moved by two points at most.
