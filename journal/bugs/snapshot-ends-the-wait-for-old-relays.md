@@ -1,6 +1,6 @@
 # A store that was made from a snapshot ended the wait for old relays
 
-**State:** fixed.
+**State:** fixed, but for the cases under Limit, which no test plays.
 
 **Found by:** a model-run outside test of the operator's tools.
 
