@@ -1,5 +1,5 @@
 // Does faults to the relay of a lesson between real browsers, and times every picture's return.
-// docs/browser-sdk.md describes it, and has the figures.
+// docs/performance.md describes it, and has the figures.
 //
 //   npm run faults -- [--seed 1] [--rounds 1] [--link mobile15] [--cast chromium,firefox-hidden]...
 //                     [--kind kill]... [--moment settled]... [--trace-over 3000] [--released COMMIT] [--binary FILE]
