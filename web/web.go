@@ -5,9 +5,10 @@ package web
 import (
 	"embed"
 	"net/http"
+	"path"
 )
 
-//go:embed sdk/*.js pages
+//go:embed sdk/*.js sdk/connections sdk/devices sdk/rendering pages
 var files embed.FS
 
 // contentPolicy allows only our own code. The classroom signals to every node
@@ -22,7 +23,11 @@ func Handler() http.Handler {
 	mux.Handle("GET /{$}", file("pages/classroom.html"))
 	mux.Handle("GET /operator", file("pages/operator.html"))
 	mux.Handle("GET /pages/{name}", http.FileServerFS(files))
-	mux.HandleFunc("GET /sdk/{name}", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET /sdk/", func(w http.ResponseWriter, r *http.Request) {
+		if path.Ext(r.URL.Path) != ".js" {
+			http.NotFound(w, r)
+			return
+		}
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		http.FileServerFS(files).ServeHTTP(w, r)
 	})

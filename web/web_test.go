@@ -35,7 +35,7 @@ func TestAnyOriginMayImportTheSDK(t *testing.T) {
 }
 
 func TestDirectoriesAndOtherPathsAreNotFound(t *testing.T) {
-	for _, path := range []string{"/sdk/", "/pages/", "/sdk/missing.js", "/web.go"} {
+	for _, path := range []string{"/sdk/", "/sdk/devices", "/sdk/devices/", "/pages/", "/sdk/missing.js", "/web.go"} {
 		if code := get(path).Code; code != http.StatusNotFound {
 			t.Errorf("%s: status %d", path, code)
 		}

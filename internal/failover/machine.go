@@ -1,7 +1,7 @@
 // Package failover decides which sockets and media connections a client keeps, and
 // which connection it uses. It is pure: events and the time go in, and actions come out.
 //
-// web/sdk/failover.js is the same machine, and both run the scripts in testdata.
+// web/sdk/connections/failover.js is the same machine, and both run the scripts in testdata.
 package failover
 
 import (

@@ -5,10 +5,10 @@ export { Lesson } from "./lesson.js";
 /** @typedef {import("./lesson.js").LessonEvents} LessonEvents */
 /** @typedef {import("./lesson.js").LessonState} LessonState */
 /** @typedef {import("./lesson.js").Quality} Quality */
-/** @typedef {import("./devices.js").Source} Source */
-/** @typedef {import("./seat.js").Person} Person */
+/** @typedef {import("./devices/devices.js").Source} Source */
+/** @typedef {import("./rendering/seat.js").Person} Person */
 /** @typedef {import("./protocol.js").Size} Size */
 /**
  * @template {HTMLMediaElement} [Element=HTMLVideoElement]
- * @typedef {import("./seat.js").Track<Element>} Track
+ * @typedef {import("./rendering/seat.js").Track<Element>} Track
  */

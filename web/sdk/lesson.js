@@ -1,15 +1,15 @@
-import { Device } from "./devices.js";
+import { Device } from "./devices/devices.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
-import { People } from "./people.js";
-import { SMALL } from "./publisher.js";
-import { Relays } from "./relays.js";
-import { StillTracks } from "./still.js";
-import { Upright } from "./upright.js";
+import { People } from "./rendering/people.js";
+import { SMALL } from "./devices/publisher.js";
+import { Relays } from "./connections/relays.js";
+import { StillTracks } from "./devices/still.js";
+import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
 
-/** @import { Source } from "./devices.js" */
-/** @import { PeopleEvents } from "./people.js" */
+/** @import { Source } from "./devices/devices.js" */
+/** @import { PeopleEvents } from "./rendering/people.js" */
 /** @import { LinkReport } from "./protocol.js" */
 
 /**

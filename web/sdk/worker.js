@@ -1,5 +1,5 @@
-import { copier, newestFrame } from "./copies.js";
-import { merger } from "./merge.js";
+import { copier, newestFrame } from "./devices/copies.js";
+import { merger } from "./rendering/merge.js";
 
 /** Only Chromium has this, and only there have the copies and the cover been tried. */
 export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
@@ -99,7 +99,7 @@ function serve(makeCopier, newest, makeMerger) {
     if (frame.getMetadata().payloadType === RED_PAYLOAD_TYPE) frame.data = newest(new Uint8Array(frame.data)).frame.buffer;
   }
 
-  /** @param {import("./cover.js").CoverJob} job */
+  /** @param {import("./rendering/cover.js").CoverJob} job */
   function cover({ large, small, timed, out, port }) {
     const writer = out.getWriter();
     /** @type {number | undefined} the longer side of the large picture, which a small one is shown at */

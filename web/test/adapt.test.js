@@ -3,14 +3,14 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { buffer, bufferFor, PageTimes } from "../sdk/buffer.js";
-import { CanvasCover } from "../sdk/canvas-cover.js";
-import { copier, newestFrame, SOUNDS } from "../sdk/copies.js";
-import { Demand } from "../sdk/demand.js";
-import { Encodings } from "../sdk/encodings.js";
-import { merger } from "../sdk/merge.js";
-import { Paths } from "../sdk/paths.js";
-import { holdsWithdrawn } from "../sdk/withdrawn.js";
+import { buffer, bufferFor, PageTimes } from "../sdk/rendering/buffer.js";
+import { CanvasCover } from "../sdk/rendering/canvas-cover.js";
+import { copier, newestFrame, SOUNDS } from "../sdk/devices/copies.js";
+import { Demand } from "../sdk/devices/demand.js";
+import { Encodings } from "../sdk/rendering/encodings.js";
+import { merger } from "../sdk/rendering/merge.js";
+import { Paths } from "../sdk/connections/paths.js";
+import { holdsWithdrawn } from "../sdk/rendering/withdrawn.js";
 
 /** @import { TestContext } from "node:test" */
 

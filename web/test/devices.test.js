@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Device } from "../sdk/devices.js";
+import { Device } from "../sdk/devices/devices.js";
 
 class FakeTrack extends EventTarget {
   readyState = "live";

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
-import { basename, join } from "node:path";
+import { join } from "node:path";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor } from "./lib/fixtures.js";
@@ -27,7 +27,7 @@ async function startProxy(t) {
     const fault = proxy.faults[nodeOf(request)];
     if (fault === "dead") response.writeHead(502).end();
     else if (!url.endsWith(".js")) response.writeHead(200, { "Content-Type": "text/html" }).end();
-    else if (!fault) response.writeHead(200, { "Content-Type": "text/javascript" }).end(await readFile(join(WEB, "sdk", basename(url))));
+    else if (!fault) response.writeHead(200, { "Content-Type": "text/javascript" }).end(await readFile(join(WEB, url.slice(url.indexOf("/sdk/")))));
   });
   server.on("upgrade", (request, connection) => {
     proxy.dials.push({ node: nodeOf(request), at: performance.now() });
@@ -62,7 +62,7 @@ async function dialsPastAPausedNode(t, browser) {
   const { proxy, page } = await openPage(t, browser);
   proxy.faults.a = "paused";
   await page.evaluate(async (url) => {
-    const { Relays } = await import(`${url}/sdk/relays.js`);
+    const { Relays } = await import(`${url}/sdk/connections/relays.js`);
     new Relays({ urls: [`${url}/a`, `${url}/b`], token: "token" }, { changed() {} }).start();
   }, proxy.url);
   await until("a dial to the sound node", async () => proxy.dials.some(({ node }) => node === "b"));
@@ -83,7 +83,7 @@ test("Firefox holds back no WebSocket for long", async (t) => {
   await t.test("after many failures", async (t) => {
     const { proxy, page } = await openPage(t, browser);
     const dial = await page.evaluateHandle(async (url) => {
-      const [{ Dialler }, { Socket }] = await Promise.all([import(`${url}/sdk/dialler.js`), import(`${url}/sdk/socket.js`)]);
+      const [{ Dialler }, { Socket }] = await Promise.all([import(`${url}/sdk/connections/dialler.js`), import(`${url}/sdk/connections/socket.js`)]);
       const [dialler, node] = [new Dialler(), `${url.replace("http", "ws")}/a`];
       await dialler.learn([node]);
       return () => new Promise((lost) => dialler.dial(new Socket(node, { token: "token", query: "" }, { lost })));

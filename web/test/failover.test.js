@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { REJOIN_GRACE_MS } from "../sdk/people.js";
+import { REJOIN_GRACE_MS } from "../sdk/rendering/people.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { diagnose } from "../pages/diagnosis.js";
 import { baseURL } from "../sdk/protocol.js";
-import { Voice } from "../sdk/voice.js";
+import { Voice } from "../sdk/rendering/voice.js";
 
 test("a node's URL has one spelling", () => {
   assert.equal(baseURL("HTTPS://Relay.example:443/"), "wss://relay.example");

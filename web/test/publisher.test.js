@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { SOUNDS } from "../sdk/copies.js";
-import { Demand } from "../sdk/demand.js";
-import { NO_DEVICES, Publisher, VIDEO_BPS } from "../sdk/publisher.js";
+import { SOUNDS } from "../sdk/devices/copies.js";
+import { Demand } from "../sdk/devices/demand.js";
+import { NO_DEVICES, Publisher, VIDEO_BPS } from "../sdk/devices/publisher.js";
 
 /**
  * The lines at which a new connection sends a 720p camera, as its uplink's estimate changes.

@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Failover } from "../sdk/failover.js";
+import { Failover } from "../sdk/connections/failover.js";
 
-/** @import { Event } from "../sdk/failover.js" */
+/** @import { Event } from "../sdk/connections/failover.js" */
 /** @typedef {Record<string, string>} Arguments */
 
 const SCRIPTS = join(import.meta.dirname, "../../internal/failover/testdata");

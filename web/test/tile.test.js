@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Tile } from "../sdk/tile.js";
+import { Tile } from "../sdk/rendering/tile.js";
 
 /** @type {((entries: object[]) => void)[]} */
 const observers = [];

@@ -34,7 +34,7 @@ async function callItself(addition) {
     }
   };
   const helper = await import(`${location.origin}/sdk/worker.js`);
-  const { timeArrivals } = await import(`${location.origin}/sdk/cover.js`);
+  const { timeArrivals } = await import(`${location.origin}/sdk/rendering/cover.js`);
   helper.startWorker();
   while (!helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
   let transformers = {};

@@ -10,7 +10,7 @@ import (
 // moveHolds is how long the SDK sends to a new relay what it sent to the last, whatever it is told.
 const moveHolds = 3 * time.Second
 
-// demand follows web/sdk/demand.js: which of its encodings a Browser sends.
+// demand follows web/sdk/devices/demand.js: which of its encodings a Browser sends.
 type demand struct {
 	needed, requested, beforeMove track.Needs
 	moving                        bool // it has a new connection, and has made no frame for it yet

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file follows web/sdk/paths.js, copies.js and buffer.js: what the SDK does about measured loss.
+// This file follows paths.js, copies.js and buffer.js in web/sdk: what the SDK does about measured loss.
 
 const (
 	ms = time.Millisecond

@@ -1,7 +1,7 @@
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
-import { basename, join } from "node:path";
+import { join, relative } from "node:path";
 import { chromium, firefox } from "../lib/browser.js";
 import { run, until, WEB } from "../lib/support.js";
 
@@ -27,8 +27,8 @@ export class Students {
     const read = async (path) => {
       if (path === "/") return '<!doctype html><script type="module" src="page.js"></script>';
       if (path === "/page.js") return readFile(join(import.meta.dirname, "page.js"));
-      if (path.startsWith("/sdk/")) return readFile(join(WEB, "sdk", basename(path)));
-      return (await run("git", ["show", `${released}:web/sdk/${basename(path)}`], { cwd: WEB })).stdout;
+      if (path.startsWith("/sdk/")) return readFile(join(WEB, path));
+      return (await run("git", ["show", `${released}:web/sdk/${relative("/released", path)}`], { cwd: WEB })).stdout;
     };
     this.#server = createServer(async ({ url = "" }, response) => {
       response.setHeader("Content-Type", url.endsWith(".js") ? "text/javascript" : "text/html");

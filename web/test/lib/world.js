@@ -1,7 +1,7 @@
 // A browser's sockets and connections, played by the test in virtual time.
 
 import { setImmediate as settle } from "node:timers/promises";
-import { Relays } from "../../sdk/relays.js";
+import { Relays } from "../../sdk/connections/relays.js";
 
 /** @import { TestContext } from "node:test" */
 

@@ -1,17 +1,17 @@
-import { PageTimes } from "./buffer.js";
-import { timeArrivals } from "./cover.js";
+import { PageTimes } from "../rendering/buffer.js";
+import { timeArrivals } from "../rendering/cover.js";
 import { EPOCH_CYCLE } from "./failover.js";
-import { offeredTracks } from "./protocol.js";
-import { Publisher } from "./publisher.js";
+import { offeredTracks } from "../protocol.js";
+import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
-import { setAside, takeUp, trackOf } from "./reuse.js";
-import { announceEnd } from "./still.js";
-import { lease, watchWithdrawn, withdraw } from "./withdrawn.js";
-import { redStripper } from "./worker.js";
+import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
+import { announceEnd } from "../devices/still.js";
+import { lease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
+import { redStripper } from "../worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
-/** @import { Description, RosterEntry, TrackSource } from "./protocol.js" */
-/** @import { Devices, Output } from "./publisher.js" */
+/** @import { Description, RosterEntry, TrackSource } from "../protocol.js" */
+/** @import { Devices, Output } from "../devices/publisher.js" */
 /** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */
 /** @typedef {(kind: ConnectionEvent["kind"], cause?: unknown, epoch?: number) => void} Report */
 

@@ -1,4 +1,4 @@
-import { LessonError } from "./errors.js";
+import { LessonError } from "../errors.js";
 
 /**
  * Where audio or video comes from: `true` for the device last chosen, or else the

@@ -1,4 +1,4 @@
-/** @import { Need, TrackSource } from "./protocol.js" */
+/** @import { Need, TrackSource } from "../protocol.js" */
 
 const nameOf = (/** @type {TrackSource} */ source, /** @type {number} */ rank) => `${source} ${rank}`;
 

@@ -1,7 +1,7 @@
 // A kept connection has the same receivers in each epoch. This makes them look like a closed connection's
 // while it rests, and like a new one's when it serves again.
 
-import { announceEnd } from "./still.js";
+import { announceEnd } from "../devices/still.js";
 
 /** The clone that stands in for a video receiver's own track, once that has been stopped. @type {WeakMap<RTCRtpReceiver, MediaStreamTrack>} */
 const clones = new WeakMap();

@@ -2,7 +2,7 @@
 
 import { latestSource } from "./reuse.js";
 
-/** @import { TrackSource } from "./protocol.js" */
+/** @import { TrackSource } from "../protocol.js" */
 
 /** A voice waits for its last copy, and longer the more is lost. Its camera waits as long, which keeps the lips in step. */
 const VOICE_MS = { base: 100, perLoss: 730, least: 190, most: 270, step: 10 };

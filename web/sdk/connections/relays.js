@@ -1,19 +1,19 @@
 import { Age } from "./age.js";
 import { Connection } from "./connection.js";
-import { Demand } from "./demand.js";
+import { Demand } from "../devices/demand.js";
 import { Dialler } from "./dialler.js";
 import { Failover } from "./failover.js";
 import { Paths } from "./paths.js";
-import { baseURL, SOURCES } from "./protocol.js";
-import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "./publisher.js";
+import { baseURL, SOURCES } from "../protocol.js";
+import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "../devices/publisher.js";
 import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
-import { IS_CHROMIUM, PLAYS_RED, redStripper, soundWorker, worker } from "./worker.js";
+import { IS_CHROMIUM, PLAYS_RED, redStripper, soundWorker, worker } from "../worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
-/** @import { Failure, LinkReport, Message, Offer, Relay, View } from "./protocol.js" */
-/** @import { Devices } from "./publisher.js" */
+/** @import { Failure, LinkReport, Message, Offer, Relay, View } from "../protocol.js" */
+/** @import { Devices } from "../devices/publisher.js" */
 
 /** Browsers cache their statistics for 50 ms, and the owner sends something every 100 ms. */
 const TICK_MS = 100;

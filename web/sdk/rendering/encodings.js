@@ -3,9 +3,9 @@ import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
 import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
-import { worker } from "./worker.js";
+import { worker } from "../worker.js";
 
-/** @import { Size, TrackSource } from "./protocol.js" */
+/** @import { Size, TrackSource } from "../protocol.js" */
 /** @import { Lease } from "./withdrawn.js" */
 /** @typedef {{loss: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 

@@ -3,7 +3,7 @@
 //
 // internal/failover is the same machine in Go. It explains each event and action, and both run the scripts in its testdata.
 
-/** @import { Relay } from "./protocol.js" */
+/** @import { Relay } from "../protocol.js" */
 /** @typedef {{epoch: number, revision: number, owner: Relay, standbys: Relay[]}} Route */
 
 /**

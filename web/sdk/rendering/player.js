@@ -1,9 +1,9 @@
 import { trackOf, unstarted } from "./reuse.js";
-import { ENDING, nextFrame, Repeater } from "./still.js";
+import { ENDING, nextFrame, Repeater } from "../devices/still.js";
 import { latestFrame } from "./withdrawn.js";
-import { IS_CHROMIUM } from "./worker.js";
+import { IS_CHROMIUM } from "../worker.js";
 
-/** @import { TrackSource } from "./protocol.js" */
+/** @import { TrackSource } from "../protocol.js" */
 /** @import { Lease } from "./withdrawn.js" */
 
 /** An element takes frames only a moment after it is given their track. */

@@ -1,6 +1,6 @@
-import { SOUNDS } from "./copies.js";
+import { SOUNDS } from "../devices/copies.js";
 
-/** @import { LinkReport } from "./protocol.js" */
+/** @import { LinkReport } from "../protocol.js" */
 
 /** Repair alone hides less loss than LOSSY. The gap down to CLEAN keeps a path from flapping. */
 const [LOSSY, CLEAN] = [0.04, 0.015];

@@ -1,4 +1,4 @@
-/** @import { Size } from "./protocol.js" */
+/** @import { Size } from "../protocol.js" */
 
 /** In the screen's own pixels. Up to this, the small encoding is stretched by half at most. */
 const SMALL_TILE = { long: 480, short: 270 };

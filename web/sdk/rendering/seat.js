@@ -1,16 +1,16 @@
 import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
-import { rosterTracks, SIZES, SOURCES } from "./protocol.js";
+import { rosterTracks, SIZES, SOURCES } from "../protocol.js";
 import { trackOf } from "./reuse.js";
 import { Tile } from "./tile.js";
 import { Voice } from "./voice.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
-/** @import { Receivers } from "./connection.js" */
+/** @import { Receivers } from "../connections/connection.js" */
 /** @import { Link } from "./encodings.js" */
 /** @import { Emit } from "./people.js" */
-/** @import { RosterEntry, Size, TrackSource, View } from "./protocol.js" */
-/** @import { Devices } from "./publisher.js" */
+/** @import { RosterEntry, Size, TrackSource, View } from "../protocol.js" */
+/** @import { Devices } from "../devices/publisher.js" */
 
 /**
  * Someone in the lesson. The object, its tracks and their elements stay the same until they leave.

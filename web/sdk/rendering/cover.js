@@ -1,6 +1,6 @@
 import { trackOf } from "./reuse.js";
-import { announceEnd } from "./still.js";
-import { worker } from "./worker.js";
+import { announceEnd } from "../devices/still.js";
+import { worker } from "../worker.js";
 
 /**
  * What the worker needs to make one video of two.

@@ -1,6 +1,6 @@
-import { PROTOCOL } from "./protocol.js";
+import { PROTOCOL } from "../protocol.js";
 
-/** @import { Message } from "./protocol.js" */
+/** @import { Message } from "../protocol.js" */
 
 /** Spans a lost segment or two. Past this, TCP is backing off or the socket is dead, and a new one is quicker. */
 const PONG_WITHIN_MS = 1000;

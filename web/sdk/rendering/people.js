@@ -1,10 +1,10 @@
 import { latestSource } from "./reuse.js";
 import { assign, Seat } from "./seat.js";
 
-/** @import { Connection, Receivers } from "./connection.js" */
-/** @import { Paths } from "./paths.js" */
-/** @import { RosterEntry } from "./protocol.js" */
-/** @import { Devices } from "./publisher.js" */
+/** @import { Connection, Receivers } from "../connections/connection.js" */
+/** @import { Paths } from "../connections/paths.js" */
+/** @import { RosterEntry } from "../protocol.js" */
+/** @import { Devices } from "../devices/publisher.js" */
 /** @import { Person } from "./seat.js" */
 
 /**

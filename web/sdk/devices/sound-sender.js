@@ -1,7 +1,7 @@
 // Keeps a microphone's RTP clock running for as long as its connection lasts. Listeners drop sound whose timestamps go back,
 // and take a clock that has stood still for a delay of the network. See journal/muted-streams.md.
 
-import { IS_CHROMIUM, soundWorker } from "./worker.js";
+import { IS_CHROMIUM, soundWorker } from "../worker.js";
 
 /** What one connection's sender of sound is given: one transform for life, and silence while it is not to be heard. */
 export class SoundSender {

@@ -2,11 +2,11 @@ import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { SoundSender } from "./sound-sender.js";
-import { MAY_KEEP_PICTURES } from "./withdrawn.js";
+import { MAY_KEEP_PICTURES } from "../rendering/withdrawn.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
-/** @import { MediaState, PublishedTrack, TrackSource } from "./protocol.js" */
+/** @import { MediaState, PublishedTrack, TrackSource } from "../protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
 /** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean}} Output what to send to the owner */
 /**
