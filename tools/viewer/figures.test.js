@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { pictureFigures } from "./figures.js";
+import { soundDelays } from "./sound.js";
 
 /**
  * The figures of 10 s of a clip at 10 frames a second, which is shown 100 ms after its capture.
@@ -38,4 +39,27 @@ test("a frame whose capture was missed is not taken for the one from the clip's 
   const frames = Array.from({ length: 120 }, (_, i) => ({ who: 0, n: i % 50, at: 100 * i, height: 720, psnr: 40, presented: i }));
   const seats = [{ captured: frames.toSpliced(70, 2) }, { shown: frames.map((frame) => ({ ...frame, at: frame.at + 100 })), joinAt: 0 }];
   assert.equal(pictureFigures(/** @type {any} */ ({ from: { at: 1000 }, to: { at: 11_000 }, seats }), 1, 0).back, 0);
+});
+
+/**
+ * The delays found in 4 s of speech, whose loudness changes every 50 ms and does not repeat.
+ * @param {(at: number) => number | undefined} delayAt how late the sound is at a time, if it is heard
+ */
+function delaysOf(delayAt) {
+  const loudness = (/** @type {number} */ at) => Math.floor(1e6 * Math.abs(Math.sin(Math.floor(at / 50) ** 2))) % 500;
+  const times = Array.from({ length: 1100 }, (_, i) => 10 * i);
+  const speaker = { levels: { microphone: times.map((at) => [at, loudness(at)]) } };
+  const listener = {
+    samples: [{ stats: [{ kind: "audio", who: 0, trackIdentifier: "played" }] }],
+    levels: { played: times.map((at) => [at, loudness(at - (delayAt(at) ?? NaN)) || 0]) },
+  };
+  return soundDelays(/** @type {any} */ ({ from: { at: 6000 }, to: { at: 10_000 }, seats: [speaker, listener] }), 1, 0);
+}
+
+test("the sound's delay is found for each second", () => {
+  assert.deepEqual(delaysOf((at) => (at < 8000 ? 120 : 2200)), [120, 120, 2200, 2200]);
+});
+
+test("sound that is not heard has no delay", () => {
+  assert.deepEqual(delaysOf((at) => (at < 7000 ? 300 : undefined)), [300]);
 });

@@ -7,7 +7,7 @@ import { parseArgs } from "node:util";
 import { CELLS } from "./cells.js";
 import { figures, sum } from "./figures.js";
 
-const USUAL = "frozen%,concealed%,psnr,keys/min,delayMs,fps,small%,back,downKbps,upKbps,encodedFps";
+const USUAL = "frozen%,concealed%,psnr,keys/min,delayMs,earMs,fps,small%,back,downKbps,upKbps,encodedFps";
 const { values, positionals: paths } = parseArgs({
   options: { means: { type: "boolean" }, columns: { type: "string", default: USUAL } }, allowPositionals: true,
 });
