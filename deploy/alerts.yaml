@@ -13,6 +13,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot carry lessons, and takes none. Its /readyz says why."
+      - alert: RelayNotJoined
+        expr: brightrelay_joined == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not joined the cluster. Its /readyz and its log say what it waits for."
+      - alert: RelayHearsNoPeer
+        expr: brightrelay_hears_no_peer == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears no other relay. If they run, open the peer port between the nodes, and forget none of them."
+      - alert: LessonsWithoutStandby
+        expr: >-
+          brightrelay_rooms_exposed{standby="none"} > 0
+          or brightrelay_rooms_exposed{standby="cold"} > ignoring (standby, role) (brightrelay_rooms{role="owner"} / 2 + 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Lessons on {{ $labels.instance }} have no standby to fail over to. Check that other relays run, and that the peer port is open for UDP and TCP."
+      - alert: StoreMajorityInOneZone
+        expr: max(brightrelay_store_majority_in_one_zone) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No lesson would fail over if one zone were lost. Put the store's members in three zones.
       - alert: StoreHasNoQuorum
         # A dead member reports nothing. Only a cluster that has had embedded members can miss them all.
         expr: >-

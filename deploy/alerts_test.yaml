@@ -67,3 +67,28 @@ tests:
           - exp_labels: {severity: critical, relay: b}
             exp_annotations:
               summary: "Changes to 3 rooms stay pending until b returns. If that machine is off for good, run: brightrelay relays forget b"
+
+  - name: the peer port is closed under running lessons, at one relay for TCP alone
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_hears_no_peer{instance="a"}', values: 0x4 1x5}
+      - {series: 'brightrelay_rooms_exposed{instance="a", standby="none"}', values: 0x4 1x5}
+      - {series: 'brightrelay_rooms_exposed{instance="b", standby="cold"}', values: 2x4 10x5}
+      - {series: 'brightrelay_rooms{instance="b", role="owner"}', values: 10x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LessonsWithoutStandby, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LessonsWithoutStandby
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, standby: none}
+            exp_annotations:
+              summary: Lessons on a have no standby to fail over to. Check that other relays run, and that the peer port is open for UDP and TCP.
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations:
+              summary: Lessons on b have no standby to fail over to. Check that other relays run, and that the peer port is open for UDP and TCP.
+      - eval_time: 7m
+        alertname: RelayHearsNoPeer
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: a hears no other relay. If they run, open the peer port between the nodes, and forget none of them.

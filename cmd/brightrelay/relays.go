@@ -107,6 +107,12 @@ func printRelays(w io.Writer, list api.RelayList) {
 		if r.Unfit != "" {
 			fmt.Fprintf(w, "%s takes no lessons: %s\n", r.Name, r.Unfit)
 		}
+		if r.RoomsWithoutStandby > 0 {
+			fmt.Fprintf(w, "%s runs lessons without a standby: %d\n", r.Name, r.RoomsWithoutStandby)
+		}
+	}
+	if list.StoreMajorityZone != "" {
+		fmt.Fprintf(w, "zone %s holds most of the store's members, so no lesson would fail over if it were lost\n", list.StoreMajorityZone)
 	}
 	if list.Stale {
 		fmt.Fprintln(w, "the store has not confirmed this list, so it may be out of date: ask another node")

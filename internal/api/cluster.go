@@ -16,6 +16,8 @@ type Cluster interface {
 	JoinURLs(r room.Room) []string
 	// KnowsRegistry waits briefly until Relays has every change that was stored before the call, and reports whether it has.
 	KnowsRegistry(ctx context.Context) bool
+	// ZoneWithTheStore names a zone that holds most of the store's members, if the cluster has others.
+	ZoneWithTheStore() string
 	// Relays lists every relay with its load.
 	Relays(ctx context.Context) ([]Relay, error)
 	// MayHaveNamesake reports whether an earlier store's relay may still run at a URL, though a relay of this cluster has its name.

@@ -258,7 +258,7 @@ components:
       properties:
         token: {type: string}
         expires: {type: string, format: date-time}
-        urls: {type: array, items: {type: string}, description: "Relays to join through, the best first."}
+        urls: {type: array, items: {type: string}, description: "Where to join, the best first: some relays, and the cluster's URL or else a member of the store."}
     Relay:
       type: object
       additionalProperties: false
@@ -279,6 +279,7 @@ components:
         capacity: {type: integer, description: In outgoing video streams.}
         reserved: {type: integer, description: The streams that its rooms would have with every member present.}
         limit: {type: integer, description: "It takes new rooms until `reserved` reaches this: `capacity`, less the slack."}
+        rooms_without_standby: {type: integer, description: Running rooms that have had no standby that answers for 5 s. Absent if there are none.}
     RelayList:
       type: object
       additionalProperties: false
@@ -286,6 +287,7 @@ components:
       properties:
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         stale: {type: boolean, description: "True if the store has not confirmed the list, which is then the last that this node knew. Absent otherwise."}
+        store_majority_zone: {type: string, description: "A zone that holds most of the store's members, in a cluster of several zones. Absent otherwise."}
         store_members_out:
           description: The store's members that are not in its quorum, forgotten ones too. Absent if there are none.
           type: array

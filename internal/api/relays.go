@@ -17,6 +17,7 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 	isCurrent := s.Cluster.KnowsRegistry(r.Context())
 	relays, err := s.Cluster.Relays(r.Context())
 	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out, Stale: !isCurrent}, <-leader
+	list.StoreMajorityZone = s.Cluster.ZoneWithTheStore()
 	for i := range list.Relays {
 		list.Relays[i].StoreLeader = list.Relays[i].Name == name
 	}

@@ -45,6 +45,8 @@ func (c *fakeCluster) AwaitApplied(_ context.Context, r room.Room) error {
 
 func (c *fakeCluster) JoinURLs(room.Room) []string { return []string{"https://n0.example"} }
 
+func (c *fakeCluster) ZoneWithTheStore() string { return "" }
+
 func (c *fakeCluster) KnowsRegistry(context.Context) bool { return true }
 
 func (c *fakeCluster) MayHaveNamesake(context.Context, string, string) bool { return false }

@@ -88,6 +88,8 @@ type Relay struct {
 	// Reserved counts those of its rooms with every member present. It takes new rooms up to Limit.
 	Reserved int `json:"reserved"`
 	Limit    int `json:"limit"`
+	// RoomsWithoutStandby are running, and have had no standby that answers for seconds.
+	RoomsWithoutStandby int `json:"rooms_without_standby,omitempty"`
 }
 
 // RelayList holds every relay, by name.
@@ -95,6 +97,8 @@ type RelayList struct {
 	Relays []Relay `json:"relays"`
 	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
 	StoreMembersOut []string `json:"store_members_out,omitempty"`
+	// StoreMajorityZone, unless empty, holds most of the store's members. Its loss would stop every failover.
+	StoreMajorityZone string `json:"store_majority_zone,omitempty"`
 	// Stale says that the store has not confirmed the list. It is the last that this node knew.
 	Stale bool `json:"stale,omitempty"`
 }

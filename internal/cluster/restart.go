@@ -22,7 +22,7 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 	lastStoreless, warnAt := began, began+plan.YieldWithin
 	settled := until(ctx, func() bool {
 		c.mu.Lock()
-		now, nodes, storeless := c.now(), max(len(c.planner.Relays()), c.config.StoreMembers), c.planner.Storeless(c.now())
+		now, nodes, storeless := c.now(), max(len(c.planner.Relays()), len(c.config.StoreMembers)), c.planner.Storeless(c.now())
 		c.mu.Unlock()
 		if storeless > plan.YieldWithin {
 			lastStoreless = now
@@ -38,7 +38,7 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 		case nodes == 2: // neither can outvote the other
 			return !clock.Alone() || now-began > detect.DeadAfter
 		default: // a store of several members answers only while a peer runs
-			return c.config.StoreMembers <= 1 && clock.Alone() && now-lastStoreless > lastNodeAfter
+			return len(c.config.StoreMembers) <= 1 && clock.Alone() && now-lastStoreless > lastNodeAfter
 		}
 	})
 	if settled {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -19,6 +20,8 @@ type Sources struct {
 	Engine *shard.Engine
 	Store  func() store.Stats
 	Load   func() api.Relay
+	// Standing is how well the cluster could bear a failure.
+	Standing func() cluster.Standing
 	// Cluster and Signal return counts since the start, under a fixed set of names.
 	Cluster, Signal func() map[string]uint64
 	Ports           map[string]*connlimit.Listener
@@ -40,6 +43,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU, or is starved of it.", c.Engine.Load().Overloaded)
 	out.store(c.Store())
 	out.load(c.Load())
+	out.standing(c.Standing())
 	for event, n := range c.Cluster() {
 		out.counter("cluster_events_total", "Takeovers, drains and other events between relays.", n, "event", event)
 	}
@@ -137,6 +141,16 @@ func (s sink) load(relay api.Relay) {
 	s.gauge("limit_streams", "Reserved streams up to which this relay takes new rooms.", float64(relay.Limit))
 	s.flag("draining", "Whether this relay is giving up its rooms.", relay.Draining)
 	s.flag("unfit", "Whether this relay has found that it cannot carry lessons.", relay.Unfit != "")
+}
+
+func (s sink) standing(standing cluster.Standing) {
+	const exposed, help = "rooms_exposed", "Running rooms that have had no standby, or only cold ones, for 5 s."
+	s.gauge(exposed, help, float64(standing.NoStandby), "standby", "none")
+	s.gauge(exposed, help, float64(standing.ColdStandby), "standby", "cold")
+	s.flag("joined", "Whether this node has joined the cluster.", standing.Joined)
+	s.flag("hears_no_peer", "Whether other relays are registered, and none of them answers this one.", standing.HearsNoPeer)
+	s.flag("store_majority_in_one_zone", "Whether one of several zones holds most of the store's members.", standing.ZoneWithTheStore != "")
+	s.gauge("relays_needed", "Relays that the cluster needs for its present lessons, with slack and headroom.", float64(standing.RelaysNeeded))
 }
 
 func (s sink) store(stats store.Stats) {

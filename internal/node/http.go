@@ -23,7 +23,8 @@ const (
 	// requestWithin covers a TLS handshake and a request on a bad mobile link. It is
 	// under the 15 s after which a first call that was sent into a cut must be void.
 	requestWithin = 14 * time.Second
-	idleFor       = time.Minute
+	// idleFor outlasts the 600 s for which a cloud's balancer may keep a connection, so that it never sends a call into one that is closing.
+	idleFor = 620 * time.Second
 	// answerWithin covers a page's largest file on a bad link, and frees the buffers of one who never reads.
 	answerWithin = time.Minute
 	// maxHeaderBytes has room for a token and a browser's cookies.
@@ -49,7 +50,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
-		Awaited: n.cluster.Awaited, Ports: n.ports,
+		Awaited: n.cluster.Awaited, Standing: n.cluster.Standing, Ports: n.ports,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats

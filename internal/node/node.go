@@ -73,13 +73,20 @@ func run(ctx context.Context, settings Settings, systemClock func() time.Time, l
 		return fmt.Errorf("the store: %w", err)
 	case <-ctx.Done():
 	}
+	n.leave(context.WithoutCancel(ctx))
+	return nil
+}
+
+// leave returns once the node can stop without anyone noticing, or its time is up. It serves meanwhile, and is not ready.
+func (n *node) leave(ctx context.Context) {
 	n.log.Info("draining")
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.DrainTimeout)
+	noticed := time.After(n.stopDelay)
+	ctx, cancel := context.WithTimeout(ctx, n.DrainTimeout)
 	defer cancel()
-	n.cluster.Leave(drain)
+	n.cluster.Leave(ctx)
+	<-noticed
 	left, _ := n.hub.Sessions()
 	n.log.Info("stopping", "sessions_left", left)
-	return nil
 }
 
 func newLogger(s Settings) *slog.Logger {
@@ -163,10 +170,10 @@ func (n *node) startCluster(sockets *sockets) {
 	n.cluster = cluster.New(cluster.Config{
 		Self: store.Relay{
 			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
-			PeerAddr: n.advertised(n.PeerAdvertise, sockets.calls),
+			PeerAddr: n.peerAddress(sockets.calls),
 		},
-		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: len(n.members),
-		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, Log: n.log,
+		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
+		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Log: n.log,
 	})
 	n.hub.Directory = n.cluster
 	n.untilEnd(func(ctx context.Context) {

@@ -20,6 +20,8 @@ import (
 const (
 	defaultPeerPort  = "7441"
 	defaultStorePort = "7442"
+	// defaultStopDelay covers three failed checks, 5 s apart.
+	defaultStopDelay = 15 * time.Second
 )
 
 // plan is Settings that have been checked, with every default filled in.
@@ -27,6 +29,7 @@ type plan struct {
 	Settings
 	host           string // of the URL
 	https          bool   // this node ends TLS itself
+	stopDelay      time.Duration
 	mediaListen    netip.AddrPort
 	mediaAdvertise []netip.AddrPort
 	members        map[string]string
@@ -57,7 +60,7 @@ func newPlan(ctx context.Context, s Settings, lookUp resolver) (*plan, error) {
 		}
 	}
 	p := &plan{Settings: s, lookUp: lookUp}
-	if err := cmp.Or(p.checkValues(), p.planHTTP()); err != nil {
+	if err := cmp.Or(p.checkValues(), p.planHTTP(), p.planBalancer()); err != nil {
 		return nil, err
 	}
 	p.PeerListen = cmp.Or(p.PeerListen, p.everywhere(defaultPeerPort))
@@ -129,6 +132,29 @@ func (p *plan) planHTTP() error {
 		return wrong("url", "must start with https, since --tls-cert is set")
 	case !p.https && !p.PlainHTTP && !isLoopback(host):
 		return wrong("url", "http would send tokens and the API key in the clear; use https, or say --plain-http")
+	}
+	return nil
+}
+
+func (p *plan) planBalancer() error {
+	if p.ClusterURL != "" {
+		u, err := url.Parse(p.ClusterURL)
+		if err != nil || !isBaseURL(u) {
+			return wrong("cluster-url", "%q is not like https://lessons.example.com", p.ClusterURL)
+		}
+		p.ClusterURL, p.stopDelay = strings.TrimSuffix(u.String(), "/"), defaultStopDelay
+		if strings.EqualFold(p.ClusterURL, p.URL) {
+			return wrong("cluster-url", "is also --url, which must lead to this node alone")
+		}
+		if u.Scheme == "http" && strings.HasPrefix(p.URL, "https:") {
+			return wrong("cluster-url", "must start with https, as --url does: tokens are sent there")
+		}
+	}
+	if p.StopDelay != nil {
+		p.stopDelay = *p.StopDelay
+	}
+	if p.stopDelay < 0 {
+		return wrong("stop-delay", "must not be negative")
 	}
 	return nil
 }

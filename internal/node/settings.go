@@ -7,13 +7,15 @@ import (
 
 // Settings are the flags of `serve`. Empty addresses follow from URL. journal/switches.md weighs those that are off by default.
 type Settings struct {
-	Config  string `env:"CONFIG" placeholder:"FILE" help:"A YAML file of settings, named as these flags are."`
-	Name    string `env:"NAME" required:"" help:"This node's name. No two nodes may share one."`
-	URL     string `env:"URL" required:"" help:"Where clients reach this node, such as https://relay1.example.com:7440."`
-	Keys    string `env:"KEYS" required:"" placeholder:"DIR" help:"The cluster's secrets, made by 'brightrelay keys'."`
-	DataDir string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data."`
+	Config string `env:"CONFIG" placeholder:"FILE" help:"A YAML file of settings, named as these flags are."`
+	Name   string `env:"NAME" required:"" help:"This node's name. No two nodes may share one."`
+	URL    string `env:"URL" required:"" help:"Where clients reach this node, such as https://relay1.example.com:7440."`
+	// ClusterURL keeps tokens valid while relays are replaced. Only the operator can make such a name: journal/cluster-url.md.
+	ClusterURL string `env:"CLUSTER_URL" help:"One name for all nodes, behind a balancer or proxy. Every token carries it."`
+	Keys       string `env:"KEYS" required:"" placeholder:"DIR" help:"The cluster's secrets, made by 'brightrelay keys'."`
+	DataDir    string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data."`
 	// Zone lets a lesson outlive a whole rack or site. Only the operator knows it: set it where nodes share such a risk.
-	Zone string `env:"ZONE" help:"A room's standby goes to another zone, where there is one."`
+	Zone string `env:"ZONE" help:"Names the relays that may fail together. Standbys go to other zones, and admission keeps slack for the largest."`
 
 	Listen  string `env:"LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Default: the port of --url."`
 	TLSCert string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`
@@ -41,12 +43,13 @@ type Settings struct {
 	TURNTLSAdvertise string `name:"turn-tls-advertise" env:"TURN_TLS_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
 
 	PeerListen    string `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`
-	PeerAdvertise string `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or the host of --url with its port."`
+	PeerAdvertise string `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or its port on the network of --store-members."`
 	// Capacity can only lower what the relay measures of its processors. Set it where the network link is the limit: journal/capacity.md.
-	Capacity       int           `env:"CAPACITY" group:"Cluster" help:"The most outgoing video streams, a dead neighbour's share included. Default: what the relay finds that it can carry."`
-	MaxConnections int           `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
-	DrainTimeout   time.Duration `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move."`
-	RoomExpiry     time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`
+	Capacity       int            `env:"CAPACITY" group:"Cluster" help:"The most outgoing video streams, a dead neighbour's share included. Default: what the relay finds that it can carry."`
+	MaxConnections int            `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
+	DrainTimeout   time.Duration  `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move."`
+	StopDelay      *time.Duration `env:"STOP_DELAY" group:"Cluster" help:"How long the node serves on after SIGTERM, so that a balancer sees /readyz fail. Default: 15s with --cluster-url, else 0s."`
+	RoomExpiry     time.Duration  `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`
 
 	StoreMembers []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
 	StoreListen  string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`

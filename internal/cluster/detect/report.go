@@ -45,6 +45,10 @@ type Report struct {
 	Largest  int `json:"largest,omitempty"`
 	Limit    int `json:"limit"`
 	Capacity int `json:"capacity,omitempty"`
+	// Fill is the share of one relay that its lessons take, with no slack kept.
+	Fill float64 `json:"fill,omitempty"`
+	// Exposed counts its running rooms that have been without a live standby for seconds.
+	Exposed int `json:"exposed,omitempty"`
 	// Cores is its due share of the cluster's load.
 	Cores float64 `json:"cores,omitempty"`
 

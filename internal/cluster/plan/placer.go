@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
@@ -37,8 +36,7 @@ func admissionLimit(capacity, standbys int) int {
 // lending raises a number of streams by what rooms of so many can lend while one person waits in each. That is their
 // video, which gives way if too many classes come. An operator's bound may be for the network, so it is never passed.
 func (p *Planner) lending(streams, waiting int) int {
-	streams += int(float64(waiting) * (1 - capacity.SoundShare))
-	return min(streams, cmp.Or(p.self.Capacity, streams))
+	return p.bounded(streams + int(float64(waiting)*(1-capacity.SoundShare)))
 }
 
 // candidate is a relay that takes new rooms.

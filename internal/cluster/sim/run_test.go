@@ -26,9 +26,7 @@ type size struct{ relays, seeds int }
 
 // simulate runs a scenario as subtests named RELAYS/SEED.
 func simulate(t *testing.T, sizes []size, scenario func(w *world)) {
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("a run has one goroutine, and the race detector makes it ten times slower")
-	}
+	skipUnderRace(t)
 	t.Parallel()
 	for _, size := range sizes {
 		for i := range uint64(size.seeds * *times) {
@@ -41,6 +39,12 @@ func simulate(t *testing.T, sizes []size, scenario func(w *world)) {
 				report(t, w)
 			})
 		}
+	}
+}
+
+func skipUnderRace(t *testing.T) {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("a run has one goroutine, and the race detector makes it ten times slower")
 	}
 }
 

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// simulateZones runs a scenario on 12 relays in three zones, each of which has a member of the store.
+func simulateZones(t *testing.T, seeds int, scenario func(w *world)) {
+	skipUnderRace(t)
+	t.Parallel()
+	for i := range uint64(seeds * *times) {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(*firstSeed+i, 12, 3, 600)
+			w.tracing = *traceTo != ""
+			scenario(w)
+			report(t, w)
+		})
+	}
+}
+
+func (w *world) zoneOf(n *node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.zone != n.zone })
+}
+
+// inflictOnAll is inflict for several nodes at once.
+func (w *world) inflictOnAll(f fault, nodes []*node) (end func()) {
+	var ends []func()
+	for _, n := range nodes {
+		ends = append(ends, w.inflict(f, n))
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func TestAFullClusterCarriesTheLossOfAZone(t *testing.T) {
+	simulateZones(t, 3, func(w *world) {
+		w.fill(1, 2*time.Second)
+		w.run(12 * time.Second)
+		w.inflictOnAll(pick(w, []fault{crash, pause, cutOff}), w.zoneOf(w.store.leader))
+		w.run(3 * time.Second)
+		total := 0
+		for _, n := range w.nodes {
+			// Lessons do not split, and the largest is 9% here.
+			if total += w.load[n.name]; w.load[n.name] > n.capacity*109/100 {
+				w.violate("slack", "%s has %d streams, and can carry %d", n.name, w.load[n.name], n.capacity)
+			}
+		}
+		if total < 8*600*9/10 || total > 8*600 {
+			w.violate("slack", "%d streams are carried by 8 relays of 600", total)
+		}
+		w.expectAllPlaying()
+	})
+}
+
+func TestNoJoinFailsWhenAZoneIsLostInARushThatFits(t *testing.T) {
+	simulateZones(t, 3, func(w *world) {
+		w.fill(0.53, 4*time.Second)
+		w.run(2 * time.Second)
+		w.inflictOnAll(crash, w.zoneOf(w.store.leader))
+		w.run(5 * time.Second)
+		w.expectAllPlaying()
+		w.expectNobodyRefused()
+	})
+}
+
+func (w *world) expectNobodyRefused() {
+	for _, l := range w.lessons {
+		if slices.ContainsFunc(l.clients, func(c *client) bool { return c.refused }) {
+			w.violate("refused", "%s was refused, though all lessons fit", l.id)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAStoppingNodeServesOnUntilABalancerHasNoticed(t *testing.T) {
+	t.Parallel()
+	const delay, clusterURL = 2 * time.Second, "http://lessons.example"
+	s := newSite(t)
+	s.start("first")
+	n := s.start("second", "--cluster-url", clusterURL+"/", "--stop-delay", delay.String())
+	makeRoom(t, n.api, "maths", "ann")
+	began := time.Now()
+	go n.stop()
+	eventually(t, "unready", func(context.Context) error {
+		return expectStatus(s.http, n.url+"/readyz", http.StatusServiceUnavailable)
+	})
+	if token, err := n.api.Token(t.Context(), "maths", "ann", 0); time.Since(began) < delay && (err != nil || !slices.Contains(token.URLs, clusterURL)) {
+		t.Errorf("a stopping node gives %v, %v", token.URLs, err)
+	}
+	if <-n.done; time.Since(began) < delay {
+		t.Errorf("it stopped after %v", time.Since(began))
+	}
+}
+
+func TestOnlyANodeBehindABalancerDelaysItsStop(t *testing.T) {
+	for args, want := range map[string]any{
+		"":                                  time.Duration(0),
+		"--cluster-url https://all.example": defaultStopDelay,
+		"--stop-delay 1m":                   time.Minute,
+		"--cluster-url https://all.example --stop-delay 0s": time.Duration(0),
+		"--cluster-url all.example":                         "--cluster-url",
+		"--cluster-url http://all.example":                  "https",
+		"--cluster-url https://127.0.0.1:7440/":             "also --url",
+		"--stop-delay=-1s":                                  "--stop-delay",
+	} {
+		settings := must(parse(append(strings.Fields(args), "--name", "n", "--url", "https://127.0.0.1:7440", "--keys", "k", "--data-dir", "d")...))
+		p, err := newPlan(t.Context(), settings, net.DefaultResolver.LookupNetIP)
+		if refusal, isWrong := want.(string); isWrong && (err == nil || !strings.Contains(err.Error(), refusal)) || !isWrong && (err != nil || p.stopDelay != want) {
+			t.Errorf("%q: got %+v, %v, want %v", args, p, err, want)
+		}
+	}
+}
+
+func TestPeersAreToldTheAddressOnTheStoresNetwork(t *testing.T) {
+	for _, test := range []struct{ name, host, member, source, want string }{
+		{"member", "relay.example.com", "10.0.0.1", "10.0.0.1", "10.0.0.1"},
+		{"other", "relay.example.com", "10.0.0.1", "10.0.7.2", "10.0.7.2"},
+		{"other", "203.0.113.7", "10.0.0.1", "10.0.7.2", "10.0.7.2"},
+		{"other", "10.0.9.9", "10.0.0.1", "10.0.7.2", "10.0.9.9"},
+		{"other", "relay.example.com", "203.0.113.1", "10.0.7.2", "relay.example.com"},
+		{"other", "relay.example.com", "10.0.0.1", "172.17.0.2", "relay.example.com"},
+	} {
+		p := &plan{Settings: Settings{Name: test.name}, host: test.host, members: map[string]string{"member": test.member + ":7442"}}
+		got := p.peerHost(func(string) (local, remote netip.Addr) {
+			return netip.MustParseAddr(test.source), netip.MustParseAddr(test.member)
+		})
+		if got != test.want {
+			t.Errorf("%+v: got %s", test, got)
+		}
+	}
+}
