@@ -6,40 +6,38 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # For the product's tests. CI sets it to -race.
 TESTFLAGS ?=
+# A regular expression that chooses among the jobs of `make test`, and further targets to run beside them.
+ONLY ?=
+CHECKS ?=
 
-.PHONY: build audit model alerts test test-go test-product test-tools test-web browsers lint lint-go lint-web cross release clean
+.PHONY: build audit model alerts test test-go test-web test-build test-programs browsers linter lint lint-go lint-web cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
 
-# The browsers come last and alone, even with --jobs: some of their tests time an encoder.
-test: test-go
-	$(MAKE) test-web
+# See docs/testing.md. The race detector would sleep for a second after each package.
+RUNTESTS = PATH="$(CURDIR)/bin:$$PATH" BRIGHTRELAY_TEST_BIN="$(CURDIR)/bin/test" GORACE=atexit_sleep_ms=0 MAKEFLAGS= \
+	bin/test/runtests -testflags '$(TESTFLAGS)'
 
-test-go: test-product test-tools
+test: test-build browsers web/node_modules
+	$(RUNTESTS) -only '$(ONLY)' $(CHECKS)
 
-# One package at a time: several run whole clusters in real time, and on two
-# cores a neighbour's simulation would starve them. Compiling comes first, in parallel.
-# Go's cache of results cannot see the binary that those tests build. Vet is part of lint,
-# and the race detector would sleep for a second after each package. The simulations
-# run apart and without it: it makes them ten times as slow, and sim's own tests cover their threads.
-SIMULATIONS := ./internal/cluster/sim ./internal/lab/edgecases ./scenarios
-test-product: bin/etcd
-	go build $(filter -race,$(TESTFLAGS)) ./...
-	PATH="$(CURDIR)/bin:$$PATH" GORACE=atexit_sleep_ms=0 go test -p 1 -count=1 -vet=off $(TESTFLAGS) \
-		$(filter-out $(shell go list $(SIMULATIONS)),$(shell go list ./...))
-	go test -count=1 -vet=off $(filter-out -race,$(TESTFLAGS)) $(SIMULATIONS)
+test-go: test-build
+	$(RUNTESTS) -only '^go '
 
-test-tools:
-	set -e; for tool in $(TOOLS); do go -C $$tool test -vet=off ./...; done
+test-web: test-programs browsers web/node_modules
+	$(RUNTESTS) -only '^node '
 
-# For the tests of an external store.
-bin/etcd: go.mod
+# Compiles once, on all cores, what each lane would otherwise compile for itself.
+test-build: test-programs bin/etcd
+	go list -export -deps -test $(filter -race,$(TESTFLAGS)) ./... >/dev/null
+
+test-programs:
+	go build -o bin/test/ ./cmd/brightrelay ./web/test/rig ./tools/runtests
+
+# For the tests of an external store. It shares most of its code with the programs.
+bin/etcd: go.mod | test-programs
 	go build -o $@ go.etcd.io/etcd/server/v3
-
-test-web: browsers web/node_modules
-	cd web && npm test
-	node --test tools/viewer/figures.test.js
 
 browsers:
 	@tools/install-browsers
@@ -72,6 +70,8 @@ lint-go: $(GOLANGCI_LINT)
 lint-web: web/node_modules
 	cd web && npm run check
 	cd tools/viewer && PATH="$(CURDIR)/web/node_modules/.bin:$$PATH" && eslint . && tsc -p .
+
+linter: $(GOLANGCI_LINT)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

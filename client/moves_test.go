@@ -101,14 +101,14 @@ func TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls(t *testing
 		}
 	}
 	b.survives(t, 2, restart)
-	knownbug.Expect(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 1, restart) })
+	knownbug.Tolerate(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 1, restart) })
 }
 
 // With five relays, a former owner is seldom the next standby.
 func TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls(t *testing.T) {
 	cluster, b := stallAfterJoining(t, 5)
 	pause := func(relay string) func() { return cluster.Named(relay).Pause() }
-	knownbug.Expect(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 5, pause) })
+	knownbug.Tolerate(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 5, pause) })
 }
 
 // counted is a path that counts the RTP which its client sends, and notes its own end.

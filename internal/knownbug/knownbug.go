@@ -8,25 +8,36 @@ import (
 	"testing"
 )
 
-// Expect plays the bug that journal/bugs/NAME.md describes. Failures that play reports
-// to the testing.TB that it is given are printed, and t ends as skipped either way,
-// since a bug that depends on timing does not show in every run.
-func Expect(t testing.TB, name string, play func(t testing.TB)) {
+// Expect runs a test that is certain to show the bug of journal/bugs/NAME.md. Failures that test reports to
+// the testing.TB that it is given are printed, and t is skipped. If there is none, t fails, so that a fix gets its guard.
+func Expect(t testing.TB, name string, test func(t testing.TB)) {
+	t.Helper()
+	run(t, name, test)
+	t.Errorf("known bug journal/bugs/%s.md did not show: if it is fixed, take knownbug.Expect off this test", name)
+}
+
+// Tolerate is Expect for a bug that depends on real time, and so does not show in every run. It skips t either way.
+func Tolerate(t testing.TB, name string, test func(t testing.TB)) {
+	t.Helper()
+	run(t, name, test)
+	t.Skipf("known bug journal/bugs/%s.md did not show in this run", name)
+}
+
+// run returns only if the test passes.
+func run(t testing.TB, name string, test func(t testing.TB)) {
 	t.Helper()
 	tolerant := &tolerant{TB: t}
 	ended := make(chan struct{})
 	go func() { // Fatal ends its goroutine
 		defer close(ended)
-		play(tolerant)
+		test(tolerant)
 	}()
 	<-ended
-	outcome := "did not show in this run"
 	if tolerant.Failed() {
-		outcome = "failed as expected"
+		t.Skipf("known bug journal/bugs/%s.md failed as expected", name)
 	} else if t.Skipped() {
-		outcome = "was not played"
+		t.SkipNow()
 	}
-	t.Skipf("known bug journal/bugs/%s.md %s", name, outcome)
 }
 
 // tolerant keeps failures from the test that it wraps.

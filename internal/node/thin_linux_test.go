@@ -39,7 +39,7 @@ func TestWhatWasSentIntoALongCutArrivesSoonAfterIt(t *testing.T) {
 
 func TestWhatWasSentIntoACutArrivesSoonAfterItBeforeLinux615(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "offer-waits-out-back-off", func(t testing.TB) {
+	knownbug.Tolerate(t, "offer-waits-out-back-off", func(t testing.TB) {
 		sendIntoCut(t, 5*time.Second, func(fd int) {
 			const kernelsOwn = 2 * time.Minute // an older one refuses the option, and has this limit anyway
 			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(kernelsOwn.Milliseconds()))

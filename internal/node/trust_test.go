@@ -38,7 +38,7 @@ func TestAMembersFalseWordMovesNoRoom(t *testing.T) {
 		epoch = r.Epoch
 		return err
 	})
-	knownbug.Expect(t, "false-complaint", func(t testing.TB) {
+	knownbug.Tolerate(t, "false-complaint", func(t testing.TB) {
 		if epoch != l.epoch {
 			t.Error("the room has left a sound relay")
 		}

@@ -69,5 +69,5 @@ func TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload(t *testing.T
 	must(t, err)
 	t.Cleanup(s.Close)
 	storetest.AwaitReady(t, s)
-	knownbug.Expect(t, "starved-member-collapses", func(t testing.TB) { wantShareDone(t, s, 6*time.Second) })
+	knownbug.Tolerate(t, "starved-member-collapses", func(t testing.TB) { wantShareDone(t, s, 6*time.Second) })
 }

@@ -92,7 +92,7 @@ func TestExpiredPacketIsDroppedFromTheMiddleOfARun(t *testing.T) {
 
 func TestNoResendLeavesLateWhereverItsThreadIsHeldUp(t *testing.T) {
 	conn := listen(t, "127.0.0.1")
-	knownbug.Expect(t, "resend-late-on-crowded-cores", func(t testing.TB) {
+	knownbug.Tolerate(t, "resend-late-on-crowded-cores", func(t testing.TB) {
 		const left = 20 * time.Millisecond
 		for holdAfter := range 4 {
 			out, readings := NewOutbox(), 0

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { knownBug } from "./lib/known-bug.js";
+import { certainBug } from "./lib/known-bug.js";
 import { relay, World } from "./lib/world.js";
 
 const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
@@ -65,14 +65,14 @@ test("a slow device pings each second while it answers, and keeps its socket whe
   assert.equal(socket.readyState, 1);
 });
 
-test("a join whose first socket stalls in TCP's back-off takes under 2.5 s", knownBug("slow-joins-under-loss"), async (t) => {
+test("a join whose first socket stalls in TCP's back-off takes under 2.5 s", certainBug("slow-joins-under-loss", async (t) => {
   const world = new World(t);
   const stalled = world.socket("a");
   while (world.socket("a") === stalled && world.now < 20_000) await world.tick(1);
   await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" });
   while (!world.relays.flowing && world.now < 20_000) await world.tick(1);
   assert.ok(world.now < 2500, `it took ${world.now} ms`);
-});
+}));
 
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {
   const world = await joined(t);

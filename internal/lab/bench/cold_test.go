@@ -39,7 +39,7 @@ duration: 7s
 rooms: [{name: pairs, count: 9, people: [{count: 2, link: mobile15}]}]
 events: [{at: 200ms, kill: busiest}]
 `), Options{Cold: true})
-	knownbug.Expect(t, coldBug, func(t testing.TB) {
+	knownbug.Tolerate(t, coldBug, func(t testing.TB) {
 		if resume := result.Report.Promises.Resume; resume.Violations > 0 || resume.Checked == 0 {
 			t.Errorf("%+v", resume)
 		}

@@ -132,7 +132,7 @@ func TestANodeRestartsOnADiskThatFrozeUnderIt(t *testing.T) {
 			return err == nil && stat.State == "D"
 		})
 	})
-	knownbug.Expect(t, "restart-on-a-frozen-disk", func(tb testing.TB) {
+	knownbug.Tolerate(t, "restart-on-a-frozen-disk", func(tb testing.TB) {
 		must(t, frozen.Restart(harness.KeptDisk))
 		for deadline := time.Now().Add(patience); !strings.Contains(frozen.LogTail(), "store member cannot write"); time.Sleep(10 * time.Millisecond) {
 			if err := frozen.Crash(); err != nil || time.Now().After(deadline) {

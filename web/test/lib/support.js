@@ -1,8 +1,8 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -28,10 +28,12 @@ process.on("exit", () => {
 const built = new Map();
 
 /**
- * Builds a Go command of this repository, once.
+ * Builds a Go command of this repository once, unless `make test` has.
  * @param {string} directory
  */
-export function build(directory) {
+export async function build(directory) {
+  const { BRIGHTRELAY_TEST_BIN: bin } = process.env;
+  if (bin && existsSync(join(bin, basename(directory)))) return join(bin, basename(directory));
   const binary = join(scratch, `command${built.size}`);
   const result = built.get(directory) ?? run("go", ["build", "-o", binary, directory], { cwd: WEB }).then(() => binary);
   built.set(directory, result);

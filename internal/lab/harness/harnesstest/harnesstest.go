@@ -18,8 +18,13 @@ const startTimeout = time.Minute
 
 var binary string
 
-// Main builds the program once and runs the tests. Call it from TestMain.
+// Main builds the program, unless `make test` has, and runs the tests. Call it from TestMain.
 func Main(m *testing.M) {
+	if dir := os.Getenv("BRIGHTRELAY_TEST_BIN"); dir != "" {
+		binary = filepath.Join(dir, "brightrelay")
+		m.Run()
+		return
+	}
 	if err := buildAndRun(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// seconds is about what the slow jobs take on one lane. It only orders and splits them, so a wrong figure costs only time.
+var seconds = map[string]int{
+	"go internal/node":                450,
+	"go internal/lab/bench":           150,
+	"go internal/store":               130,
+	"make lint-go":                    150,
+	"node web/test/cover.test.js":     100,
+	"make cross":                      90,
+	"go tools/audit":                  80,
+	"node web/test/failover.test.js":  70,
+	"go internal/lab/control":         60,
+	"node web/test/classroom.test.js": 55,
+}
+
+const (
+	usualSeconds = 30
+	// partSeconds is what a Go package may take before its tests are split between jobs.
+	partSeconds = 100
+)
+
+// simulations run without the race detector: it makes them ten times as slow, and sim's own tests cover their threads.
+var simulations = []string{"internal/cluster/sim", "internal/lab/edgecases", "scenarios"}
+
+// Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
+var goTest = []string{"go", "test", "-count=1", "-vet=off"}
+
+type job struct {
+	name    string
+	dir     string
+	command []string
+	seconds int
+}
+
+func newJob(name, dir string, command ...string) job {
+	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds)}
+}
+
+// findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, the longest first.
+func findJobs(testFlags, targets []string) ([]job, error) {
+	jobs, err := packageJobs(testFlags)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range targets {
+		jobs = append(jobs, newJob("make "+target, ".", "make", target))
+	}
+	err = filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
+		switch dir := filepath.Dir(path); {
+		case err != nil:
+			return err
+		case entry.IsDir() && slices.Contains([]string{".git", "bin", "dist", "node_modules", "testdata"}, entry.Name()):
+			return fs.SkipDir
+		case entry.Name() == "go.mod" && dir != ".":
+			jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, []string{"./..."})...))
+		case strings.HasSuffix(path, ".test.js"):
+			jobs = append(jobs, newJob("node "+path, ".", "node", "--test", "--test-reporter=spec", path))
+		}
+		return nil
+	})
+	slices.SortStableFunc(jobs, func(a, b job) int { return b.seconds - a.seconds })
+	return jobs, err
+}
+
+func packageJobs(testFlags []string) (jobs []job, _ error) {
+	list := exec.Command("go", "list", "-json=Dir,Root,TestGoFiles,XTestGoFiles", "./...")
+	list.Stderr = os.Stderr
+	output, err := list.Output()
+	if err != nil {
+		return nil, fmt.Errorf("go list: %w", err)
+	}
+	for packages := json.NewDecoder(bytes.NewReader(output)); packages.More(); {
+		var p struct {
+			Dir, Root                 string
+			TestGoFiles, XTestGoFiles []string
+		}
+		if err := packages.Decode(&p); err != nil {
+			return nil, err
+		}
+		files := slices.Concat(p.TestGoFiles, p.XTestGoFiles)
+		if len(files) == 0 {
+			continue
+		}
+		dir, flags := strings.TrimPrefix(p.Dir, p.Root+"/"), slices.Clone(testFlags)
+		if slices.Contains(simulations, dir) {
+			flags = slices.DeleteFunc(flags, func(flag string) bool { return flag == "-race" })
+		}
+		tests, err := testsIn(p.Dir, files)
+		if err != nil {
+			return nil, err
+		}
+		jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, flags, []string{"."})...).split(tests)...)
+	}
+	return jobs, nil
+}
+
+var testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(t `)
+
+func testsIn(dir string, files []string) (names []string, _ error) {
+	for _, file := range files {
+		source, err := os.ReadFile(filepath.Join(dir, file))
+		if err != nil {
+			return nil, err
+		}
+		for _, match := range testFunction.FindAllSubmatch(source, -1) {
+			names = append(names, string(match[1]))
+		}
+	}
+	return names, nil
+}
+
+// split deals a slow package's tests out. The last part runs all that the others do not, so none can be missed.
+func (j job) split(tests []string) []job {
+	count := min((j.seconds+partSeconds-1)/partSeconds, len(tests))
+	if count <= 1 {
+		return []job{j}
+	}
+	parts, dealt := make([]job, count), []string{}
+	for i := range parts {
+		flag, names := "-skip", dealt
+		if i < count-1 {
+			flag, names = "-run", nil
+			for next := i; next < len(tests); next += count {
+				names = append(names, tests[next])
+			}
+			dealt = append(dealt, names...)
+		}
+		selection := []string{flag, "^(" + strings.Join(names, "|") + ")$"}
+		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count}
+	}
+	return parts
+}
