@@ -119,6 +119,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} loses packets in its receive buffers. Raise net.core.rmem_max."
+      - alert: DeadlineFilterOff
+        expr: brightrelay_deadline_filter == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can send a packet late if it is held up. Its log says what the deadline filter lacks."
       - alert: BudgetsStarveRepair
         expr: >-
           sum(rate(brightrelay_nacks_refused_total{reason="budget"}[10m]))

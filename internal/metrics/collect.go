@@ -41,6 +41,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.engine(c.Engine.Stats())
 	out.shards(c.Engine.Status())
 	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU, or is starved of it.", c.Engine.Load().Overloaded)
+	out.flag("deadline_filter", "Whether the kernel drops each packet that would leave late.", c.Engine.Filtered())
 	out.store(c.Store())
 	out.load(c.Load())
 	out.standing(c.Standing())

@@ -13,7 +13,8 @@ var (
 	// cores is how many the process may use, whatever TuneRuntime does later.
 	cores = min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), capacity.Quota(os.DirFS("/")))
 	// tuned says that each shard can have a P to itself, which spares it the scheduler, and that the Engine paces the
-	// collector unless GOGC is set. Both affect the whole process, so only `serve` asks: journal/shards-and-the-runtime.md.
+	// collector unless GOGC is set. It also opens the deadline filter, and gives up its capabilities.
+	// These affect the whole process, so only `serve` asks: journal/shards-and-the-runtime.md.
 	tuned bool
 )
 

@@ -20,6 +20,7 @@ type Conn struct {
 	clamped []string
 	clock   arrivalClock
 	fast    *fastConn // nil without a FastPath
+	filter  *Filter   // or nil
 }
 
 // Listen binds a socket with kernel buffers of the given size, or of the system's

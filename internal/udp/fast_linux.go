@@ -1,13 +1,11 @@
 package udp
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -128,7 +126,7 @@ func (f *FastPath) Close() {
 	}
 }
 
-// checkHost names what the fast path lacks, where the kernel would only say "not permitted" or "invalid argument".
+// checkHost names what the fast path lacks.
 func checkHost(devices []string) error {
 	for _, name := range devices {
 		if device, err := net.InterfaceByName(name); err != nil {
@@ -137,55 +135,5 @@ func checkHost(devices []string) error {
 			return fmt.Errorf("%s is not an Ethernet device", name)
 		}
 	}
-	var system unix.Utsname
-	var held [2]unix.CapUserData
-	if err := errors.Join(unix.Uname(&system), unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &held[0])); err != nil {
-		return err
-	}
-	return checkKernel(unix.ByteSliceToString(system.Release[:]), uint64(held[1].Effective)<<32|uint64(held[0].Effective))
-}
-
-func checkKernel(release string, capabilities uint64) error {
-	var major, minor int // 6.2 was the first whose packet sockets cut UDP
-	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err == nil && major*1000+minor < 6_002 {
-		return fmt.Errorf("it needs Linux 6.2 or later, and this is %s", release)
-	}
-	var lacking []string
-	for _, need := range []struct {
-		name string
-		any  uint64
-	}{
-		{"CAP_BPF", 1<<unix.CAP_BPF | 1<<unix.CAP_SYS_ADMIN}, {"CAP_NET_ADMIN", 1 << unix.CAP_NET_ADMIN}, {"CAP_NET_RAW", 1 << unix.CAP_NET_RAW},
-	} {
-		if capabilities&need.any == 0 {
-			lacking = append(lacking, need.name)
-		}
-	}
-	if lacking != nil {
-		return fmt.Errorf("the process lacks the capabilities %v", lacking)
-	}
-	return nil
-}
-
-// kernelLead is how far the kernel's boot clock is ahead of Now. It errs on the side that makes packets older.
-func kernelLead() (time.Duration, error) {
-	const tries = 10 // the thread may be held up between the two readings
-	lead := time.Duration(1<<63 - 1)
-	for range tries {
-		var own unix.Timespec
-		now := Now()
-		if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &own); err != nil {
-			return 0, err
-		}
-		lead = min(lead, time.Duration(own.Nano())-now)
-	}
-	// In a time namespace, the process's clock is not the kernel's.
-	var offset unix.Timespec
-	if offsets, err := os.ReadFile("/proc/self/timens_offsets"); err == nil {
-		_, boot, _ := bytes.Cut(offsets, []byte("boottime"))
-		if _, err := fmt.Fscan(bytes.NewReader(boot), &offset.Sec, &offset.Nsec); err != nil {
-			return 0, fmt.Errorf("read /proc/self/timens_offsets: %w", err)
-		}
-	}
-	return lead - time.Duration(offset.Nano()), nil
+	return checkProcess(fastPathNeeds)
 }

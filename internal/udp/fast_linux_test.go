@@ -424,12 +424,13 @@ func TestKilledRelayLeavesNothingBehind(t *testing.T) {
 func TestWhatIsMissingIsNamed(t *testing.T) {
 	const all = 1<<unix.CAP_BPF | 1<<unix.CAP_NET_ADMIN | 1<<unix.CAP_NET_RAW
 	for want, err := range map[string]error{
-		"<nil>":                            checkKernel("6.12.3-amd64", all),
-		"Linux 6.2 or later":               checkKernel("6.1.0-18-amd64", all),
-		"[CAP_NET_RAW]":                    checkKernel("7.0", 1<<unix.CAP_SYS_ADMIN|1<<unix.CAP_NET_ADMIN),
-		"[CAP_BPF CAP_NET_ADMIN]":          checkKernel("6.2", 1<<unix.CAP_NET_RAW),
+		"<nil>":                            fastPathNeeds.check("6.12.3-amd64", all),
+		"Linux 6.2 or later":               fastPathNeeds.check("6.1.0-18-amd64", all),
+		"[CAP_NET_RAW]":                    fastPathNeeds.check("7.0", 1<<unix.CAP_SYS_ADMIN|1<<unix.CAP_NET_ADMIN),
+		"[CAP_BPF CAP_NET_ADMIN]":          fastPathNeeds.check("6.2", 1<<unix.CAP_NET_RAW),
 		`no network device "nothing-here"`: checkHost([]string{"nothing-here"}),
 		"lo is not an Ethernet device":     checkHost([]string{"lo"}),
+		"Linux 6.6 or later":               filterNeeds.check("6.5.0", all),
 	} {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)

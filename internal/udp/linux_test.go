@@ -27,9 +27,9 @@ func TestEqualPacketsForOneAddressShareAMessage(t *testing.T) {
 
 func TestResendNearItsExpiryDoesNotWaitBehindABatch(t *testing.T) {
 	const now = time.Minute
-	packets := []outgoing{{}, {expires: now + time.Second}, {expires: now + 5*time.Millisecond}, {}}
-	for _, want := range []int{2, 1, 1} {
-		if got := len(nextCall(packets, now)); got != want {
+	packets := []outgoing{{}, {expires: now + time.Second}, {expires: now + 5*time.Millisecond}, {expires: now + 6*time.Millisecond}, {}}
+	for _, want := range []int{2, 1, 1, 1} {
+		if got := len(nextCall(packets, now, false)); got != want {
 			t.Fatalf("a call of %d packets, want %d", got, want)
 		}
 		packets = packets[want:]

@@ -27,7 +27,7 @@ type SendStats struct {
 	Expired        uint64 // dropped before the system call
 	Stale          uint64 // dropped for the Deadline
 	// InGap counts packets that were in time before the system call and expired
-	// when it returned. They may have left late.
+	// when it returned. They may have left late. With a Filter in force there are none.
 	InGap uint64
 }
 
@@ -36,7 +36,7 @@ type Outbox struct {
 	Stats SendStats
 	// Deadline, if not zero, is a time after which no packet is sent.
 	Deadline time.Duration
-	// Dropped, if not nil, is told of each packet without an expiry that is not sent.
+	// Dropped, if not nil, is told of each packet without an expiry that is not sent, or that a Filter may have dropped.
 	Dropped func(to netip.AddrPort, size int)
 
 	data    []byte
@@ -102,6 +102,10 @@ func (o *Outbox) tooLate(expires, now time.Duration) bool {
 // drop counts a packet that is not sent.
 func (o *Outbox) drop(p outgoing, counter *uint64) {
 	*counter++
+	o.unsent(p)
+}
+
+func (o *Outbox) unsent(p outgoing) {
 	if p.expires == 0 && o.Dropped != nil {
 		o.Dropped(p.to, p.size)
 	}
@@ -149,6 +153,12 @@ func (o *Outbox) countSent(packets []outgoing, began, now time.Duration) {
 	for i := range packets {
 		o.Stats.Packets++
 		o.Stats.Bytes += uint64(packets[i].size)
+	}
+}
+
+// countInGap takes packets whose system call returned at that time, with no Filter in force.
+func (o *Outbox) countInGap(packets []outgoing, now time.Duration) {
+	for i := range packets {
 		if packets[i].expires != 0 && now > packets[i].expires {
 			o.Stats.InGap++
 		}

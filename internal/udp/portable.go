@@ -107,8 +107,10 @@ func (c *Conn) Send(o *Outbox) {
 		if _, err := c.socket.WriteToUDPAddrPort(o.data[p.start:][:p.size], p.to); err != nil {
 			o.drop(p, &o.Stats.Failed)
 		} else {
+			now := o.now()
 			o.Stats.Messages++
-			o.countSent(o.packets[i:i+1], began, o.now())
+			o.countSent(o.packets[i:i+1], began, now)
+			o.countInGap(o.packets[i:i+1], now)
 		}
 	}
 	o.reset()
@@ -124,6 +126,24 @@ func OpenFastPath([]string, []*Conn, int, *slog.Logger) (*FastPath, error) {
 
 // Close does nothing on this system.
 func (*FastPath) Close() {}
+
+// Filter does not exist on this system.
+type Filter struct{}
+
+// OpenFilter fails on this system.
+func OpenFilter([]*Conn, *slog.Logger) (*Filter, error) { return nil, errors.New("it needs Linux") }
+
+// InForce is false on this system.
+func (*Filter) InForce() bool { return false }
+
+// Drops is zero on this system.
+func (*Filter) Drops() uint64 { return 0 }
+
+// Close does nothing on this system.
+func (*Filter) Close() {}
+
+// DropPrivileges does nothing on this system.
+func DropPrivileges() error { return nil }
 
 // SleepUntil sleeps until Now reaches t.
 func SleepUntil(t time.Duration) { time.Sleep(t - Now()) }

@@ -1,8 +1,8 @@
 package udp
 
 import (
+	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,15 +25,6 @@ type outboxSystem struct {
 	ends     [outboxSize]int // where each message's packets end
 }
 
-// sendControl holds a message's control messages. Either or both may be used.
-type sendControl struct {
-	segment struct {
-		unix.Cmsghdr
-		size uint16
-	}
-	local localControl
-}
-
 // Send empties the Outbox. Neighbouring packets of one size for one address
 // leave as one GSO message, which a shorter packet may end.
 func (c *Conn) Send(o *Outbox) {
@@ -44,9 +35,13 @@ func (c *Conn) Send(o *Outbox) {
 		return
 	}
 	start, gso := o.now(), !c.noGSO
-	giveUp := start + fullBufferWait
+	giveUp, filtered := start+fullBufferWait, c.filter != nil && c.filter.InForce()
 	for waiting := o.packets; len(waiting) > 0; {
-		fd, count := c.buildCall(o, nextCall(waiting, start), gso)
+		call := waiting
+		if !filtered {
+			call = nextCall(waiting, start, gso)
+		}
+		fd, count := c.buildCall(o, call, gso)
 		ends, fast := o.system.ends[:count], fd != c.fd
 		expires := o.firstExpiry(waiting[:ends[count-1]])
 		// Nothing may come between this reading of the clock and the system call.
@@ -61,6 +56,9 @@ func (c *Conn) Send(o *Outbox) {
 			done = ends[sent-1]
 			o.countSent(waiting[:done], began, now)
 			o.Stats.Messages += uint64(sent)
+		}
+		if late := expires != 0 && now+filterMargin >= expires; late {
+			c.settleLate(o, waiting, ends[:sent], now, filtered)
 		}
 		switch {
 		case errno == unix.EAGAIN && now < giveUp:
@@ -83,6 +81,23 @@ func (c *Conn) Send(o *Outbox) {
 	o.reset()
 }
 
+// settleLate follows a call that took until its messages' deadlines. The kernel does not say which of them
+// the filter dropped, so no packet of a late one may earn tokens.
+func (c *Conn) settleLate(o *Outbox, packets []outgoing, ends []int, now time.Duration, filtered bool) {
+	start := 0
+	for _, end := range ends {
+		run := packets[start:end]
+		if expires := o.firstExpiry(run); c.filter != nil && expires != 0 && now+filterMargin >= expires {
+			for _, p := range run {
+				o.unsent(p)
+			}
+		}
+		if start = end; !filtered {
+			o.countInGap(run, now)
+		}
+	}
+}
+
 // buildCall makes messages of some leading packets, and returns their socket and their number.
 func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int) {
 	if c.fast != nil {
@@ -92,29 +107,37 @@ func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int
 		c.fast.hops.Missed(c.source(packets[0].local), packets[0].to)
 		packets = packets[:runLength(packets, gso)]
 	}
-	return c.fd, o.buildMessages(packets, gso)
+	return c.fd, c.buildMessages(o, packets, gso)
 }
 
-// nextCall returns the leading packets that share a system call. Those near their
-// expiry get one of their own: the thread can lose its processor inside a call,
-// and this way it has microseconds for that to happen, not a whole batch's time.
-func nextCall(packets []outgoing, now time.Duration) []outgoing {
-	urgent := func(p *outgoing) bool { return p.expires != 0 && p.expires-now < nearExpiry }
-	n := 1
-	for n < len(packets) && urgent(&packets[n]) == urgent(&packets[0]) {
-		n++
+// nextCall returns the leading packets that share a system call where no Filter is in force. A message near its
+// expiry gets one of its own: the thread can lose its processor inside a call, and this way
+// it has microseconds for that to happen, and makes only that message late.
+func nextCall(packets []outgoing, now time.Duration, gso bool) []outgoing {
+	urgent := func(p outgoing) bool { return p.expires != 0 && p.expires-now < nearExpiry }
+	switch n := slices.IndexFunc(packets, urgent); n {
+	case -1:
+		return packets
+	case 0:
+		return packets[:runLength(packets, gso)]
+	default:
+		return packets[:n]
 	}
-	return packets[:n]
 }
 
 // buildMessages returns the number of messages.
-func (o *Outbox) buildMessages(packets []outgoing, gso bool) (count int) {
+func (c *Conn) buildMessages(o *Outbox, packets []outgoing, gso bool) (count int) {
 	s := &o.system
 	for start := 0; start < len(packets); count++ {
 		first, end := &packets[start], start+runLength(packets[start:], gso)
 		s.addrs[count].set(first.to)
 		s.messages[count].point(&s.vectors[count], o.bytesOf(packets[start:end]), &s.addrs[count])
-		s.messages[count].attach(&s.controls[count], first, end > start+1)
+		control := s.controls[count].begin(&s.messages[count])
+		if end > start+1 {
+			control.segment(first.size)
+		}
+		control.stamp(c.filter.stamp(o.firstExpiry(packets[start:end])))
+		control.source(first.local)
 		s.ends[count], start = end, end
 	}
 	return count
@@ -134,23 +157,6 @@ func (o *Outbox) firstExpiry(packets []outgoing) time.Duration {
 		}
 	}
 	return expires
-}
-
-// attach names the source address, if there is one, and for a run has the kernel
-// cut the message into packets the size of the first.
-func (m *message) attach(control *sendControl, first *outgoing, run bool) {
-	start, size := unsafe.Pointer(&control.local), 0
-	if first.local.IsValid() {
-		size = control.local.set(first.local)
-	}
-	if run {
-		segment := &control.segment
-		segment.Level, segment.Type, segment.size = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(first.size)
-		segment.SetLen(unix.CmsgLen(2))
-		start, size = unsafe.Pointer(segment), size+unix.CmsgSpace(2)
-	}
-	m.Control = (*byte)(start)
-	m.SetControllen(size)
 }
 
 // runLength counts the leading packets that fit one message.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/knownbug"
 )
 
 const patience = 10 * time.Second
@@ -88,27 +86,6 @@ func TestExpiredPacketIsDroppedFromTheMiddleOfARun(t *testing.T) {
 	if !bytes.Equal(got, []byte{0, 2, 3}) || out.Stats.Expired != 1 || out.Stats.InGap != 0 {
 		t.Errorf("got %v with %+v", got, out.Stats)
 	}
-}
-
-func TestNoResendLeavesLateWhereverItsThreadIsHeldUp(t *testing.T) {
-	conn := listen(t, "127.0.0.1")
-	knownbug.Tolerate(t, "resend-late-on-crowded-cores", func(t testing.TB) {
-		const left = 20 * time.Millisecond
-		for holdAfter := range 4 {
-			out, readings := NewOutbox(), 0
-			out.now = func() time.Duration {
-				now := Now()
-				if readings++; readings == holdAfter {
-					time.Sleep(2 * left)
-				}
-				return now
-			}
-			out.Add([]byte{1}, conn.Addr(), Now()+left)
-			if conn.Send(out); out.Stats.InGap > 0 {
-				t.Errorf("held up after reading %d of the clock, it left late", holdAfter)
-			}
-		}
-	})
 }
 
 // A pause may come between any two readings of the clock.

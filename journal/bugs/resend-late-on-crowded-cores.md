@@ -1,6 +1,6 @@
 # A resend left late when the thread lost its processor before the system call
 
-**State.** Open, but narrowed. No program can close the gap between reading the clock and the call.
+**State.** Fixed by [the deadline filter](../deadline-filter.md), which the promise now assumes. What follows narrows the gap where the filter is not in force.
 
 **Found by.** The project's own benchmarks.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A late wake from sleep widens the margin too. Those are far more common, and so come first.
 
-**Test.** `TestALateWakeWidensTheMarginOfResends` in `internal/shard`. `TestNoResendLeavesLateWhereverItsThreadIsHeldUp` in `internal/udp` plays the rest, and is expected to fail.
+**Test.** `TestALateWakeWidensTheMarginOfResends` in `internal/shard`. `TestNothingLeavesLateWhenTheThreadIsHeldUpBeforeItsCall` in `internal/udp` tests the filter.
 
 **Cost.** None measured. In `lossy`, with the relays on two cores beside three bursty hogs, 12 runs of each build: late frames on `mobile15_both` were 5.5 to 9.3% before, and 4.9 to 7.2% after.
 

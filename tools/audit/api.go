@@ -162,6 +162,8 @@ func (a *api) scrape(ctx context.Context, relay relayState) {
 			scrape.LateNACKs, _ = strconv.ParseFloat(value, 64)
 		case "brightrelay_socket_resends_in_gap_total":
 			scrape.InGap, _ = strconv.ParseFloat(value, 64)
+		case "brightrelay_deadline_filter":
+			scrape.Filtered = value == "1"
 		}
 	}
 	a.recorder.Edit(func(r *record.Record) { r.Scrapes = append(r.Scrapes, scrape) })

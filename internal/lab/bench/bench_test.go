@@ -50,7 +50,7 @@ func wantRightAnswers(t *testing.T, result *Result) {
 			t.Errorf("violations: %q", promise.Examples)
 		}
 	}
-	// A busy machine may preempt a relay inside one system call, which it must then count. That is only its own word, and so no pass.
+	// A busy machine may preempt a relay inside one system call, which one with no deadline filter must then count. That is only its own word, and so no pass.
 	const oneBatch = 64
 	age := r.Promises.Age
 	if float64(age.Violations) > min(result.Part.Cost.InGap, oneBatch) {

@@ -22,6 +22,7 @@ const (
 
 	lateNacksMetric = `brightrelay_nacks_refused_total{reason="late"}`
 	inGapMetric     = "brightrelay_socket_resends_in_gap_total"
+	filterMetric    = "brightrelay_deadline_filter"
 	streamsMetric   = "brightrelay_streams"
 	// Prometheus's own collector reads these from the operating system.
 	cpuMetric, rssMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
@@ -32,7 +33,7 @@ type Cost struct {
 	CPUSeconds float64
 	PeakRSS    float64 // bytes, of any one relay
 	LateNacks  float64
-	InGap      float64   // resends that expired during their system call
+	InGap      float64   // resends that expired during their system call, on relays with no deadline filter
 	Streams    []float64 // of each relay that was live at the end
 }
 
@@ -91,7 +92,9 @@ func scrapeUntil(ctx context.Context, node *api.Client, end time.Duration) (cost
 		if metrics := scrape(ctx, node); metrics != nil {
 			if last != nil {
 				cost.CPUSeconds += rise(metrics, cpuMetric)
-				cost.InGap += rise(metrics, inGapMetric)
+				if metrics[filterMetric] == 0 {
+					cost.InGap += rise(metrics, inGapMetric)
+				}
 				cost.LateNacks += rise(metrics, lateNacksMetric)
 			}
 			cost.PeakRSS, last = max(cost.PeakRSS, metrics[rssMetric]), metrics

@@ -81,7 +81,7 @@ func (t *trial) gapAllowances() map[string][]allowance {
 	allowances, last := map[string][]allowance{}, map[string]record.Scrape{}
 	for _, scrape := range t.Scrapes {
 		before := last[scrape.Relay]
-		if rise := scrape.InGap - before.InGap; rise > 0 {
+		if rise := scrape.InGap - before.InGap; rise > 0 && !scrape.Filtered {
 			// A counter may be published some time after the send.
 			span := record.Span{From: before.From - time.Second, To: scrape.To}
 			allowances[scrape.Relay] = append(allowances[scrape.Relay], allowance{span, rise})

@@ -51,6 +51,10 @@ func TestEveryCheckCanFail(t *testing.T) {
 			resend(s, 20, 401*ms)
 			resend(s, 30, 401*ms)
 		}},
+		{"age", "late in spite of the deadline filter", func(r *record.Record, s *record.Session) {
+			r.Scrapes = append(r.Scrapes, record.Scrape{Relay: "old", InGap: 1, Filtered: true, Span: record.Span{To: 5000 * ms}})
+			resend(s, 20, 401*ms)
+		}},
 		{"late", "nothing counted", func(r *record.Record, s *record.Session) {
 			r.Scrapes[0].LateNACKs = 0
 			for range 1000 {

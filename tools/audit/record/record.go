@@ -259,6 +259,7 @@ type Scrape struct {
 	Span
 	Relay            string
 	LateNACKs, InGap float64
+	Filtered         bool // its kernel drops late packets, so it has no excuse for one
 }
 
 // Mishap is a broken promise that needs no analysis, such as a node that exited by itself.

@@ -1,0 +1,61 @@
+//go:build linux
+
+package deadline
+
+import (
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+)
+
+// stampShift makes a stamp count in units of 1,024 ns.
+const stampShift = 10
+
+// Stamp is the SCM_TXTIME of a message that must leave by a time on the kernel's boot clock. Read as
+// a time of departure it lies in the past, so fq does not hold a packet that has met no filter.
+func Stamp(by time.Duration) uint64 { return uint64(max(by>>stampShift, 1)) }
+
+const (
+	// Offsets in the kernel's struct __sk_buff.
+	tstampAt, gsoSegsAt = 152, 164
+	// With tcxNext, the device's other programs and filters still get the packet.
+	tcxNext, tcxDrop = -1, 2
+)
+
+// program drops a late packet from one of the sockets, and takes the stamp off a timely one, so that
+// no queue or receiver acts on it. It changes nothing in any other packet.
+func program(sockets, drops *ebpf.Map) asm.Instructions {
+	const packet, stamp, cookieAt = asm.R6, asm.R7, -8
+	return asm.Instructions{
+		asm.Mov.Reg(packet, asm.R1),
+		asm.LoadMem(stamp, packet, tstampAt, asm.DWord),
+		asm.JEq.Imm(stamp, 0, "next"),
+
+		asm.FnGetSocketCookie.Call(),
+		asm.StoreMem(asm.RFP, cookieAt, asm.R0, asm.DWord),
+		asm.LoadMapPtr(asm.R1, sockets.FD()),
+		asm.Mov.Reg(asm.R2, asm.RFP),
+		asm.Add.Imm(asm.R2, cookieAt),
+		asm.FnMapLookupElem.Call(),
+		asm.JEq.Imm(asm.R0, 0, "next"),
+
+		asm.FnKtimeGetBootNs.Call(),
+		asm.RSh.Imm(asm.R0, stampShift),
+		asm.JGE.Reg(asm.R0, stamp, "late"),
+		asm.Mov.Reg(asm.R1, packet),
+		asm.Mov.Imm(asm.R2, 0),
+		asm.Mov.Imm(asm.R3, 0),
+		asm.FnSkbSetTstamp.Call(),
+		asm.Mov.Imm(asm.R0, tcxNext).WithSymbol("next"),
+		asm.Return(),
+
+		asm.LoadMem(asm.R1, packet, gsoSegsAt, asm.Word).WithSymbol("late"),
+		asm.JNE.Imm(asm.R1, 0, "count"),
+		asm.Mov.Imm(asm.R1, 1),
+		asm.LoadMapValue(asm.R0, drops.FD(), 0).WithSymbol("count"),
+		asm.StoreXAdd(asm.R0, asm.R1, asm.DWord),
+		asm.Mov.Imm(asm.R0, tcxDrop),
+		asm.Return(),
+	}
+}
