@@ -65,20 +65,20 @@ func (s *stream) announcedJitter(now time.Duration) uint32 {
 	return 0
 }
 
-// announce tells the peer of its Epoch, until its sound shows that it knows. The usual reports then go on saying so.
+// announce tells the peer of its Epoch, and repeats that until its sound shows that it knows. The usual reports then go on saying so.
+// The first goes in any case, since it is what parts one epoch's packets from the next's.
 func (p *Peer) announce(now time.Duration) {
 	var microphone uint32
+	heard := false
 	for _, s := range p.up.streams {
-		if s.id != track.Microphone {
-			continue
-		}
-		if microphone = s.ssrc; s.packets.End() != 0 {
-			p.announceAt = 0
-			return
+		if s.id == track.Microphone {
+			microphone, heard = s.ssrc, s.packets.End() != 0
 		}
 	}
-	p.sendRTCP(now, p.beginCompound([]wire.Reception{wire.Announcement(microphone, p.config.Epoch)}))
-	if p.announceAt = now + announceEvery; now-p.joinedAt > announceFor {
+	if first := p.announceAt == p.joinedAt; first || !heard {
+		p.sendRTCP(now, p.beginCompound([]wire.Reception{wire.Announcement(microphone, p.config.Epoch)}))
+	}
+	if p.announceAt = now + announceEvery; heard || now-p.joinedAt > announceFor {
 		p.announceAt = 0
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -68,5 +69,22 @@ func TestAnEpochIsAnnouncedAtOnceAndForSomeSeconds(t *testing.T) {
 	}
 	if want := int(announceFor / announceEvery); len(told.epochs) < want || len(told.epochs) > want+2 || len(untold.epochs) > 0 {
 		t.Errorf("%d announcements, want about %d, and %d to a peer that did not ask", len(told.epochs), want, len(untold.epochs))
+	}
+}
+
+// A busy shard reads a client's sound before it first ticks the room.
+func TestAnEpochIsAnnouncedAtOnceToAPeerWhoseSoundCameFirst(t *testing.T) {
+	room, now := NewCore(1).NewRoom(DefaultBudget), time.Minute
+	var told announcements
+	peer := room.Join(now, PeerConfig{Tracks: plainTracks(videoSSRC), Output: &told, Epoch: 2})
+	peer.ReceiveRTP(now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.Opus.PayloadType, Seq: 1000, SSRC: videoSSRC}), 1, 2, 3))
+	if room.Tick(now + TickInterval); len(told.epochs) == 0 {
+		t.Fatal("the first tick announced nothing")
+	}
+	for end := now + time.Second; now < end; now += TickInterval {
+		room.Tick(now + TickInterval)
+	}
+	if most := int(time.Second / announceEvery / 2); len(told.epochs) > most {
+		t.Errorf("%d announcements, though its sound shows that it knows", len(told.epochs))
 	}
 }
