@@ -1,5 +1,5 @@
 // Package client joins a Brightrelay lesson from Go. It publishes VP8 and Opus,
-// and receives everyone else's. It keeps connections with the room's standby relays
+// and receives those and AV1. It keeps connections with the room's standby relays
 // and moves there by itself, so a caller sees a relay's failure only as a short
 // Reconnecting and a request for a keyframe.
 //

@@ -31,10 +31,16 @@ type Config struct {
 	// has one video: the screen while they share one, and else the camera. Programs written for
 	// one video would mix the two up. Set it if yours reads Packet.Stream: journal/tracks.md.
 	AllTracks bool
+	// AllFormats lets OnPacket get AV1, and audio with its redundant copies (RFC 2198) in Packet.RTP. Without it, a
+	// client with OnPacket keeps the whole room on VP8, which is less sharp. Programs written for VP8 would
+	// misread AV1. Set it if yours reads Packet.Codec, or use OnFrame: journal/go-frames.md.
+	AllFormats bool
 	// VideoBitrate is the camera's full rate in bits a second, over all its encodings,
 	// and ScreenBitrate the screen's. They set the pace of sending.
 	VideoBitrate, ScreenBitrate int
 
+	// OnFrame gets the others' pictures and sound, whole, repaired and in order. It implies AllTracks.
+	OnFrame func(*Frame)
 	// OnPacket gets each packet of the others' once, as it arrives: a repaired
 	// packet comes after later ones. Each video starts with a keyframe's first packet.
 	OnPacket func(*Packet)
@@ -66,11 +72,12 @@ type Config struct {
 	OnRelay func(relay string, epoch uint64)
 }
 
-// Packet is an RTP packet exactly as its publisher sent it. It is valid only
-// during the callback.
+// Packet is an RTP packet as its publisher sent it. Without AllFormats, audio has
+// lost any redundant copies. It is valid only during the callback.
 type Packet struct {
 	Member string
-	Video  bool // VP8; otherwise Opus
+	Video  bool
+	Codec  Codec // of Payload
 	// Stream is the track and its encoding. Without AllTracks, the one video is always the Camera.
 	Stream Stream
 

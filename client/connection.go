@@ -72,6 +72,7 @@ type heldDatagram struct {
 func newConnection(client *Client, relay, id string) *connection {
 	c := &connection{client: client, relay: relay, id: id, gates: map[uint32]*gate{}, lastHeard: client.now}
 	c.local.ICE, c.local.ReportsOnRequest = transport.NewCredentials(), c.client.conduct.ReportsOnRequest
+	c.local.AV1 = client.config.playsAV1()
 	return c
 }
 
@@ -252,22 +253,6 @@ func (c *connection) keep() {
 		c.endpoint = c.endpoint.Successor()
 		clear(c.gates)
 		c.subscribe()
-	}
-}
-
-func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packet) {
-	client := c.client
-	if client.config.OnPacket == nil || len(p.Payload) == 0 && !p.Stream.Track.Video() { // a muted microphone's padding is no Opus
-		return
-	}
-	c.packet = Packet{
-		Member: member, Video: p.Stream.Track.Video(), Stream: p.Stream, SSRC: p.SSRC, Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker,
-		Payload: p.Payload, RTP: p.Bytes, Arrival: now, MissedAt: p.MissedAt, Resent: p.Resent,
-	}
-	if g := c.gates[p.SSRC]; g == nil {
-		client.config.OnPacket(&c.packet)
-	} else {
-		g.pass(&c.packet, client.config.OnPacket)
 	}
 }
 

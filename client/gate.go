@@ -34,7 +34,7 @@ func (g *gate) pass(p *Packet, deliver func(*Packet)) {
 			deliver(p)
 		}
 		g.spent = ahead > gateFor || ahead < -gateFor
-	case codec.VP8.StartsKeyframe(p.Payload):
+	case startsKeyframe(p):
 		g.open, g.from = true, p.Seq
 		deliver(p)
 		for i := range g.held {
@@ -51,4 +51,11 @@ func (g *gate) pass(p *Packet, deliver func(*Packet)) {
 		kept.RTP, kept.Payload = bytes.Clone(p.RTP), bytes.Clone(p.Payload)
 		g.held = append(g.held, kept)
 	}
+}
+
+func startsKeyframe(p *Packet) bool {
+	if p.Codec == AV1 {
+		return codec.AV1.StartsKeyframe(p.Payload)
+	}
+	return codec.VP8.StartsKeyframe(p.Payload)
 }

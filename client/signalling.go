@@ -15,7 +15,7 @@ func (c *Client) dial(dial failover.Action) {
 	join := protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
 		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Connection: dial.Connection, Unreached: dial.Unreached, Seen: c.machine.Seen(),
-		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest},
+		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, AV1: c.config.playsAV1()},
 	}
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID

@@ -67,7 +67,7 @@ func checkSource(source Source) error {
 
 // layout is what the client asks each relay for.
 func (c *Client) layout() track.Layout {
-	if len(c.config.Publish) == 0 && !c.config.AllTracks {
+	if len(c.config.Publish) == 0 && !c.config.AllTracks && c.config.OnFrame == nil {
 		return track.Plain
 	}
 	return track.NewLayout(c.published...)
@@ -233,6 +233,7 @@ func (c *connection) subscribe() {
 			}
 		}
 		c.endpoint.View(t.Track, size, func(now time.Duration, p *endpoint.Packet) { c.deliver(now, t.member, p) })
+		c.assemble(t)
 	}
 }
 

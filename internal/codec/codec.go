@@ -3,7 +3,11 @@
 // and no packet needs rewriting.
 package codec
 
-import "github.com/brightbay/brightrelay/internal/track"
+import (
+	"github.com/pion/rtp"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 // startBitrate spares a publisher the slow climb from Chromium's 300 kbit/s, which it would repeat after each failover.
 const startBitrate = "x-google-start-bitrate=1500"
@@ -22,6 +26,8 @@ type Codec struct {
 	RTPMap, Parameters string
 	// StartsKeyframe reports whether a video's payload is the first packet of a keyframe.
 	StartsKeyframe func(payload []byte) bool
+	// NewDepacketizer returns what makes one frame of a video's payloads.
+	NewDepacketizer func() rtp.Depacketizer
 }
 
 // Carries reports whether original packets of the codec may have a payload type.
@@ -47,6 +53,14 @@ func WithPayloadType(payloadType uint8) *Codec {
 		}
 	}
 	return nil
+}
+
+// Video returns the codec of a video's packet, original or resent. A track may change it under one SSRC.
+func Video(payloadType uint8) *Codec {
+	if payloadType == AV1.PayloadType || payloadType == AV1.RTXPayloadType {
+		return AV1
+	}
+	return VP8
 }
 
 // For returns the codec in which every client can publish and play a source.

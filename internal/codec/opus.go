@@ -1,9 +1,16 @@
 package codec
 
-import "github.com/brightbay/brightrelay/internal/track"
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 // Opus is RFC 7587.
 var Opus = register(Codec{
 	Name: track.Opus, PayloadType: 111, REDPayloadType: 63, ClockRate: 48_000,
 	RTPMap: "opus/48000/2", Parameters: "minptime=10;useinbandfec=1",
 })
+
+// OpusSamples is how long an Opus packet plays, in ticks.
+func OpusSamples(packet []byte) int64 { return opus.PacketDuration2(packet) }

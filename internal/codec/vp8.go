@@ -1,12 +1,18 @@
 package codec
 
-import "github.com/brightbay/brightrelay/internal/track"
+import (
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 // VP8 is RFC 7741.
 var VP8 = register(Codec{
 	Name: track.VP8, Video: true, PayloadType: 96, RTXPayloadType: 97, ClockRate: 90_000, RTPMap: "VP8/90000",
-	Parameters:     startBitrate,
-	StartsKeyframe: startsVP8Keyframe,
+	Parameters:      startBitrate,
+	StartsKeyframe:  startsVP8Keyframe,
+	NewDepacketizer: func() rtp.Depacketizer { return new(codecs.VP8Packet) },
 })
 
 // StartsVP8Frame reports whether a VP8 payload is the first packet of a frame.

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/codec"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -99,6 +100,7 @@ type Endpoint struct {
 
 	packet  Packet
 	seqs    []uint16
+	blocks  [8]codec.Block
 	scratch [wire.MaxPacket]byte
 }
 

@@ -28,6 +28,7 @@ type incoming struct {
 	ssrc, rtx uint32
 	video     bool
 	deliver   func(time.Duration, *Packet)
+	frames    *framer // nil unless they are wanted
 
 	highest   int64
 	reception reception
@@ -65,7 +66,7 @@ func (e *Endpoint) ReceiveRTP(now time.Duration, packet []byte) {
 	}
 	resent := h.SSRC != s.ssrc
 	if resent {
-		if packet, h, ok = wire.UnwrapRTX(packet, h, codec.VP8.PayloadType, s.ssrc); !ok {
+		if packet, h, ok = wire.UnwrapRTX(packet, h, codec.Video(h.PayloadType).PayloadType, s.ssrc); !ok {
 			return // a probe
 		}
 	}
@@ -79,11 +80,11 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 	}
 	n := wire.Extend(s.highest, p.Seq)
 	s.lastPacketAt = now
+	clockRate := codec.Opus.ClockRate
+	if s.video {
+		clockRate = codec.VP8.ClockRate
+	}
 	if !p.Resent {
-		clockRate := codec.Opus.ClockRate
-		if s.video {
-			clockRate = codec.VP8.ClockRate
-		}
 		s.reception.jitter.add(wire.Ticks(now, clockRate), p.Timestamp)
 		s.reception.received++
 	}
@@ -101,10 +102,13 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		// Chromium sees no gap behind a packet that came as RTX.
 		e.noteGap(now, s, n)
 	}
+	if s.frames != nil && len(p.Payload) > 0 {
+		s.frames.clock.onPacket(now, p.Timestamp, clockRate)
+	}
 	if s.video {
 		e.assemble(now, s, n, p)
-	} else {
-		e.requestAudio(now, s)
+	} else if e.requestAudio(now, s); s.frames != nil {
+		e.takeAudio(now, s, n, p)
 	}
 	if len(p.Payload) > 0 {
 		s.deliver(now, p)
@@ -122,11 +126,12 @@ func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) 
 	if p.Marker {
 		*marks |= markEndsFrame
 	}
-	if codec.StartsVP8Frame(p.Payload) {
+	c := codec.Video(p.PayloadType)
+	if c == codec.VP8 && codec.StartsVP8Frame(p.Payload) { // AV1 marks only a frame's end
 		*marks |= markStartsFrame
 	}
-	if codec.VP8.StartsKeyframe(p.Payload) {
-		*marks |= markStartsKeyframe
+	if c.StartsKeyframe(p.Payload) {
+		*marks |= markStartsFrame | markStartsKeyframe
 		s.keyframeTimestamp, s.lastKeyframeAt = p.Timestamp, now
 	} else if p.Timestamp == s.keyframeTimestamp {
 		s.lastKeyframeAt = now
@@ -135,16 +140,25 @@ func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) 
 	if n > s.needed {
 		first, complete := s.frameAround(n)
 		if complete && s.mark(first)&markStartsKeyframe != 0 {
-			s.needed = first
+			if s.frames != nil && first > s.needed {
+				s.frames.skipTo(first)
+			}
+			s.needed = max(s.needed, first)
 		} else if complete && !s.assembled {
 			e.requestKeyframe(s)
 		}
 		s.assembled = s.assembled || complete
 	}
 	for ; s.needed != 0 && s.mark(s.needed) != 0; s.needed++ {
+		if s.frames != nil {
+			e.takeVideo(s, n, p)
+		}
 		if s.mark(s.needed)&markEndsFrame != 0 {
 			s.requests.decoded(now, s.needed)
 		}
+	}
+	if s.frames != nil && n > s.needed {
+		s.frames.hold(n, p)
 	}
 }
 
@@ -158,6 +172,8 @@ func (s *incoming) frameAround(n int64) (first int64, complete bool) {
 	for first = n; s.mark(first)&markStartsFrame == 0; first-- {
 		if s.mark(first) == 0 {
 			return 0, false
+		} else if s.mark(first-1)&markEndsFrame != 0 {
+			break
 		}
 	}
 	return first, true

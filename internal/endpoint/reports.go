@@ -91,6 +91,9 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 	if s := e.stream(p.Sender()); s != nil && p.Kind == wire.KindSenderReport {
 		s.reception.senderNTP, s.reception.senderReportAt = p.SenderReport().NTP, now
+		if s.frames != nil {
+			s.frames.clock.onReport(now, p.SenderReport())
+		}
 	}
 	var worstLoss float64
 	for block := range p.Receptions {

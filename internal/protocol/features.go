@@ -44,7 +44,10 @@ func (f *Features) byName() map[string]*bool {
 	}
 }
 
-func (f Features) addTo(query url.Values) {
+// plays is the part that a plain client may have too: the formats that it receives.
+func (f Features) plays() Features { return Features{RED: f.RED, AV1: f.AV1} }
+
+func (f Features) addTo(query url.Values, parameter string) {
 	var names []string
 	for name, has := range f.byName() {
 		if *has {
@@ -52,13 +55,13 @@ func (f Features) addTo(query url.Values) {
 		}
 	}
 	if slices.Sort(names); len(names) > 0 {
-		query.Set("features", strings.Join(names, ","))
+		query.Set(parameter, strings.Join(names, ","))
 	}
 }
 
 // parseFeatures ignores those that only a newer relay knows.
-func parseFeatures(query url.Values) (f Features) {
-	names := strings.Split(query.Get("features"), ",")
+func parseFeatures(list string) (f Features) {
+	names := strings.Split(list, ",")
 	for name, has := range f.byName() {
 		*has = slices.Contains(names, name)
 	}

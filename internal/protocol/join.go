@@ -86,7 +86,11 @@ func (j Join) URL(base string) string {
 	if j.Tracks != track.Plain {
 		query.Set("tracks", string(j.Tracks))
 	}
-	j.Features.addTo(query)
+	if j.Tracks == track.Plain && j.Features == j.Features.plays() {
+		j.Features.addTo(query, "plays")
+	} else {
+		j.Features.addTo(query, "features")
+	}
 	if j.Presets {
 		query.Set("presets", "1")
 	}
@@ -125,7 +129,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	join := Join{
 		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
 		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
-		Features: parseFeatures(query), Keeps: query.Get("keeps") == "1",
+		Features: parseFeatures(query.Get("features")), Keeps: query.Get("keeps") == "1",
 	}
 	for _, name := range offered {
 		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
@@ -146,6 +150,8 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "presets are only for a client without tracks")
 	} else if join.Features != (Features{}) && join.Tracks == track.Plain {
 		return Join{}, NewError(CodeBadMessage, "features are only for a client with tracks")
+	} else if join.Tracks == track.Plain {
+		join.Features = parseFeatures(query.Get("plays")).plays()
 	}
 	age, err := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 32)
 	if err != nil {

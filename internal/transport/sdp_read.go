@@ -36,6 +36,12 @@ func ParseOffer(text string) (*Offer, error) {
 	for i, section := range d.MediaDescriptions {
 		slot, err := d.slot(section)
 		offer.ReportRequests = offer.ReportRequests || extends(section, reportRequestURI)
+		if lists(section, codec.AV1) {
+			offer.AV1 = Played
+		}
+		if slices.Contains(section.MediaName.Formats, strconv.Itoa(int(codec.Opus.REDPayloadType))) {
+			offer.RED = Played
+		}
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("SDP offer: m-line %d: %w", i, err)

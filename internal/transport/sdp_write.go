@@ -74,7 +74,7 @@ type Answer struct {
 	// Declined lists the SSRCs of the offer's Slots that the client does not receive.
 	Declined []uint32
 
-	// The rest says what else the client accepted or declined. Marshal writes only the first.
+	// The rest says what else the client accepted or declined. Marshal writes only the first two.
 	ReportsOnRequest bool // accepted
 	AV1              bool // accepted where the client receives
 	UnreportedAudio  bool // transport-wide numbers on audio
@@ -115,6 +115,12 @@ func (o *Offer) Marshal() string {
 // Marshal writes the answer to an offer as SDP.
 func (a *Answer) Marshal(offer *Offer) string {
 	w := sdpWriter{ice: a.ICE, fingerprint: a.Fingerprint, setup: "passive", reportRequests: a.ReportsOnRequest && offer.ReportRequests}
+	if a.AV1 {
+		w.AV1 = min(offer.AV1, Played)
+	}
+	if !a.LacksRED {
+		w.RED = min(offer.RED, Played)
+	}
 	w.session(offer)
 	for i, name := range offer.Publish {
 		own := Slot{Codec: name, StreamID: "self", CNAME: a.ICE.Ufrag}

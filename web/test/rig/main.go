@@ -95,6 +95,7 @@ func main() {
 	handle("/fault", r.cluster.fault)
 	handle("/heal", r.cluster.heal)
 	handle("/record", record)
+	handle("/listen", listen)
 	handle("/simulate", simulate)
 	handle("/publish", r.publisher.start)
 	handle("/published", func(struct{}) (any, error) { return r.publisher.packets.Load(), nil })
