@@ -143,8 +143,8 @@ func TestEveryFieldIsReadForSomeType(t *testing.T) {
 // A relay of the last release refuses a plain client's features for good, and ignores a parameter that it does not know.
 func TestAPlainClientNamesItsFormatsApartFromFeatures(t *testing.T) {
 	want := Join{Token: "t", Client: "12345678", Features: Features{RED: true, AV1: true}}
-	request := httptest.NewRequest(http.MethodGet, want.URL("http://relay"), nil)
-	request.Header["Sec-Websocket-Protocol"] = want.Subprotocols()
+	_, query, _ := strings.Cut(want.URL("http://relay"), "?")
+	request := handshake(query, strings.Join(want.Subprotocols(), ", "))
 	if got, err := ParseJoin(request); err != nil || got.Features != want.Features || request.URL.Query().Has("features") {
 		t.Errorf("%s gave %+v, %v", request.URL, got, err)
 	}
