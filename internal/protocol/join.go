@@ -150,7 +150,8 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "presets are only for a client without tracks")
 	} else if join.Features != (Features{}) && join.Tracks == track.Plain {
 		return Join{}, NewError(CodeBadMessage, "features are only for a client with tracks")
-	} else if join.Tracks == track.Plain {
+	}
+	if join.Tracks == track.Plain {
 		join.Features = parseFeatures(query.Get("plays")).plays()
 	}
 	age, err := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 32)
