@@ -67,6 +67,22 @@ func TestEveryRouteNeedsAKey(t *testing.T) {
 	must(t, errOf(r.Relays(t.Context())))
 }
 
+func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
+	r := newRig(t)
+	before := r.lesson("room")
+	r.Key = r.stores.Keys.ReadOnlyKeys[0]
+	for route := range (&server{}).routes() {
+		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{", "", "}", "").Replace(route), "")
+		if reads := strings.HasPrefix(route, "GET") && route != "GET /v1/backup"; reads && status/100 != 2 || !reads && status != http.StatusForbidden {
+			t.Errorf("%s: %d %s", route, status, body)
+		}
+	}
+	wantCode(t, "a change", r.DeleteRoom(t.Context(), "room"), CodeForbidden)
+	if after, err := r.Room(t.Context(), "room"); err != nil || len(after.Members) != len(before.Members) {
+		t.Errorf("the room is now %+v, %v", after, err)
+	}
+}
+
 func TestRepeatingACallChangesNothing(t *testing.T) {
 	r := newRig(t)
 	first, ticket := r.lesson("a"), r.token("a", "pupil")

@@ -18,6 +18,7 @@ type Code string
 const (
 	CodeInvalid      Code = "invalid"
 	CodeUnauthorized Code = "unauthorized"
+	CodeForbidden    Code = "forbidden"
 	CodeNotFound     Code = "not_found"
 	CodeMethod       Code = "method_not_allowed"
 	CodeRoomFull     Code = "room_full"
@@ -33,6 +34,7 @@ const (
 var statusOf = map[Code]int{
 	CodeInvalid:      http.StatusBadRequest,
 	CodeUnauthorized: http.StatusUnauthorized,
+	CodeForbidden:    http.StatusForbidden,
 	CodeNotFound:     http.StatusNotFound,
 	CodeMethod:       http.StatusMethodNotAllowed,
 	CodeRoomFull:     http.StatusConflict,

@@ -370,7 +370,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid, unauthorized, not_found, method_not_allowed, room_full, relay_alive, too_large,
+          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, too_large,
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}

@@ -33,6 +33,8 @@ type Config struct {
 	SignToken func(context.Context, token.Claims) (string, error)
 	Clock     *wallclock.Clock
 	APIKeys   []string
+	// ReadOnlyKeys may call only the routes that are readable.
+	ReadOnlyKeys []string
 	// RoomExpiry is how long an unused room is kept.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -74,6 +76,11 @@ func (s *server) routes() map[string]handler {
 	}
 }
 
+// readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
+var readable = []string{
+	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
+}
+
 // NewHandler returns the handler for every path under /v1/.
 func NewHandler(c Config) http.Handler {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
@@ -101,8 +108,10 @@ func NewHandler(c Config) http.Handler {
 	return mux
 }
 
+const unknownRoute = "unknown"
+
 func (s *server) refuse(err *Error) http.HandlerFunc {
-	return s.serve("unknown", func(*http.Request) (any, error) { return nil, err })
+	return s.serve(unknownRoute, func(*http.Request) (any, error) { return nil, err })
 }
 
 func (s *server) serve(route string, handle handler) http.HandlerFunc {
@@ -110,7 +119,7 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 		began := time.Now()
 		// Without a deadline, a stalled sender would hold one of maxCalls for good.
 		_ = http.NewResponseController(w).SetReadDeadline(began.Add(requestTimeout))
-		body, err := s.admit(r, handle)
+		body, err := s.admit(r, route, handle)
 		status, code := http.StatusOK, Code("ok")
 		if err != nil {
 			failure := asError(err)
@@ -131,9 +140,14 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 }
 
 // admit runs the handler if the caller, the node's load and the path allow it.
-func (s *server) admit(r *http.Request, handle handler) (any, error) {
+func (s *server) admit(r *http.Request, route string, handle handler) (any, error) {
 	if err := Authorize(r, s.APIKeys); err != nil {
-		return nil, err
+		if Authorize(r, s.ReadOnlyKeys) != nil {
+			return nil, err
+		}
+		if route != unknownRoute && !slices.Contains(readable, route) {
+			return nil, &Error{Code: CodeForbidden, Message: "this API key is read-only: it changes nothing, makes no token and reads no backup"}
+		}
 	}
 	r = dated(r)
 	socketOf(r).dropWhenCut(r)

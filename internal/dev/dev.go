@@ -42,9 +42,11 @@ type Info struct {
 	Link   string `json:"link"`
 	API    string `json:"api"`
 	APIKey string `json:"api_key"`
-	Room   string `json:"room"`
-	Dir    string `json:"dir"`
-	Nodes  []Node `json:"nodes"`
+	// ReadOnlyKey is enough for the operator's page.
+	ReadOnlyKey string `json:"read_only_key"`
+	Room        string `json:"room"`
+	Dir         string `json:"dir"`
+	Nodes       []Node `json:"nodes"`
 }
 
 // Node is one relay's process.
@@ -107,7 +109,7 @@ func startCluster(ctx context.Context) (*harness.Cluster, error) {
 
 func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
 	info := Info{
-		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0],
+		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
 		Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
 	}
 	if lobby.link != nil {

@@ -29,6 +29,19 @@ func WritePrivate(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	return write(path, old, data)
+}
+
+// WritePrivateLike makes a file that those who can read another one can read too.
+func WritePrivateLike(path, other string, data []byte) error {
+	like, err := os.Stat(other)
+	if err != nil {
+		return err
+	}
+	return write(path, like, data)
+}
+
+func write(path string, old fs.FileInfo, data []byte) error {
 	dir := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -33,20 +34,21 @@ const (
 )
 
 func (n *node) serveHTTP(sockets *sockets) {
+	anyKey := slices.Concat(n.keys.APIKeys, n.keys.ReadOnlyKeys)
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
+		ReadOnlyKeys: n.keys.ReadOnlyKeys, RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /healthz", n.health)
 	mux.HandleFunc("GET /readyz", n.readiness)
 	if n.Pprof {
-		mux.Handle("/debug/pprof/", n.forAPIKey(pprof.Index))
-		mux.Handle("/debug/pprof/profile", n.forAPIKey(pprof.Profile))
-		mux.Handle("/debug/pprof/trace", n.forAPIKey(pprof.Trace))
+		mux.Handle("/debug/pprof/", forKeys(n.keys.APIKeys, pprof.Index))
+		mux.Handle("/debug/pprof/profile", forKeys(n.keys.APIKeys, pprof.Profile))
+		mux.Handle("/debug/pprof/trace", forKeys(n.keys.APIKeys, pprof.Trace))
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
@@ -56,7 +58,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 		sources.TURN = n.turn.Stats
 	}
 	scrape := n.metrics.Handler(sources)
-	mux.Handle("GET /metrics", n.forAPIKey(scrape.ServeHTTP))
+	mux.Handle("GET /metrics", forKeys(anyKey, scrape.ServeHTTP))
 	if sockets.metrics != nil {
 		private := http.NewServeMux()
 		private.Handle("GET /metrics", scrape)
@@ -67,13 +69,13 @@ func (n *node) serveHTTP(sockets *sockets) {
 	if n.https {
 		listener = tls.NewListener(listener, sockets.tls)
 	}
-	n.serve(listener, api.NoteAnswers(n.favourAPIKey(api.RefuseUncleanPaths(mux))))
+	n.serve(listener, api.NoteAnswers(favourKeys(anyKey, api.RefuseUncleanPaths(mux))))
 }
 
-// favourAPIKey lets a request with the key keep its connection, for as long as its answer takes.
-func (n *node) favourAPIKey(next http.Handler) http.HandlerFunc {
+// favourKeys lets a request with a key keep its connection, for as long as its answer takes.
+func favourKeys(keys []string, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if api.Authorize(r, n.keys.APIKeys) == nil {
+		if api.Authorize(r, keys) == nil {
 			connlimit.Keep(connlimit.Conn(r.Context()))
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
 		}
@@ -134,9 +136,9 @@ func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
 	n.health(w, r)
 }
 
-func (n *node) forAPIKey(next http.HandlerFunc) http.HandlerFunc {
+func forKeys(keys []string, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := api.Authorize(r, n.keys.APIKeys); err != nil {
+		if err := api.Authorize(r, keys); err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}

@@ -6,12 +6,17 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +47,7 @@ func Generate(dir string, hosts ...string) (*Keys, error) {
 	files[APIKeyFile] = secretLines(newSecret())
 	files[ClusterKeyFile] = secretLines(newSecret())
 	files[TokenKeyFile] = secretLines(newSecret(), newSecret()) // see RotateTokenKey
+	maps.Copy(files, optionalFiles())
 	for name := range files {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			return nil, fmt.Errorf("%s already holds keys; choose another directory", dir)
@@ -56,6 +62,32 @@ func Generate(dir string, hosts ...string) (*Keys, error) {
 		}
 	}
 	return Load(dir)
+}
+
+func optionalFiles() map[string][]byte {
+	return map[string][]byte{
+		ReadOnlyKeyFile: secretLines(newSecret()),
+		WebhookKeyFile:  secretLines("whsec_" + base64.StdEncoding.EncodeToString([]byte(newSecret()))),
+	}
+}
+
+// AddMissing makes the optional files that a directory lacks, and names them.
+func AddMissing(dir string) (added []string, err error) {
+	if _, err := Load(dir); err != nil {
+		return nil, err
+	}
+	files := optionalFiles()
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		path := filepath.Join(dir, name)
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := durable.WritePrivateLike(path, filepath.Join(dir, APIKeyFile), files[name]); err != nil {
+			return added, err
+		}
+		added = append(added, name)
+	}
+	return added, nil
 }
 
 var hostPattern = regexp.MustCompile(`^(\*\.)?([A-Za-z0-9_-]+\.)*[A-Za-z0-9_-]+$`)

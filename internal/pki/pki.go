@@ -7,9 +7,12 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/textfile"
@@ -26,6 +29,10 @@ const (
 	APIKeyFile     = "api.key"     // one key a line; each is accepted
 	TokenKeyFile   = "token.key"   // one key a line; the first signs
 	ClusterKeyFile = "cluster.key" // the root of Keys.Secret
+
+	// A directory may lack these.
+	ReadOnlyKeyFile = "readonly.key" // as APIKeyFile, for keys that only read
+	WebhookKeyFile  = "webhook.key"  // one Standard Webhooks secret a line; each signs
 )
 
 // NodeName is the name in the node certificate. Nodes check it in place of each
@@ -34,9 +41,11 @@ const NodeName = "node.brightrelay.internal"
 
 // Keys is a loaded key directory.
 type Keys struct {
-	Dir     string
-	APIKeys []string
-	Tokens  *token.Keyring
+	Dir          string
+	APIKeys      []string
+	ReadOnlyKeys []string
+	WebhookKeys  []string
+	Tokens       *token.Keyring
 
 	authority *x509.CertPool
 	node      tls.Certificate
@@ -56,6 +65,15 @@ func load(dir string) (*Keys, error) {
 	k := &Keys{Dir: dir}
 	var err error
 	if k.APIKeys, err = ReadSecrets(k.Path(APIKeyFile)); err != nil {
+		return nil, err
+	}
+	if k.ReadOnlyKeys, err = readOptionalSecrets(k.Path(ReadOnlyKeyFile)); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(k.ReadOnlyKeys, func(key string) bool { return slices.Contains(k.APIKeys, key) }) {
+		return nil, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
+	}
+	if k.WebhookKeys, err = readOptionalSecrets(k.Path(WebhookKeyFile)); err != nil {
 		return nil, err
 	}
 	tokenKeys, err := ReadSecrets(k.Path(TokenKeyFile))
@@ -122,6 +140,16 @@ func (k *Keys) ClientTLS() *tls.Config {
 	}
 }
 
+var errNoSecret = errors.New("is empty, or has only comments")
+
+func readOptionalSecrets(path string) ([]string, error) {
+	secrets, err := ReadSecrets(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNoSecret) {
+		return nil, nil
+	}
+	return secrets, err
+}
+
 // ReadSecrets reads a file of one or more keys, one a line. A # begins a comment, unless it is inside a key.
 func ReadSecrets(path string) ([]string, error) {
 	data, err := os.ReadFile(path)
@@ -142,7 +170,7 @@ func ReadSecrets(path string) ([]string, error) {
 		}
 	}
 	if len(secrets) == 0 {
-		return nil, fmt.Errorf("%s is empty, or has only comments", path)
+		return nil, fmt.Errorf("%s %w", path, errNoSecret)
 	}
 	for i, secret := range secrets {
 		if len(secret) < token.MinKeyLength {

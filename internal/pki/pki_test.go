@@ -3,11 +3,14 @@ package pki
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/token"
@@ -122,6 +125,46 @@ func TestACommentIsNoKey(t *testing.T) {
 		}
 		if got, err := ReadSecrets(path); strings.Join(got, " ") != want || (err != nil) != (want == "") {
 			t.Errorf("%q: %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestADirectoryWithoutTheOptionalKeysLoadsAndCanBeGivenThem(t *testing.T) {
+	made := generate(t)
+	if err := errors.Join(os.Remove(made.Path(ReadOnlyKeyFile)), os.Remove(made.Path(WebhookKeyFile)), os.Chmod(made.Path(APIKeyFile), 0o640)); err != nil {
+		t.Fatal(err)
+	}
+	if keys, err := Load(made.Dir); err != nil || keys.ReadOnlyKeys != nil || keys.WebhookKeys != nil {
+		t.Fatalf("got %+v, %v", keys, err)
+	}
+	for _, want := range []int{2, 0} {
+		if added, err := AddMissing(made.Dir); err != nil || len(added) != want {
+			t.Fatalf("added %q, %v", added, err)
+		}
+	}
+	keys, err := Load(made.Dir)
+	if err != nil || len(keys.ReadOnlyKeys) != 1 || keys.APIKeys[0] != made.APIKeys[0] {
+		t.Fatalf("got %+v, %v", keys, err)
+	}
+	if _, err := standardwebhooks.NewWebhook(keys.WebhookKeys[0]); err != nil {
+		t.Error(err)
+	}
+	if info, err := os.Stat(made.Path(ReadOnlyKeyFile)); err != nil || info.Mode().Perm() != 0o640 {
+		t.Errorf("the service's group cannot read the new file: %v, %v", info, err)
+	}
+	if _, err := AddMissing(t.TempDir()); err == nil {
+		t.Error("keys were added to an empty directory")
+	}
+}
+
+func TestReadOnlyKeysMayAllBeRevokedButNoneMayBeAFullKey(t *testing.T) {
+	made := generate(t)
+	for text, loads := range map[string]bool{"# nobody\r\n": true, made.APIKeys[0]: false} {
+		if err := os.WriteFile(made.Path(ReadOnlyKeyFile), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(made.Dir); (err == nil) != loads {
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const text = (/** @type {Tab} */ tab) => tab.page.evaluate(() => document.body.i
 
 test("what the pages say", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
-  const { api, api_key, nodes } = cluster.info;
+  const { api, api_key, read_only_key, nodes } = cluster.info;
   /** @type {(tab: Tab, key: string) => Promise<void>} */
   async function signIn(tab, key) {
     await tab.page.locator("#key").fill(key);
@@ -56,7 +56,7 @@ test("what the pages say", async (t) => {
   await t.test("a key with characters that no header can carry is just a wrong key", async () => {
     await signIn(operator, `“${api_key}”`);
     await operator.shows("not accepted");
-    await signIn(operator, api_key);
+    await signIn(operator, read_only_key); // all that follows needs no more
     await operator.shows(/From [\d:]+ to [\d:]+, this relay saw nothing/);
   });
 

@@ -1,0 +1,71 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+)
+
+const (
+	// answerWithin is the least that Standard Webhooks recommends.
+	answerWithin = 15 * time.Second
+	// maxAnswer is read so that the connection can be used again.
+	maxAnswer = 64 << 10
+)
+
+// outcome is what one try came to.
+type outcome struct {
+	err error // nil if it was delivered
+	// down says that the failure tells of the receiver, and not of this event.
+	down       bool
+	retryAfter time.Duration
+}
+
+func (s *Sender) post(ctx context.Context, id string, body []byte) outcome {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.config.URL, bytes.NewReader(body))
+	if err != nil {
+		return outcome{err: err}
+	}
+	now := s.config.Now()
+	signatures := make([]string, len(s.signers))
+	for i, signer := range s.signers {
+		if signatures[i], err = signer.Sign(id, now, body); err != nil {
+			return outcome{err: err}
+		}
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "Brightrelay")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+	// This lets net/http repeat the request at once if the receiver had closed an idle connection.
+	request.Header["Idempotency-Key"] = nil
+
+	answer, err := s.client.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return outcome{err: failure.Err, down: true} // the URL may hold a secret
+	}
+	defer answer.Body.Close()
+	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)
+	if answer.StatusCode/100 == 2 {
+		return outcome{}
+	}
+	failed := outcome{err: fmt.Errorf("the receiver answered %d", answer.StatusCode)}
+	switch answer.StatusCode {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		seconds, _ := strconv.ParseUint(answer.Header.Get("Retry-After"), 10, 16)
+		failed.down, failed.retryAfter = true, time.Duration(seconds)*time.Second
+	}
+	return failed
+}
