@@ -35,4 +35,5 @@ In virtual time, every event came through a day of each of five kinds of failure
 `BenchmarkRushOverTLS` offers 6,000 events a second for 10 s to one sender: a whole cluster's joins, as many leaves, and the lessons' starts and ends. Its receiver
 takes 50 ms, and shares the process and two cores.
 
-RESULTS
+In six runs on a busy machine, the 99th percentile from an event to its answer was 0.50, 0.61, 0.65, 0.69, 0.70 and 0.97 s. That includes opening up to 512 TLS connections
+in the first second. Both ends together took 150 µs of CPU an event.
