@@ -30,6 +30,10 @@ import (
 // leaveWait is how long Close waits for the relays to hear that the client left.
 const leaveWait = time.Second
 
+const longestJoinSleep = 20 * time.Second
+
+var errSlept = errors.New("join: the machine slept before any relay had answered")
+
 // Now reads the monotonic clock that this package's times are on.
 func Now() time.Duration { return udp.Now() }
 
@@ -148,6 +152,10 @@ func New(config Config, network Network) (*Client, error) {
 // from one goroutine at a time: by the time that it returns, after a Flow has
 // received, and when work is Pending. It is only for a client that New made.
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
+	// With no route to show, a woken client would replace a device that has joined meanwhile.
+	if c.now != 0 && now-c.now > longestJoinSleep && c.machine.Seen().Revision == 0 {
+		c.end(errSlept)
+	}
 	c.now = now
 	c.mail.Run()
 	if now >= c.ticked+tickEvery {

@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
@@ -57,36 +57,49 @@ func TestAYoungerClientCountsThoughItsSocketEndsBeforeItsMediaIsUp(t *testing.T)
 	expectReplaced(t, n, laptop, true)
 }
 
-func TestAClientStaysOutThoughNoRelayThatKnewItsAgeIsLeft(t *testing.T) {
+func TestAClientStaysOutThoughNoRelayThatKnewItIsLeft(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	same := []string{"--data-dir", t.TempDir(), "--peer-listen", freeAddress(t)}
 	n := s.start("first", same...)
-	tokens := makeRoom(t, n.api, "maths", "ann", "bob", "cy")
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob", "cy", "di")
 	laptops := map[string]protocol.Join{}
 	for member, token := range tokens {
-		laptops[member] = joinAs(token)
-		enter(t, n.url, laptops[member]).expectAlive()
+		laptop := joinAs(token)
+		enter(t, n.url, laptop).expectAlive()
+		laptop.Seen = firstRoute(t, n, laptop)
+		laptops[member] = laptop
 	}
 
-	n.stop() // for an hour, by the clients' ages
+	n.stop()
 	n = s.start("first", same...)
-	for _, token := range tokens {
-		phone := joinAs(token)
+	for _, member := range []string{"ann", "cy"} {
+		phone := joinAs(tokens[member])
 		phone.Age = 30 * time.Minute
 		comeAndLeave(t, n, phone)
 	}
 	n.awaitEmpty(t)
 	expectReplaced(t, n, anHourOld(laptops["ann"]), true)
+	expectReplaced(t, n, laptops["ann"], true) // a slow dial seems young
 
-	comeAndDrop(t, n, laptops["bob"]) // a slow dial gets in, and then it is the member's only device
+	comeAndDrop(t, n, laptops["bob"]) // it is the member's only device
 	n.awaitEmpty(t)
 	expectReplaced(t, n, anHourOld(laptops["bob"]), false)
 
-	t.Run("and the relay that saw the younger has gone too", func(t *testing.T) {
-		n.stop()
-		playOlderClientsReturn(t, s.start("first", same...), anHourOld(laptops["cy"]))
+	phone := joinAs(tokens["di"])
+	enter(t, n.url, phone).expectAlive()
+	eventually(t, "store a device that is still there", func(context.Context) error {
+		if device := n.backUp(t).Rooms[0].Devices["di"]; device.Client != "di/"+phone.Client {
+			return fmt.Errorf("it has %+v", device)
+		}
+		return nil
 	})
+
+	n.stop() // the relay that saw the later devices goes too
+	n = s.start("first", same...)
+	expectReplaced(t, n, anHourOld(laptops["cy"]), true)
+	expectReplaced(t, n, anHourOld(laptops["di"]), true)
+	expectReplaced(t, n, phone, false)
 }
 
 // A reloaded page has a new ID. If its clock is set forward, it says that it is older than the page before it.
@@ -116,22 +129,48 @@ func TestAClientIsNotReplacedByOneThatHadGoneBeforeItCame(t *testing.T) {
 	})
 }
 
-func TestAnOlderClientThatHadNeverGotInStaysOut(t *testing.T) {
+// Any route would raise its seen above the later device's, and let it in at its next dial.
+func TestAClientThatHadOnlyARouteStaysOutAndGetsNoOther(t *testing.T) {
 	t.Parallel()
-	n := newSite(t).start("first")
-	token := makeRoom(t, n.api, "maths", "ann")["ann"]
-	comeAndLeave(t, n, joinAs(token))
-	n.awaitEmpty(t)
-	playOlderClientsReturn(t, n, anHourOld(joinAs(token)))
+	s := newSite(t)
+	nodes := []*local{s.start("first")}
+	nodes = append(nodes, s.start("second"))
+	token := makeRoom(t, nodes[0].api, "maths", "ann")["ann"]
+	laptop := anHourOld(joinAs(token))
+	laptop.Standbys = true
+	laptop.Seen = firstRoute(t, nodes[0], laptop)
+	nodes[0].awaitEmpty(t)
+	if nodes[0].backUp(t).Rooms[0].Owner != "first" {
+		slices.Reverse(nodes)
+	}
+	comeAndLeave(t, nodes[0], joinAs(token))
+	nodes[0].awaitEmpty(t)
+	for _, n := range nodes {
+		eventually(t, "get a final answer", func(context.Context) error {
+			m := dial(t, n.url, laptop).next(protocol.TypeRoute)
+			if m.Error != nil && !m.Error.Final {
+				return m.Error
+			} else if m.Error == nil || m.Error.Code != protocol.CodeReplaced {
+				t.Errorf("the earlier client got %+v", m)
+			}
+			return nil
+		})
+	}
 }
 
-func playOlderClientsReturn(t *testing.T, n *local, older protocol.Join) {
-	answer := dialUntilAnswered(t, n, older)
-	knownbug.Expect(t, "replaced-device-returns", func(t testing.TB) {
-		if answer.Error == nil || answer.Error.Code != protocol.CodeReplaced {
-			t.Errorf("the older client got %+v", answer)
+// firstRoute dials, and gives up without an answer as soon as it has a route.
+func firstRoute(t *testing.T, n *local, join protocol.Join) (seen protocol.Seen) {
+	eventually(t, "get a route", func(context.Context) error {
+		s := dial(t, n.url, join)
+		defer s.conn.CloseNow() //nolint:errcheck // it may be closed already
+		m := s.next(protocol.TypeRoute)
+		if m.Error != nil {
+			return m.Error
 		}
+		seen = protocol.Seen{Epoch: m.Route.Epoch, Revision: m.Route.Revision}
+		return nil
 	})
+	return seen
 }
 
 func anHourOld(join protocol.Join) protocol.Join {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
@@ -27,6 +28,14 @@ type stored struct {
 	Ratio      float64 `json:"ratio"`
 	BurstBytes int     `json:"burst_bytes"`
 	MaxAgeMS   int64   `json:"max_age_ms"`
+	// Absent is only read. Earlier records list replaced clients there, the youngest first.
+	Absent []absent `json:"absent,omitempty"`
+}
+
+type absent struct {
+	Client   string `json:"client"`
+	AgeMS    int64  `json:"age_ms"`
+	Replaced bool   `json:"replaced"`
 }
 
 // lists are the record's objects within objects, undecoded.
@@ -49,7 +58,7 @@ type identified interface{ identity() string }
 
 // MarshalJSON gives the form kept in the store and in backups. It omits Revision.
 func (r Room) MarshalJSON() ([]byte, error) {
-	known := stored{Version, fields(r), r.Budget.Ratio, r.Budget.BurstBytes, r.Budget.MaxAge.Milliseconds()}
+	known := stored{Version, fields(r), r.Budget.Ratio, r.Budget.BurstBytes, r.Budget.MaxAge.Milliseconds(), nil}
 	if r.unknown == nil {
 		return json.Marshal(known)
 	}
@@ -77,6 +86,11 @@ func (r *Room) UnmarshalJSON(data []byte) error {
 	}
 	*r = Room(s.fields)
 	r.Budget = media.Budget{Ratio: s.Ratio, BurstBytes: s.BurstBytes, MaxAge: time.Duration(s.MaxAgeMS) * time.Millisecond}
+	for _, a := range slices.Backward(s.Absent) {
+		if member := memberOf(a.Client); a.Replaced {
+			r.setDevice(member, Device{Since: r.Devices[member].Since, Replaced: a.Client})
+		}
+	}
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (l *lesson) stepDown(reason *protocol.Error) {
 		if s.socket != nil {
 			s.socket.hangUp(nil, 0) // an error would end the connection
 		}
-		s.setSocket(nil)
+		s.socket = nil
 		s.active, s.served = false, true
 		s.negotiation = newNegotiation(s.negotiation.id)
 		s.paused, s.needs, s.sampled = nil, nil, media.PeerStats{}

@@ -30,6 +30,7 @@ func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
 	client := room.ClientKey(claims.Member, id)
 	h.with(claims.Room, func(l *lesson) {
 		if s := l.sessionOf(claims.Member); s != nil && s.client == client {
+			l.releaseDevice(s)
 			l.end(s, nil)
 		}
 	})

@@ -89,7 +89,7 @@ func (s *session) awaitAnswer(within time.Duration, latest time.Time) {
 func (s *session) dropSocket() {
 	s.lesson.hub.count("sockets_stalled")
 	s.socket.hangUp(nil, 0)
-	s.setSocket(nil)
+	s.socket = nil
 	s.socketless = time.Now()
 }
 

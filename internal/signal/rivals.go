@@ -27,7 +27,7 @@ func (l *lesson) settleRivals(s *session, k *socket) *protocol.Error {
 		switch {
 		case old != nil && old.client == s.client:
 			return nil
-		case l.wasReplaced(s, k.join.Age):
+		case l.device(s.claims.Member).Replaces(s.client, k.join.Seen.Revision):
 			return errReplaced
 		case old == nil:
 			return nil
@@ -44,6 +44,7 @@ func (l *lesson) settleRivals(s *session, k *socket) *protocol.Error {
 			switch asked := old.socket; {
 			case asked != nil && l.answers(asked):
 				confirmed = old
+				l.confirm(old)
 			case old.ended || old.socket != nil && old.socket != asked: // look again
 			case old.connected:
 				return errSilentRival // it may be the page from before a reload, and then it ends by itself

@@ -28,6 +28,15 @@ func Membership(record room.Room, claims token.Claims) (room.Member, *protocol.E
 	return member, nil
 }
 
+// Admissible says why a client may neither join nor be sent a route, if that is so.
+func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
+	_, refusal := Membership(record, claims)
+	if refusal == nil && record.IsReplaced(client, seen.Revision) {
+		return errReplaced
+	}
+	return refusal
+}
+
 func (l *lesson) sendRoster() { l.broadcast(l.rosterMessage()) }
 
 func (l *lesson) rosterMessage() protocol.Message {

@@ -28,7 +28,7 @@ func idleSession(t *testing.T) (*lesson, *session) {
 	}
 	t.Cleanup(func() { engine.Close() })
 	l := &lesson{announcing: true}
-	s := &session{lesson: l, socket: &socket{}, party: l.offers.Join(negotiate.Config{}), said: said{welcome: time.Now().Add(-time.Minute)}}
+	s := &session{lesson: l, confirmed: true, socket: &socket{}, party: l.offers.Join(negotiate.Config{}), said: said{welcome: time.Now().Add(-time.Minute)}}
 	s.media, _ = engine.OpenRoom(shard.RoomConfig{Standby: true}).OpenSession(shard.SessionConfig{})
 	return l, s
 }

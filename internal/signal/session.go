@@ -52,11 +52,10 @@ type session struct {
 	served       bool         // it has been, in an earlier epoch
 	spare        bool         // it is kept, and the room has not named this relay since
 	connected    bool
-	answered     bool // on an earlier socket
+	confirmed    bool // its client has answered
 	ended        bool
-	identity     string      // of its room
-	tenure       room.Tenure // in which it began
-	found        []string    // see room.Stay
+	identity     string // of its room
+	since        int64  // the revision at which it began
 	switched     uint64
 	search       search
 	doubt        doubt
@@ -99,7 +98,7 @@ func (s *session) lose(k *socket) {
 	switch {
 	case s.socket != k:
 	case s.mirrored:
-		s.setSocket(nil)
+		s.socket = nil
 		s.socketless = time.Now()
 	default:
 		s.lesson.end(s, nil)
@@ -112,6 +111,9 @@ func (s *session) handle(from *socket, m protocol.Message) {
 	defer l.mu.Unlock()
 	if (s.ended || s.socket != from) && m.Type != protocol.TypeLeave && m.Type != protocol.TypeSwitched {
 		return
+	}
+	if !s.confirmed {
+		l.confirm(s)
 	}
 	switch m.Type {
 	case protocol.TypeAnswer:
@@ -140,6 +142,7 @@ func (s *session) handle(from *socket, m protocol.Message) {
 		l.trustSocket(s, from)
 	case protocol.TypeLeave:
 		l.departed(s, room.EveryEpoch)
+		l.releaseDevice(s)
 		l.end(s, nil)
 	default: // from a newer client
 	}
@@ -154,6 +157,7 @@ func (s *session) onEvent(event shard.Event) {
 	switch event.Kind {
 	case shard.Connected:
 		s.connected = true
+		l.confirm(s)
 		delete(l.misfits, s.claims.Member)
 		delete(l.pathless, s.claims.Member)
 		s.endTurn()

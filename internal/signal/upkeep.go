@@ -55,7 +55,6 @@ func (l *lesson) forgetSince(old room.Room) {
 		clear(l.departures)
 		clear(l.complaints)
 	}
-	l.forgetStays()
 	if l.record.Tenure() != old.Tenure() {
 		for _, s := range l.sessions {
 			s.doubt, s.doubtForAll, s.clearness = doubt{}, doubt{}, clearness{} // they are evidence against another owner
@@ -65,7 +64,7 @@ func (l *lesson) forgetSince(old room.Room) {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)
 			delete(l.pathless, was.ID)
-			delete(l.lastStays, was.ID)
+			delete(l.devices, was.ID)
 		}
 	}
 }

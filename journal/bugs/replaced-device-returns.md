@@ -1,6 +1,6 @@
 # A device that was replaced while it had no link came back by itself
 
-**State:** Fixed, but for the cases under "Limits".
+**State:** fixed. The first fix, by ages, is described below. [The order of devices](../device-order.md) has replaced it, and closes its limits.
 
 **Found by:** a model-run outside test of the clients.
 

@@ -3,7 +3,7 @@ import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./rendering/people.js";
 import { SMALL } from "./devices/publisher.js";
-import { Relays } from "./connections/relays.js";
+import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
 import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
@@ -44,9 +44,6 @@ import { startWorker } from "./worker.js";
  * @property {LessonError} ended the lesson is over for you, and not because you left
  */
 /** @typedef {OwnEvents & PeopleEvents} LessonEvents */
-
-/** Long enough to fall back to TURN on a lossy link. */
-const JOIN_TIMEOUT_MS = 20_000;
 
 /**
  * One stay in a lesson. It reconnects by itself until you leave or the cluster refuses you.

@@ -149,6 +149,17 @@ test("each dial is older than the last, though the clock is set back, and counts
   assert.ok(ages[0] < ages[1] && ages[1] < 10_000 && ages[2] > 3_600_000, String(ages));
 });
 
+test("a device that sleeps through its join does not dial when it wakes", async (t) => {
+  let ofDay = 1e12;
+  t.mock.method(Date, "now", () => ofDay);
+  const world = new World(t);
+  const dials = world.sockets.length;
+  ofDay += 3_600_000;
+  world.socket("a").dispatchEvent(new Event("close"));
+  await world.tick(20);
+  assert.deepEqual([world.sockets.length, world.refusals[0]], [dials, "unreachable"]);
+});
+
 test("each dial names the highest route so far", async (t) => {
   const world = await joined(t);
   await world.socket("a").say({ ...ROUTE, route: { ...ROUTE.route, revision: 7 } }, ROUTE);

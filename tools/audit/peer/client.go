@@ -4,6 +4,7 @@ package peer
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,7 @@ type Client struct {
 	standing atomic.Pointer[Standing]
 
 	route    route
+	seen     route // The highest that a relay has sent.
 	sessions map[string]*session
 	retryAt  map[string]time.Time
 	refused  time.Time
@@ -150,6 +152,9 @@ func (c *Client) note(e event) bool {
 	s.opened, s.lastMessage = true, now
 	switch e.Type {
 	case "route":
+		if e.Route.above(c.seen) {
+			c.seen = e.Route
+		}
 		seen := record.Route{At: now, Since: c.Since, Room: c.Room, Owner: e.Route.Owner.ID, Epoch: e.Route.Epoch}
 		c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
 	case "welcome":
@@ -226,6 +231,9 @@ func (c *Client) dialNext(skip func(url string) bool, open func(url string)) {
 func (c *Client) dial(url, query string) *session {
 	if url == "" || c.sessions[url] != nil || time.Now().Before(c.retryAt[url]) {
 		return nil
+	}
+	if c.seen.Epoch > 0 {
+		query += fmt.Sprintf("&seen=%d.%d", c.seen.Epoch, c.seen.Revision)
 	}
 	c.trace("dial", url+"?"+query)
 	s := &session{url: url, query: query, outbox: make(chan message, 256), dialled: time.Now()}

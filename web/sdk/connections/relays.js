@@ -21,6 +21,8 @@ const TICK_MS = 100;
 const READ_STANDBYS_EVERY_MS = 250;
 /** A swamped device needs seconds to answer an offer. One that takes longer than this is stuck. */
 const LONGEST_ANSWER_MS = 10_000;
+/** Long enough to fall back to TURN on a lossy link. */
+export const JOIN_TIMEOUT_MS = 20_000;
 
 /**
  * @typedef {object} RelayHooks
@@ -240,6 +242,10 @@ export class Relays {
   #dial({ url, connection, unreached }) {
     const [age, keeps] = [String(this.#age.ms), this.#keeps ? "1" : ""];
     const { seen } = this.#machine;
+    // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
+    if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
+      return this.#hooks.refused({ code: "unreachable", message: `could not join: ${this.lastFailure ?? "no answer"}` });
+    }
     const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
