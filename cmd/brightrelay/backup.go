@@ -54,7 +54,6 @@ func (c *backupCommand) Run() error {
 			"a removed member or a deleted room may be back",
 			c.File, found.Unreadable, path)
 	}
-	api.StampOrigin(found.Rooms, found.Origin)
 	backup := backupFile[room.Room]{Version: backupVersion, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
 	if len(found.Marks) > 0 {
 		backup.Mark = found.Marks[len(found.Marks)-1]
@@ -79,9 +78,6 @@ func (c *backupCommand) read() (api.BackupPage, error) {
 	var all api.BackupPage
 	for next, more := "", true; more; more = next != "" {
 		page, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.BackupPage, error) {
-			if next == "" {
-				return client.MarkedBackup(ctx)
-			}
 			return client.Backup(ctx, next)
 		})
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 )
@@ -48,35 +47,24 @@ func (r relaysUndrain) Run(parent *relaysCommand) error {
 	}, r.Relay+" takes rooms")
 }
 
-type relaysForget struct{ relayArg }
+type relaysForget struct {
+	relayArg
+	Started string `placeholder:"TIME" help:"The process that has ended, as a pending change or the list of relays names it. It is needed if a room waits for the relay."`
+}
 
-// promptList is longer than a list waits for dead relays, and hardly enough for one to start, take a lesson and fall silent.
-const promptList = time.Second
-
-// Run makes one try. The operator's word is about the process that has ended by now, and a repeat could meet the next.
+// Run makes one try, since the repeat of one that has succeeded would say that there is no such relay.
 func (r relaysForget) Run(parent *relaysCommand) error {
 	parent.Admin.Wait = 0
-	err := order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
-		asked := time.Now()
-		relays, err := c.Relays(ctx)
-		if err != nil {
-			return err
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		if r.Started == "" {
+			return c.ForgetRelay(ctx, r.Relay)
 		}
-		// A late list may show the next process. A call that names none leaves the node to refuse a young one.
-		i := slices.IndexFunc(relays, func(listed api.Relay) bool { return listed.Name == r.Relay })
-		if i >= 0 && time.Since(asked) < promptList {
-			return c.ForgetProcess(ctx, relays[i])
-		}
-		return c.ForgetRelay(ctx, r.Relay)
+		return c.ForgetProcess(ctx, r.Relay, r.Started)
 	}, r.Relay+" is forgotten")
-	if code := api.CodeOf(err); code == api.CodeUnavailable || code == api.CodeBusy {
-		return fmt.Errorf("%w; make sure that %s is still off, and run this again", err, r.Relay)
-	}
-	return err
 }
 
 func printRelays(w io.Writer, list api.RelayList) {
-	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tRESERVED\tURL")
+	fmt.Fprintln(w, "RELAY\tSTATE\tZONE\tROOMS\tSTANDBY\tPEOPLE\tSTREAMS\tRESERVED\tURL\tSTARTED")
 	for _, r := range list.Relays {
 		state, isOut := "up", slices.Contains(list.StoreMembersOut, r.Name)
 		switch {
@@ -95,12 +83,12 @@ func printRelays(w io.Writer, list api.RelayList) {
 		if r.StoreLeader {
 			state += ", store leader"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%d/%d\t%s\n",
-			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%d/%d\t%s\t%s\n",
+			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL, api.ProcessName(r.Started))
 	}
 	for _, name := range list.StoreMembersOut {
 		if !slices.ContainsFunc(list.Relays, func(r api.Relay) bool { return r.Name == name }) {
-			fmt.Fprintf(w, "%s\tmissing store member\t-\t-\t-\t-\t-\t-\t-\n", name)
+			fmt.Fprintf(w, "%s\tmissing store member\t-\t-\t-\t-\t-\t-\t-\t-\n", name)
 		}
 	}
 	for _, r := range list.Relays {
@@ -113,6 +101,9 @@ func printRelays(w io.Writer, list api.RelayList) {
 	}
 	if list.StoreMajorityZone != "" {
 		fmt.Fprintf(w, "zone %s holds most of the store's members, so no lesson would fail over if it were lost\n", list.StoreMajorityZone)
+	}
+	for _, wait := range list.Waits {
+		fmt.Fprintf(w, "every change is pending since a restore: %s\n", api.ForgetAdvice(wait, ""))
 	}
 	if list.Stale {
 		fmt.Fprintln(w, "the store has not confirmed this list, so it may be out of date: ask another node")

@@ -25,24 +25,26 @@ const smallPageRooms = 50
 type restoreCommand struct {
 	Admin admin  `embed:""`
 	File  string `arg:"" type:"existingfile" help:"A file that the backup command wrote."`
+
+	EarlierNodesStopped bool `help:"Confirm that every node of the backup's cluster is stopped, or is now in this one. Until that is confirmed, a restore from another store leaves all changes pending."`
 }
 
 func (c *restoreCommand) Run() error {
-	sound, unreadable, err := readBackup(c.File)
+	saved, unreadable, err := readBackup(c.File)
 	if err != nil {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
-	unconfirmed, err := c.giveOrigin(sound.Origin)
-	if err != nil {
-		return c.Admin.report(fmt.Errorf("stopped after 0 rooms, and safe to run again: %w", err))
-	}
 	var total api.RestoreResult
+	var unconfirmed []pendingPage
 	run := rand.Text()
-	for done, size := 0, api.MaxRestoreRooms; done < len(sound.Rooms); {
-		rooms := sound.Rooms[done:min(done+size, len(sound.Rooms))]
-		api.StampOrigin(rooms, sound.Origin) // the file's own may have been edited
-		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
-		page := api.BackupPage{Rooms: rooms, Run: fmt.Sprint(run, done/api.MaxRestoreRooms), NoWait: len(unconfirmed) > 0}
+	for done, size, more := 0, api.MaxRestoreRooms, true; more; {
+		rooms := saved.Rooms[done:min(done+size, len(saved.Rooms))]
+		page := api.BackupPage{
+			Rooms: rooms, Origin: saved.Origin, Marks: saved.Marks, EarlierNodesStopped: c.EarlierNodesStopped,
+			Run: fmt.Sprint(run, done/api.MaxRestoreRooms),
+			// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
+			NoWait: len(unconfirmed) > 0,
+		}
 		result, pending, err := c.storePage(page)
 		if api.CodeOf(err) == api.CodeUnavailable && len(rooms) > smallPageRooms {
 			size = smallPageRooms
@@ -52,6 +54,7 @@ func (c *restoreCommand) Run() error {
 			return c.Admin.report(fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err))
 		}
 		done += len(rooms)
+		more = done < len(saved.Rooms)
 		unconfirmed = append(unconfirmed, pending...)
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
 		total.Unreadable = append(total.Unreadable, result.Unreadable...)
@@ -70,19 +73,6 @@ func (c *restoreCommand) Run() error {
 type pendingPage struct {
 	api.BackupPage
 	relays []string
-}
-
-// giveOrigin makes changes wait for the backup's relays.
-func (c *restoreCommand) giveOrigin(origin *store.Origin) ([]pendingPage, error) {
-	if origin == nil {
-		return nil, nil
-	}
-	_, pending, err := c.storePage(api.BackupPage{Rooms: []room.Room{}, Origin: origin})
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "origin" {
-		fmt.Fprintln(os.Stderr, "this node is of an earlier release, and will not wait for the backup's relays: make sure that none still runs on the earlier store")
-		return nil, nil
-	}
-	return pending, err
 }
 
 // storePage returns once a page is stored, though relays may have yet to confirm it.
@@ -126,31 +116,31 @@ func (c *restoreCommand) confirm(pages []pendingPage) error {
 }
 
 // readBackup returns the rooms that can be restored, and says why each other cannot.
-func readBackup(path string) (sound store.Backup, unreadable, err error) {
+func readBackup(path string) (saved api.BackupPage, unreadable, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return sound, nil, err
+		return saved, nil, err
 	}
 	if data, err = textfile.UTF8(data); err != nil {
-		return sound, nil, err
+		return saved, nil, err
 	}
 	if !utf8.Valid(data) { // the decoder would silently replace the bytes
-		return sound, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
+		return saved, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
 	}
 	var backup backupFile[json.RawMessage]
 	if err := json.Unmarshal(data, &backup); err != nil {
-		return sound, nil, err
+		return saved, nil, err
 	}
 	if backup.Version != backupVersion {
-		return sound, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
+		return saved, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, backupVersion)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
 		if fieldsOf(data)["rooms"] == nil {
-			return sound, nil, errors.New(`it has no "rooms"`)
+			return saved, nil, errors.New(`it has no "rooms"`)
 		}
 	}
-	if sound.Origin = backup.Origin; sound.Origin != nil {
-		sound.Origin.Mark = backup.Mark
+	if saved.Rooms = []room.Room{}; backup.Mark != "" {
+		saved.Marks = []string{backup.Mark}
 	}
 	var problems []error
 	firsts := map[string]json.RawMessage{}
@@ -170,10 +160,11 @@ func readBackup(path string) (sound store.Backup, unreadable, err error) {
 			_ = json.Unmarshal(record, &named) // its place in the file will do
 			problems = append(problems, fmt.Errorf("room %d of the backup, %q, was not restored: %w", i+1, named.ID, err))
 		} else {
-			sound.Rooms, firsts[r.ID] = append(sound.Rooms, r), record
+			saved.Rooms, firsts[r.ID] = append(saved.Rooms, r), record
 		}
 	}
-	return sound, errors.Join(problems...), nil
+	saved.Origin = cmp.Or(backup.Origin, store.OriginOfRooms(saved.Rooms))
+	return saved, errors.Join(problems...), nil
 }
 
 // jsonFields are those of an object, as the file spells them.

@@ -170,7 +170,7 @@ func TestARestoreGoesOnInSmallPagesIfTheStoreIsTooSlowForLargeOnes(t *testing.T)
 					t.Errorf("%s came in two runs", saved.ID)
 				}
 			}
-			if page.Origin == nil && page.Rooms[0].Origin() == nil {
+			if page.Origin == nil {
 				t.Errorf("the page from %s has no origin", page.Rooms[0].ID)
 			}
 			if len(page.Rooms) > takes {

@@ -2,10 +2,13 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,8 +50,7 @@ func (s *server) backup(r *http.Request) (any, error) {
 		page.Next = s.instant(found.Revision) + "/" + found.Rooms[len(found.Rooms)-1].ID
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
-	StampOrigin(page.Rooms, page.Origin)
-	if err == nil && revision == 0 && r.URL.Query().Get("mark") == "true" {
+	if err == nil && revision == 0 && r.URL.Query().Get("mark") != "false" {
 		page.Marks, _ = s.Store.MarkBackup(r.Context()) // a store that takes no writes needs its backup most
 	}
 	return page, err
@@ -76,29 +78,15 @@ func (s *server) restore(r *http.Request) (any, error) {
 			ids, saved[record.ID] = append(ids, record.ID), record
 		}
 	}
-	origins, err := page.origins()
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	for _, origin := range origins { // first, so that no change to a restored room misses it
-		origin.Mark = r.URL.Query().Get("mark")
-		if err := s.Store.AwaitRelaysOf(ctx, origin); err != nil {
-			return nil, err
-		}
+	if err := s.beginRestore(ctx, page, r.URL.Query()); err != nil { // first, so that no change to a restored room misses the wait
+		return nil, err
 	}
 	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
 	epoch, err := s.Store.NextEpoch(ctx, uint64(s.Clock.Now().UnixMilli()))
 	if err != nil {
 		return nil, err
-	}
-	relays, err := s.Store.Relays(ctx)
-	if err != nil {
-		return nil, err
-	}
-	registered := func(name string) bool {
-		return slices.ContainsFunc(relays, func(entry store.Relay) bool { return entry.Name == name })
 	}
 	run, stored := r.URL.Query().Get("run"), r.URL.Query().Get("stored") == "true"
 	c := callOf(r)
@@ -117,7 +105,6 @@ func (s *server) restore(r *http.Request) (any, error) {
 				return err
 			}
 			record.Restore(saved[record.ID], now, epoch)
-			record.AwaitCarriers(saved[record.ID], registered)
 			record.Calls.Note(ofRun, now)
 		}
 		record.Calls.Note(c.noted(now), now)
@@ -139,37 +126,67 @@ func (s *server) restore(r *http.Request) (any, error) {
 			written = append(written, outcome.Room)
 		}
 	}
-	if err := s.dropForgotten(ctx, origins, written, func(id string) bool { return !kept[id] }); err != nil {
-		return nil, err
-	}
-	if pending := s.awaitRestored(r, written, len(origins) > 0); pending != nil {
+	if pending := s.awaitRestored(r, written); pending != nil {
 		pending.Stored = &result
 		return nil, pending
 	}
 	return result, nil
 }
 
+// mark is the backup's own, if this page has it.
+func (page BackupPage) mark() string {
+	if len(page.Marks) == 0 {
+		return ""
+	}
+	return page.Marks[len(page.Marks)-1]
+}
+
+// beginRestore makes every change wait for the relays of the backup's store, unless that is this store or they are stopped.
+func (s *server) beginRestore(ctx context.Context, page BackupPage, query url.Values) error {
+	origin := cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms))
+	wait, err := s.Store.BeginRestore(ctx, *origin, cmp.Or(query.Get("mark"), page.mark()))
+	if err != nil || wait == "" || query.Get("earlier_nodes_stopped") != "true" {
+		return err
+	}
+	if err := s.Cluster.Forget(ctx, wait, nil); CodeOf(err) != CodeNotFound { // another page may have ended it
+		return err
+	}
+	return nil
+}
+
 // awaitRestored returns nil once a page is in force. If it is not to wait, it names the relays that a wait would be likely to end on.
-func (s *server) awaitRestored(r *http.Request, rooms []room.Room, hasOrigin bool) *Error {
+func (s *server) awaitRestored(r *http.Request, rooms []room.Room) *Error {
 	if r.URL.Query().Get("wait") == "false" {
-		var carriers []string
-		for _, record := range rooms {
-			carriers = append(carriers, record.Carriers()...)
-		}
-		if hasOrigin {
-			leftOut, _, _ := s.Store.LeftOut(r.Context()) // the rooms are stored, so the answer is pending in any case
-			carriers = append(carriers, leftOut...)
-		}
-		return JoinPending(Pending(silentOf(r.Context(), s.Cluster, carriers)...))
+		return s.likelyPending(r.Context(), rooms)
 	}
 	var applying sync.WaitGroup
 	waits := make([]error, len(rooms)+1)
 	for i, record := range rooms {
 		applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), record) })
 	}
-	if hasOrigin {
-		waits[len(rooms)] = s.awaitLeftOut(r.Context())
-	}
+	waits[len(rooms)] = s.awaitEarlierStores(r.Context())
 	applying.Wait()
 	return JoinPending(waits...)
+}
+
+// likelyPending ignores failures, as the rooms are stored and the answer is pending in any case.
+func (s *server) likelyPending(ctx context.Context, rooms []room.Room) *Error {
+	started := map[string]string{}
+	for _, record := range rooms {
+		for _, name := range record.Carriers() {
+			started[name] = noProcess
+		}
+	}
+	if len(started) > 0 {
+		relays, _ := s.Cluster.Relays(ctx)
+		for _, relay := range relays {
+			if relay.Alive {
+				delete(started, relay.Name)
+			} else if started[relay.Name] != "" {
+				started[relay.Name] = ProcessName(relay.Started)
+			}
+		}
+	}
+	waits, _ := s.Store.Waits(ctx)
+	return PendingOn(append(slices.Sorted(maps.Keys(started)), namesOf(waits)...), started)
 }

@@ -127,30 +127,19 @@ func (c *Client) Drain(ctx context.Context, relay string, drain bool) error {
 	return c.do(ctx, method, relayPath(relay)+"/drain", nil, nil)
 }
 
-// ForgetRelay takes a relay that is gone for good off the list.
+// ForgetRelay takes a stopped relay that no room waits for off the list, or ends a restore's wait.
 func (c *Client) ForgetRelay(ctx context.Context, relay string) error {
 	return c.do(ctx, http.MethodDelete, relayPath(relay), nil, nil)
 }
 
-// ForgetProcess is ForgetRelay, unless the relay has had a later process than the one that RelayList gave.
-func (c *Client) ForgetProcess(ctx context.Context, relay Relay) error {
-	if !relay.Started.IsZero() {
-		err := c.do(ctx, http.MethodDelete, relayPath(relay.Name)+"?started="+url.QueryEscape(relay.Started.Format(time.RFC3339Nano)), nil, nil)
-		if CodeOf(err) != CodeInvalid { // as it is at a node of 1fc6ab4 or earlier, behind the same URL
-			return err
-		}
-	}
-	return c.ForgetRelay(ctx, relay.Name)
+// ForgetProcess ends every wait for a relay, if its latest process is still the one with that ProcessName.
+func (c *Client) ForgetProcess(ctx context.Context, relay, process string) error {
+	return c.do(ctx, http.MethodDelete, relayPath(relay)+"?started="+url.QueryEscape(process), nil, nil)
 }
 
 // Backup returns the first page of a backup, or the one after a page's Next.
 func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
-	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?after="+url.QueryEscape(next), nil)
-}
-
-// MarkedBackup is the first page of a Backup, with Marks if the node can give them.
-func (c *Client) MarkedBackup(ctx context.Context) (BackupPage, error) {
-	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?mark=true", nil)
+	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?mark=true&after="+url.QueryEscape(next), nil)
 }
 
 // Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
@@ -162,8 +151,11 @@ func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, e
 	if page.NoWait {
 		query.Set("wait", "false")
 	}
-	if page.Origin != nil && page.Origin.Mark != "" {
-		query.Set("mark", page.Origin.Mark)
+	if page.EarlierNodesStopped {
+		query.Set("earlier_nodes_stopped", "true")
+	}
+	if mark := page.mark(); mark != "" {
+		query.Set("mark", mark)
 	}
 	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?"+query.Encode(), page)
 }

@@ -44,7 +44,9 @@ func TestANameThatIsNotUTF8IsRefused(t *testing.T) {
 func TestARestoreCountsTheRoomsOfATryWhoseAnswerWasLost(t *testing.T) {
 	r := newRig(t)
 	r.lesson("kept")
-	page := BackupPage{Rooms: []room.Room{room.New("kept", time.Now()), room.New("missing", time.Now())}}
+	page, err := r.Backup(t.Context(), "")
+	must(t, err)
+	page.Rooms = append(page.Rooms, room.New("missing", time.Now()))
 	for _, try := range []struct {
 		run      string
 		restored int

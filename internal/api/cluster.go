@@ -20,14 +20,12 @@ type Cluster interface {
 	ZoneWithTheStore() string
 	// Relays lists every relay with its load.
 	Relays(ctx context.Context) ([]Relay, error)
-	// MayHaveNamesake reports whether an earlier store's relay may still run at a URL, though a relay of this cluster has its name.
-	MayHaveNamesake(ctx context.Context, relay, url string) bool
 	// Drain starts or ends the draining of a relay, or returns ErrNoRelay.
 	// Admit edits the relay's recent calls, and its error abandons the change.
 	Drain(ctx context.Context, relay string, drain bool, admit func(*room.Calls) error) error
-	// Forget declares a relay gone for good, or returns ErrNoRelay or RelayAlive.
-	// Started names the process that is meant, unless it is zero.
-	Forget(ctx context.Context, relay string, started time.Time) error
+	// Forget declares a relay's process, or all that a store.Wait stands for, gone for good.
+	// Unless started names the process, it drops only a relay that no room waits for.
+	Forget(ctx context.Context, relay string, started *time.Time) error
 	// Stats asks the room's owner for its people's samples. Only the ID of each
 	// Member need be set, and people who never joined may be left out.
 	Stats(ctx context.Context, r room.Room) ([]PersonStats, error)

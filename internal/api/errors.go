@@ -2,10 +2,7 @@ package api
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -23,6 +20,7 @@ const (
 	CodeMethod       Code = "method_not_allowed"
 	CodeRoomFull     Code = "room_full"
 	CodeRelayAlive   Code = "relay_alive"
+	CodeRelayAwaited Code = "relay_awaited"
 	CodeTooLarge     Code = "too_large"
 	CodeInternal     Code = "internal"
 	CodeBusy         Code = "busy"
@@ -39,6 +37,7 @@ var statusOf = map[Code]int{
 	CodeMethod:       http.StatusMethodNotAllowed,
 	CodeRoomFull:     http.StatusConflict,
 	CodeRelayAlive:   http.StatusConflict,
+	CodeRelayAwaited: http.StatusConflict,
 	CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	CodeInternal:     http.StatusInternalServerError,
 	CodeBusy:         http.StatusTooManyRequests,
@@ -55,6 +54,8 @@ type Error struct {
 	Stored *RestoreResult `json:"stored,omitempty"`
 	// Relays are those that a pending change waits for.
 	Relays []string `json:"relays,omitempty"`
+	// Started has the ProcessName of those relays, which a forget must give.
+	Started map[string]string `json:"started,omitempty"`
 }
 
 func (e *Error) Error() string {
@@ -62,52 +63,6 @@ func (e *Error) Error() string {
 		return e.Field + ": " + e.Message
 	}
 	return e.Message
-}
-
-// ErrNoRelay is for a Cluster to return.
-var ErrNoRelay = &Error{Code: CodeNotFound, Message: "no such relay"}
-
-// RelayAlive refuses to forget a relay, and gives the sign of life.
-func RelayAlive(sign string) *Error {
-	return &Error{Code: CodeRelayAlive, Message: "the relay is running, since " + sign + "; stop it first"}
-}
-
-// Pending is the answer to a change that these relays have yet to confirm.
-func Pending(relays ...string) *Error {
-	return waitingFor(relays, CodePending, "the change is stored, but a relay that may carry the room has not applied it yet; repeat the call")
-}
-
-// mayBeCarried is the answer to a change of a missing room, while these relays of an earlier store are not back.
-func mayBeCarried(relays []string) *Error {
-	return waitingFor(relays, CodeUnavailable, "this store has no such room, but a relay of the earlier store may carry it; repeat the call")
-}
-
-func waitingFor(relays []string, code Code, why string) *Error {
-	sentences := []string{why}
-	for _, relay := range relays {
-		if relay == store.UnknownRelays {
-			sentences = append(sentences, "A record that named relays of an earlier store could not be read: "+
-				"once you are sure that no relay runs on an earlier store, run `brightrelay relays forget "+relay+"`")
-			continue
-		}
-		sentences = append(sentences, fmt.Sprintf("It waits for %[1]s: if that machine is off for good, run `brightrelay relays forget %[1]s`", relay))
-	}
-	return &Error{Code: code, Message: strings.Join(sentences, ". "), Relays: relays}
-}
-
-// JoinPending makes one of the errors that are pending, which names all their relays. It is nil if none is.
-func JoinPending(errs ...error) *Error {
-	var relays []string
-	found := false
-	for _, err := range errs {
-		if e, ok := errors.AsType[*Error](err); ok && e.Code == CodePending {
-			relays, found = append(relays, e.Relays...), true
-		}
-	}
-	if !found {
-		return nil
-	}
-	return Pending(slices.Compact(slices.Sorted(slices.Values(relays)))...)
 }
 
 // CodeOf returns the code of an API error, or "" for any other, such as a network error.

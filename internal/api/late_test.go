@@ -122,7 +122,7 @@ func (r *rig) skewClock() *atomic.Int64 {
 func TestARestoreAfterAFastClockIsCorrectedGivesAHigherEpoch(t *testing.T) {
 	r := newRig(t)
 	skew := r.skewClock()
-	backup := BackupPage{Rooms: []room.Room{room.New("a", time.Now())}}
+	backup := r.ownBackupOf(room.New("a", time.Now()))
 	var last uint64
 	for _, fast := range []time.Duration{4500 * time.Millisecond, 0, -time.Hour, 0} {
 		skew.Store(int64(fast))

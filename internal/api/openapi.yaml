@@ -122,12 +122,12 @@ paths:
     parameters: [{$ref: "#/components/parameters/relay"}]
     delete:
       operationId: forgetRelay
-      summary: Declare a stopped relay gone for good
+      summary: Declare a stopped relay gone for good, or end the wait of a restore
       parameters:
         - name: started
           in: query
-          description: The process that is meant, as the list of relays gives it. Without this, the first forget of a relay that started again in the last five minutes is refused.
-          schema: {type: string, format: date-time}
+          description: The process that has ended, as a pending answer or the list of relays gives it. Without this, a relay that a room waits for is refused as `relay_awaited`.
+          schema: {type: string}
       responses:
         "204": {description: No change waits for the relay any more.}
         default: {$ref: "#/components/responses/Error"}
@@ -152,7 +152,7 @@ paths:
       description: Ask for the last page within 3 minutes of the first.
       parameters:
         - {$ref: "#/components/parameters/after"}
-        - {name: mark, in: query, description: "For the first page, which then has `marks` unless the store takes no writes.", schema: {type: boolean}}
+        - {name: mark, in: query, description: "The first page leaves a mark in the store and has `marks`, unless this is false or the store takes no writes.", schema: {type: boolean, default: true}}
       responses:
         "200":
           description: A page.
@@ -162,11 +162,12 @@ paths:
     post:
       operationId: restore
       summary: Add those of up to 500 saved rooms that do not exist
-      description: A restored room has a higher epoch, and its earlier tokens are void. It is pending while a relay may still carry an earlier room of that ID.
+      description: A restored room has a higher epoch, and its earlier tokens are void. It is pending while a relay may still carry an earlier room of that ID. Unless the store has the backup's mark, every change is pending until the operator confirms that the earlier nodes are stopped. Send the pages in order.
       parameters:
         - {name: run, in: query, description: Any text that is new for each restore. A repeat with the same text counts what an earlier try stored as restored., schema: {type: string}}
         - {name: stored, in: query, description: For the repeat of a pending restore. It then only waits and adds no room., schema: {type: boolean}}
-        - {name: mark, in: query, description: The last of the backup's `marks`. Give it with the first page. A store that lacks it waits for the backup's relays., schema: {type: string}}
+        - {name: mark, in: query, description: "The last of the backup's `marks`, for a first page that is sent without them.", schema: {type: string}}
+        - {name: earlier_nodes_stopped, in: query, description: "Confirms that every node of the backup's cluster is stopped, or is now in this one.", schema: {type: boolean}}
         - {name: wait, in: query, description: With false the answer is pending as soon as the rooms are stored., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}
@@ -288,6 +289,7 @@ components:
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         stale: {type: boolean, description: "True if the store has not confirmed the list, which is then the last that this node knew. Absent otherwise."}
         store_majority_zone: {type: string, description: "A zone that holds most of the store's members, in a cluster of several zones. Absent otherwise."}
+        waits: {type: array, items: {type: string}, description: The waits of restores. Each holds up every change until it is forgotten. Absent if there are none.}
         store_members_out:
           description: The store's members that are not in its quorum, forgotten ones too. Absent if there are none.
           type: array
@@ -347,14 +349,14 @@ components:
         marks: {type: array, items: {type: string}, description: "The last is this backup's. An earlier backup whose mark is not here may have what this one lacks, so keep it."}
         origin:
           type: object
-          description: The store that was backed up. Once another store is given this, all its changes are pending until each of these relays has joined its cluster or is forgotten. Some of the rooms carry a copy, which counts for a page that has none.
+          description: The store that was backed up. It tells a restore which pages are of one backup.
           additionalProperties: false
           required: [store, relays]
           properties:
             store: {type: string}
             revision: {type: integer}
             relays: {type: array, items: {$ref: "#/components/schemas/ID"}}
-            urls: {type: object, additionalProperties: {type: string}, description: By relay. One that still answers there cannot be forgotten.}
+            urls: {type: object, additionalProperties: {type: string}, description: By relay. A restore's wait cannot be ended while one still answers there.}
     RestoreResult:
       type: object
       additionalProperties: false
@@ -370,11 +372,12 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, too_large,
+          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, relay_awaited, too_large,
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}
         relays: {type: array, items: {type: string}, description: The relays that a pending change waits for.}
+        started: {type: object, additionalProperties: {type: string}, description: "The process of each of those relays, which a forget must name."}
         stored:
           description: What a pending restore has done. Its repeat counts those rooms as kept.
           allOf: [{$ref: "#/components/schemas/RestoreResult"}]

@@ -255,7 +255,7 @@ func TestAProxysLateCopyOfARestoreBringsBackNoDeletedRoom(t *testing.T) {
 	r := newRig(t)
 	node := r.listen()
 	node.Start()
-	body, err := json.Marshal(BackupPage{Rooms: []room.Room{room.New("a", time.Now())}})
+	body, err := json.Marshal(r.ownBackupOf(room.New("a", time.Now())))
 	must(t, err)
 	first, second := r.dial(node), r.dial(node)
 	time.Sleep(5 * kernelTick)

@@ -11,15 +11,15 @@ import (
 const (
 	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
 	applyTimeout = 3 * time.Second
-	// leftOutPause is between a pending change's looks at who is left out.
-	leftOutPause = 250 * time.Millisecond
+	// waitsPause is between a pending change's looks at the waits of restores.
+	waitsPause = 250 * time.Millisecond
 )
 
 // awaitApplied returns nil once no relay can serve the room by an older record, and otherwise Pending.
 func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
-	leftOut := make(chan error, 1)
-	go func() { leftOut <- s.awaitLeftOut(ctx) }()
-	if pending := JoinPending(s.awaitRoomsRelays(ctx, record), <-leftOut); pending != nil {
+	earlier := make(chan error, 1)
+	go func() { earlier <- s.awaitEarlierStores(ctx) }()
+	if pending := JoinPending(s.awaitRoomsRelays(ctx, record), <-earlier); pending != nil {
 		return pending
 	}
 	return nil
@@ -39,18 +39,18 @@ func (s *server) awaitRoomsRelays(ctx context.Context, record room.Room) error {
 	return nil
 }
 
-// awaitLeftOut waits for the relays of an earlier store, which may carry any room.
-func (s *server) awaitLeftOut(ctx context.Context) error {
+// awaitEarlierStores waits for the relays of an earlier store, which may carry any room.
+func (s *server) awaitEarlierStores(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
 	var awaited []string
 	for {
-		if relays, err := LeftOut(ctx, s.Store, s.Cluster); err == nil && len(relays) == 0 {
+		if waits, err := s.Store.Waits(ctx); err == nil && len(waits) == 0 {
 			return nil
 		} else if err == nil {
-			awaited = relays
+			awaited = namesOf(waits)
 		}
-		if !wait.Sleep(ctx, leftOutPause) {
+		if !wait.Sleep(ctx, waitsPause) {
 			return Pending(awaited...)
 		}
 	}

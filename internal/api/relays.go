@@ -10,13 +10,24 @@ import (
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
+// listWaitsWithin keeps the list prompt if the store stops answering.
+const listWaitsWithin = time.Second
+
 func (s *server) listRelays(r *http.Request) (any, error) {
 	leader, out := make(chan string, 1), make(chan []string, 1)
 	go func() { out <- s.Store.MembersOut(r.Context()) }()
 	go func() { leader <- s.Store.Leader(r.Context()) }()
 	isCurrent := s.Cluster.KnowsRegistry(r.Context())
+	var waits []store.Wait
+	if isCurrent {
+		ctx, cancel := context.WithTimeout(r.Context(), listWaitsWithin)
+		defer cancel()
+		var err error
+		waits, err = s.Store.Waits(ctx)
+		isCurrent = err == nil
+	}
 	relays, err := s.Cluster.Relays(r.Context())
-	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out, Stale: !isCurrent}, <-leader
+	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out, Waits: namesOf(waits), Stale: !isCurrent}, <-leader
 	list.StoreMajorityZone = s.Cluster.ZoneWithTheStore()
 	for i := range list.Relays {
 		list.Relays[i].StoreLeader = list.Relays[i].Name == name
@@ -39,9 +50,12 @@ func (s *server) drain(r *http.Request) (any, error) {
 }
 
 func (s *server) forgetRelay(r *http.Request) (any, error) {
-	var started time.Time
-	if query := r.URL.Query(); query.Has("started") && started.UnmarshalText([]byte(query.Get("started"))) != nil {
-		return nil, invalid("started", "must be the relay's `started`, as the list of relays gives it")
+	var started *time.Time
+	if query := r.URL.Query(); query.Has("started") {
+		started = new(time.Time)
+		if process := query.Get("started"); process != noProcess && started.UnmarshalText([]byte(process)) != nil {
+			return nil, invalid("started", "must be the relay's `started`, as a pending answer or the list of relays gives it")
+		}
 	}
 	return nil, s.Cluster.Forget(r.Context(), r.PathValue("relay"), started)
 }

@@ -49,8 +49,6 @@ func (c *fakeCluster) ZoneWithTheStore() string { return "" }
 
 func (c *fakeCluster) KnowsRegistry(context.Context) bool { return true }
 
-func (c *fakeCluster) MayHaveNamesake(context.Context, string, string) bool { return false }
-
 func (c *fakeCluster) Relays(context.Context) ([]Relay, error) {
 	return []Relay{{Name: "n0", Alive: true, Draining: c.draining.Load()}}, nil
 }
@@ -66,7 +64,7 @@ func (c *fakeCluster) Drain(_ context.Context, relay string, drain bool, admit f
 	return nil
 }
 
-func (c *fakeCluster) Forget(_ context.Context, relay string, _ time.Time) error {
+func (c *fakeCluster) Forget(_ context.Context, relay string, _ *time.Time) error {
 	if relay == "n0" {
 		return RelayAlive("it answers")
 	}

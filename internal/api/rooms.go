@@ -247,7 +247,7 @@ func (s *server) changeExisting(r *http.Request, change store.Change, adds ...Me
 		return change(record)
 	}, adds...)
 	if errors.Is(err, store.ErrNotFound) {
-		return record, true, cmp.Or(s.awaitLeftOut(r.Context()), err)
+		return record, true, cmp.Or(s.awaitEarlierStores(r.Context()), err)
 	}
 	if err == nil {
 		err = s.awaitApplied(r.Context(), record)

@@ -73,7 +73,7 @@ type Relay struct {
 	URL      string `json:"url"`
 	Alive    bool   `json:"alive"`
 	Draining bool   `json:"draining"`
-	// Started tells the relay's latest process from its others. Nodes of 1fc6ab4 and earlier leave it out.
+	// Started tells the relay's latest process from its others.
 	Started time.Time `json:"started,omitzero"`
 	// Unfit says why it cannot carry lessons. It is then draining too.
 	Unfit string `json:"unfit,omitempty"`
@@ -99,6 +99,8 @@ type RelayList struct {
 	StoreMembersOut []string `json:"store_members_out,omitempty"`
 	// StoreMajorityZone, unless empty, holds most of the store's members. Its loss would stop every failover.
 	StoreMajorityZone string `json:"store_majority_zone,omitempty"`
+	// Waits hold up every change after a restore, until they are forgotten.
+	Waits []string `json:"waits,omitempty"`
 	// Stale says that the store has not confirmed the list. It is the last that this node knew.
 	Stale bool `json:"stale,omitempty"`
 }
@@ -149,15 +151,17 @@ type BackupPage struct {
 	Next  string      `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
-	// Origin is on every page, and in some of its rooms. A restore that is given either makes all changes wait for those relays.
+	// Origin is on every page. It tells a restore which pages are of one backup.
 	Origin *store.Origin `json:"origin,omitempty"`
-	// Marks are those of the latest backups in the store's past, and last this one's. Only a first page that asked for them has any.
+	// Marks are those of the latest backups in the store's past, and last this one's. Only the first page has any.
 	Marks []string `json:"marks,omitempty"`
+	// EarlierNodesStopped is the operator's promise that no relay of the backup's store runs outside this cluster.
+	EarlierNodesStopped bool `json:"-"`
 	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
 	Run string `json:"-"`
 	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.
 	Stored bool `json:"-"`
-	// NoWait has the answer be pending as soon as the rooms are stored. A node of 4f52032 or earlier waits all the same.
+	// NoWait has the answer be pending as soon as the rooms are stored.
 	NoWait bool `json:"-"`
 }
 

@@ -137,10 +137,3 @@ func TestARoomThatWasRestoredInANodesRunStillOutrunsARoute(t *testing.T) {
 		expectRelease(t, c, r, protocol.Seen{Epoch: r.Epoch, Revision: r.Revision + 1})
 	}
 }
-
-func TestTheRouteOfAClaimThatIsNotStoredYetReleasesNoRoom(t *testing.T) {
-	c := nodeBeside(t, store.Relay{Name: "bcdecc3", TwoStandbys: true, Started: time.Now()})
-	expectRetry(t, c, playing, protocol.Seen{Epoch: 6, Revision: 50})
-	expectRetry(t, c, playing, protocol.Seen{Epoch: 7, Revision: 48})
-	expectRelease(t, c, playing, protocol.Seen{Epoch: 6, Revision: 51}) // no claim has a revision of its own
-}

@@ -2,12 +2,9 @@ package cluster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
@@ -16,231 +13,151 @@ import (
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
-// Changes may wait for good for a relay that never returns. This file shows that, and lets an operator end it.
+// A dead relay and one that is cut off from everyone look the same, so only the operator can end a wait for either.
+// Such a call may be late or repeated, so it must name the process. The checks for signs of life only guard against a slip.
 
-const (
-	// listenFor spans many pings on a lossy network, and a TLS handshake.
-	listenFor = time.Second
-	// awaitedAfter is well past a takeover, and the wait for the packets of the clients that followed it.
-	awaitedAfter = 10 * time.Second
-	// forgetPasses are for rooms that change meanwhile. Each pass has fewer.
-	forgetPasses = 5
-)
+// forgetPasses are for rooms that change meanwhile. Each pass has fewer.
+const forgetPasses = 5
 
-// Awaited counts, by relay, the rooms whose changes wait for a peer that has long been silent. Its own count is zero.
-func (c *Cluster) Awaited() map[string]int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	counts := map[string]int{c.name: 0}
-	maps.Copy(counts, c.awaited)
-	return counts
-}
-
-// countAwaited asks the store, because a room that has emptied names no relay that runs.
-func (c *Cluster) countAwaited(ctx context.Context) {
-	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
-		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
-	})
-	carriers, leftOut := c.unregistered(ctx)
-	silent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(silent, carriers, leftOut))))
-	everyRelay := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.AwaitsEveryRelay() })
-	counts := map[string]int{}
-	for _, relay := range silent {
-		rooms, err := c.config.Store.Assigned(ctx, relay)
-		if err != nil {
-			return
-		}
-		for _, r := range rooms {
-			if len(plan.Unconfirmed(r, func(name string) bool { return name != relay })) > 0 {
-				counts[relay]++
-			}
-		}
-		if everyRelay || slices.Contains(leftOut, relay) { // then rooms that do not name it wait too, and nothing counts those
-			counts[relay] = max(counts[relay], 1)
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.awaited = counts
-}
-
-// unregistered lists the relays that only a restored room names, or a backup. Nobody pings those, so the first of the live relays by name counts for them.
-func (c *Cluster) unregistered(ctx context.Context) (carriers, leftOut []string) {
-	if slices.ContainsFunc(ask(c, (*plan.Planner).LivePeers), func(name string) bool { return name < c.name }) {
-		return nil, nil
-	}
-	var registered []string
-	for _, relay := range ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return p.Relays() }) {
-		registered = append(registered, relay.Name)
-	}
-	carriers, _ = c.config.Store.AssignedToOthers(ctx, registered) // the next round asks again
-	leftOut, _ = api.LeftOut(ctx, c.config.Store, c)
-	return carriers, leftOut
-}
-
-// Forget implements api.Cluster. It takes the operator's word that a relay's process has ended, unless
-// it can still be heard. A relay that embeds a member stays one of the store's, and may be replaced later.
-func (c *Cluster) Forget(ctx context.Context, relay string, started time.Time) error {
-	entries, err := c.config.Store.Relays(ctx)
-	if err != nil {
-		return err
-	}
-	entry := entryOf(entries, relay)
-	leftOut, urls, err := c.config.Store.LeftOut(ctx)
-	if err != nil {
-		return err
-	}
-	if entry.URL == "" && !slices.Contains(leftOut, relay) {
-		if err := c.expectTrace(ctx, relay); err != nil {
-			return err
-		}
-	}
+// Forget implements api.Cluster. A relay that embeds a member stays one of the store's, and may be replaced later.
+func (c *Cluster) Forget(ctx context.Context, relay string, started *time.Time) error {
 	if !c.hasJoined() {
 		return errStarting
 	}
-	if err := errors.Join(c.expectSilence(ctx, entry, urls[relay]), ctx.Err()); err != nil {
-		return err
+	if store.IsWait(relay) {
+		return c.endWait(ctx, relay)
 	}
-	if started.IsZero() {
-		err = c.refuseIfMeantForEarlier(ctx, entry)
-	} else {
-		err = sameProcess(store.Relay{Started: started}, entry)
-	}
+	entry, err := c.announceForget(ctx, relay, started)
 	if err != nil {
 		return err
 	}
-	if err := c.config.Store.StopAwaiting(ctx, relay); err != nil {
+	if err := c.expectSilence(ctx, entry); err != nil {
 		return err
 	}
-	for range forgetPasses {
-		if done, err := c.dropFromRooms(ctx, entry); err != nil {
+	return c.remove(ctx, entry, started != nil && started.Equal(entry.Started), func(now store.Relay) error {
+		switch err := sameProcess(entry.Started, now); {
+		case err != nil || now.Forgetting == entry.Forgetting:
 			return err
-		} else if done {
-			return c.config.Store.DeleteRelayIf(ctx, relay, func(now store.Relay) error { return sameProcess(entry, now) })
+		case now.Forgetting == "":
+			return api.RelayAlive("another node hears it")
+		default:
+			return store.UnavailableError("another call is forgetting this relay")
+		}
+	})
+}
+
+// ForgetSelf takes this process out of its rooms and off the registry. It must send no more media, and not register again.
+func (c *Cluster) ForgetSelf(ctx context.Context) error {
+	return c.remove(ctx, c.config.Self, true, func(now store.Relay) error { return sameProcess(c.config.Self.Started, now) })
+}
+
+// endWait ends a restore's wait, unless a relay of that backup still answers.
+func (c *Cluster) endWait(ctx context.Context, name string) error {
+	waits, err := c.config.Store.Waits(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(waits, func(wait store.Wait) bool { return wait.Name == name })
+	if i < 0 && len(waits) > 0 {
+		return api.NoSuchWait(waits)
+	} else if i < 0 {
+		return api.ErrNoRelay
+	}
+	if err := c.expectNoEarlierRelay(ctx, waits[i].URLs); err != nil {
+		return err
+	}
+	return c.config.Store.EndWait(ctx, name)
+}
+
+// announceForget marks a relay's entry, so that a node which hears it can object. This node may be the deaf one.
+// The entry has only a name if it cannot be read, or if only rooms name the relay.
+func (c *Cluster) announceForget(ctx context.Context, relay string, started *time.Time) (store.Relay, error) {
+	entry, err := c.config.Store.UpdateRelay(ctx, relay, func(entry *store.Relay) error {
+		if entry.Forgetting = rand.Text(); entry.URL == "" {
+			return api.ErrNoRelay
+		}
+		if started == nil {
+			return nil
+		}
+		return sameProcess(*started, *entry)
+	})
+	if errors.Is(err, api.ErrNoRelay) {
+		if rooms, err := c.config.Store.Assigned(ctx, relay); err != nil || len(rooms) > 0 {
+			return store.Relay{Name: relay}, err
+		}
+	} else if errors.Is(err, store.ErrUnreadable) {
+		return store.Relay{Name: relay}, nil
+	}
+	return entry, err
+}
+
+// objectToForget is every node's part in a forget, the relay's own included.
+func (c *Cluster) objectToForget(ctx context.Context, announced store.Relay) {
+	listening, cancel := context.WithTimeout(ctx, listenFor)
+	defer cancel()
+	if !c.answersPeers(listening, announced.Name) {
+		return
+	}
+	_, _ = c.config.Store.UpdateRelay(ctx, announced.Name, func(entry *store.Relay) error {
+		if entry.Forgetting != announced.Forgetting {
+			return errors.New("it is over")
+		}
+		entry.Forgetting = ""
+		return nil
+	})
+}
+
+// remove takes a process out of its rooms and off the registry, for as long as check passes its relay's entry.
+func (c *Cluster) remove(ctx context.Context, process store.Relay, mayEndWaits bool, check func(store.Relay) error) error {
+	for range forgetPasses {
+		// This node may have been paused, and the relay's next process may carry lessons by now.
+		// So a room is changed only as it was before the registry last showed this process.
+		rooms, err := c.config.Store.Assigned(ctx, process.Name)
+		if err != nil {
+			return err
+		}
+		entries, err := c.config.Store.Relays(ctx)
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == process.Name }); i >= 0 {
+			if err := check(entries[i]); err != nil {
+				return err
+			}
+		} else if !process.Started.IsZero() { // the entry has gone, so it cannot show that no other process has run since
+			mayEndWaits = false
+		}
+		if !mayEndWaits && slices.ContainsFunc(rooms, func(r room.Room) bool { return awaits(r, process.Name) }) {
+			return api.RelayAwaited(process.Name, process.Started)
+		}
+		if c.dropFromRooms(ctx, process.Name, rooms) {
+			return c.config.Store.DeleteRelayIf(ctx, process.Name, check)
 		}
 	}
 	return store.ErrUnavailable
 }
 
-// dropFromRooms takes a relay's ended process out of its rooms. This node may have been paused since it listened, and the
-// relay's next process may carry lessons. So it changes a room only as that was before the registry last showed the ended one.
-func (c *Cluster) dropFromRooms(ctx context.Context, ended store.Relay) (done bool, _ error) {
-	rooms, err := c.config.Store.Assigned(ctx, ended.Name)
-	if err != nil {
-		return false, err
-	}
-	entries, err := c.config.Store.Relays(ctx)
-	if err != nil {
-		return false, err
-	}
-	if err := sameProcess(ended, entryOf(entries, ended.Name)); err != nil {
-		return false, err
-	}
+// dropFromRooms leaves out the rooms that have changed since they were read, and reports whether it did all.
+func (c *Cluster) dropFromRooms(ctx context.Context, relay string, rooms []room.Room) bool {
 	var ids []string
 	var latest int64
 	for _, r := range rooms {
 		ids, latest = append(ids, r.ID), max(latest, r.Revision)
 	}
-	done = true
+	done := true
 	failed := c.write(ctx, ids, func(r *room.Room) {
 		if r.Revision > latest {
 			done = false
 			return
 		}
-		plan.Forget(r, ended.Name, c.config.Clock.Now())
+		plan.Forget(r, relay, c.config.Clock.Now())
 	})
-	if failed > 0 {
-		return false, store.ErrUnavailable
-	}
-	return done, nil
+	return done && failed == 0
 }
 
-// entryOf has only the name of a relay that is not registered.
-func entryOf(entries []store.Relay, name string) store.Relay {
-	if i := slices.IndexFunc(entries, func(entry store.Relay) bool { return entry.Name == name }); i >= 0 {
-		return entries[i]
-	}
-	return store.Relay{Name: name}
-}
-
-func sameProcess(ended, now store.Relay) error {
-	if !now.Started.IsZero() && !now.Started.Equal(ended.Started) {
-		return api.RelayAlive("it has started again")
+func sameProcess(started time.Time, now store.Relay) error {
+	if !now.Started.Equal(started) {
+		return api.StartedAgain(now.Name, now.Started)
 	}
 	return nil
-}
-
-// expectTrace returns ErrNoRelay unless a room names the relay, or it has an entry that cannot be read. It writes nothing.
-func (c *Cluster) expectTrace(ctx context.Context, relay string) error {
-	if rooms, err := c.config.Store.Assigned(ctx, relay); err != nil || len(rooms) > 0 {
-		return err
-	}
-	_, err := c.config.Store.UpdateRelay(ctx, relay, func(*store.Relay) error { return api.ErrNoRelay })
-	if errors.Is(err, store.ErrUnreadable) {
-		return nil
-	}
-	return err
-}
-
-// expectSilence listens for a relay in every way that this node can, and says how it was heard.
-// One that is only cut off from the cluster looks dead to its peers, and still serves its clients.
-func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay, backupsURL string) error {
-	ctx, cancel := context.WithTimeout(ctx, listenFor)
-	defer cancel()
-	signs := map[string]func() bool{
-		"it answers heartbeats":           func() bool { return c.answersPeers(ctx, relay.Name) },
-		"its member of the store answers": func() bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
-	}
-	for _, url := range []string{relay.URL, backupsURL} {
-		signs["it answers at "+url] = func() bool { return c.answersClients(ctx, relay.Name, url) }
-	}
-	var ways sync.WaitGroup
-	var isDeaf bool
-	ways.Go(func() { isDeaf = c.isDeaf(ctx) })
-	names := slices.Sorted(maps.Keys(signs))
-	for i, name := range names {
-		ways.Go(func() {
-			if !signs[name]() {
-				names[i] = ""
-			}
-		})
-	}
-	ways.Wait()
-	if heard := slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(heard) > 0 {
-		return api.RelayAlive(strings.Join(heard, ", and "))
-	}
-	if isDeaf {
-		return errDeaf
-	}
-	return nil
-}
-
-var errDeaf error = store.UnavailableError("this node hears none of the others, which may hear the relay; ask another node")
-
-// isDeaf reports whether no peer is heard until ctx ends, though one's member of the store answers.
-func (c *Cluster) isDeaf(ctx context.Context) bool {
-	began := c.now()
-	peers := ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) })
-	peers = slices.DeleteFunc(peers, func(peer store.Relay) bool { return peer.Name == c.name })
-	var asking sync.WaitGroup
-	var oneRuns atomic.Bool
-	for _, peer := range peers {
-		asking.Go(func() { oneRuns.CompareAndSwap(false, c.config.Store.MemberAnswers(ctx, peer.Name)) })
-	}
-	hearsOne := until(ctx, func() bool {
-		return ask(c, func(p *plan.Planner, _ time.Duration) bool {
-			return slices.ContainsFunc(peers, func(peer store.Relay) bool { return p.Peers.HeardSince(began, peer.Name) })
-		})
-	})
-	asking.Wait()
-	return oneRuns.Load() && !hearsOne
-}
-
-// answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.
-func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
-	began := c.now()
-	return relay == c.name || until(ctx, func() bool {
-		c.probe(relay)
-		return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Peers.HeardSince(began, relay) })
-	})
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/room"
@@ -46,25 +47,18 @@ func (c *Cluster) checkURL(ctx context.Context) error {
 	entries, err := c.config.Store.Relays(ctx)
 	for _, other := range entries {
 		if other.Name != c.name && strings.EqualFold(other.URL, c.config.Self.URL) {
-			return fmt.Errorf("--url: relay %[1]s has %[2]s too: %[3]w. If %[1]s is gone for good, run: brightrelay relays forget %[1]s",
-				other.Name, other.URL, errSharedURL)
+			return fmt.Errorf("--url: relay %[1]s has %[2]s too: %[3]w. If %[1]s is gone for good, run: brightrelay relays forget %[1]s --started %[4]s",
+				other.Name, other.URL, errSharedURL, api.ProcessName(other.Started))
 		}
 	}
 	return err
 }
 
 func (c *Cluster) register(ctx context.Context) error {
-	isKnown, err := c.config.Store.HasKnownRelay(ctx, c.name)
-	if err != nil {
-		return err
-	}
-	_, err = c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
+	_, err := c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
 		earlier := *entry
 		*entry = c.config.Self
-		entry.Calls, entry.KeysInUse, entry.Unmistaken = earlier.Calls, earlier.KeysInUse, earlier.Unmistaken
-		if !isKnown {
-			entry.Unmistaken = entry.Started
-		}
+		entry.Calls, entry.KeysInUse = earlier.Calls, earlier.KeysInUse
 		return nil
 	})
 	if errors.Is(err, store.ErrUnreadable) { // nothing of the old entry is kept, so the next try may start from none
@@ -102,6 +96,11 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 		c.setRelays(entries, batch.Put)
 		c.config.Clock.Retain(func(name string) bool { _, ok := entries[name]; return ok })
 		go c.resolve(ctx, batch.Put)
+		for _, entry := range batch.Put {
+			if entry.Forgetting != "" {
+				go c.objectToForget(ctx, entry)
+			}
+		}
 		caughtUp()
 	})
 }
@@ -110,13 +109,7 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 // That one may have restarted, and lost its standby sessions.
 func (c *Cluster) setRelays(entries map[string]store.Relay, changed []store.Relay) {
 	var rerouted []room.Room
-	c.with(func(p *plan.Planner, now time.Duration) {
-		for _, entry := range changed {
-			if known, _ := p.Relay(entry.Name); c.hasJoined() && !known.Started.Equal(entry.Started) {
-				c.appeared[entry.Name] = now
-			}
-		}
-		maps.DeleteFunc(c.appeared, func(_ string, at time.Duration) bool { return now-at > repeatsWithin })
+	c.with(func(p *plan.Planner, _ time.Duration) {
 		p.SetRelays(slices.Collect(maps.Values(entries)))
 		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok })
 		for _, id := range p.Rooms(func(r *room.Room) bool {

@@ -67,10 +67,9 @@ func (c *Cluster) reportFaint(counts faint) {
 func (c *Cluster) sendUnheard(standby string, share map[string][]string) {
 	c.mu.Lock()
 	addr, known := c.addrs[standby]
-	entry, _ := c.planner.Relay(standby)
 	c.mu.Unlock()
 	ping, pinged := c.lastPings.Load(standby)
-	if !known || !pinged || !entry.StoreOnly.Equal(entry.Started) { // an earlier release would not read it
+	if !known || !pinged {
 		return
 	}
 	word, size := heartbeat{To: standby, Run: ping.(stamp).run, Sent: ping.(stamp).sent, Unheard: map[string][]string{}}, 0

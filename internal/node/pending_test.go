@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -53,10 +53,13 @@ func TestAWaitForADeadRelayNamesItAndEndsWhenItIsForgotten(t *testing.T) {
 	}
 	l.owner.Kill()
 	l.expectRemovalPending()
-	expectAnswer(t, l.removeBob(t.Context()), api.CodePending, "brightrelay relays forget "+l.owner.Name)
+	removal := l.removeBob(t.Context())
+	expectAnswer(t, removal, api.CodePending, "brightrelay relays forget "+l.owner.Name)
 	awaitGauge(true)
 
-	eventually(t, "forget", func(ctx context.Context) error { return l.other.API().ForgetRelay(ctx, l.owner.Name) })
+	eventually(t, "forget", func(ctx context.Context) error {
+		return l.other.API().ForgetProcess(ctx, l.owner.Name, api.JoinPending(removal).Started[l.owner.Name])
+	})
 	eventually(t, "acknowledge", l.removeBob)
 	awaitGauge(false)
 
@@ -99,26 +102,36 @@ func TestARelayThatCanStillBeHeardIsNotForgotten(t *testing.T) {
 	expectRefusal("its member of the store answers")
 }
 
-func TestANodeThatHearsNoPeerForgetsNoRelay(t *testing.T) {
+// The node that is asked hears no peer, and cannot reach the relay at its URL.
+func TestAForgetIsRefusedWhileAnyNodeHearsTheRelay(t *testing.T) {
 	t.Parallel()
 	c := harnesstest.Start(t, 4, "--shards", "1")
-	deaf, silent := c.Nodes[0], c.Nodes[3]
-	in, out := deaf.Routes(deaf.Peers()...)
-	heal := c.CutPeerPort(append(in, out...)...)
-	silent.Kill()
-	process := must(deaf.API().Relays(t.Context()))[silent.Index]
+	asked, relay := c.Nodes[0], c.Nodes[3]
+	members, args := map[string]string{}, asked.Args()
+	for entry := range strings.SplitSeq(args[slices.Index(args, "--store-members")+1], ",") {
+		name, address, _ := strings.Cut(entry, "=")
+		members[name] = address
+	}
+	rooms := must(store.Open(store.Config{Members: members, Keys: c.Keys}))
+	defer rooms.Close()
+	process := must(rooms.UpdateRelay(t.Context(), relay.Name, func(r *store.Relay) error { r.URL = "http://" + freeAddress(t); return nil }))
+	in, out := asked.Routes(asked.Peers()...)
+	c.CutPeerPort(append(in, out...)...)
+	forget := func(ctx context.Context) error {
+		return asked.API().ForgetProcess(ctx, relay.Name, api.ProcessName(process.Started))
+	}
 	eventually(t, "refuse", func(ctx context.Context) error {
-		err := deaf.API().ForgetProcess(ctx, process)
+		err := forget(ctx)
 		if err == nil {
-			t.Fatal("it was forgotten, though the node could not know whether others hear it")
+			t.Fatal("it was forgotten, though others hear it")
 		}
-		if api.CodeOf(err) == api.CodeUnavailable && strings.Contains(err.Error(), "hears none of the others") {
+		if api.CodeOf(err) == api.CodeRelayAlive && strings.Contains(err.Error(), "another node hears it") {
 			return nil
 		}
 		return err
 	})
-	heal()
-	eventually(t, "forget", func(ctx context.Context) error { return deaf.API().ForgetProcess(ctx, process) })
+	relay.Kill()
+	eventually(t, "forget, though the node still hears nobody", forget)
 }
 
 func TestACutOffNodeDoesNotGiveItsListOfRelaysAsCurrent(t *testing.T) {
@@ -147,43 +160,4 @@ func TestACutOffNodeDoesNotGiveItsListOfRelaysAsCurrent(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-// The elder is only an entry in the registry, as a node of the last release is while it is cut off.
-func TestDuringAnUpgradeAChangeWaitsForEveryRelay(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	n := s.start("first")
-	s.start("second")
-	placeRoom(t, n.api, "maths", makeRoom(t, n.api, "maths", "ann", "bob")["ann"])
-	if err := n.api.RemoveMember(t.Context(), "maths", "bob"); err != nil {
-		t.Fatal(err)
-	}
-
-	stranger := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})) // has its address now
-	defer stranger.Close()
-	rooms := must(store.Open(store.Config{Members: map[string]string{"first": strings.TrimPrefix(s.store, "first=")}, Keys: s.keys}))
-	defer rooms.Close()
-	must(rooms.UpdateRelay(t.Context(), "elder", func(r *store.Relay) error {
-		r.URL, r.PeerAddr, r.TwoStandbys, r.Started = stranger.URL, freeAddress(t), true, time.Now()
-		r.StoreOnly = r.Started.Add(-time.Hour) // it has been rolled back
-		return nil
-	}))
-	eventually(t, "see the elder", func(ctx context.Context) error {
-		if relays, err := n.api.Relays(ctx); len(relays) < 3 {
-			return fmt.Errorf("%v, %w", relays, err)
-		}
-		return nil
-	})
-	expectAnswer(t, n.api.RemoveMember(t.Context(), "maths", "ann"), api.CodePending, "relays forget elder")
-	makeRoom(t, n.api, "next-week", "cat")
-	eventually(t, "show the wait", func(ctx context.Context) error {
-		if served, err := metricsOf(ctx, n.api); !strings.Contains(served, `brightrelay_rooms_awaiting_relay{relay="elder"} 1`) {
-			return errors.Join(err, errors.New("not yet"))
-		}
-		return nil
-	})
-
-	eventually(t, "forget", func(ctx context.Context) error { return n.api.ForgetRelay(ctx, "elder") })
-	eventually(t, "acknowledge", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "ann") })
 }

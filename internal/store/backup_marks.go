@@ -29,16 +29,13 @@ func (s *Store) decodeBackupMarks(kv *mvccpb.KeyValue) (record backupMarks) {
 	return record
 }
 
-// hasInPast reports whether a backup is of an earlier state of this store, which is at a revision. Without a mark it can only go by that.
-func (s *Store) hasInPast(ctx context.Context, origin Origin, revision int64) (bool, error) {
-	if mayHave := origin.Store == s.Identity() && origin.Revision <= revision; !mayHave || origin.Mark == "" {
-		return mayHave, nil
-	}
+// hasMark reports whether a backup is of an earlier state of this store.
+func (s *Store) hasMark(ctx context.Context, mark string) (bool, error) {
 	found, _, err := readKeys(ctx, []string{layout.BackupMarks}, s.transact)
 	if err != nil {
 		return false, err
 	}
-	return slices.Contains(s.decodeBackupMarks(found[0]).Marks, origin.Mark), nil
+	return slices.Contains(s.decodeBackupMarks(found[0]).Marks, mark), nil
 }
 
 // MarkBackup adds a random mark, and returns the latest ones with that one last. Call it after a backup's revision is fixed.

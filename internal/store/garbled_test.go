@@ -2,39 +2,22 @@ package store_test
 
 import (
 	"net/http"
-	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
 // garble stores a record that does not match its checksum.
-func garble(t *testing.T, c *storetest.Cluster, key string) {
+func garble(t *testing.T, c *storetest.Cluster, key string) { putRaw(t, c, key, []byte(`{"v":1}`)) }
+
+func putRaw(t *testing.T, c *storetest.Cluster, key string, value []byte) {
 	f := &front{}
 	f.serve(t, c)
-	_, err := pb.NewKVClient(f.member).Put(t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(`{"v":1}`)})
+	_, err := pb.NewKVClient(f.member).Put(t.Context(), &pb.PutRequest{Key: []byte(key), Value: value})
 	must(t, err)
-}
-
-func TestABackupSaysThatItMayLackRelaysIfARecordOfThemCannotBeRead(t *testing.T) {
-	t.Parallel()
-	for _, key := range []string{layout.LeftOut, layout.Relays + "n\x01"} {
-		c := storetest.NewCluster(t, 1)
-		garble(t, c, key)
-		live := patiently(t, func() (store.Origin, error) { return c.Stores[0].Origin(t.Context(), 1) })
-		c.Stop(0)
-		salvaged, _, err := store.Salvage(t.Context(), c.Dir(0))
-		must(t, err)
-		for _, origin := range []store.Origin{live, *salvaged.Origin} {
-			if !slices.Equal(origin.Relays, []string{store.UnknownRelays}) {
-				t.Errorf("with %q damaged, a backup lists %q", key, origin.Relays)
-			}
-		}
-	}
 }
 
 func TestADeletedRoomWhoseCallsCannotBeReadIsNotMadeUntilItIsDeletedAgain(t *testing.T) {

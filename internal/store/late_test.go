@@ -63,9 +63,11 @@ func TestAnAnsweredChangeVoidsAnEarlierWriteThatIsStillOnItsWay(t *testing.T) {
 		drop    = `DELETE rooms/ID`
 		add     = `PUT rooms/ID/members/pupil`
 		remove  = `DELETE rooms/ID/members/pupil`
-		restore = `POST restore {"rooms":[{"v":1,"id":"ID","ratio":0.5,"burst_bytes":9,"max_age_ms":400}]}`
+		restore = `POST restore {"origin":{"store":"this","relays":[]},"rooms":[{"v":1,"id":"ID","ratio":0.5,"burst_bytes":9,"max_age_ms":400}]}`
 	)
 	c := storetest.NewCluster(t, 1)
+	marks := patiently(t, func() ([]string, error) { return c.Stores[0].MarkBackup(t.Context()) })
+	beginRestore(t, c.Stores[0], store.Origin{Store: "this"}, marks[0]) // as an earlier page does
 	holding, lands := holdingFront(t, c)
 	for id, history := range map[string]struct {
 		before []string

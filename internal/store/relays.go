@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,8 +30,8 @@ type Relay struct {
 	// StoreOnly equals Started if the process hands rooms over only through the store. It is no
 	// plain flag, since an older program that is started in its place would write that back.
 	StoreOnly time.Time `json:"store_only,omitzero"`
-	// Unmistaken equals Started if no forget can be meant for an earlier process: there was none, or a caller has been told of this one.
-	Unmistaken time.Time `json:"unmistaken,omitzero"`
+	// Forgetting identifies a forget that is under way. Any node that hears the relay clears it, and the forget then fails.
+	Forgetting string `json:"forgetting,omitempty"`
 	// Calls holds the latest drains and their ends.
 	Calls room.Calls `json:"calls,omitempty"`
 	// KeysInUse is this relay's last word on them, which outlasts its restarts.
@@ -44,12 +43,6 @@ type KeysInUse struct {
 	IDs  string `json:"ids"`
 	Term uint64 `json:"term"`
 }
-
-// MayClaim reports whether the node runs the one release whose standbys could take a room without the store.
-func (r Relay) MayClaim() bool { return r.TwoStandbys && !r.StoreOnly.Equal(r.Started) }
-
-// MayPassForEarlier reports whether a caller may take the process for an earlier one of its name.
-func (r Relay) MayPassForEarlier() bool { return !r.Unmistaken.Equal(r.Started) }
 
 const relayVersion = 1
 
@@ -108,19 +101,6 @@ func (s *Store) DeleteRelayIf(ctx context.Context, name string, check func(Relay
 		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
 	})
 	return err
-}
-
-// HasKnownRelay reports whether a relay has had an entry, or a room or a backup has named it.
-// A deleted entry shows only by its fence, which keys share, so the answer may be true for a new name.
-func (s *Store) HasKnownRelay(ctx context.Context, name string) (bool, error) {
-	key, rooms := layout.Relays+name, prefixOp(assignedTo(name))
-	rooms.GetRequestRange().Limit = 1
-	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp(layout.LeftOut), getOp(key), getOp(layout.FenceOf(key)), rooms}})
-	if err != nil {
-		return false, err
-	}
-	return decodeLeftOut(firstIn(response.Responses[0]), s.noteUnreadable).names(name) ||
-		slices.ContainsFunc(response.Responses[1:], func(r *pb.ResponseOp) bool { return firstIn(r) != nil }), nil
 }
 
 // Relays returns the registry, by name.

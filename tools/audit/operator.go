@@ -208,7 +208,7 @@ func (s *school) holdAll() (release func()) {
 // so none may be lost. Every lesson ends, and begins again with new tokens.
 //
 // A restore that has stored every room may wait for a relay that is left running. If awaits accepts its output, it is not repeated.
-func (s *school) rebuild(replace func() error, awaits func(output string) bool, random *rand.Rand) error {
+func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output string) bool, random *rand.Rand) error {
 	defer s.holdAll()()
 	file := fmt.Sprint(s.backup, ".", s.api.recorder.Now().Milliseconds())
 	s.api.steady.Lock()
@@ -222,7 +222,7 @@ func (s *school) rebuild(replace func() error, awaits func(output string) bool, 
 	err := replace()
 	restored := record.Write{Began: s.api.recorder.Now()}
 	if err == nil {
-		restored.Acked = s.commandUntil(awaits, "restore", file)
+		restored.Acked = s.commandUntil(awaits, "restore", file, fmt.Sprint("--earlier-nodes-stopped=", stopsAll))
 	}
 	for _, l := range s.lessons {
 		s.api.note(wiped, l.room, nil, l.held())

@@ -35,9 +35,9 @@ type player struct {
 	faults  faults
 	// careless is an application whose calls a node's fault is holding up.
 	careless *careless
-	// outdated is a relay that a rebuild left running, and awaited says that the restore was pending on it.
+	// outdated is a relay that a rebuild left running, and awaited names the wait that the restore was pending on.
 	outdated *record.Spell
-	awaited  bool
+	awaited  string
 }
 
 // errBroken ends a round early. Why is on record.

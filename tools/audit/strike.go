@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -36,7 +37,7 @@ func (p *player) strike(step script.Step) (err error) {
 		p.side(step, nodes)
 		return nil
 	case "rebuild":
-		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, p.awaitsOutdated, fork(p.random))
+		return p.rebuild(func() error { return p.replaceStore(step, nodes) }, len(nodes) == 0, p.awaitsOutdated, fork(p.random))
 	case "heal":
 		p.releaseCareless(true)
 		defer p.faults.cured(word, nil)
@@ -215,10 +216,14 @@ func (p *player) replaceStore(step script.Step, spared []*lab.Node) error {
 	return err
 }
 
-// awaitsOutdated reports whether a restore stored every room, and said that it waits for the relay that was left running.
+var restoresWait = regexp.MustCompile(`relays forget (unknown-relays[\w-]*)`)
+
+// awaitsOutdated reports whether a restore stored every room, and said that it waits for the relays of the earlier store.
 func (p *player) awaitsOutdated(output string) bool {
-	p.awaited = p.outdated != nil && strings.Contains(output, "need new tokens") && strings.Contains(output, "relays forget "+p.outdated.Node)
-	return p.awaited
+	if found := restoresWait.FindStringSubmatch(output); found != nil && p.outdated != nil && strings.Contains(output, "need new tokens") {
+		p.awaited = found[1]
+	}
+	return p.awaited != ""
 }
 
 // restartOutdated gives a relay that has just met a new store the time to notice. It may exit, and is then started again.
@@ -230,12 +235,15 @@ func (p *player) restartOutdated() error {
 	exited := await(p.ctx, judge.PendingLimit, func() bool { return !node.Running() })
 	spell.To, p.outdated = p.api.recorder.Now(), nil
 	p.api.recorder.Edit(func(r *record.Record) {
-		if r.Outdated = append(r.Outdated, spell); p.awaited {
+		if r.Outdated = append(r.Outdated, spell); p.awaited != "" {
 			r.Awaited = append(r.Awaited, spell)
 		}
 	})
-	p.awaited = false
-	if exited {
+	wait := p.awaited
+	if p.awaited = ""; exited {
+		if wait != "" { // as the operator does, now that the last relay of the earlier store has stopped
+			p.commandUntil(func(output string) bool { return strings.Contains(output, "no such") }, "relays", "forget", wait)
+		}
 		return node.Start(lab.Kept)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func TestEmptyRoomsAreReleasedAFewAtATimeWhenTheStoreIsQuiet(t *testing.T) {
@@ -78,23 +77,6 @@ func TestAStoppingRelayWaitsOnlyWhileThatCanHelp(t *testing.T) {
 	early := f.Drained(f.now, 1)
 	if f.run(time.Second); early || !f.Drained(f.now, 1) {
 		t.Error("it must give up soon after its last heir is gone, and not at once")
-	}
-}
-
-func TestNoRecordGoesByItselfWhileARelayMayCarryItsRoomByAClaim(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		f, elder := newFixture(2), store.Relay{Name: "n1", TwoStandbys: true, Started: noon}
-		if upgraded {
-			elder.StoreOnly = noon
-		}
-		f.SetRelays([]store.Relay{{Name: "n0"}, elder})
-		closed := room.Room{ID: "deleted", Owner: "n0", Epoch: 1, Closed: true}
-		f.write(closed)
-		deleted, swept := len(f.upkeepWith(nil, false).Delete) > 0, f.Expired(closed, noon, time.Hour)
-		expired := f.Expired(room.Room{Epoch: 2}, noon, time.Hour)
-		if deleted != upgraded || swept != upgraded || expired != upgraded {
-			t.Errorf("upgraded = %v: deleted by its owner %v, by the sweep %v, and expired %v", upgraded, deleted, swept, expired)
-		}
 	}
 }
 

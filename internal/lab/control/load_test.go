@@ -169,7 +169,7 @@ func BenchmarkFill(b *testing.B) {
 			}
 			saved = append(saved, r)
 		}
-		_, err := target.node(page).Restore(b.Context(), api.BackupPage{Rooms: saved})
+		_, err := target.node(page).Restore(b.Context(), api.BackupPage{Rooms: saved, EarlierNodesStopped: true})
 		return err
 	})
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -35,8 +36,8 @@ func TestChangesAfterARebuildWaitForARelayThatWasLeftRunning(t *testing.T) {
 
 			expectPending := func(line string) {
 				_, err := s.try(line + " --wait 1s")
-				if text := fmt.Sprint(err); !strings.Contains(text, "relays forget "+left.Name) || strings.Count(text, "relays forget") != 1 {
-					t.Errorf("%s does not wait for just %s: %v", line, left.Name, err)
+				if text := fmt.Sprint(err); !strings.Contains(text, "relays forget unknown-relays") || strings.Count(text, "relays forget") != 1 {
+					t.Errorf("%s does not wait for just the earlier store: %v", line, err)
 				}
 			}
 			expectPending("restore " + file)
@@ -49,10 +50,12 @@ func TestChangesAfterARebuildWaitForARelayThatWasLeftRunning(t *testing.T) {
 
 			if from == "a disk" {
 				left.Kill()
-				s.expect("relays forget "+left.Name, "")
+				s.expect(regexp.MustCompile(`relays forget [\w-]+`).FindString(s.expect("relays list", "")), "forgotten")
 			} else {
 				must(t, left.Restart(harness.EmptyDisk))
 				s.awaitReady()
+				expectPending(changes[0])
+				s.expect("restore --earlier-nodes-stopped "+file, "kept 1")
 			}
 			s.expect("restore "+file, "kept 1")
 			for _, line := range changes {

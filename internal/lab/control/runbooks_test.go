@@ -156,8 +156,8 @@ func TestRunbookForALostQuorum(t *testing.T) {
 		must(t, node.Restart(harness.EmptyDisk))
 	}
 	s.awaitReady()
-	s.expect("restore "+salvaged, "restored [23] rooms")
-	s.expect("restore "+nightly, "restored 0 rooms.*kept 2")
+	s.expect("restore --earlier-nodes-stopped "+salvaged, "restored [23] rooms")
+	s.expect("restore --earlier-nodes-stopped "+nightly, "restored 0 rooms.*kept 2")
 	after := s.room("lesson")
 	if after.Epoch <= before.Epoch || !slices.Equal(after.Members, before.Members) || len(s.room("other").Members) != 1 {
 		t.Errorf("%+v was restored as %+v, beside %+v", before, after, s.room("other"))

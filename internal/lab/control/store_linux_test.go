@@ -185,7 +185,7 @@ func TestAllNodesStartOnThePreviousProgramsDisksAndReadItsBackup(t *testing.T) {
 		}
 		s.awaitReady()
 		if disk == harness.EmptyDisk {
-			s.expect("restore "+backup, "restored "+rooms+" rooms")
+			s.expect("restore --earlier-nodes-stopped "+backup, "restored "+rooms+" rooms")
 		}
 		s.expect("backup "+filepath.Join(t.TempDir(), "again.json"), "saved "+rooms+" rooms")
 		w.check(t)

@@ -18,7 +18,7 @@ const (
 	Receipts  = root + "receipts/"  // + revision + "/" + random
 	fences    = root + "fences/"    // + hash
 	Epoch     = root + "epoch"
-	// LeftOut names the relays of earlier stores that changes wait for.
+	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// BackupMarks shows which backups are of this store's past.
 	BackupMarks = root + "backup-marks"

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,12 +52,10 @@ func (m *server) signed(next http.Handler) http.Handler {
 	})
 }
 
-// checkSender passes an answer that names nobody, as those of ce391a4 and earlier do.
 func (m *server) checkSender(asked string, answer http.Header) error {
 	switch sender, roster := answer.Get(senderHeader), answer.Get(rosterHeader); {
-	case sender == "":
 	case sender != asked:
-		return fmt.Errorf("its address %s leads to %s", m.config.Members[asked], sender)
+		return fmt.Errorf("its address %s leads to %s", m.config.Members[asked], cmp.Or(sender, "no member"))
 	case roster != m.roster():
 		return fmt.Errorf("%w: %s", errOtherRoster, roster)
 	}

@@ -38,7 +38,7 @@ type Record struct {
 	NoQuorum []Span
 	Drains   []Spell
 	// Outdated is when a relay was left running on a store that had been replaced, and could not yet know.
-	// Awaited is the part of those for which the restore was pending, and named the relay.
+	// Awaited is the part of those for which the restore was pending, and waited for the relays of the earlier store.
 	Outdated, Awaited []Spell
 	// Races are pairs of one member's devices that began too close together for a relay to tell the younger.
 	Races   [][2]Person

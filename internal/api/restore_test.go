@@ -25,3 +25,11 @@ func TestARestoreOverAPendingDeletionStillWaitsForARegisteredRelay(t *testing.T)
 		t.Errorf("it stored %+v, %v", restored, err)
 	}
 }
+
+// ownBackupOf is a page that this store takes for its own.
+func (r *rig) ownBackupOf(rooms ...room.Room) BackupPage {
+	page, err := r.Backup(r.t.Context(), "")
+	must(r.t, err)
+	page.Rooms = rooms
+	return page
+}

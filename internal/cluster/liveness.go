@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// listenFor spans many pings on a lossy network, and a TLS handshake.
+const listenFor = time.Second
+
+// An answer to /healthz names its relay, store and process, since an address or a name may have gone to another machine.
+const (
+	RelayHeader   = "Brightrelay-Relay"
+	StoreHeader   = "Brightrelay-Store"
+	ProcessHeader = "Brightrelay-Process"
+)
+
+// Process names this run of the node, as its entry in the registry does.
+func (c *Cluster) Process() string { return api.ProcessName(c.config.Self.Started) }
+
+// signs maps the description of each sign of life to its check.
+type signs map[string]func(context.Context) bool
+
+// expectNone makes all checks at once, and refuses with those that pass.
+func (s signs) expectNone(ctx context.Context) error {
+	listening, cancel := context.WithTimeout(ctx, listenFor)
+	defer cancel()
+	var checks sync.WaitGroup
+	found := slices.Sorted(maps.Keys(s))
+	for i, sign := range found {
+		checks.Go(func() {
+			if !s[sign](listening) {
+				found[i] = ""
+			}
+		})
+	}
+	checks.Wait()
+	if found = slices.DeleteFunc(found, func(sign string) bool { return sign == "" }); len(found) > 0 {
+		return api.RelayAlive(strings.Join(found, ", and "))
+	}
+	return ctx.Err()
+}
+
+// expectSilence listens for a relay in every way that this node can.
+// One that is only cut off from the cluster looks dead to its peers, and still serves its clients.
+func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay) error {
+	return signs{
+		"it answers heartbeats":           func(ctx context.Context) bool { return c.answersPeers(ctx, relay.Name) },
+		"its member of the store answers": func(ctx context.Context) bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
+		"it answers at " + relay.URL:      func(ctx context.Context) bool { return askHealth(ctx, relay.URL).Get(RelayHeader) == relay.Name },
+	}.expectNone(ctx)
+}
+
+// expectNoEarlierRelay asks at a backup's URLs. A process of this cluster may have taken a relay's name and URL.
+func (c *Cluster) expectNoEarlierRelay(ctx context.Context, urls map[string]string) error {
+	entries, err := c.config.Store.Relays(ctx)
+	if err != nil {
+		return err
+	}
+	earlier := signs{}
+	for relay, url := range urls {
+		earlier[relay+" of an earlier store answers at "+url] = func(ctx context.Context) bool {
+			answer := askHealth(ctx, url)
+			return answer.Get(RelayHeader) == relay && !slices.ContainsFunc(entries, func(entry store.Relay) bool {
+				return entry.Name == relay && answer.Get(ProcessHeader) == api.ProcessName(entry.Started) && answer.Get(StoreHeader) == c.config.Store.Identity()
+			})
+		}
+	}
+	return earlier.expectNone(ctx)
+}
+
+// answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.
+func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
+	began := c.now()
+	return relay == c.name || until(ctx, func() bool {
+		c.probe(relay)
+		return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Peers.HeardSince(began, relay) })
+	})
+}
+
+// askHealth returns nil if there is no answer.
+func askHealth(ctx context.Context, url string) http.Header {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/healthz", nil)
+	if err != nil {
+		return nil
+	}
+	//nolint:gosec // Nothing secret is sent, and whoever can answer falsely can also keep silent or close the port.
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	return response.Header
+}

@@ -1,0 +1,108 @@
+package store_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func expectWaits(t *testing.T, s *store.Store, when string, want ...string) []store.Wait {
+	t.Helper()
+	waits := patiently(t, func() ([]store.Wait, error) { return s.Waits(t.Context()) })
+	var got []string
+	for _, wait := range waits {
+		got = append(got, wait.Name)
+	}
+	if slices.Sort(want); !slices.Equal(got, want) {
+		t.Fatalf("%s, the waits are %v, not %v", when, got, want)
+	}
+	return waits
+}
+
+func beginRestore(t *testing.T, s *store.Store, origin store.Origin, mark string) string {
+	return patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), origin, mark) })
+}
+
+func TestOnlyABackupWhoseMarkTheStoreHasBeginsNoWait(t *testing.T) {
+	t.Parallel()
+	s := storetest.New(t)
+	marks := patiently(t, func() ([]string, error) { return s.MarkBackup(t.Context()) })
+	own := store.Origin{Store: s.Identity(), Revision: 1}
+	beginRestore(t, s, own, marks[0])
+	beginRestore(t, s, own, "")
+	expectWaits(t, s, "after its own backup, and a later page of it")
+
+	for i, mark := range []string{"", "lost with a snapshot"} {
+		wait := beginRestore(t, s, store.Origin{Store: s.Identity(), Revision: int64(2 + i)}, mark)
+		expectWaits(t, s, "after the mark "+mark, wait)
+		must(t, s.EndWait(t.Context(), wait))
+	}
+}
+
+func TestEachBackupHasItsOwnWaitWhichARepeatDoesNotBeginAgain(t *testing.T) {
+	t.Parallel()
+	s, ctx := storetest.New(t), t.Context()
+	earlier := store.Origin{Store: "earlier", Revision: 5, Relays: []string{"a"}, URLs: map[string]string{"a": "https://a"}}
+	first := beginRestore(t, s, earlier, "")
+	if waits := expectWaits(t, s, "after one backup", first); !maps.Equal(waits[0].URLs, earlier.URLs) {
+		t.Errorf("it has the URLs %v", waits[0].URLs)
+	}
+	second := beginRestore(t, s, store.Origin{Store: "earlier", Revision: 6}, "")
+	expectWaits(t, s, "after another", first, second)
+	for range 2 {
+		must(t, s.EndWait(ctx, first))
+		beginRestore(t, s, earlier, "")
+		expectWaits(t, s, "after a repeat of the first", second)
+	}
+}
+
+func TestABackupWaitsAgainAfterEachTrialOfItsCopy(t *testing.T) {
+	t.Parallel()
+	s := storetest.New(t)
+	trial := store.Origin{Store: "earlier", Revision: 5, Relays: []string{"elder"}}
+	file := trial
+	file.URLs = map[string]string{"elder": "https://elder"}
+	for range 2 {
+		if wait := expectWaits(t, s, "after the file", beginRestore(t, s, file, ""))[0]; len(wait.URLs) != 1 {
+			t.Errorf("the file's is %v", wait)
+		}
+		wait := expectWaits(t, s, "after the copy", beginRestore(t, s, trial, ""))[0]
+		if must(t, s.EndWait(t.Context(), wait.Name)); len(wait.URLs) != 0 {
+			t.Errorf("the copy's is %v", wait)
+		}
+	}
+}
+
+func TestTheRelaysThatAReleasedProgramAwaitsAreOneWait(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	record := `{"awaited":["a","b@earlier"],"urls":{"a":"https://a"},"restores":[{"backup":"0123","tracked":["a","b"]}]}`
+	putRaw(t, c, layout.LeftOut, checksum.Add([]byte(layout.LeftOut), []byte(record)))
+	if waits := expectWaits(t, c.Stores[0], "at first", store.UnknownRelays); waits[0].URLs["a"] != "https://a" {
+		t.Errorf("it has the URLs %v", waits[0].URLs)
+	}
+	must(t, c.Stores[0].EndWait(t.Context(), store.UnknownRelays))
+	expectWaits(t, c.Stores[0], "at last")
+}
+
+func TestALiveBackupAndOneFromTheDiskNameTheStoreAndItsRelays(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	s, ctx := c.Stores[0], t.Context()
+	_, err := s.UpdateRelay(ctx, "a", func(r *store.Relay) error { r.URL = "https://a"; return nil })
+	must(t, err)
+	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
+	c.Stop(0)
+	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
+	must(t, err)
+	for _, origin := range []store.Origin{live, *salvaged.Origin} {
+		if origin.Store != s.Identity() || origin.Revision == 0 || !slices.Equal(origin.Relays, []string{"a"}) || origin.URLs["a"] != "https://a" {
+			t.Errorf("a backup has %+v", origin)
+		}
+	}
+}
