@@ -115,7 +115,7 @@ func TestALoneSurvivorRegainsItsQuorum(t *testing.T) {
 	m.await(t, saved, put(t, c.Stores[2], "later", "relay", ""))
 }
 
-func TestFiveMembersRestartWithOneAbsentAndOneEmpty(t *testing.T) {
+func TestFourMembersOfFiveWaitForAnEmptyNodeInThePlaceOfTheLast(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 5)
 	c.Stop(3)
@@ -128,6 +128,9 @@ func TestFiveMembersRestartWithOneAbsentAndOneEmpty(t *testing.T) {
 	for i := 1; i < 5; i++ {
 		c.Start(i)
 	}
+	refusesToAnswer(t, c.Stores[4], "room")
+	must(t, os.RemoveAll(c.Dir(0)))
+	c.Start(0)
 	c.AwaitReady()
 	if got := get(t, c.Stores[4], "room"); got.Revision != saved.Revision {
 		t.Errorf("got %+v, want %+v", got, saved)

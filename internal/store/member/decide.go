@@ -43,65 +43,41 @@ func decide(self string, members []string, answers map[string]status) (decision,
 	return decideByDisks(self, members, answers)
 }
 
-// decideWithoutElection is for a quorum that runs and elects nobody, as when its members reach each other only through this one.
-// Every member must have said that it has no leader. An absent one could be a leader that still counts on what this one has forgotten.
-func decideWithoutElection(self string, members []string, answers map[string]status) (decision, error) {
-	if len(answers) < len(members) {
-		return decision{}, fmt.Errorf("%w, or for every member to answer", errElecting)
-	}
-	return decideByDisks(self, members, answers)
-}
-
-// decideByDisks is for when no member that answers has a leader.
+// decideByDisks is for when no member that answers has a leader. Every member must answer: an absent one
+// may hold all that was acknowledged, or be a paused leader that counts on what a disk here has forgotten.
 func decideByDisks(self string, members []string, answers map[string]status) (decision, error) {
-	var present, absent []string
-	for _, name := range members {
-		if _, answered := answers[name]; answered {
-			present = append(present, name)
-		} else {
-			absent = append(absent, name)
-		}
+	absent := slices.DeleteFunc(slices.Clone(members), func(name string) bool { _, answered := answers[name]; return answered })
+	if len(absent) > 0 {
+		return decision{}, fmt.Errorf("waiting for %v, to compare disks, since no member has a leader: if that machine is lost, start an empty one in its place", absent)
 	}
-	quorum := quorumOf(len(members))
-	// Any quorum that acknowledged a write must overlap those present in two
-	// members, so that one of the two may have lost it.
-	needed := min(len(members), len(members)-quorum+2)
-	switch {
-	case len(present) < needed:
-		return decision{}, fmt.Errorf("no quorum is running: waiting for %v, to compare disks", absent)
-	case slices.ContainsFunc(present, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }):
-		d, err := compareDisks(self, present, answers, quorum)
-		if err != nil && len(absent) > 0 { // to restore now could lose what that disk would bring back
-			err = fmt.Errorf("waiting for %v, since the disks here are not enough to go by: if that machine is lost, start an empty one in its place", absent)
-		}
-		if i := slices.IndexFunc(present, func(name string) bool { return answers[name].NoAccess }); err != nil && i >= 0 {
-			err = fmt.Errorf("waiting for %s: %w", present[i], errNoAccess)
-		}
-		return d, err
-	case len(absent) > 0: // emptied disks look like a first start, and an absent one may hold all that was acknowledged
-		return decision{}, fmt.Errorf("no disk here holds a store, and a new one is founded only when every member runs: waiting for %v", absent)
+	if !slices.ContainsFunc(members, func(name string) bool { return answers[name].Term > bootstrapTerm || answers[name].Damaged }) {
+		return found(self, members, answers)
 	}
-	return found(self, present, answers)
+	d, err := compareDisks(self, members, answers, quorumOf(len(members)))
+	if i := slices.IndexFunc(members, func(name string) bool { return answers[name].NoAccess }); err != nil && i >= 0 {
+		err = fmt.Errorf("waiting for %s: %w", members[i], errNoAccess)
+	}
+	return d, err
 }
 
 // found has one member found the store and the others copy it, so that all have the same identity.
 // That is the first whose disk takes writes. As that can change, each yields to one that has said that it will.
-func found(self string, present []string, answers map[string]status) (decision, error) {
-	if begun := slices.IndexFunc(present, func(name string) bool { return !answers[name].isBlank() }); begun >= 0 {
-		return decision{donor: present[begun], term: bootstrapTerm}, nil
+func found(self string, members []string, answers map[string]status) (decision, error) {
+	if begun := slices.IndexFunc(members, func(name string) bool { return !answers[name].isBlank() }); begun >= 0 {
+		return decision{donor: members[begun], term: bootstrapTerm}, nil
 	}
-	founder := slices.IndexFunc(present, func(name string) bool { return name != self && answers[name].Founding })
+	founder := slices.IndexFunc(members, func(name string) bool { return name != self && answers[name].Founding })
 	if founder < 0 {
-		founder = slices.IndexFunc(present, func(name string) bool { return name == self || !answers[name].Unwritable })
+		founder = slices.IndexFunc(members, func(name string) bool { return name == self || !answers[name].Unwritable })
 	}
-	if present[founder] != self {
-		return decision{}, fmt.Errorf("waiting for %s to found the store", present[founder])
+	if members[founder] != self {
+		return decision{}, fmt.Errorf("waiting for %s to found the store", members[founder])
 	}
 	return decision{}, nil
 }
 
 // compareDisks picks the most complete disk of the store that a quorum of the disks belongs to.
-func compareDisks(self string, present []string, answers map[string]status, quorum int) (decision, error) {
+func compareDisks(self string, members []string, answers map[string]status, quorum int) (decision, error) {
 	var d decision
 	var blank, fitting int
 	for _, s := range answers {
@@ -109,7 +85,7 @@ func compareDisks(self string, present []string, answers map[string]status, quor
 			fitting++
 		}
 	}
-	for _, name := range present {
+	for _, name := range members {
 		disk := answers[name].diskState
 		if disk.isBlank() {
 			blank++
@@ -131,9 +107,9 @@ func compareDisks(self string, present []string, answers map[string]status, quor
 	}
 	if d.donor == "" {
 		return d, fmt.Errorf("%d of %d disks are empty or damaged, and no %d are of one store, so acknowledged changes may be lost: "+
-			"restore from a backup, or from a surviving disk", blank, len(present), quorum)
+			"restore from a backup, or from a surviving disk", blank, len(members), quorum)
 	}
-	for _, name := range present {
+	for _, name := range members {
 		if answers[name].Store.isLaterThan(answers[d.donor].Store) {
 			return decision{}, fmt.Errorf("most disks are of an earlier store than the disk of %[1]s: restore from that disk, "+
 				"or empty it to go on with the earlier store", name)
@@ -153,11 +129,11 @@ func isBorneOut(donor string, answers map[string]status, quorum int) bool {
 	if disk.Store.Label.ID != "" {
 		return true
 	}
-	absent, witnesses := 2*quorum-1-len(answers), 0
+	witnesses := 0
 	for _, other := range answers {
 		if !other.isBlank() && (other.Unused || other.Store.sharesMark(disk.Store) || other.Last.compare(disk.Committed) >= 0) {
 			witnesses++
 		}
 	}
-	return witnesses+absent >= quorum
+	return witnesses >= quorum
 }

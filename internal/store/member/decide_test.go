@@ -51,11 +51,11 @@ func TestAQuorumThatElectsNobodyIsPassedOverOnlyIfEveryMemberAnswers(t *testing.
 	}
 	behind, members := running(position{2, 9}, 4), []string{"a", "b", "c", "d", "e"}
 	answers := map[string]status{"a": {}, "b": behind, "c": running(position{3, 10}, 3), "d": behind}
-	if d, err := decideWithoutElection("a", members, answers); err == nil {
+	if d, err := decideByDisks("a", members, answers); err == nil {
 		t.Errorf("the absent member may lead, and it chose %+v", d)
 	}
 	answers["e"] = behind
-	if d, err := decideWithoutElection("a", members, answers); err != nil || d != (decision{donor: "c", term: 5}) {
+	if d, err := decideByDisks("a", members, answers); err != nil || d != (decision{donor: "c", term: 5}) {
 		t.Errorf("got %+v, %v", d, err)
 	}
 }

@@ -61,7 +61,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		case electingSince.IsZero():
 			electingSince = time.Now()
 		case time.Since(electingSince) > electionPatience:
-			d, err = decideWithoutElection(m.config.Name, m.names(), answers)
+			d, err = decideByDisks(m.config.Name, m.names(), answers) // they may reach each other only through this one
 		}
 		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
 		if founds := err == nil && d.donor == ""; !m.founding.Swap(founds) && founds {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"time"
 )
@@ -67,27 +66,22 @@ func (m *server) survey(ctx context.Context, lastResort string) (answers map[str
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type answer struct {
-		name, from string
-		status     status
-		err        error
+		name   string
+		status status
+		err    error
 	}
 	results := make(chan answer, len(m.config.Members))
 	for name := range m.config.Members {
 		go func() {
 			a := answer{name: name}
-			trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { a.from = got.Conn.RemoteAddr().String() }}
-			a.status, a.err = m.askStatus(httptrace.WithClientTrace(ctx, trace), name)
+			a.status, a.err = m.askStatus(ctx, name)
 			results <- a
 		}()
 	}
 	answers = map[string]status{}
-	heard := map[string]string{} // by address, so that a member that does not name itself counts once too
 	var otherRosters int
 	for range m.config.Members {
 		a := <-results
-		if other := heard[a.from]; a.err == nil && other != "" {
-			a.err = fmt.Errorf("its address leads to the same member as that of %s", other)
-		}
 		if errors.Is(a.err, errOtherRoster) {
 			otherRosters++
 		}
@@ -95,7 +89,6 @@ func (m *server) survey(ctx context.Context, lastResort string) (answers map[str
 			absences = errors.Join(absences, fmt.Errorf("%s: %w", a.name, a.err))
 			continue
 		}
-		heard[a.from] = a.name
 		if answers[a.name] = a.status; a.status.Serving && a.name != lastResort {
 			delete(answers, lastResort)
 			break

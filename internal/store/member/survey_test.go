@@ -65,10 +65,9 @@ func checkEveryColdStart(t *testing.T, holder, lagging diskState, badDisks []dis
 func checkDecision(t *testing.T, members []string, answers map[string]status, holder diskState) {
 	t.Helper()
 	d, err := decide("a", members, answers)
-	if err != nil {
-		if len(answers) >= min(len(members), 4) {
-			t.Fatalf("%v: waits although enough are present: %v", answers, err)
-		}
+	if (err == nil) != (len(answers) == len(members)) { // an absent member may be a paused leader
+		t.Fatalf("%v: got %+v, %v", answers, d, err)
+	} else if err != nil {
 		return
 	}
 	if answers[d.donor].diskState != holder {
