@@ -43,7 +43,11 @@ func (m *server) awaitDamage(ctx context.Context, etcd *running) error {
 
 // isUnfitDonor takes another's word unless the member's own check clears it. The copy may have been spoiled on the asker's disk.
 func (m *server) isUnfitDonor(etcd *running) bool {
-	return etcd.damaged.Load() || m.checkRunning(etcd) != nil
+	if etcd.damaged.Load() {
+		return true
+	}
+	err := m.checkRunning(etcd)
+	return err != nil && !errors.Is(err, errUnsaved)
 }
 
 // othersHaveQuorum needs a read from each of a quorum. One read would not do,

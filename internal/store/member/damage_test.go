@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,6 +138,23 @@ func TestARunningMemberFindsDamageThatNoCallReads(t *testing.T) {
 			offer(etcd.recheck, struct{}{}) // as its timer does
 			eventually(t, "the finding", etcd.damaged.Load)
 		})
+	}
+}
+
+// A follower that catches up applies entries while it saves them, and its disk may freeze just then.
+func TestALogThatLacksAppliedEntriesIsDamagedOnlyIfNoWriteIsUnderWay(t *testing.T) {
+	t.Parallel()
+	m := startThree(t)[0]
+	etcd := m.etcd.Load()
+	check := func() error {
+		private[atomic.Uint64](etcd.EtcdServer, "appliedIndex").Store(1 << 30)
+		_, err := m.readRunningLog(etcd, anyIndex)
+		return err
+	}
+	eventually(t, "the finding", func() bool { err := check(); return err != nil && !errors.Is(err, errNotChecked) })
+	halt(m) // raft's loop stands still, as in a write that hangs
+	if err := check(); !errors.Is(err, errNotChecked) || m.isUnfitDonor(etcd) {
+		t.Errorf("it took the disk for damaged: %v", err)
 	}
 }
 

@@ -76,20 +76,29 @@ func (m *server) checkCopy(path string) error {
 	return err
 }
 
+// errUnsaved says that the log cannot be judged, since etcd may still be writing to it.
+var errUnsaved = fmt.Errorf("%w: a write to the log has not returned", errNotChecked)
+
 // readRunningLog fails only for a log that is bad twice, since etcd may add to it or drop a file during a read.
-func (m *server) readRunningLog(etcd *running, upTo uint64) (log *raftLog, err error) {
-	for range 2 {
-		applied := etcd.AppliedIndex()
-		if log, err = readLog(dataDir(m.config.Dir), upTo); err != nil {
-			continue
+// It also applies entries while it saves them, so the second read comes after raft's loop has gone round.
+func (m *server) readRunningLog(etcd *running, upTo uint64) (*raftLog, error) {
+	applied, at := etcd.AppliedIndex(), time.Now()
+	read := func() (*raftLog, error) {
+		log, err := readLog(dataDir(m.config.Dir), upTo)
+		if err == nil && log.diskState().Last.Index < applied {
+			return nil, fmt.Errorf("the log ends at entry %d, but %d has been applied", log.diskState().Last.Index, applied)
 		}
-		last := log.diskState().Last.Index
-		if last >= applied {
-			return log, nil
-		}
-		err = fmt.Errorf("the log ends at entry %d, but %d has been applied", last, applied)
+		return log, err
 	}
-	return nil, err
+	if log, err := read(); err == nil {
+		return log, nil
+	}
+	for giveUp := time.Now().Add(electionTimeout); !etcd.lastTick().After(at); time.Sleep(heartbeat / 5) {
+		if time.Now().After(giveUp) {
+			return nil, errUnsaved
+		}
+	}
+	return read()
 }
 
 // scratchFile lies where the member's next start removes it.

@@ -115,13 +115,15 @@ func (m *Member) showDiskOfKilled(ctx context.Context, killed orders) {
 // would go on saying that it has a leader, and the others would wait for its copy in vain.
 func (m *server) isStalled() bool {
 	etcd := m.etcd.Load()
-	if etcd == nil || len(m.config.Members) == 1 {
-		return false
-	}
-	ticks := *private[*sync.RWMutex](etcd.EtcdServer, "r", "tickMu")
+	return etcd != nil && len(m.config.Members) > 1 && time.Since(etcd.lastTick()) > electionTimeout
+}
+
+// lastTick is when raft's loop, which also writes the log, was last between writes.
+func (r *running) lastTick() time.Time {
+	ticks := *private[*sync.RWMutex](r.EtcdServer, "r", "tickMu")
 	ticks.RLock()
 	defer ticks.RUnlock()
-	return time.Since(*private[time.Time](etcd.EtcdServer, "r", "latestTickTs")) > electionTimeout
+	return *private[time.Time](r.EtcdServer, "r", "latestTickTs")
 }
 
 // awaitWritable makes the child's first writes.
