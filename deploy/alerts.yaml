@@ -60,11 +60,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps failing to reach the store."
-      - alert: StoreNearlyFull
-        expr: brightrelay_store_size_bytes / brightrelay_store_quota_bytes > 0.7
+      - alert: StoreFilling
+        # About 300,000 rooms, which is the most that has been tested. A rush of joins adds history for a few minutes.
+        expr: brightrelay_store_size_bytes > 1e9
+        for: 1h
         labels: {severity: warning}
         annotations:
-          summary: The store refuses writes at its quota. Delete old rooms, or shorten --room-expiry.
+          summary: Rooms are piling up in the store. Have the application delete those that are over, or set --room-expiry.
+      - alert: StoreNearlyFull
+        expr: brightrelay_store_size_bytes / brightrelay_store_quota_bytes > 0.7
+        labels: {severity: critical}
+        annotations:
+          summary: The store refuses new rooms at its quota. Delete old rooms, or set a shorter --room-expiry.
       - alert: ClusterNearlyFull
         expr: sum(brightrelay_reserved_streams) / sum(brightrelay_limit_streams unless brightrelay_draining == 1) > 0.85
         for: 5m

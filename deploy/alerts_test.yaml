@@ -25,6 +25,19 @@ tests:
     alert_rule_test:
       - {eval_time: 10m, alertname: StoreHasNoQuorum, exp_alerts: []}
 
+  - name: rooms pile up in one store, and another has a rush of joins
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_store_size_bytes{instance="a"}', values: 900000000+10000000x80}
+      - {series: 'brightrelay_store_size_bytes{instance="b"}', values: 100000000x60 2000000000x15 100000000x5}
+    alert_rule_test:
+      - {eval_time: 1h, alertname: StoreFilling, exp_alerts: []}
+      - eval_time: 75m
+        alertname: StoreFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Rooms are piling up in the store. Have the application delete those that are over, or set --room-expiry."}
+
   - name: a drained relay has no space to offer
     interval: 1m
     input_series:

@@ -131,6 +131,20 @@ func TestALongTokenKeepsItsRoomFromExpiring(t *testing.T) {
 	}
 }
 
+func TestWithoutAnExpiryATokenNotesARoomsUseOnlyOnceADay(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	s := r.stores.Stores[0]
+	for unused, wantWrite := range map[time.Duration]bool{time.Hour: false, 48 * time.Hour: true} {
+		before, err := s.Update(t.Context(), "a", func(record *room.Room) error { record.Used = time.Now().Add(-unused); return nil })
+		must(t, err)
+		r.token("a", "pupil")
+		if after, err := s.Get(t.Context(), "a"); err != nil || after.Revision > before.Revision != wantWrite {
+			t.Errorf("after %v, it was last used at %v; %v", unused, after.Used, err)
+		}
+	}
+}
+
 func TestOnlyAZeroLifeGivesATokenTheDefault(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")

@@ -20,6 +20,8 @@ const (
 	// MaxPageSize keeps a page to a few megabytes.
 	MaxPageSize     = 5000
 	defaultPageSize = 100
+	// noteUseEvery keeps a room's last use true to the day while nothing expires, since expiry may be turned on later.
+	noteUseEvery = 24 * time.Hour
 )
 
 func (s *server) listRooms(r *http.Request) (any, error) {
@@ -180,7 +182,7 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 		}
 		// The room must not expire before its lesson. For a short token, it is enough
 		// that most of its time is left, so tokens at the start of a lesson cost no write.
-		if s.Clock.Now().Sub(record.Used) > s.RoomExpiry/10 {
+		if s.Clock.Now().Sub(record.Used) > cmp.Or(s.RoomExpiry/10, noteUseEvery) {
 			s.touch(record)
 		}
 		if ttl > DefaultTokenTTL && expires.After(record.Booked) {

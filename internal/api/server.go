@@ -35,7 +35,7 @@ type Config struct {
 	APIKeys   []string
 	// ReadOnlyKeys may call only the routes that are readable.
 	ReadOnlyKeys []string
-	// RoomExpiry is how long an unused room is kept.
+	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
 	// Observe, unless nil, is told of each call. The code of a success is "ok".

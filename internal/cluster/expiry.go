@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -32,11 +33,11 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 	})
 }
 
-// expireRooms deletes the rooms that nobody has used for RoomExpiry. No relay
-// watches those, so one node pages through the store now and then.
+// expireRooms deletes the rooms that nobody has used for RoomExpiry, and the records of deleted ones.
+// No relay watches those, so one node pages through the store now and then.
 func (c *Cluster) expireRooms(ctx context.Context) {
 	// A tenth of the expiry is precise enough.
-	every(ctx, min(c.config.RoomExpiry/10, time.Minute), func(ctx context.Context) {
+	every(ctx, min(cmp.Or(c.config.RoomExpiry/10, time.Minute), time.Minute), func(ctx context.Context) {
 		if !c.sweeps(ctx) || !c.sureOfTime() {
 			return
 		}

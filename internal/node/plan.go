@@ -89,8 +89,8 @@ func (p *plan) checkValues() error {
 		return wrong("max-connections", "must be at least 1")
 	case p.DrainTimeout < 0:
 		return wrong("drain-timeout", "must not be negative")
-	case p.RoomExpiry < time.Second:
-		return wrong("room-expiry", "must be at least 1s")
+	case p.RoomExpiry != 0 && p.RoomExpiry < time.Second:
+		return wrong("room-expiry", "must be at least 1s, or 0 to keep every room")
 	case (p.TLSCert == "") != (p.TLSKey == ""):
 		return wrong("tls-cert", "goes with --tls-key; give both or neither")
 	case p.TURNAdvertise != "" && p.TURNListen == "":

@@ -49,7 +49,9 @@ type Settings struct {
 	MaxConnections int            `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
 	DrainTimeout   time.Duration  `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move."`
 	StopDelay      *time.Duration `env:"STOP_DELAY" group:"Cluster" help:"How long the node serves on after SIGTERM, so that a balancer sees /readyz fail. Default: 15s with --cluster-url, else 0s."`
-	RoomExpiry     time.Duration  `env:"ROOM_EXPIRY" group:"Cluster" default:"168h" help:"Delete a room that nobody has changed or been in for this long."`
+	// RoomExpiry bounds the store. It is off since it deletes memberships, also of a room that is booked far ahead.
+	// Set it if the application does not delete its rooms: journal/room-expiry.md.
+	RoomExpiry time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"0" help:"Delete a room that nobody has changed or been in for this long, such as 2160h. With 0, rooms stay until you delete them."`
 
 	StoreMembers []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
 	StoreListen  string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`

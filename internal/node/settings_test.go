@@ -50,6 +50,14 @@ func TestFlagsWinOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 	}
 }
 
+func TestNoRoomExpiresUnlessTheOperatorAsks(t *testing.T) {
+	for _, text := range []string{exampleFile, exampleFile + "room-expiry: 0\n"} {
+		if s := must(parse("--config", fileWith(t, text))); s.RoomExpiry != 0 {
+			t.Errorf("rooms expire after %v", s.RoomExpiry)
+		}
+	}
+}
+
 func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 	read := func(text string) Settings {
 		s, err := parse("--config", fileWith(t, text))

@@ -109,3 +109,13 @@ func TestAnEmptyRoomIsReleasedThoughTheApplicationGoesOnChangingIt(t *testing.T)
 		}
 	}
 }
+
+func TestWithoutAnExpiryOnlyADeletedRoomsRecordGoes(t *testing.T) {
+	f, r := newFixture(1), room.New("booked-far-ahead", noon.AddDate(-10, 0, 0))
+	if f.Expired(r, noon, 0) || !f.Expired(r, noon, time.Hour) {
+		t.Error("it must expire if, and only if, the operator asks for that")
+	}
+	if r.Close(); !f.Expired(r, noon, 0) {
+		t.Error("a deleted room's record stays")
+	}
+}
