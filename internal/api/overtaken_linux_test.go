@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -296,23 +295,37 @@ func TestACallOnAnOldConnectionBarsCallsFromBeforeItsArrival(t *testing.T) {
 	first.expect("the first copy", first.call("PATCH rooms/a/budget", `{"ratio":4}`), http.StatusServiceUnavailable)
 }
 
-// The node gets the same packets as from a call that was sent after the change.
-func TestACallThatWasHeldBeforeItsConnectionUndoesNothing(t *testing.T) {
+// The node gets the same packets as from a call that was sent after the change, so only a deadline tells them apart.
+func TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")
 	node := r.listen()
 	node.Start()
-	held := caller{rig: r}.text("PATCH rooms/a/budget", `{"ratio":4}`)
+	deadline := time.Now().Add(together)
+	held := caller{rig: r, deadline: deadline.Format(time.RFC3339Nano)}.text("PATCH rooms/a/budget", `{"ratio":4}`)
+	time.Sleep(time.Until(deadline))
 	r.setRatio("a", 0.1)
 	time.Sleep(2 * together)
 	late := r.connect(node)
 	late.write(held)
-	late.status()
-	knownbug.Expect(t, "call-held-before-its-connection", func(t testing.TB) {
-		if got := r.ratio("a"); got != 0.1 {
-			t.Errorf("the ratio is %v", got)
-		}
-	})
+	if late.expect("the call", late.status(), http.StatusServiceUnavailable); r.ratio("a") != 0.1 {
+		t.Error("it was stored")
+	}
+}
+
+func TestAHeldCallWithNoDeadlineLandsLikeANewOneAndRevivesNoToken(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	node := r.listen()
+	node.Start()
+	old, held := r.token("a", "pupil"), caller{rig: r}.text("PUT rooms/a/members/pupil", `{}`)
+	must(t, r.RemoveMember(t.Context(), "a", "pupil"))
+	time.Sleep(2 * together)
+	late := r.connect(node)
+	late.write(held)
+	if late.expect("the call", late.status(), http.StatusCreated); r.admits(old) {
+		t.Error("the removed member's token works again")
+	}
 }
 
 // The caller was answered by a proxy, or by a node that could not note the twin, and so did not give up.

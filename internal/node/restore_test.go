@@ -8,12 +8,15 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -183,4 +186,30 @@ func TestChangesWaitForTheOperatorIfTheRecordOfWaitsCannotBeRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.expectAcknowledged(t)
+}
+
+// A store of one cannot tell that its disk is a copy, so the promise assumes that none is brought back under running relays.
+func TestACopyOfAStoreKeepsItsOwnPastAndAnyLaterBackupShowsThatItIsOne(t *testing.T) {
+	t.Parallel()
+	s, dir, snapshot := newSite(t), t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+	n := s.start("first", "--data-dir", dir)
+	tokens := makeRoom(t, n.api, "maths", "ann", "bob")
+	eventually(t, "remove", func(ctx context.Context) error { return n.api.RemoveMember(ctx, "maths", "bob") })
+	n.stop()
+	must(0, os.CopyFS(snapshot, os.DirFS(dir)))
+	n = s.start("first", "--data-dir", dir)
+	later := n.backUp(t)
+	n.stop()
+
+	n = s.start("first", "--data-dir", snapshot)
+	dial(t, n.url, joinAs(tokens["bob"])).expectEnd(protocol.CodeRemoved)
+	for i := range 20 { // it passes the backup's revision
+		makeRoom(t, n.api, fmt.Sprint("other", i))
+	}
+	if now := n.backUp(t).Origin; now.Store != later.Origin.Store || now.Revision <= later.Origin.Revision {
+		t.Fatalf("%+v does not pass for a later state of %+v", now, later.Origin)
+	}
+	later.NoWait = true
+	expectAnswer(t, n.restore(t, later), api.CodePending, restoresWait)
+	expectAnswer(t, n.removeAnn(t), api.CodePending, restoresWait)
 }

@@ -9,20 +9,24 @@ import (
 	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
-func TestARemovalReachesTwoClientsThatLieAboutLeavingACutOffRelay(t *testing.T) {
+// The promise assumes that one of a cut-off relay's clients is honest. This is all that they gain if none is.
+func TestClientsThatAllLieKeepOnlyTheirSessionsOnTheCutOffRelayAndOnlyWhileItIsCutOff(t *testing.T) {
 	t.Parallel()
 	l := startLesson(t, false)
-	defer l.owner.Isolate()()
-	l.switchOver("ann")
+	heal := l.owner.Isolate()
 	l.switchOver("bob")
+	l.expectRemovalPending() // one honest client is enough
+	l.switchOver("ann")
 	eventually(t, "acknowledge", l.removeBob)
-	l.atOwner["bob"].send(protocol.Message{Type: protocol.TypePing, ID: 1})
-	answer := l.atOwner["bob"].next(protocol.TypePong)
-	knownbug.Expect(t, "two-liars", func(t testing.TB) {
-		if answer.Error == nil {
-			t.Error("the old relay still has his session after his removal was acknowledged")
-		}
-	})
+	l.atStandby["bob"].expectEnd(protocol.CodeRemoved)
+	dial(t, l.other.URL, l.joins["bob"]).expectEnd(protocol.CodeRemoved)
+	again := l.joins["bob"]
+	again.Client += "-again"
+	if m := dial(t, l.owner.URL, again).next(protocol.TypeWelcome); m.Error == nil {
+		t.Error("the cut-off relay let in another client of his")
+	}
+	heal()
+	l.atOwner["bob"].next(protocol.TypeError)
 }
 
 func TestAMembersFalseWordMovesNoRoom(t *testing.T) {
