@@ -1,6 +1,6 @@
 # A call with no deadline that is held out of the node's sight undoes a later change
 
-**State.** Open. No fix is possible at the node.
+**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one below.
 
 **Found by.** A model-run review of the cures for late calls.
 

@@ -1,6 +1,6 @@
 # A node that hears no peer forgets a relay that others hear
 
-**State:** fixed where another node embeds a member of the store. Open with an external etcd, and at the node of a store of one.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
 
 **Found by:** a model-run outside test of the operator's tools, as a lead that it saw once or twice.
 

@@ -1,6 +1,6 @@
 # A relay that was forgotten during a restore was awaited again
 
-**State:** fixed, for a backup that has an origin.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
 
 **Found by:** a model-run outside test of 5cfdcbc.
 

@@ -1,6 +1,6 @@
 # Relays that were forgotten to try a backup out were never awaited again
 
-**State:** fixed.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
 
 **Found by:** a model's reading of the code.
 

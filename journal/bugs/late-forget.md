@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed for calls that send `started`. It stays open for one that does not, if the refusal's own answer is lost too. `TestTheRepeatOfAForgetWhoseRefusalWasLostIsAboutTheSameProcess` in `internal/node` plays that, and is expected to fail.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
 
 **Found by:** a model-run outside test of the core.
 

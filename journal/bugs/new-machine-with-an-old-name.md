@@ -1,6 +1,6 @@
 # A new machine with an old relay's name ended the wait for that relay
 
-**State:** fixed where the old machine answers or is silent at its URL. Open in the cases under Limit.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
 
 **Found by:** a model-run outside test of the operator's tools.
 

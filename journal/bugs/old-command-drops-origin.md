@@ -1,6 +1,6 @@
 # The backup and restore commands of 4f52032 drop a backup's list of relays
 
-**State:** fixed for the commands of bcdecc3 and later, and for any program that keeps a backup's rooms as they are. Three cases have no list, like [older backups](relay-left-out-of-a-rebuild.md):
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
 the commands of 38a3309, an earlier release's `backup --from-disk`, and an earlier command's backup or restore of no rooms.
 
 **Found by:** a model-run outside test of 5cfdcbc.

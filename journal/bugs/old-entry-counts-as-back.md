@@ -1,6 +1,6 @@
 # A relay's old entry in the registry ended the wait for it
 
-**State:** fixed, for a backup that has an origin.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
 
 **Found by:** a model's reading of the code, during an outside test.
 

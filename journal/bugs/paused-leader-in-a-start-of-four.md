@@ -1,10 +1,10 @@
 # A start of four members of five may lose a change that a paused leader confirms
 
-**State:** open. It was found by reading, and has not been played. Stores of three are not affected, since all three must answer.
+**State:** fixed. Stores of three were not affected, since all three had to answer.
 
 **Found by:** two models that read the store's start: one wrote [the fix for members that cannot elect](restart-between-cut-members.md), and one reviewed it. It is older than that fix.
 
-**How it would show:**
+**How it showed:** a model-run test in network namespaces lost an acknowledged removal in 4 runs of 4. A survey keeps its answers for 5 s while it waits for the absent member, so a pause of 1.5 s was enough.
 
 1. Only the leader and member A hold a change, which is not yet confirmed. The leader is paused.
 2. A loses its disk. A, C and D restart, while B runs on in the old term.
@@ -14,10 +14,11 @@
 
 **Cause:** a running member answers a survey without promising to refuse the old term afterwards.
 
-**Fix:** none. Untried: move each running member to the new term before the survey that decides.
+**Fix:** without a live quorum, disks are compared only when every member has answered. [The argument for three](restart-between-cut-members.md) then holds for five. The overlap arithmetic and three cases for absent members went.
 
-**Test:** none.
+**Test:** `TestNoColdStartLosesAWriteToOneBadDisk` in `internal/store/member` now fails on any decision with a member absent. `TestFourMembersOfFiveWaitForAnEmptyNodeInThePlaceOfTheLast` in `internal/store` shows the way out.
 
-**Cost:** none.
+**Cost:** five members that restart with one machine gone wait for an empty node in its place. That node is the operator's promise that the old process will not wake.
 
-**What failed:** on paper, waiting for all five whenever one of the four runs. The first of the four to start is then such a member, so the other three would wait for good beside a machine that is gone.
+**What failed:** on paper, waiting for all five only when one of the four runs. The first of the four to start is then such a member, so it is the same rule with more cases.
+Also on paper, moving each running member to the new term before the deciding survey. It needs a second round, and a way to set the term of a running etcd.

@@ -1,6 +1,6 @@
 # A relay that was cut off during a rebuild served a removed member
 
-**State:** fixed for every relay that the backup lists. It stays open for a relay that first registered after the backup, and for the backups of 4f52032 and earlier, which list none. No fix can exist for those.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
 
 **Found by:** the audit, in its generated rounds.
 

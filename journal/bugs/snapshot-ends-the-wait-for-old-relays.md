@@ -1,6 +1,6 @@
 # A store that was made from a snapshot ended the wait for old relays
 
-**State:** fixed in part. It is open for an old relay that the new nodes hear, and in the cases under Limit. No test plays those.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md), which replaced the patch below. A snapshot that is newer than the backup is [an assumption](../assumptions.md).
 
 **Found by:** a model-run outside test of the operator's tools.
 

@@ -1,6 +1,6 @@
 # Two clients that lie about `switched` go on hearing each other after a removal
 
-**State:** open. No fix can exist beside the other promises.
+**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one below.
 
 **Found by:** the project itself, and a model-run outside test of the protocol made it repeat.
 
