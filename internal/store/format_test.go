@@ -21,7 +21,7 @@ import (
 
 func TestADiskAndABackupOfEachReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"38a3309", "bcdecc3"} {
+	for _, release := range []string{"38a3309", "bcdecc3", "ce391a4", "9cdb8be"} {
 		t.Run(release, func(t *testing.T) { testOpensWhole(t, "testdata/"+release) })
 	}
 }
@@ -48,13 +48,18 @@ func testOpensWhole(t *testing.T, dir string) {
 	must(t, json.Unmarshal(file, &backup))
 	for _, r := range want.Rooms {
 		delete(r, "reserved") // it lapsed within a minute
+		delete(r, "origin")   // only the file has it
 	}
 	stored := patiently(t, func() (store.Page, error) { return s.List(t.Context(), "", 10, 0) })
 	for _, rooms := range [][]room.Room{stored.Rooms, backup.Rooms} {
 		var got []map[string]any
 		written, err := json.Marshal(rooms)
 		must(t, err)
-		if must(t, json.Unmarshal(written, &got)); len(got) != 3 || !reflect.DeepEqual(got, want.Rooms) {
+		must(t, json.Unmarshal(written, &got))
+		for _, r := range got {
+			delete(r, "origin")
+		}
+		if len(got) != 3 || !reflect.DeepEqual(got, want.Rooms) {
 			t.Errorf("read as %s", written)
 		}
 	}

@@ -76,8 +76,8 @@ func (s *Store) BeginRestore(ctx context.Context, origin Origin, mark string) (o
 	err = s.editWaits(ctx, func(record *waits) bool {
 		isNew := !slices.Contains(record.Restores, this)
 		if isNew {
-			others := slices.DeleteFunc(record.Restores, func(r restore) bool { return waitOf(r.Backup) == name })
-			record.Restores = append(others[max(0, len(others)+1-maxRestores):], this)
+			record.Restores = slices.DeleteFunc(record.Restores, func(r restore) bool { return waitOf(r.Backup) == name })
+			record.Restores = append(record.Restores[max(0, len(record.Restores)+1-maxRestores):], this)
 		}
 		if isNew && !isOwn {
 			record.end(name)
