@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"sync"
@@ -37,22 +36,16 @@ func TestOnlyAWrongPathOrADirectoryInUseIsNoFaultOfTheDisk(t *testing.T) {
 }
 
 // answering stands in for the other members.
-type answering func(name string) status
+type answering struct {
+	roster string
+	status func(name string) status
+}
 
 func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
 	name := r.Header.Get(AddresseeHeader)
-	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{Conn: connTo{name: name}})
-	answer := must(json.Marshal(a(name)))
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(answer))}, nil
+	header := http.Header{senderHeader: {name}, rosterHeader: {a.roster}}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(a.status(name)))))}, nil
 }
-
-// connTo has an address of its own, since a survey counts each address once.
-type connTo struct {
-	net.Conn
-	name string
-}
-
-func (c connTo) RemoteAddr() net.Addr { return &net.UnixAddr{Name: c.name} }
 
 // The second member passes over the first, whose disk is then mended. That one says that it founds the store just after it was asked.
 func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
@@ -62,7 +55,7 @@ func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
 	m := must(newServer(orders{Config: config}, must(net.Listen("tcp", "127.0.0.1:0")), slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { halt(m) })
 	var asked atomic.Int32
-	m.peers.Transport = answering(func(name string) status {
+	m.peers.Transport = answering{m.roster(), func(name string) status {
 		if name != "a" {
 			return status{}
 		}
@@ -71,7 +64,7 @@ func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
 			t.Error("the first member could not have heard of it")
 		}
 		return status{Unwritable: round == 1, Founding: round > 1}
-	})
+	}}
 	var starting sync.WaitGroup
 	starting.Go(func() { _ = m.recoverAndStart(t.Context()) })
 	t.Cleanup(starting.Wait)
