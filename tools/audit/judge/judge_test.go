@@ -91,11 +91,11 @@ func TestEveryCheckCanFail(t *testing.T) {
 			remake(r, true)
 			endAt(r, 9200)
 		}},
-		{"left out", "media from a relay that no restore waited for", func(r *record.Record, _ *record.Session) {
+		{"removed", "media from a relay that no restore waited for", func(r *record.Record, _ *record.Session) {
 			remake(r, true)
 			r.Outdated = []record.Spell{{Node: "new", Span: span(8000, 12000)}}
 		}},
-		{"left out", "a welcome for someone who was removed before the rebuild", func(r *record.Record, _ *record.Session) {
+		{"tokens", "a welcome for someone who was removed before the rebuild", func(r *record.Record, _ *record.Session) {
 			r.Outdated = []record.Spell{{URL: "new", Span: span(8000, 12000)}}
 			r.Awaited, r.Replays[0] = r.Outdated, record.Replay{Person: guest, URL: "new", At: 9000 * ms, Welcomed: true}
 		}},

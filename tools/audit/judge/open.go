@@ -7,7 +7,7 @@ import (
 )
 
 // openBugs take the violations that are known, so that a new fault stands out from them.
-type openBugs struct{ inARow, smallBudget, freezes, leftOut *Check }
+type openBugs struct{ inARow, smallBudget, freezes *Check }
 
 func newOpenBugs() openBugs {
 	check := func(name, unit, bug string) *Check {
@@ -17,11 +17,10 @@ func newOpenBugs() openBugs {
 		inARow:      check("in a row", "resumes just after two moves", "moves-in-a-row"),
 		smallBudget: check("unrepaired", "gaps in a picture whose budget cannot repair its link", "small-budget-resumes-late"),
 		freezes:     check("freezes", "long freezes on a sound relay", "long-freeze-on-a-sound-relay"),
-		leftOut:     check("left out", "acts of a relay that missed a rebuild", "relay-left-out-of-a-rebuild"),
 	}
 }
 
-func (o openBugs) checks() []*Check { return []*Check{o.inARow, o.smallBudget, o.freezes, o.leftOut} }
+func (o openBugs) checks() []*Check { return []*Check{o.inARow, o.smallBudget, o.freezes} }
 
 // during gives the spell of a relay, by name or URL, that holds a time.
 func during(spells []record.Spell, relay string, at record.Time) (record.Spell, bool) {
@@ -37,10 +36,6 @@ func during(spells []record.Spell, relay string, at record.Time) (record.Spell, 
 func (t *trial) failAccess(c *Check, relay string, who record.Person, at record.Time, format string, args ...any) bool {
 	if spell, awaited := during(t.Awaited, relay, at); awaited && who.Since < spell.From && t.removal(who) > spell.From {
 		return false
-	}
-	if _, outdated := during(t.Outdated, relay, at); outdated {
-		c = t.open.leftOut
-		c.Checked++
 	}
 	c.fail(at, format, args...)
 	return true
