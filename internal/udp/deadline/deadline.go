@@ -54,20 +54,14 @@ func Open(sockets []int, log *slog.Logger) (*Filter, error) {
 	return f, nil
 }
 
-func (f *Filter) load(sockets []int) error {
-	cookies, err := ebpf.NewMap(&ebpf.MapSpec{Name: "relay_sockets", Type: ebpf.Hash, KeySize: 8, ValueSize: 1, MaxEntries: uint32(len(sockets))})
-	if err != nil {
-		return err
-	}
-	defer cookies.Close() // the program keeps it
+func (f *Filter) load(sockets []int) (err error) {
+	var cookies []uint64
 	for _, fd := range sockets {
 		cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
 		if err != nil {
 			return fmt.Errorf("read SO_COOKIE: %w", err)
 		}
-		if err := cookies.Put(cookie, uint8(0)); err != nil {
-			return err
-		}
+		cookies = append(cookies, cookie)
 		// The option is a struct sock_txtime: this clock, and no flags.
 		if err := unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_TXTIME, &unix.Linger{Onoff: unix.CLOCK_MONOTONIC}); err != nil {
 			return fmt.Errorf("set SO_TXTIME: %w", err)

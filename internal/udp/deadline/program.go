@@ -25,22 +25,21 @@ const (
 
 // program drops a late packet from one of the sockets, and takes the stamp off a timely one, so that
 // no queue or receiver acts on it. It changes nothing in any other packet.
-func program(sockets, drops *ebpf.Map) asm.Instructions {
-	const packet, stamp, cookieAt = asm.R6, asm.R7, -8
-	return asm.Instructions{
+func program(cookies []uint64, drops *ebpf.Map) asm.Instructions {
+	const packet, stamp = asm.R6, asm.R7
+	code := asm.Instructions{
 		asm.Mov.Reg(packet, asm.R1),
 		asm.LoadMem(stamp, packet, tstampAt, asm.DWord),
 		asm.JEq.Imm(stamp, 0, "next"),
-
 		asm.FnGetSocketCookie.Call(),
-		asm.StoreMem(asm.RFP, cookieAt, asm.R0, asm.DWord),
-		asm.LoadMapPtr(asm.R1, sockets.FD()),
-		asm.Mov.Reg(asm.R2, asm.RFP),
-		asm.Add.Imm(asm.R2, cookieAt),
-		asm.FnMapLookupElem.Call(),
-		asm.JEq.Imm(asm.R0, 0, "next"),
+	}
+	for _, cookie := range cookies {
+		code = append(code, asm.LoadImm(asm.R1, int64(cookie), asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "own"))
+	}
+	return append(code,
+		asm.Ja.Label("next"),
 
-		asm.FnKtimeGetBootNs.Call(),
+		asm.FnKtimeGetBootNs.Call().WithSymbol("own"),
 		asm.RSh.Imm(asm.R0, stampShift),
 		asm.JGE.Reg(asm.R0, stamp, "late"),
 		asm.Mov.Reg(asm.R1, packet),
@@ -57,5 +56,5 @@ func program(sockets, drops *ebpf.Map) asm.Instructions {
 		asm.StoreXAdd(asm.R0, asm.R1, asm.DWord),
 		asm.Mov.Imm(asm.R0, tcxDrop),
 		asm.Return(),
-	}
+	)
 }
