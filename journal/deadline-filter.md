@@ -37,6 +37,23 @@ These were only reasoned about:
 - Only loading the program needs capabilities. Attaching it to a later device does not, and nor does the fast path's XDP program, so `serve` drops them. Go can do that for all threads only without cgo.
 - While the filter is in force, resends share the batch's call. The margin that grows after a slow call stays, since it also covers a hypervisor that takes the processor away.
 
+## Does it work in a real relay?
+
+`strace -e inject=sendmmsg:delay_enter=150000:when=60+60` held every sixtieth call for 150 ms, just after the clock had been read. Eight pairs on `mobile15` played for 14 s across the rig's veth pair, with a witness, once for each build.
+9cdb8be sent **33 of 12,592** resends late. With the filter it was **0 of 15,052**, and the kernel had dropped 71 packets.
+
+## The cost
+
+It is about 1%, and below the noise of whole runs. These are six alternate runs of `tools/rig/fifth.yaml` (900 streams on three cores), on a virtual machine that ran nothing else.
+
+| Streams a core | 9cdb8be | With the filter | Ratio of the medians |
+| --- | --- | --- | --- |
+| Sockets | 419, 436, 513, 438, 453, 437 | 436, 438, 457, 441, 447, 406 | 1.00 |
+| Fast path | 542, 578, 561, 572, 567, 576 | 559, 554, 585, 567, 596, 536 | 0.99 |
+
+Late frames were 0.03 to 0.09% for both. In six profiles the program took 11 to 18 µs a stream-second, of 1,500 to 1,900. That leaves out the stamp's control message.
+Those runs found the sockets in a hash map. The program now names them itself, which is simpler.
+
 ## What failed
 
 **A killed relay kept its sockets open.** The kernel releases each link in the dying process, takes about 30 ms for it, and gets to some sockets only afterwards. Clients notice a crash by their closed connections.
@@ -49,7 +66,7 @@ These were only reasoned about:
 | A copy of each link in flight in a Unix socket | 3 to 9 ms | 3 to 6 ms |
 
 The last one works because a file that another file's release lets go is released after all the rest. The process itself still takes 0.6 s to end with 21 devices,
-so the filter also leaves out devices that are down, and ports of bridges and bonds.
+so the filter also leaves out devices that are down, and ports of bridges and bonds. Forty relays that were killed at once on one device took 1.4 s to end.
 
 ## What remains
 

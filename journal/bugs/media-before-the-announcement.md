@@ -11,7 +11,7 @@ if the client's sound had already come, and a busy shard reads that sound before
 **How it was settled.** Three runs with a witness, at 494 to 600 streams on one core, with the tap's first packets logged. They had 0, 12 and 1 such streams, and the first two lost nothing in the rig.
 In all 13 the keyframe came first, and the announcement after it. The witness cleared them as lost starts, which is why the earlier run showed none.
 
-**Fix.** The first announcement always goes. The checker is unchanged.
+**Fix.** The first announcement always goes. The checker is unchanged. Three more such runs, at 524 to 600 streams, had none.
 
 **Test.** `TestAnEpochIsAnnouncedAtOnceToAPeerWhoseSoundCameFirst` in `internal/media`.
 

@@ -1,0 +1,133 @@
+# A dense core: the plan
+
+**Nothing here is built.** Figures are measured unless marked. The aim is 1.4 times the streams a core on sockets and 2.1 times on the fast path, both over
+9cdb8be on sockets. The steps below add up to 1.39 and 2.04 (computed), with no slack. Gains have never added up in this relay, so **expect about 1.3 and 1.85.**
+
+## Where the time goes
+
+One relay on one EPYC core of a busy virtual machine, across [the rig's](../tools/rig/README.md) veth pair, with 330 streams of `capacity`'s mix and plain clients.
+`perf record -C CORE -e cpu-clock -F 1999 -g` ran for 9 s, in three alternate runs. The unit is microseconds a stream-second.
+
+| | Sockets | Fast path | Roof on the fast path (computed) |
+| --- | --- | --- | --- |
+| Polls and receiving | 457, 467, 507 | 214, 235, 216 | 140 |
+| Sending | 513, 530, 562 | 344, 358, 351 | About today's, for as many messages |
+| SRTP | 201, 199, 214 | 199, 195, 204 | 120 to 165: Go's cipher, all in the cache |
+| The media core | 295, 309, 337 | 314, 303, 337 | 120: today's code, all in the cache. 42 with no policy. |
+| Prefetching | 116, 131, 136 | 123, 98, 113 | 15: 2,800 lines at 5 ns |
+| The shard, and its waking | 82, 96, 93 | 86, 82, 91 | 30 |
+| Other threads, and the store | 185, 186, 202 | 188, 197, 196 | 60 |
+| **All, the mean** | **1,940** | **1,480** | **About 800** |
+
+An earlier profile on a slower day had 2,630 and 1,970, in much the same shares. So only ratios carry over.
+
+The kernel's part alone allows 1.9 times on sockets and 3.3 on the fast path. For the aim, everything else must fall from about 920 to 350. The core is under half of that 920.
+
+## The guesses, measured
+
+**Is the core slow for its code, or for the cache?** For the cache. `sim` plays each lesson alone, so its core is always warm. On the same scenario it took 114, 120, 124 and 125 µs.
+The real relay takes 430 with its prefetching. So layout can win up to 310 µs, and fewer instructions at most 80.
+
+**What does a turn read?** A person with one video and one sound has 7.2 KB of listed state, or 112 cache lines, and all of it is prefetched for each turn that has an arrival.
+
+| Object | Bytes | Of which policy |
+| --- | --- | --- |
+| `Peer` | 2,736 | Two estimators of 592 and 496, the allocator, and 168 of settings |
+| Two `stream`s, two `subscription`s | 1,280, 624 | Keyframe policy, pages, the ladder's sources |
+| `Session`, `srtp.Receiver` | 760, 240 | ICE, DTLS and TURN |
+| Two ciphers | 1,520 | Each uses about 430 |
+
+**Are most packets untroubled?** Yes, but not on the links that matter. These are counts from an instrumented `sim`. A packet is troubled once any copy is lost, suspected, unreported, overdue or repeated.
+
+| | The mix | `clean` pairs | `wifi8` | `mobile15` |
+| --- | --- | --- | --- | --- |
+| Troubled packets | 11% | 3% | 23% | 40% |
+| Records that repair's scans visit, for each first send | 3.8 | 1.5 | 12 | 26 |
+| Of those, settled or untroubled | 81% | 98% | 73% | 66% |
+
+So records for trouble alone save two thirds of the visits even at 15% loss. But they must be cheap to make, and need room for every packet in an outage.
+
+**Does policy run too often?** A stream-second has 125 packets in and 234 out, 83 runs of the send loop, 48 scans, 695 calls of `insure`, 9 reports and 6 upkeeps. The pace is worked out 83 times, from
+inputs that mostly change 15 times. But 93% of those runs send something, so **skipping idle peers would gain nothing.** That was a wrong guess.
+
+**Can SRTP reach the 90 µs that was once computed?** Not with Go's cipher. A seal takes this long, in two runs:
+
+| Bytes | Warm | Cold key | Cold payload | Both |
+| --- | --- | --- | --- | --- |
+| 1,150 | 377, 531 ns | 815, 893 | 761, 624 | 967, 952 |
+| 160 | 125, 156 | 476, 556 | 341, 387 | 645, 638 |
+
+That makes 120 to 165 µs when warm. Only wider instructions would give more, and we write no cryptography. A cold key costs as much as a packet, so keys must stay in the prefetch.
+
+**Does `sim` notice a small change?** Yes. `lossy`, `storm` and `thin` print the same bytes from run to run. `lossy` and `thin` both changed when one constant moved by 1 µs, and when one timer was rounded to a tick.
+So equal output is a strict test, and a step that means to keep it must keep every timer's exact time and the order of random draws.
+
+## The layout
+
+A room has a few flat arrays, made again when a peer or a view changes. Their items hold no pointer, and name each other by 16-bit indexes. They are plain Go slices of structs, with no arena and no `unsafe`.
+
+| Array | One for each | Holds | Lines |
+| --- | --- | --- | --- |
+| `senders` | Peer | When it is next due, the pacer, the bucket, the next transport-wide number, and policy's orders | 2 |
+| `inputs` | Stream | SSRCs, the ends of its log, the open run, the newest keyframe, the newest broken number | 2 |
+| `outputs` | Subscription, by peer | Its input, the next number, the SRTP base, the RTX index, role and rank | 1 |
+| `legs`, in the shard's room | Peer | The socket address in the kernel's form, the fast path's ready frame header and its generation, both salts, and each SSRC's replay window | 3 |
+
+| Ring | Item | Bytes |
+| --- | --- | --- |
+| A stream's log | Birth, place in history, sizes, state | 16 |
+| A peer's ledger, by transport-wide number | Today's `feedback.Send` | 16 |
+| A subscription's fates | The first copy's place in the ledger, or the index of a trouble record | 4 |
+| A peer's trouble records | Today's `delivery`, in the order of their numbers | 16 |
+
+Times stay in nanoseconds, or results would change. That rules out the 8-byte ledger of the first sketch.
+
+**Keys.** The library hides its cipher's type, so each stays an allocation of its own. The prefetch takes only the round keys and the table that are used. A person then has about 26 hot lines in place of 112, and 16 of them are keys.
+Copying a cipher into the block would need `reflect.NewAt`. Try that last, and keep it only for 1% or more.
+
+**Receiving.** One table gives a source address its room and leg, as two small numbers. Today a map of 32-byte keys gives a `Session`, whose cold fields cost 24 µs in `handle`.
+In the room's turn, a packet is decrypted straight into history, which is committed only if the packet is kept.
+
+**Sending.** A packet is sealed from history into the outbox, as today. The message takes its address or frame header from the leg, which saves the next hop's map (17 µs on the fast path).
+The core stays pure: it names a peer by its index, and knows no key or address. `sim` implements the same `Output`.
+
+Everything else stays in today's objects, which only reports, upkeep and commands read.
+
+## The boundary between policy and bookkeeping
+
+**Bookkeeping** is what each packet does, and what the promises rest on: history, numbers, the ledger, the bucket, the age limit and the pacer. It has no tuned constant.
+**Policy** is the estimators, the ladder, keyframe requests, and the odds and ranks of repair. It may hold pointers and be as large as it likes.
+
+| Policy | Runs on | Reads | Writes |
+| --- | --- | --- | --- |
+| `bwe.Estimator` | A report, an upkeep, or the end of its orders | The report's slice of the ledger | The orders: a pace, whether it probes, and until when both hold |
+| `bwe.Uplink` | A full batch of arrivals, and before anything reads it | Each arrival's time, size and gap | The publisher's limit |
+| `allocate`, `keyframe` | An upkeep, a view, a keyframe, a break, a probe's end | Each input's byte counts | Each output's role and rank |
+| Repair | A packet's first trouble, further word of it, or its timer | One trouble record, and the link's odds | When it is due, its rank, and the tokens that it must leave |
+
+Three rules follow for whoever changes policy before then:
+
+1. Add no call to the path of a packet. Ask for a field in the ledger or in an arrival.
+2. A decision that changes with time alone must be able to say when it next changes, as the end of a probe or of a dip can.
+3. Policy never sends, and never touches the bucket or a number.
+
+## The steps
+
+Gains are computed, in µs of the profile above. Time each in the real relay, with both builds [sharing one core](cache-misses.md#measuring-3-on-a-noisy-machine), and drop a step that gives under half of its figure.
+
+| | Step | Sockets | Fast | How results are shown to stay the same |
+| --- | --- | --- | --- | --- |
+| 0 | `sim --counters` prints a hash of every packet that the core sends, with its time, index and expiry. A script compares two commits on every scenario that `sim` plays. | 0 | 0 | It must differ for the two small changes above. |
+| 1 | Other threads: `capacity.Idle` (18), the search for unheard members (17), signalling's upkeep and writes (29), and the wakes that these cause (36). | 90 | 90 | Outside the core: `bench`, with its faults. A relay of many cores shares some of this out already, so profile one first. |
+| 2 | Draw the boundary: orders, and batched arrivals. No data moves yet. | 15 | 15 | Equal hashes. For one commit, each tick also works the pace out the old way, and panics if the two differ. |
+| 3 | `senders`, `inputs` and `outputs`. The prefetch takes those arrays, and policy's objects only before a report or an upkeep. `ListState` goes. | 130 | 130 | Equal hashes. |
+| 4 | Trouble records. The oldest untroubled packet alone sets the timer, and history is freed by a cursor. Scans, `OnSentFirst`, `AddOwed` and their prefetches take 105 today. | 65 | 65 | Equal hashes, if scans keep their instants. Otherwise 30 pooled seeds of each lossy scenario, and the viewer. |
+| 5 | One allocation for a room's rings, with their ends prefetched by offset. Two `Push`es stall for 27 today. | 50 | 50 | Equal hashes. |
+| 6 | `legs`, the address table, and a prefetch of the used part of each key. | 75 | 95 | `sim` has no shard. The shard's tests, and `bench` on both paths through faults. |
+| 7 | Ticks of 10 ms on a filling shard, for rooms on good links only. | 1.1 times | 1.1 times | Results change by design. Late frames by kind of link, and a zone's loss, since this spends the reserve. |
+| | **Left of 1,940 and 1,480** | **1,380** | **940** | |
+
+Step 3 is the test of the whole idea, and comes early for that reason. [Moving objects inside their owners](cache-misses.md) gave nothing, but that left the number of lines read as it was.
+If step 3 gives under 65 µs, stop after step 4.
+
+Decrypting into history is not counted: alone it measured 0.98 to 1.04 of the core's time. Nor are huge pages, profile-guided compilation or io_uring, which gave nothing.
