@@ -11,7 +11,7 @@ import (
 type devCommand struct {
 	Port uint16 `default:"7400" help:"The loopback port of the link. 0 takes a free one."`
 	// Link shows repair at work, and makes the picture worse for it. Set it to try a page under loss: journal/switches.md.
-	Link string `placeholder:"NAME" help:"Put each browser behind an emulated link: clean, wifi2, wifi8 or mobile15."`
+	Link string `placeholder:"NAME" help:"Put each member behind an emulated link, whether their token is from the page or from dev's API: clean, wifi2, wifi8 or mobile15."`
 	JSON bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
 }
 

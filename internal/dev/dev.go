@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -58,13 +59,15 @@ type Node struct {
 
 // Run starts the cluster, calls ready, and stops everything when ctx ends.
 func Run(ctx context.Context, config Config, ready func(Info)) error {
-	lobby := &lobby{invite: rand.Text(), seats: map[string]seat{}}
-	if links := scenario.BuiltinLinks(); config.Link != "" {
-		link, ok := links[config.Link]
+	links := &links{gates: map[string]*gate.Gate{}}
+	defer links.close()
+	lobby := &lobby{invite: rand.Text(), links: links, seats: map[string]time.Time{}}
+	if builtin := scenario.BuiltinLinks(); config.Link != "" {
+		link, ok := builtin[config.Link]
 		if !ok {
-			return fmt.Errorf("--link: must be one of %s", strings.Join(slices.Sorted(maps.Keys(links)), ", "))
+			return fmt.Errorf("--link: must be one of %s", strings.Join(slices.Sorted(maps.Keys(builtin)), ", "))
 		}
-		lobby.link = &link
+		links.link = &link
 	}
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", config.Port))
 	if err != nil {
@@ -77,14 +80,15 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	}
 	defer cluster.Close()
 	lobby.cluster = cluster
-	defer lobby.close()
 
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
-	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+	toLiveNode := func(r *httputil.ProxyRequest) {
 		target, _ := url.Parse(liveNode(r.In.Context(), cluster).URL)
 		r.SetURL(target)
-	}})
+	}
+	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
+	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", links.tokens(toLiveNode))
 	mux.Handle("POST /dev/join", lobby)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: startWithin}
 	defer server.Close()
@@ -112,7 +116,7 @@ func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
 		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
 		Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
 	}
-	if lobby.link != nil {
+	if lobby.links.link != nil {
 		info.Link += "&overlay"
 	}
 	for _, n := range cluster.Nodes {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,9 +20,9 @@ import (
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
 
-func start(t *testing.T) (*exec.Cmd, Info) {
+func start(t *testing.T, args ...string) (*exec.Cmd, Info) {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), harnesstest.Binary(t), "dev", "--json", "--port", "0")
+	cmd := exec.CommandContext(t.Context(), harnesstest.Binary(t), append([]string{"dev", "--json", "--port", "0"}, args...)...)
 	cmd.Env = append(cmd.Environ(), "TMPDIR="+t.TempDir())
 	output, err := cmd.StdoutPipe()
 	if err == nil {
@@ -67,6 +68,36 @@ func TestNoNodeOutlivesAKilledDev(t *testing.T) {
 	t.Parallel()
 	cmd, info := start(t)
 	expectNodesToEnd(t, cmd, info, syscall.SIGKILL)
+}
+
+func TestATokenFromTheAPILeadsThroughItsMembersEmulatedLink(t *testing.T) {
+	t.Parallel()
+	cmd, info := start(t, "--link", "mobile15")
+	client := &api.Client{URL: info.API, Key: info.APIKey}
+	if _, err := client.PutRoom(t.Context(), "maths", api.RoomChange{Members: []api.Member{{ID: "ann"}, {ID: "bob"}}}); err != nil {
+		t.Fatal(err)
+	}
+	urls := func(member string) []string {
+		t.Helper()
+		token, err := client.Token(t.Context(), "maths", member, 0)
+		if err != nil || len(token.URLs) == 0 || token.Token == "" {
+			t.Fatalf("%s's token is %+v: %v", member, token, err)
+		}
+		for _, n := range info.Nodes {
+			if slices.Contains(token.URLs, n.URL) {
+				t.Errorf("%s would dial %s directly", member, n.ID)
+			}
+		}
+		return token.URLs
+	}
+	ann, again, bob := urls("ann"), urls("ann"), urls("bob")
+	if !slices.Contains(again, ann[0]) || slices.Contains(bob, ann[0]) {
+		t.Errorf("each member has one link of their own, but ann got %v and %v, and bob %v", ann, again, bob)
+	}
+	if _, err := client.Token(t.Context(), "maths", "nobody", 0); api.CodeOf(err) != api.CodeNotFound {
+		t.Errorf("a token for no member: %v", err)
+	}
+	expectNodesToEnd(t, cmd, info, syscall.SIGINT)
 }
 
 func TestTheLinkSeatsATutorAndStudentsAndNobodyElse(t *testing.T) {

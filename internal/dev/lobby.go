@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
-	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -28,17 +26,12 @@ const (
 // lobby makes a member and a token for each tab that has the invite.
 type lobby struct {
 	invite  string
-	link    *scenario.Link // may be nil
+	links   *links
 	cluster *harness.Cluster
 
 	mu     sync.Mutex
 	joined int
-	seats  map[string]seat // by member
-}
-
-type seat struct {
-	taken time.Time
-	gate  *gate.Gate // may be nil
+	seats  map[string]time.Time // when each member was admitted
 }
 
 func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -90,12 +83,8 @@ func (l *lobby) admit(ctx context.Context, name string) (token api.Token, err er
 	if token, err = client.Token(ctx, roomID, member.ID, 0); err != nil {
 		return token, err
 	}
-	s := seat{taken: time.Now()}
-	if l.link != nil {
-		s.gate = gate.New(*l.link, uint64(l.joined))
-		token.URLs, err = s.gate.URLs(token.URLs)
-	}
-	l.seats[member.ID] = s
+	l.seats[member.ID] = time.Now()
+	token.URLs, err = l.links.urls(roomID, member.ID, token.URLs)
 	return token, err
 }
 
@@ -110,8 +99,8 @@ func (l *lobby) freeSeats(ctx context.Context, client *api.Client) (present []ap
 		return nil, err
 	}
 	for _, person := range stats.People {
-		s, ours := l.seats[person.ID]
-		hasLeft := len(person.Samples) > 0 || time.Since(s.taken) > connectWithin
+		taken, ours := l.seats[person.ID]
+		hasLeft := len(person.Samples) > 0 || time.Since(taken) > connectWithin
 		switch {
 		case person.Connected || !ours || !hasLeft:
 			present = append(present, person.Member)
@@ -119,7 +108,7 @@ func (l *lobby) freeSeats(ctx context.Context, client *api.Client) (present []ap
 			if err := client.RemoveMember(ctx, roomID, person.ID); stored(err) != nil {
 				return nil, err
 			}
-			s.close()
+			l.links.drop(roomID, person.ID)
 			delete(l.seats, person.ID)
 		}
 	}
@@ -132,18 +121,4 @@ func stored(err error) error {
 		return nil
 	}
 	return err
-}
-
-func (s seat) close() {
-	if s.gate != nil {
-		_ = s.gate.Close()
-	}
-}
-
-func (l *lobby) close() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, s := range l.seats {
-		s.close()
-	}
 }
