@@ -312,6 +312,16 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         connected: {type: boolean}
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: The oldest first.}
+        moved: {$ref: "#/components/schemas/Move"}
+    Move:
+      description: The takeover that brought the room to its present relay, for a person who was in it then.
+      type: object
+      additionalProperties: false
+      required: [time, from, cause]
+      properties:
+        time: {type: string, format: date-time}
+        from: {type: string, description: The relay that had the room before.}
+        cause: {type: string, enum: [dead, deaf, complaint, storeless, starved, drain, uneven]}
     Sample:
       description: >-
         Rates and counts cover `duration_ms`. Older samples are merged into longer

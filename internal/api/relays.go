@@ -77,6 +77,7 @@ func (s *server) lessonStats(r *http.Request) (any, error) {
 		person := PersonStats{Member: m, Samples: []Sample{}}
 		if i := slices.IndexFunc(known, func(p PersonStats) bool { return p.ID == m.ID }); i >= 0 {
 			person.Connected, person.Samples = known[i].Connected, append(person.Samples, known[i].Samples...)
+			person.Moved = known[i].Moved
 		}
 		stats.People = append(stats.People, person)
 	}

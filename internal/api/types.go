@@ -117,6 +117,15 @@ type PersonStats struct {
 	Member
 	Connected bool     `json:"connected"`
 	Samples   []Sample `json:"samples"`
+	// Moved is set if they were in the room when it came to its present relay.
+	Moved *Move `json:"moved,omitempty"`
+}
+
+// Move is a takeover of a room. Its causes are those of the takeovers' metric.
+type Move struct {
+	Time  time.Time `json:"time"`
+	From  string    `json:"from"`
+	Cause string    `json:"cause"`
 }
 
 // Sample is the state of one person's link. Rates and counts cover DurationMS: the

@@ -1,4 +1,4 @@
-// Turns a person's link samples into plain reasons for a freeze.
+// Turns a person's link samples into plain reasons for a bad picture. A relay cannot see whether it froze.
 
 import { percent, rate } from "./dom.js";
 
@@ -8,7 +8,8 @@ import { percent, rate } from "./dom.js";
  *   pacer_delay_ms: number, token_bytes: number, resends: number, refusals: number, keyframe_requests: number,
  *   paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
  */
-/** @typedef {{id: string, name: string, role: string, connected: boolean, samples: Sample[] | null}} PersonStats */
+/** @typedef {{id: string, name: string, role: string, connected: boolean, samples: Sample[] | null, moved?: Move}} PersonStats */
+/** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{cause: string, from: number, to: number, text: string}} Incident */
 
 /** Less than two full packets: the bucket cannot pay for a burst. */
@@ -24,6 +25,12 @@ const NOTICEABLE_GAP_MS = 3000;
 
 /** A longer sample has been merged from several, and has the worst of each level, which may have been minutes apart. */
 const LONGEST_WHOLE_MS = 3500;
+
+/** Why a room left its relay. @type {Record<string, string>} */
+const MOVES = {
+  dead: "had stopped answering", deaf: "could not be reached by most of its clients", complaint: "could not be reached by a member",
+  storeless: "was cut off from the store", starved: "was overloaded", drain: "was being drained", uneven: "had more than its share of the load",
+};
 
 /** @param {Sample} sample */
 export const timeOf = (sample) => Date.parse(sample.time);
@@ -58,7 +65,9 @@ export function presence({ connected, samples }) {
  */
 export function diagnose(person, everyone, maxAgeMs) {
   /** @type {Incident[]} */
-  const incidents = [];
+  const incidents = person.moved ? [move(person.moved)] : [];
+  /** The loss in the sample that each incident's text is of. @type {Map<Incident, number>} */
+  const worst = new Map();
   const others = everyone.filter((other) => other !== person);
   const joins = everyone.flatMap(({ samples }) => samples?.slice(0, 1) ?? []);
   const silences = (person.samples ?? []).filter(({ silent_ms }) => silent_ms > 0);
@@ -70,17 +79,31 @@ export function diagnose(person, everyone, maxAgeMs) {
     }
     previous = to;
     // What waited for a link that was down looks like a queue, and lowers its estimates, also in the next sample.
-    const upset = silences.some((one) => one === sample || Math.abs(from - timeOf(one)) < NOTICEABLE_GAP_MS / 3);
+    // So it does in the one before, since the relay counts a silence only once it has lasted a while.
+    const upset = silences.some((one) => startOf(one) - to < NOTICEABLE_GAP_MS / 3 && from - timeOf(one) < NOTICEABLE_GAP_MS / 3);
     const own = upset ? [] : [receiving(sample, others, joins, maxAgeMs), sending(sample)];
     for (const found of [...silent(sample, others), ...own]) {
       if (!found) continue;
       const [cause, text] = found;
       const open = incidents.find((incident) => incident.cause === cause && from - incident.to <= NOTICEABLE_GAP_MS);
-      if (open) open.to = to;
-      else incidents.unshift({ cause, from, to, text });
+      const incident = open ?? { cause, from, to, text };
+      if (!open) incidents.unshift(incident);
+      incident.to = to;
+      if (sample.loss <= (worst.get(incident) ?? -1)) continue;
+      worst.set(incident, sample.loss);
+      incident.text = text;
     }
   }
   return incidents;
+}
+
+/**
+ * @param {Move} move
+ * @returns {Incident}
+ */
+function move({ time, from, cause }) {
+  const at = Date.parse(time);
+  return { cause: "moved", from: at, to: at, text: `The lesson moved here from ${from}, which ${MOVES[cause] ?? "gave it up"}. What came before is not known here.` };
 }
 
 /**
@@ -114,7 +137,7 @@ function receiving(sample, others, joins, maxAgeMs) {
     return undefined; // every join asks for keyframes
   }
 
-  const found = freeze(sample, others, maxAgeMs);
+  const found = failedRepair(sample, others, maxAgeMs);
   if (!found || sample.duration_ms <= LONGEST_WHOLE_MS) return found;
   return ["merged", "A keyframe was needed, and there was loss. These figures are merged, so they cannot tell if one caused the other."];
 }
@@ -125,20 +148,21 @@ function receiving(sample, others, joins, maxAgeMs) {
  * @param {number} maxAgeMs
  * @returns {[string, string] | undefined}
  */
-function freeze(sample, others, maxAgeMs) {
-  const froze = "The picture froze until a keyframe:";
+function failedRepair(sample, others, maxAgeMs) {
+  // The small encoding usually fills in until the keyframe comes, and then nothing freezes.
+  const failed = "A keyframe was needed, so the picture may have blurred or paused:";
   if (sample.refusals > 0 && sample.token_bytes < EMPTY_BUCKET_BYTES) {
-    return ["budget", `${froze} ${percent(sample.loss)} loss used up the repair budget. A higher ratio or burst would help.`];
+    return ["budget", `${failed} ${percent(sample.loss)} loss used up the repair budget. A higher ratio or burst would help.`];
   }
   if (sample.loss > 0 && sample.rtt_ms * 2 > maxAgeMs) {
-    return ["far", `${froze} a round trip of ${sample.rtt_ms} ms leaves little time for repair within ${maxAgeMs} ms.`];
+    return ["far", `${failed} a round trip of ${sample.rtt_ms} ms leaves little time for repair within ${maxAgeMs} ms.`];
   }
   const lossy = others.find((other) =>
     other.samples?.some((theirs) => overlap(theirs, sample) && theirs.uplink_loss >= Math.max(HEAVY_LOSS, sample.loss * 2)),
   );
-  if (lossy) return [`from ${lossy.id}`, `${froze} packets were lost on the way from ${lossy.name || lossy.id}, not on this link.`];
+  if (lossy) return [`from ${lossy.id}`, `${failed} packets were lost on the way from ${lossy.name || lossy.id}, not on this link.`];
   if (sample.loss >= HEAVY_LOSS || sample.refusals > 0) {
-    return ["loss", `${froze} their link lost ${percent(sample.loss)} of packets, and not all were repaired in time.`];
+    return ["loss", `${failed} their link lost ${percent(sample.loss)} of packets, and not all were repaired in time.`];
   }
   return undefined; // someone turned a camera on
 }

@@ -99,8 +99,12 @@ function gauge(value, max) {
   return element("span", {}, element("meter", { max, high: max * NEARLY_FULL, value }), ` ${value.toLocaleString()} of ${max.toLocaleString()}`);
 }
 
-/** @param {Relay} relay */
-function relayRow(relay) {
+/**
+ * @param {Relay} relay
+ * @param {boolean} stale the node is out of touch, so it may be the one that has failed
+ */
+function relayRow(relay, stale) {
+  if (stale) return [relay.name, relay.zone, "unknown", "", "", "", "", ""];
   const state = relay.alive ? (relay.unfit ? "unfit" : relay.draining ? "draining" : "up") : "down";
   return [
     relay.name + (relay.store_leader ? " (store leader)" : ""), relay.zone, element("span", { className: state, title: relay.unfit ?? "" }, state),
@@ -117,10 +121,13 @@ function roomRow(room) {
 /** Each table fills by itself: the relays are worth seeing when the store is down. */
 async function showCluster() {
   const results = await Promise.allSettled([
-    get("relays").then(({ relays }) => {
+    get("relays").then(({ relays, stale = false }) => {
       const headings = ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams", "Reserved"];
-      fillTable("#relays", headings, (relays ?? []).map(relayRow));
-    }).catch(clearing("#relays")),
+      fillTable("#relays", headings, (relays ?? []).map((/** @type {Relay} */ relay) => relayRow(relay, stale)));
+      return stale;
+    }).catch(clearing("#relays")).then((stale) => {
+      if (stale) throw new Error("This node cannot reach the cluster's store, so its list of relays is old. Try another node's page.");
+    }),
     get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
       fillTable("#rooms", ["Room", "Members", "Relay", "Standby"], (page.rooms ?? []).map(roomRow));
       next = page.next ?? "";
@@ -139,9 +146,8 @@ function incidentItem({ from, to, text }) {
  * @param {PersonStats} person
  * @param {Incident[]} incidents
  * @param {Span} span
- * @param {boolean} moved the room has been on another relay
  */
-function personSection(person, incidents, span, moved) {
+function personSection(person, incidents, span) {
   const samples = person.samples ?? [];
   const section = element("article", {},
     element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, `${person.role}, ${presence(person)}`)),
@@ -150,9 +156,7 @@ function personSection(person, incidents, span, moved) {
   const items = incidents.slice(0, INCIDENTS_SHOWN).map(incidentItem);
   if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, `…and ${incidents.length - INCIDENTS_SHOWN} earlier.`));
   const period = `From ${clock(startOf(samples[0]))} to ${clock(timeOf(samples[samples.length - 1]))}`;
-  // What froze them before the room moved, or in the move, only the last relay saw.
-  const nothing = element("p", { className: moved ? "" : "up" },
-    `${period}, this relay saw nothing that would freeze this person's picture.${moved ? " The room has moved, so it may have frozen before that." : ""}`);
+  const nothing = element("p", { className: "up" }, `${period}, this relay saw nothing that would freeze this person's picture.`);
   section.append(
     items.length > 0 ? element("ul", {}, ...items) : nothing,
     element("div", { className: "charts" }, ...CHARTS.map((chart) => drawChart(chart, samples, incidents, span))),
@@ -175,7 +179,7 @@ async function showLesson(id) {
   const times = people.flatMap((person) => (person.samples ?? []).map(timeOf));
   const span = { from: Math.min(...times), to: Math.max(...times) };
   find("#people", HTMLElement).replaceChildren(
-    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span, room.epoch > 1)),
+    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span)),
   );
 }
 

@@ -83,3 +83,16 @@ test("the merged samples of a long lesson are no absence, and a gap between samp
   student.samples.splice(4, 1);
   assert.deepEqual(spans(), [["away", 182_000, 242_000], ["paused", 62_000, 182_000]]);
 });
+
+test("an incident gives its worst loss, and claims no freeze for a keyframe", () => {
+  const failed = { keyframe_requests: 1, refusals: 9, token_bytes: 0 };
+  const student = person("student", [{}, {}, {}, { ...failed, loss: 0.015 }, { ...failed, loss: 0.15 }, { ...failed, loss: 0.1 }]);
+  const [{ text }, ...others] = diagnose(student, [student], 400);
+  assert.deepEqual(others, []);
+  assert.match(text, /may have blurred or paused: 15(\.0)?% loss/);
+});
+
+test("an outage that begins at the end of a sample is no full link", () => {
+  const student = person("student", [{}, {}, { pacer_delay_ms: 400 }, { silent_ms: 2478, pacer_delay_ms: 321 }, { silent_ms: 500 }, {}]);
+  assert.deepEqual(diagnose(student, [student], 400).map(({ cause }) => cause), ["silent"]);
+});
