@@ -6,9 +6,10 @@ import (
 	"embed"
 	"net/http"
 	"path"
+	"strings"
 )
 
-//go:embed sdk/*.js sdk/connections sdk/devices sdk/rendering pages
+//go:embed sdk/*.js sdk/connections sdk/devices sdk/rendering sdk/worker/script.js pages
 var files embed.FS
 
 // contentPolicy allows only our own code. The classroom signals to every node
@@ -36,6 +37,12 @@ func Handler() http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		// An upgrade must not leave a browser with modules of two versions.
 		w.Header().Set("Cache-Control", "no-cache")
+		// Some mail programs escape the # of a lesson's link. The location is relative, since a proxy may add a prefix.
+		if fragment, ok := strings.CutPrefix(r.URL.EscapedPath(), "/%23"); ok {
+			w.Header().Set("Location", "./"+strings.Repeat("../", strings.Count(fragment, "/"))+"#"+fragment)
+			w.WriteHeader(http.StatusSeeOther)
+			return
+		}
 		mux.ServeHTTP(w, r)
 	})
 }

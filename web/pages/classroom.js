@@ -28,6 +28,7 @@ function showEnding(code) {
   find("#rejoin", HTMLElement).hidden = !retry;
   find("#settings", HTMLDialogElement).close();
   document.body.dataset.view = "ended";
+  find("#ended-title", HTMLElement).focus();
 }
 
 function showStatus() {
@@ -69,12 +70,14 @@ function linkedMember() {
   const renewed = load("token", { of: "", token: "" });
   const urls = link.getAll("url").map((url) => url.replace(/[\s.,;:!?)>'"]+$/, "")).filter(isUsable);
   const token = (renewed.of === link.get("token") && renewed.token) || link.get("token");
-  return { token, urls: urls.length > 0 ? urls : [new URL(".", location.href).href] };
+  // A lone URL may have been cut in the middle.
+  return { token, urls: urls.length > 1 ? urls : [...urls, new URL(".", location.href).href] };
 }
 
 async function join() {
   document.body.dataset.view = "lesson";
   grid.add(myTile);
+  find("#grid", HTMLElement).focus();
   try {
     const { token, urls } = link.has("invite") ? await acceptInvite() : linkedMember();
     await lesson.join({ url: urls, token });

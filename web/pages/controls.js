@@ -21,11 +21,21 @@ function showProblems() {
 function showDeviceProblem(error) {
   if (!(error instanceof LessonError)) throw error;
   if (error.code === "ended") return;
-  // A closed picker and a system's refusal have one name. Only Chromium's words tell them apart.
-  const refused = error.code === "screen_denied" && /system/i.test(String(error.cause));
+  const [device, problem] = error.code.split("_");
+  // The browser's refusal, the system's and a closed picker have one name. Only Chromium's words tell them apart.
+  const refused = problem === "denied" && /system/i.test(String(error.cause));
   if (error.code === "screen_denied" && !refused && navigator.userAgent.includes("Chrome/")) return;
-  problems.set(error.code.split("_")[0], deviceProblem(refused ? "screen_refused" : error.code));
+  problems.set(device, deviceProblem(refused ? `${device}_refused` : error.code));
   showProblems();
+}
+
+/**
+ * A device that failed stays off through a reload, so nothing else would say why.
+ * @param {"microphone" | "camera"} device
+ */
+async function showIfBlocked(device) {
+  const permission = await navigator.permissions?.query({ name: device }).catch(() => undefined); // not every browser knows these names
+  if (permission?.state === "denied") showDeviceProblem(new LessonError(`${device}_denied`, "the browser's settings block it"));
 }
 
 /**
@@ -53,6 +63,7 @@ export function setUpControls(lesson, overlay) {
   });
   setUpOverlay(lesson, overlay);
   for (const choice of [microphone, camera]) choice.resume();
+  for (const device of /** @type {const} */ (["microphone", "camera"])) showIfBlocked(device);
   return { microphone, camera };
 }
 

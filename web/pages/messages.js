@@ -3,6 +3,7 @@
 /** @type {Record<string, string>} */
 const DEVICE_PROBLEMS = {
   denied: "Your browser is blocking the $. Allow it next to the address bar, then press its button below.",
+  refused: "Your system is blocking the $. Allow this browser to use it in the system's settings, then press its button below.",
   missing: "We can't find a $. Plug one in, then press its button below.",
   busy: "Your $ didn't start. Close other apps that use it, then press its button below.",
   unsupported: "This browser can't use the $ on this page.",

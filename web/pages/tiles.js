@@ -5,6 +5,8 @@ import { find } from "./dom.js";
 
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
+/** The tiles under a large one take more rows before they get too narrow for a face and a name. */
+const STRIP = { leastWidth: 88, mostRows: 3 };
 
 /** Longer than a failover, and for a screen than Chromium takes to repeat a still one. */
 const STALLED_AFTER_MS = { camera: 3000, screen: 6000 };
@@ -124,10 +126,12 @@ export class Grid {
 
   /** @param {Tile} tile */
   #place(tile) {
+    Object.assign(tile.root, { tabIndex: 0, role: "button" });
     tile.root.addEventListener("click", () => {
       this.#pinned = this.#pinned === tile || this.#all.length === 1 ? undefined : tile;
       this.#layOut();
     });
+    tile.root.addEventListener("keydown", ({ key, repeat }) => !repeat && (key === "Enter" || key === " ") && tile.root.click());
     if (tile.person.role === "tutor") this.#root.prepend(tile.root);
     else this.#root.append(tile.root);
     return tile;
@@ -148,10 +152,11 @@ export class Grid {
     const tiles = this.#all;
     const screens = tiles.filter(({ person, track }) => track.source === "screen" && !person.self);
     const begun = screens.filter((tile) => !this.#screens.includes(tile));
-    if (begun.length > 0) this.#pinned = undefined;
+    const pinnedEnded = this.#screens.some((tile) => tile === this.#pinned && !screens.includes(tile));
+    if (begun.length > 0 || pinnedEnded) this.#pinned = undefined;
     this.#screens = [...begun, ...this.#screens.filter((tile) => screens.includes(tile))];
     const large = this.#pinned ?? this.#screens[0];
-    for (const tile of tiles) tile.root.classList.toggle("large", tile === large && tiles.length > 1);
+    for (const tile of tiles) tile.root.ariaPressed = String(tile.root.classList.toggle("large", tile === large && tiles.length > 1));
 
     const { width, height } = this.#root.getBoundingClientRect();
     const size = (/** @type {number} */ columns) =>
@@ -160,7 +165,9 @@ export class Grid {
     for (let other = 2; other <= tiles.length; other++) if (size(other) > size(columns)) columns = other;
     this.#root.style.setProperty("--columns", String(columns));
     this.#root.style.setProperty("--rows", String(Math.ceil(tiles.length / columns)));
-    this.#root.style.setProperty("--strip", String(tiles.length - 1));
+    const stripRows = Math.min(STRIP.mostRows, Math.ceil((tiles.length - 1) / Math.max(1, Math.floor(width / STRIP.leastWidth)))) || 1;
+    this.#root.style.setProperty("--strip-rows", String(stripRows));
+    this.#root.style.setProperty("--strip", String(Math.ceil((tiles.length - 1) / stripRows)));
     // The SDK goes by each element's size, but fetches a camera behind a screen only when asked.
     for (const person of this.tiles.keys()) {
       const beside = this.#cameras.get(person);

@@ -19,6 +19,13 @@ function refuseDevices() {
   }
 }
 
+/** Runs before the classroom. */
+function blockCamera() {
+  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = (wish) => (wish?.video ? Promise.reject(new DOMException("Permission denied", "NotAllowedError")) : open(wish));
+  navigator.permissions.query = async ({ name }) => /** @type {PermissionStatus} */ ({ state: name === "camera" ? "denied" : "granted" });
+}
+
 const text = (/** @type {Tab} */ tab) => tab.page.evaluate(() => document.body.innerText);
 
 test("what the pages say", async (t) => {
@@ -33,12 +40,32 @@ test("what the pages say", async (t) => {
   await t.test("a link whose end is damaged still joins", async () => {
     const { members: [{ token, urls }] } = await cluster.room({});
     const start = `${api}/#token=${token}`;
-    for (const end of ["&url=", "&url=http://", `&url=${urls[0]}&url=ht`, `&url=${urls[0]}).`]) {
-      const tab = await Tab.open(browser, start + end);
+    const ends = ["&url=", "&url=http://", `&url=${urls[0]}&url=ht`, `&url=${urls[0]}).`, "&url=http://127.0.0.1:1"];
+    for (const link of [...ends.map((end) => start + end), `${api}/%23token=${token}&url=${encodeURIComponent(urls[0])}`]) {
+      const tab = await Tab.open(browser, link);
       await tab.click("#join");
       await tab.shows("first one here");
       await closeWithoutErrors([tab]);
     }
+  });
+
+  await t.test("a blocked camera is explained again after a reload", async () => {
+    const tab = await Tab.lobby(browser, api, (await cluster.room({})).members[0], [blockCamera]);
+    await tab.shows("Your browser is blocking the camera");
+    await tab.page.reload();
+    await tab.shows("Your browser is blocking the camera");
+    await closeWithoutErrors([tab]);
+  });
+
+  await t.test("the keyboard's focus follows a join and a leave", async () => {
+    const tab = await Tab.lobby(browser, api, (await cluster.room({})).members[0]);
+    const focused = () => tab.page.evaluate(() => document.activeElement?.id);
+    for (const [button, wanted] of [["#join", "grid"], ["#leave", "ended-title"]]) {
+      await tab.page.focus(button);
+      await tab.page.keyboard.press("Enter");
+      await until(`the focus on ${wanted}`, focused, (id) => id === wanted);
+    }
+    await closeWithoutErrors([tab]);
   });
 
   const link = { name: "clean" };
@@ -65,7 +92,34 @@ test("what the pages say", async (t) => {
     await student.click(".tile.self");
     await tutor.click("#screen");
     await student.page.waitForSelector(".tile.screen.large");
+    await student.click(".tile.screen");
     await tutor.click("#screen");
+    await student.page.waitForSelector(".tile.screen", { hidden: true });
+    assert.equal(await student.page.$(".tile.large"), null, "a share that was tapped leaves no tile enlarged");
+  });
+
+  await t.test("the keyboard enlarges a tile, and on a phone the others take more rows", async () => {
+    await student.page.focus("#grid");
+    for (const key of /** @type {const} */ (["Tab", "Enter"])) await student.page.keyboard.press(key);
+    await student.page.waitForSelector(".tile.large");
+    await student.page.keyboard.press("Space");
+    assert.equal(await student.page.$(".tile.large"), null);
+
+    const phone = await Tab.lobby(browser, api, members[1]);
+    await phone.page.setViewport({ width: 390, height: 800 });
+    const widths = await phone.page.evaluate(async () => {
+      const { Grid, Tile } = await import(`${location.origin}/pages/tiles.js`);
+      const root = /** @type {HTMLElement} */ (document.querySelector("#grid"));
+      document.body.dataset.view = "lesson";
+      const grid = new Grid(root);
+      for (let i = 0; i < 9; i++) {
+        const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" } };
+        grid.add(new Tile({ name: "Someone", screen: i === 0, video: document.createElement("video"), tracks }));
+      }
+      return [...root.children].map((tile) => tile.getBoundingClientRect()).map(({ width, bottom }) => (bottom <= root.getBoundingClientRect().bottom + 1 ? width : 0));
+    });
+    assert.ok(widths.length === 9 && Math.min(...widths) > 80, String(widths));
+    await closeWithoutErrors([phone]);
   });
 
   await t.test("a capture that the system refuses is explained, and the list keeps the microphone that is live", async () => {
@@ -74,6 +128,12 @@ test("what the pages say", async (t) => {
     await student.click("#screen");
     await student.shows("Your system is blocking screen sharing");
     await student.click("#notice button");
+    await student.click("#camera");
+    await refuse("Permission denied by system", "NotAllowedError");
+    await student.click("#camera");
+    await student.shows("Your system is blocking the camera");
+    await student.click("#camera");
+    await tutor.plays(1);
     await student.click("#open-settings");
     await student.page.waitForSelector("#settings[open]");
     const list = () => student.page.$eval("#microphones", (list) => /** @type {HTMLSelectElement} */ (list).value);
@@ -125,5 +185,37 @@ test("what the pages say", async (t) => {
     }
     await operator.shows(nodes[0].id);
   });
+  await closeWithoutErrors([tutor, student, operator]);
+
+  await t.test("a node that is out of touch calls no relay up or down", async () => {
+    const tab = await Tab.open(browser, `${nodes[0].url}/operator`);
+    await signIn(tab, api_key);
+    await tab.shows(/\bup\b/);
+    for (const { pid } of nodes.slice(1)) process.kill(pid, "SIGSTOP");
+    try {
+      await tab.shows(/its list of relays is old[^]*unknown/);
+      assert.doesNotMatch(await text(tab), /\b(up|down)\b/);
+    } finally {
+      for (const { pid } of nodes.slice(1)) process.kill(pid, "SIGCONT");
+    }
+    await closeWithoutErrors([tab]);
+  });
+});
+
+test("the operator's page names a relay's death to those who met it, and claims no move to anyone else", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { api, api_key } = cluster.info;
+  const { id, members } = await cluster.room({ name: "Tess" }, { name: "Sam" });
+  const tutor = await Tab.join(browser, api, members[0]);
+  await tutor.isWarm();
+  const owner = await cluster.node(id, "owner");
+  process.kill(owner.pid, "SIGKILL");
+  await until("the next relay", () => cluster.api("GET", `rooms/${id}`), (room) => room.owner && room.owner !== owner.id);
+  const [student, operator] = [await Tab.join(browser, api, members[1]), await Tab.open(browser, `${api}/operator#room=${id}`)];
+  await operator.page.locator("#key").fill(api_key);
+  await operator.click("#sign-in button");
+  const section = (/** @type {number} */ n) => operator.page.$$eval("#people article", (all, n) => all[n]?.textContent ?? "", n);
+  await until("the death", () => section(0), (seen) => seen.includes(`moved here from ${owner.id}, which had stopped answering`));
+  assert.doesNotMatch(await until("the latecomer's figures", () => section(1), (seen) => seen.includes("Loss")), /moved/);
   await closeWithoutErrors([tutor, student, operator]);
 });
