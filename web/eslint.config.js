@@ -18,5 +18,5 @@ export default [
       ],
     },
   },
-  { files: ["test/**"], languageOptions: { globals: globals.node } },
+  { files: ["test/**", "generate.js"], languageOptions: { globals: globals.node } },
 ];

@@ -69,6 +69,11 @@ export class Lesson extends Emitter {
   #upright = new Upright(() => this.#publish());
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
 
+  /** Vue wraps only plain objects in a Proxy, through which private fields cannot be reached. */
+  get [Symbol.toStringTag]() {
+    return "Lesson";
+  }
+
   get state() {
     return this.#state;
   }

@@ -91,7 +91,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
     processors.set(track, processor);
     for await (const frame of processor.readable) {
       const outdated = processors.get(track) !== processor;
-      const inPlay = !outdated && /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id) && !video().paused;
+      const inPlay = !outdated && /** @type {MediaStream | null} */ (video()?.srcObject)?.getTrackById(track.id);
       if (inPlay) shown.push({ captured: captureTime(frame), lines: frame.visibleRect.height, width: frame.displayWidth });
       frame.close();
       if (outdated) return;
@@ -159,6 +159,14 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
         const [receiver] = connected().flatMap((connection) => connection.getReceivers()).filter((receiver) => receiver.track === track);
         Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 0 }), "jitterBufferTarget", { value: 0, writable: true });
       },
+      /** Every other video gets a long buffer, as after a stall. */
+      delayOthers() {
+        const [track] = /** @type {MediaStream} */ (video().srcObject).getTracks();
+        for (const receiver of connected().flatMap((connection) => connection.getReceivers())) {
+          if (receiver.track.kind !== "video" || receiver.track === track) continue;
+          Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 1000 }), "jitterBufferTarget", { value: 1000, writable: true });
+        }
+      },
       drawn: () => drawn,
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
@@ -168,7 +176,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       opusBps: () => senders().find(({ track }) => track?.kind === "audio")?.getParameters().encodings[0].maxBitrate,
       /** The limit of each video encoding that is being sent, in kbit/s, and any on its frame rate. */
       sending: () => senders().flatMap((sender) => (sender.track?.kind === "video" ? sender.getParameters().encodings : []))
-        .flatMap(({ active, maxBitrate = 0, maxFramerate }) => (active ? `${maxBitrate / 1000}${maxFramerate ? ` at ${maxFramerate}` : ""}` : [])).join(),
+        .flatMap(({ active, maxBitrate = 0, maxFramerate = 60 }) => (active ? `${maxBitrate / 1000}${maxFramerate < 60 ? ` at ${maxFramerate}` : ""}` : [])).join(),
       /** The lines of the picture, if it moves. */
       moving: () => new Promise((resolve) => {
         video().requestVideoFrameCallback(() => video().requestVideoFrameCallback(() => resolve(video().videoHeight)));
@@ -188,6 +196,23 @@ const STALL_MS = 1000;
 const call = (tab, name, ...args) => tab.page.evaluate((name, args) => Reflect.get(window, "remote")[name](...args), name, args);
 /** @type {(tab: Tab, name: string, wanted: unknown) => Promise<unknown>} */
 const becomes = (tab, name, wanted) => until(`${name} to be ${wanted}`, () => call(tab, name), (value) => value === wanted);
+
+/** @param {Shown[]} shown */
+const stepsBack = (shown) => shown.flatMap(({ captured }, i) => (captured < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : []));
+
+/**
+ * Waits until a tab shows five frames of one size, and adds all that it has shown to a list.
+ * @param {Tab} tab
+ * @param {Shown[]} shown
+ * @param {number} lines
+ */
+function showsLines(tab, shown, lines) {
+  const from = shown.length;
+  return until(`frames of ${lines} lines`, async () => {
+    shown.push(...(await call(tab, "shown")));
+    return shown.slice(from).slice(-5);
+  }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
+}
 
 /** What a page is told of its machine, so that its camera has a codec. */
 const CORES = { VP8: 2, AV1: 8 };
@@ -256,14 +281,7 @@ test("loss and tiles", async (t) => {
 
     /** @type {Shown[]} */
     const shown = [];
-    /** @type {(lines: number) => Promise<unknown>} */
-    const shows = (lines) => {
-      const from = shown.length;
-      return until(`frames of ${lines} lines`, async () => {
-        shown.push(...(await call(student, "shown")));
-        return shown.slice(from).slice(-5);
-      }, (last) => last.length === 5 && last.every((frame) => frame.lines === lines));
-    };
+    const shows = (/** @type {number} */ lines) => showsLines(student, shown, lines);
     async function isCovered() {
       shown.push(...(await call(student, "shown"))); // these may be from before the cover
       await shows(LARGE);
@@ -302,13 +320,32 @@ test("loss and tiles", async (t) => {
     }
     const drawn = new Set(await call(tutor, "drawn"));
     assert.deepEqual(shown.filter(({ captured }) => !drawn.has(captured)), [], "times that were never drawn");
-    const stepsBack = shown.flatMap(({ captured }, i) => (captured < shown[i - 1]?.captured ? [shown.slice(Math.max(0, i - 3), i + 2)] : []));
-    assert.deepEqual(stepsBack, [], "steps back in time");
+    assert.deepEqual(stepsBack(shown), [], "steps back in time");
     await closeWithoutErrors([tutor, student]);
   }
   for (const codec of /** @type {const} */ (["VP8", "AV1"])) {
     await t.test(`in ${codec}, a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too`, () => coversLoss(codec));
   }
+
+  await t.test("with no loss too, a large encoding that comes late does not take the picture back", async () => {
+    const { members } = await cluster.room({}, {});
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1])];
+    /** @type {Shown[]} */
+    const shown = [];
+    await showsLines(student, shown, LARGE);
+    for (let round = 0; round < 2; round++) {
+      await call(student, "style", "width: 160px");
+      await Promise.all([showsLines(student, shown, SMALL), becomes(student, "moving", SMALL), becomes(tutor, "sending", "100")]);
+      await Promise.all([call(student, "delayOthers"), call(tutor, "fault", "stall")]);
+      await call(student, "style", "width: 600px");
+      await until("the large encoding to start", () => call(tutor, "sending"), (sending) => sending !== "100");
+      await sleep(STALL_MS);
+      await call(tutor, "fault", "none");
+      await showsLines(student, shown, LARGE);
+    }
+    assert.deepEqual(stepsBack(shown), []);
+    await closeWithoutErrors([tutor, student]);
+  });
 
   await t.test("a camera in AV1 with no content hint shows only what was drawn", knownBug("av1-wrong-blocks"), async (t) => {
     const { members } = await cluster.room({}, {});

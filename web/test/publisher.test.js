@@ -106,3 +106,24 @@ test("a camera in AV1 on a thin uplink keeps its lines through a keyframe, but n
   assert.equal((await camera({ uplinkBps, seconds: 600 })).keepsLines, false, "it must not try again and again");
   assert.equal((await (await cameraIn("video/AV1"))({ uplinkBps: 400_000, seconds: 7 })).keepsLines, false, "on a link that is too thin");
 });
+
+test("a browser that is not Firefox is given no blank track, and a number that lifts a cover's frame rate", async (t) => {
+  Object.assign(globalThis, { document: {} });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+  /** @type {RTCRtpEncodingParameters} */
+  const small = {};
+  const senders = [new FakeSender(), Object.assign(new FakeSender(), { getParameters: () => ({ encodings: [small] }) })];
+  const [publisher, demand] = [new Publisher(), new Demand()];
+  publisher.accept([{ source: "camera", encodings: [{ mid: "0" }, { mid: "1" }] }], (mid) => /** @type {never} */ ({ sender: senders[Number(mid)] }));
+  /** @type {any} */
+  const camera = { getSettings: () => ({}), clone: () => camera, stop() {} };
+  /** @type {(camera: any, cover_only: boolean) => Promise<number | undefined>} */
+  async function frameRate(camera, cover_only) {
+    demand.tell([{ source: "camera", encoding: 1, cover_only }]);
+    await publisher.send({ devices: { ...NO_DEVICES, camera }, demand, sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps: Infinity });
+    return small.maxFramerate;
+  }
+  assert.deepEqual([await frameRate(camera, true), await frameRate(camera, false)], [15, 60]);
+  await frameRate(null, false);
+  assert.deepEqual(senders.map(({ track }) => track), [null, null]);
+});

@@ -1,8 +1,7 @@
 import assert from "node:assert/strict";
-import { cp, readFile, writeFile } from "node:fs/promises";
-import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
+import { installApplication, serve } from "./lib/application.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { run, scratch, until, WEB } from "./lib/support.js";
@@ -16,22 +15,8 @@ import { Tab } from "./lib/tab.js";
  * @param {import("node:test").TestContext} t
  */
 async function serveApplication(t) {
-  const cwd = join(scratch, "app");
-  await cp(join(WEB, "test/app"), cwd, { recursive: true });
-  await writeFile(join(cwd, "package.json"), '{"type": "module"}');
-  const { stdout } = await run("npm", ["pack", "--silent", "--pack-destination", cwd], { cwd: join(WEB, "sdk") });
-  await run("npm", ["install", "--offline", `./${stdout.trim()}`], { cwd });
-  const strictly = ["--allowJs", "--checkJs", "--strict", "--noEmit", "--module", "nodenext"];
-  await run(join(WEB, "node_modules/.bin/tsc"), [...strictly, "app.js"], { cwd });
-
-  const server = createServer(async (request, response) => {
-    const path = new URL(request.url ?? "", "http://localhost").pathname;
-    response.setHeader("Content-Type", path.endsWith(".js") ? "text/javascript" : "text/html");
-    response.end(await readFile(join(cwd, path)).catch(() => ""));
-  });
-  await new Promise((listening) => server.listen(0, "127.0.0.1", () => listening(undefined)));
-  t.after(() => server.close());
-  return `http://localhost:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}/index.html`;
+  const { stdout } = await run("npm", ["pack", "--silent", "--pack-destination", scratch], { cwd: join(WEB, "sdk") });
+  return `${await serve(t, await installApplication(join(scratch, stdout.trim())))}/index.html`;
 }
 
 /**

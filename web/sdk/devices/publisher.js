@@ -2,7 +2,7 @@ import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { SoundSender } from "./sound-sender.js";
-import { MAY_KEEP_PICTURES } from "../rendering/withdrawn.js";
+import { IS_FIREFOX } from "../worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -44,6 +44,8 @@ const CAMERA_BESIDE_SCREEN_BPS = 300_000;
  * It has every frame while someone watches it. As a mere cover it has fewer, which are sharper and have fewer packets to lose.
  */
 export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 3 };
+/** What browsers send at most. Safari before 2026 keeps its last cap when it is given none. */
+const ANY_FRAME_RATE = 60;
 /**
  * Holds until the first frame is sent. A small keyframe is through sooner, and meets fewer bursts of loss.
  * With less than 500 kbit/s, Chromium would start at a lower resolution.
@@ -178,7 +180,7 @@ export class Publisher {
    * @param {Line} line
    */
   #videoTrack(line) {
-    const fed = MAY_KEEP_PICTURES && line.track && this.#output && globalThis.document;
+    const fed = IS_FIREFOX && line.track && this.#output;
     const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
     const track = line.rank > 0 ? this.#cloneOf(device) : device;
     return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
@@ -223,7 +225,7 @@ export class Publisher {
     const active = !this.#output || sends(source, rank);
     if (rank > 0) {
       const scaleResolutionDownBy = Math.max(1, linesOf(this.#clone?.track) / SMALL.lines || 1);
-      const maxFramerate = this.#output?.demand.coverOnly ? SMALL.coverFrameRate : undefined;
+      const maxFramerate = this.#output?.demand.coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
       return { active, maxBitrate: smallBps, maxFramerate, scaleResolutionDownBy };
     }
     const beside = small ? smallBps : 0;

@@ -1,6 +1,8 @@
-import { merger } from "./merge.js";
+import { Merger } from "./merge.js";
 import { Player } from "./player.js";
 import { trackOf } from "./reuse.js";
+
+/** @import { MergeSettings, OnScreen } from "./merge.js" */
 
 /** @type {boolean | undefined} */
 let supported;
@@ -15,37 +17,37 @@ export class CanvasCover {
     return supported && !document.hidden;
   }
 
-  /** As for a Cover. */
-  showing = false;
-  /** @type {number | undefined} the last that `align` was given */
-  offset;
   #canvas = document.createElement("canvas");
   #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
   track = this.#canvas.captureStream().getTracks()[0];
+  #merger;
   #players;
 
-  /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
-  constructor([large, small]) {
-    const merge = merger({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
-    const madeAt = performance.now();
+  /**
+   * As for a Cover.
+   * @param {RTCRtpReceiver[]} receivers
+   * @param {OnScreen} onScreen
+   * @param {(rank: number) => void} onShow
+   */
+  constructor([large, small], onScreen, onShow) {
+    const clock = { now: () => performance.now(), wait: (/** @type {() => void} */ then, /** @type {number} */ ms) => void setTimeout(then, ms) };
+    this.#merger = new Merger(clock, onScreen, (rank) => this.track.readyState === "live" && onShow(rank));
+    /** A small picture is drawn at the large one's size. @type {{width: number, height: number} | undefined} */
+    let size;
     this.#players = [
       play(large, (video, rtp, receivedAt) => {
-        if (!merge.large(rtp, receivedAt)) return;
-        const { videoWidth: width, videoHeight: height } = video;
-        if (width !== this.#canvas.width || height !== this.#canvas.height) Object.assign(this.#canvas, { width, height });
-        this.#draw(video);
-        this.showing ||= merge.isPast(madeAt);
+        this.#merger.large(rtp, () => this.#draw(video, (size = { width: video.videoWidth, height: video.videoHeight })), receivedAt);
       }),
       play(small, (video, rtp, receivedAt) => {
-        const { offset } = this;
-        if (offset !== undefined) createImageBitmap(video).then((picture) => merge.small(rtp - offset, () => this.#draw(picture), receivedAt), () => {});
+        // It fails only if the element has been emptied meanwhile.
+        createImageBitmap(video).then((picture) => this.#merger.small(rtp, () => this.#draw(picture, size ?? picture), receivedAt), () => {});
       }),
     ];
   }
 
-  /** @param {number} offset as for a Cover */
-  align(offset) {
-    this.offset = offset;
+  /** @param {MergeSettings} settings */
+  configure(settings) {
+    this.#merger.configure(settings);
   }
 
   close() {
@@ -53,9 +55,13 @@ export class CanvasCover {
     this.track.stop();
   }
 
-  /** @param {CanvasImageSource} picture */
-  #draw(picture) {
-    this.#pen.drawImage(picture, 0, 0, this.#canvas.width, this.#canvas.height);
+  /**
+   * @param {CanvasImageSource} picture
+   * @param {{width: number, height: number}} size
+   */
+  #draw(picture, { width, height }) {
+    if (width !== this.#canvas.width || height !== this.#canvas.height) Object.assign(this.#canvas, { width, height });
+    this.#pen.drawImage(picture, 0, 0, width, height);
   }
 }
 

@@ -2,14 +2,16 @@ import { trackOf } from "./reuse.js";
 import { announceEnd } from "../devices/still.js";
 import { worker } from "../worker.js";
 
+/** @import { MergeSettings, OnScreen } from "./merge.js" */
+
 /**
  * What the worker needs to make one video of two.
  * @typedef {object} CoverJob
- * @property {ReadableStream<VideoFrame>} large
- * @property {ReadableStream<VideoFrame>} small
+ * @property {ReadableStream<VideoFrame>[]} inputs the large encoding's frames, and the small one's
  * @property {(number | undefined)[]} timed the numbers under which the worker has their frames' arrivals
+ * @property {OnScreen} onScreen
  * @property {WritableStream<VideoFrame>} out
- * @property {MessagePort} port says when it is showing, and is told the offset, or to end
+ * @property {MessagePort} port says what it shows, and is told its settings, or to end
  */
 
 /** A decoder hands over several frames at once after a repair. */
@@ -32,34 +34,38 @@ export function timeArrivals(receiver) {
   receiver.transform = new RTCRtpScriptTransform(worker, lastNumber);
 }
 
-/** One track made of a camera's large encoding and, while that stalls, its small one. It needs the worker. */
+/** One track made of a camera's two encodings, by a Merger in the worker. */
 export class Cover {
   /** @type {MediaStreamTrack & {writable: WritableStream<VideoFrame>}} */
   track = new (Reflect.get(globalThis, "MediaStreamTrackGenerator"))({ kind: "video" });
-  /** The frames that come out of `track` are newer than any that was played before it was made. */
-  showing = false;
-  /** @type {number | undefined} the last that `align` was given */
-  offset;
   #port;
+  #settings = "";
 
-  /** @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's */
-  constructor(receivers) {
+  /**
+   * @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's
+   * @param {OnScreen} onScreen
+   * @param {(shows: number | "failed") => void} onShow is told the rank of the encoding in `track`
+   */
+  constructor(receivers, onScreen, onShow) {
     const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
-    const [large, small] = receivers.map((receiver) => new Processor({ track: trackOf(receiver), maxBufferSize: BUFFERED_FRAMES }).readable);
+    const inputs = receivers.map((receiver) => new Processor({ track: trackOf(receiver), maxBufferSize: BUFFERED_FRAMES }).readable);
     const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
     const timed = receivers.map((receiver) => numbers.get(receiver));
     this.#port = port1;
-    this.#port.onmessage = () => (this.showing = true);
-    worker?.postMessage(/** @satisfies {CoverJob} */ ({ large, small, timed, out, port }), [large, small, out, port]);
+    this.#port.onmessage = ({ data }) => onShow(data);
+    worker?.postMessage(/** @satisfies {CoverJob} */ ({ inputs, timed, onScreen, out, port }), [...inputs, out, port]);
   }
 
-  /** @param {number} offset the small encoding's RTP timestamp less the large one's, which changes if their sender connects again */
-  align(offset) {
-    if (offset !== this.offset) this.#port.postMessage((this.offset = offset));
+  /** @param {MergeSettings} settings */
+  configure(settings) {
+    const text = JSON.stringify(settings);
+    if (text !== this.#settings) this.#port.postMessage(settings);
+    this.#settings = text;
   }
 
   close() {
     announceEnd(this.track);
+    this.#port.onmessage = null;
     this.#port.postMessage("end");
     this.#port.close();
     this.track.stop();

@@ -28,7 +28,6 @@ export class Player {
   #awaited;
   #attached = new AbortController();
   #held = false;
-  #frozen = false;
   /** @type {Repeater | undefined} what the element plays in place of `track` */
   #repeater;
   /** @type {Repeater | undefined} the next, until it has a frame */
@@ -53,7 +52,7 @@ export class Player {
    */
   set(track, source, lease) {
     this.#awaited = undefined;
-    if (track === this.track) return this.#thaw();
+    if (track === this.track) return;
     this.track = track;
     this.#coming?.stop();
     this.#coming = undefined;
@@ -75,22 +74,10 @@ export class Player {
   #attach(track) {
     this.#attached.abort();
     this.#attached = new AbortController();
-    this.#held = this.#frozen = false;
+    this.#held = false;
     this.element.srcObject = track && new MediaStream([track]);
     this.#repeater?.stop();
     if (track?.kind === "video") track.addEventListener(ENDING, () => this.#hold(), { signal: this.#attached.signal });
-    this.play();
-  }
-
-  /** Keeps the present picture until the next `set`. */
-  freeze() {
-    this.#frozen = true;
-    this.element.pause();
-  }
-
-  #thaw() {
-    if (!this.#frozen) return;
-    this.#frozen = false;
     this.play();
   }
 
@@ -139,7 +126,7 @@ export class Player {
 
   play() {
     const stream = /** @type {MediaStream | null} */ (this.element.srcObject);
-    if (!stream?.active || this.#held || this.#frozen) return;
+    if (!stream?.active || this.#held) return;
     this.element.play().catch((error) => {
       if (error.name === "NotAllowedError") this.#onBlocked?.(); // any other is a newer track cutting in
     });

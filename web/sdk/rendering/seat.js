@@ -51,7 +51,7 @@ export class Seat {
   #extras = new Map();
   /** @type {Map<Player<"video">, Tile>} how the page shows each of someone else's videos */
   #tiles = new Map();
-  #encodings = { microphone: new Encodings("microphone"), camera: new Encodings("camera"), screen: new Encodings("screen") };
+  #encodings = { microphone: new Encodings("microphone"), camera: new Encodings("camera", () => this.#refresh()), screen: new Encodings("screen") };
   /** @type {Map<TrackSource, Size | "auto">} what the page has asked for */
   #asked = new Map();
   /** @type {Map<TrackSource, TrackSource>} the id of the track that carries each source */
@@ -148,13 +148,12 @@ export class Seat {
      * @param {TrackSource} source
      */
     const play = (player, source) => {
-      const [{ receiver: offered, covered, catchingUp }, size] = [this.#encodings[source], this.#size(source)];
+      const [{ receiver: offered, covered }, size] = [this.#encodings[source], this.#size(source)];
       if (player.lease?.ended || (player.shows && stopped(player.shows))) player.set(null);
       if (size === "off" || stopped(source)) return player.set(null); // what is off still brings a packet now and then
       if (covered) return player.set(covered, source, leaseOf(offered));
       const receiver = offered && !holdsWithdrawn(offered) ? offered : undefined;
       const showsThem = theirs.some((one) => trackOf(one) === player.track) || this.#encodings.camera.made(player.track);
-      if (showsThem && catchingUp) return player.freeze();
       // Their last picture stays until the next one comes. A screen is not waited for, as its first frame may be its only one.
       if (showsThem && (offered ? !receiver || (source === "camera" && player.awaitsFrame(receiver)) : player === this.#video)) return;
       if (receiver || source === "microphone" || player.track?.readyState === "live") player.set(receiver ? trackOf(receiver) : null, receiver && source, leaseOf(receiver));
