@@ -1,10 +1,13 @@
 // The pages say only what is true, also of outages, damaged links and devices that fail.
 
 import assert from "node:assert/strict";
+import { mkdtemp } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
+import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { sleep, until } from "./lib/support.js";
+import { scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** Runs before the classroom. A `refusal` is the browser's answer to the next request for a device. */
@@ -28,14 +31,15 @@ function blockCamera() {
 
 const text = (/** @type {Tab} */ tab) => tab.page.evaluate(() => document.body.innerText);
 
+/** @type {(tab: Tab, key: string) => Promise<void>} */
+async function signIn(tab, key) {
+  await tab.page.locator("#key").fill(key);
+  await tab.click("#sign-in button");
+}
+
 test("what the pages say", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { api, api_key, read_only_key, nodes } = cluster.info;
-  /** @type {(tab: Tab, key: string) => Promise<void>} */
-  async function signIn(tab, key) {
-    await tab.page.locator("#key").fill(key);
-    await tab.click("#sign-in button");
-  }
 
   await t.test("a link whose end is damaged still joins", async () => {
     const { members: [{ token, urls }] } = await cluster.room({});
@@ -186,20 +190,20 @@ test("what the pages say", async (t) => {
     await operator.shows(nodes[0].id);
   });
   await closeWithoutErrors([tutor, student, operator]);
+});
 
-  await t.test("a node that is out of touch calls no relay up or down", async () => {
-    const tab = await Tab.open(browser, `${nodes[0].url}/operator`);
-    await signIn(tab, api_key);
-    await tab.shows(/\bup\b/);
-    for (const { pid } of nodes.slice(1)) process.kill(pid, "SIGSTOP");
-    try {
-      await tab.shows(/its list of relays is old[^]*unknown/);
-      assert.doesNotMatch(await text(tab), /\b(up|down)\b/);
-    } finally {
-      for (const { pid } of nodes.slice(1)) process.kill(pid, "SIGCONT");
-    }
-    await closeWithoutErrors([tab]);
-  });
+test("the operator's page of a node that is cut off calls no relay up or down", async (t) => {
+  const starting = Cluster.startForFaults({ directory: await mkdtemp(join(scratch, "nodes")), seed: 0 });
+  t.after(() => starting.then((cluster) => cluster.stop(), () => {}));
+  const [cluster, browser] = await Promise.all([starting, browserFor(t, chromium())]);
+  const node = cluster.info.nodes[1];
+  const tab = await Tab.open(browser, `${node.url}/operator`);
+  await signIn(tab, cluster.info.api_key);
+  await tab.shows(/\bup\b/);
+  await cluster.rig("/fault", { kind: "cut-cluster", node: node.id });
+  await tab.shows(/its list of relays is old[^]*unknown/);
+  assert.doesNotMatch(await text(tab), /\b(up|down)\b/);
+  await closeWithoutErrors([tab]);
 });
 
 test("the operator's page names a relay's death to those who met it, and claims no move to anyone else", async (t) => {
@@ -212,8 +216,7 @@ test("the operator's page names a relay's death to those who met it, and claims 
   process.kill(owner.pid, "SIGKILL");
   await until("the next relay", () => cluster.api("GET", `rooms/${id}`), (room) => room.owner && room.owner !== owner.id);
   const [student, operator] = [await Tab.join(browser, api, members[1]), await Tab.open(browser, `${api}/operator#room=${id}`)];
-  await operator.page.locator("#key").fill(api_key);
-  await operator.click("#sign-in button");
+  await signIn(operator, api_key);
   const section = (/** @type {number} */ n) => operator.page.$$eval("#people article", (all, n) => all[n]?.textContent ?? "", n);
   await until("the death", () => section(0), (seen) => seen.includes(`moved here from ${owner.id}, which had stopped answering`));
   assert.doesNotMatch(await until("the latecomer's figures", () => section(1), (seen) => seen.includes("Loss")), /moved/);
