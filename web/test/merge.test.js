@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { LARGE, SMALL } from "../sdk/rendering/frame-order.js";
+import { LARGE, SMALL, Timeline } from "../sdk/rendering/frame-order.js";
 import { Merger } from "../sdk/rendering/merge.js";
+
+/** @import { Frame } from "../sdk/rendering/frame-order.js" */
 
 /** Between the two encodings' timestamps. */
 const OFFSET = 3_012_051_327;
@@ -23,12 +25,13 @@ function merge(arrival, error = 0, jump = 0, bufferMs = 210, fps = 30) {
   /** @type {{at: number, captured: number, small: boolean}[]} */
   const shown = [];
   let now = 0;
-  const merger = new Merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) }, { rank: LARGE, rtp: start - 3000, ageMs: 0 }, () => {});
+  const [large, small] = [new Timeline(), new Timeline()];
+  const merger = new Merger({ now: () => now, wait: (then, ms) => void events.push({ at: now + ms, then }) }, { frame: { ...large.place(start - 3000, 10), rank: LARGE }, ageMs: 0 }, () => {});
   merger.configure({ offset: error === null ? undefined : OFFSET + 90 * error, soundMs: 200 });
   for (let n = 0; n < 5 * fps; n++) {
     const [captured, rtp] = [(n * 1000) / fps, start + (n * 90_000) / fps + (n < fps ? 0 : jump)];
-    events.push({ at: arrival(captured), then: () => merger.large(rtp >>> 0, () => shown.push({ at: now, captured, small: false }), now - bufferMs) });
-    if (n % 2) events.push({ at: captured + 40, then: () => merger.small((rtp + OFFSET) >>> 0, () => shown.push({ at: now, captured, small: true })) });
+    events.push({ at: arrival(captured), then: () => merger.large(large.place(rtp >>> 0, now - bufferMs), () => shown.push({ at: now, captured, small: false })) });
+    if (n % 2) events.push({ at: captured + 40, then: () => merger.small(small.place((rtp + OFFSET) >>> 0, now), () => shown.push({ at: now, captured, small: true })) });
   }
   for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 5000; next.then()) now = next.at;
   return shown;
@@ -108,16 +111,17 @@ function change(from, ways, offset) {
   /** @type {Merger | undefined} */
   let merger;
   const clock = { now: () => now, wait: (/** @type {() => void} */ then, /** @type {number} */ ms) => void events.push({ at: now + ms, then }) };
-  /** @type {(captured: number, rank: number) => number} */
-  const rtpOf = (captured, rank) => (90 * captured + rank * OFFSET) >>> 0;
+  /** @type {Frame} */
+  let onScreen;
   ways.forEach(({ transit, bufferMs }, rank) => {
+    const timeline = new Timeline();
     for (let captured = 0; captured < 4000; captured += 40) {
       const show = () => void shown.push({ at: now, captured, rank });
       const then = () => {
-        if (merger) return merger[rank === LARGE ? "large" : "small"](rtpOf(captured, rank), show, now - bufferMs);
-        if (rank === from) return show();
-        const last = shown[shown.length - 1];
-        merger = new Merger(clock, { rank: from, rtp: rtpOf(last.captured, from), ageMs: now - last.at }, () => {}, last.at - ways[from].bufferMs);
+        const timing = timeline.place((90 * captured + rank * OFFSET) >>> 0, now - bufferMs);
+        if (merger) return merger[rank === LARGE ? "large" : "small"](timing, show);
+        if (rank === from) return show(), void (onScreen = { ...timing, rank });
+        merger = new Merger(clock, { frame: onScreen, ageMs: now - shown[shown.length - 1].at }, () => {});
         merger.configure({ offset, soundMs: 0 });
       };
       events.push({ at: captured + transit(captured) + bufferMs, then });
@@ -138,11 +142,20 @@ test("a change of encoding goes forward, whichever has the longer buffer, and th
           const shown = change(from, from === LARGE ? [old, next] : [next, old], offset);
           const what = JSON.stringify({ from, offset, oldBufferMs, newBufferMs, backlogMs });
           assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], what);
+          // With no offset, a large encoding that is new must first come steadily for four frames.
           const longest = Math.max(...shown.slice(1).map(({ at }, i) => at - shown[i].at));
-          assert.ok(longest <= 200 + Math.max(0, newBufferMs - oldBufferMs), `${what}: it stood still for ${longest} ms`);
+          assert.ok(longest <= (offset ? 200 : 360) + Math.max(0, newBufferMs - oldBufferMs), `${what}: it stood still for ${longest} ms`);
           assert.equal(shown.at(-1)?.rank, 1 - from, what);
         }
       }
     }
   }
+});
+
+test("a large encoding that returns behind a queue is placed by its transits from before, while there is no offset", () => {
+  const large = { transit: (/** @type {number} */ captured) => (captured < 1000 ? 40 : captured < 2000 ? Infinity : 240), bufferMs: 20 };
+  const small = { transit: (/** @type {number} */ captured) => (captured > 1000 && captured < 2400 ? 40 : Infinity), bufferMs: 20 };
+  const shown = change(LARGE, [large, small], undefined);
+  assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), []);
+  assert.deepEqual([shown.some(({ rank }) => rank === SMALL), shown.at(-1)?.rank], [true, LARGE]);
 });

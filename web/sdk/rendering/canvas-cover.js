@@ -2,7 +2,9 @@ import { Merger } from "./merge.js";
 import { Player } from "./player.js";
 import { trackOf } from "./reuse.js";
 
+/** @import { Timeline, Timing } from "./frame-order.js" */
 /** @import { MergeSettings, OnScreen } from "./merge.js" */
+/** @typedef {{receiver: RTCRtpReceiver, timeline: Timeline}} Encoding */
 
 /** @type {boolean | undefined} */
 let supported;
@@ -25,7 +27,7 @@ export class CanvasCover {
 
   /**
    * As for a Cover.
-   * @param {RTCRtpReceiver[]} receivers
+   * @param {Encoding[]} encodings
    * @param {OnScreen} onScreen
    * @param {(rank: number) => void} onShow
    */
@@ -35,12 +37,12 @@ export class CanvasCover {
     /** A small picture is drawn at the large one's size. @type {{width: number, height: number} | undefined} */
     let size;
     this.#players = [
-      play(large, (video, rtp, receivedAt) => {
-        this.#merger.large(rtp, () => this.#draw(video, (size = { width: video.videoWidth, height: video.videoHeight })), receivedAt);
+      play(large, (video, timing) => {
+        this.#merger.large(timing, () => this.#draw(video, (size = { width: video.videoWidth, height: video.videoHeight })));
       }),
-      play(small, (video, rtp, receivedAt) => {
+      play(small, (video, timing) => {
         // It fails only if the element has been emptied meanwhile.
-        createImageBitmap(video).then((picture) => this.#merger.small(rtp, () => this.#draw(picture, size ?? picture), receivedAt), () => {});
+        createImageBitmap(video).then((picture) => this.#merger.small(timing, () => this.#draw(picture, size ?? picture)), () => {});
       }),
     ];
   }
@@ -66,15 +68,15 @@ export class CanvasCover {
 }
 
 /**
- * @param {RTCRtpReceiver} receiver
- * @param {(video: HTMLVideoElement, rtpTimestamp: number, receivedAt?: number) => void} onFrame
+ * @param {Encoding} encoding
+ * @param {(video: HTMLVideoElement, timing: Timing) => void} onFrame
  */
-function play(receiver, onFrame) {
+function play({ receiver, timeline }, onFrame) {
   const player = new Player("video");
   const video = player.element;
   video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
     video.requestVideoFrameCallback(presented);
-    if (rtpTimestamp !== undefined) onFrame(video, rtpTimestamp, receiveTime);
+    if (rtpTimestamp !== undefined) onFrame(video, timeline.place(rtpTimestamp, receiveTime ?? performance.now()));
   });
   player.set(trackOf(receiver));
   return player;

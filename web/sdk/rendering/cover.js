@@ -42,15 +42,15 @@ export class Cover {
   #settings = "";
 
   /**
-   * @param {RTCRtpReceiver[]} receivers the large encoding's and the small one's
+   * @param {{receiver: RTCRtpReceiver}[]} encodings the large one and the small one
    * @param {OnScreen} onScreen
    * @param {(shows: number | "failed") => void} onShow is told the rank of the encoding in `track`
    */
-  constructor(receivers, onScreen, onShow) {
+  constructor(encodings, onScreen, onShow) {
     const Processor = Reflect.get(globalThis, "MediaStreamTrackProcessor");
-    const inputs = receivers.map((receiver) => new Processor({ track: trackOf(receiver), maxBufferSize: BUFFERED_FRAMES }).readable);
+    const inputs = encodings.map(({ receiver }) => new Processor({ track: trackOf(receiver), maxBufferSize: BUFFERED_FRAMES }).readable);
     const [out, { port1, port2: port }] = [this.track.writable, new MessageChannel()];
-    const timed = receivers.map((receiver) => numbers.get(receiver));
+    const timed = encodings.map(({ receiver }) => numbers.get(receiver));
     this.#port = port1;
     this.#port.onmessage = ({ data }) => onShow(data);
     worker?.postMessage(/** @satisfies {CoverJob} */ ({ inputs, timed, onScreen, out, port }), [...inputs, out, port]);

@@ -68,7 +68,7 @@ export class Encodings {
   update(receivers, size, link, inPlay) {
     if (receivers.length !== this.#encodings.length || this.#encodings.some(({ track, lease }, i) => track !== trackOf(receivers[i]) || lease?.ended)) {
       this.close();
-      this.#encodings = receivers.map((receiver, rank) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver), timeline: new Timeline(rank), at: -Infinity }));
+      this.#encodings = receivers.map((receiver) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver), timeline: new Timeline(), at: -Infinity }));
       this.#playing = this.#made = undefined;
       this.#coverFailed = false;
     }
@@ -114,8 +114,8 @@ export class Encodings {
     } else if (!Maker) {
       if (otherIsSent && other.frame && follows(other.frame, playing.frame, smallOffset)) this.#playing = other;
     } else if (otherIsSent || other === asked || this.wantsCover) {
-      const onScreen = { rank: playing.frame.rank, rtp: playing.frame.rtp, ageMs: Math.max(0, wallClock() - playing.at) };
-      this.#cover = new Maker(this.#encodings.map(({ receiver }) => receiver), onScreen, (shows) => {
+      const onScreen = { frame: playing.frame, ageMs: Math.max(0, performance.now() - playing.at) };
+      this.#cover = new Maker(this.#encodings, onScreen, (shows) => {
         if (shows === "failed") this.#coverFailed = true;
         else this.#shows = shows;
         this.#changed();
@@ -136,13 +136,13 @@ export class Encodings {
   }
 }
 
-/** The clock of a receiver's sources. */
-const wallClock = () => performance.timeOrigin + performance.now();
-
-/** @param {Encoding} encoding */
-function look(encoding) {
+/**
+ * @param {Encoding} encoding
+ * @param {number} rank
+ */
+function look(encoding, rank) {
   const source = latestSource(encoding.receiver);
   if (!source || source.rtpTimestamp === encoding.frame?.rtp) return;
-  encoding.frame = encoding.timeline.place(source.rtpTimestamp, source.timestamp);
-  encoding.at = source.timestamp;
+  encoding.at = source.timestamp - performance.timeOrigin;
+  encoding.frame = { ...encoding.timeline.place(source.rtpTimestamp, encoding.at), rank };
 }

@@ -13,35 +13,32 @@ const SLOWER_MS = 30;
 const NEW_CLOCK_MS = 10_000;
 /** The most that a hiccup of the sender puts the relay's offset out. Any more of a difference in transits is a queue. */
 const SKEW_MS = 450;
-/** How many frames' transits are looked at. The quickest of even a few has met no loss. */
-const TRANSITS = { few: 3, some: 15, many: 90 };
+/** How many frames' transits are looked at. The quickest of even a few has met no loss, and that of all no queue. */
+const TRANSITS = { few: 3, some: 15, many: 90, all: 900 };
+/** An encoding starts with a backlog behind its keyframe. That has gone once so many frames, by rank, have come no quicker. */
+const STEADY_FRAMES = [4, 1];
 
 /**
- * @typedef {object} Frame
- * @property {number} rank
+ * @typedef {object} Timing
  * @property {number} rtp
  * @property {number} time on its encoding's clock, in milliseconds
  * @property {Record<keyof typeof TRANSITS, number>} quickest when it would have been received, by the quickest of so many recent transits
- * @property {boolean} settled the transits have stopped falling, so `quickest` has no backlog in it
+ * @property {number} steady for how many frames the transits have not fallen
  */
+/** @typedef {Timing & {rank: number}} Frame */
 
 /** Places one encoding's frames in time. */
 export class Timeline {
   /** How long after their time the last frames were received. @type {number[]} */
   #transits = [];
+  #low = { transit: Infinity, frames: 0 };
   /** @type {{rtp: number, time: number, receivedAt: number} | undefined} */
   #last;
-  #rank;
-
-  /** @param {number} rank */
-  constructor(rank) {
-    this.#rank = rank;
-  }
 
   /**
    * @param {number} rtp
    * @param {number} receivedAt when its last packet came, in milliseconds
-   * @returns {Frame}
+   * @returns {Timing}
    */
   place(rtp, receivedAt) {
     const last = this.#last ?? { rtp, time: 0, receivedAt };
@@ -51,10 +48,11 @@ export class Timeline {
     const time = last.time + (newClock ? passedMs : stepMs);
     this.#last = { rtp, time, receivedAt };
 
-    const quickestOf = (/** @type {number} */ count) => time + Math.min(...this.#transits.slice(-count));
-    const settled = receivedAt > quickestOf(TRANSITS.many) - SAME_MS / 2;
-    if (this.#transits.push(receivedAt - time) > TRANSITS.many) this.#transits.shift();
-    return { rank: this.#rank, rtp, time, settled, quickest: { few: quickestOf(TRANSITS.few), some: quickestOf(TRANSITS.some), many: quickestOf(TRANSITS.many) } };
+    const transit = receivedAt - time;
+    if (this.#transits.push(transit) > TRANSITS.all) this.#transits.shift();
+    if (newClock || transit < this.#low.transit - SAME_MS / 2) this.#low = { transit, frames: 0 };
+    const [few, some, many, all] = Object.values(TRANSITS).map((count) => time + Math.min(...this.#transits.slice(-count)));
+    return { rtp, time, quickest: { few, some, many, all }, steady: this.#low.frames++ };
   }
 }
 
@@ -70,7 +68,7 @@ export class Timeline {
 export function lead(small, large, offset = NaN) {
   const [least, most] = [small.quickest.some - large.quickest.some, small.quickest.few - large.quickest.many];
   const told = Number.isNaN(offset) ? NaN : ticksToMs(small.rtp - offset - large.rtp);
-  if (!(Math.abs(told - least) < NEW_CLOCK_MS)) return { least, most, told: false };
+  if (!(Math.abs(told - least) < NEW_CLOCK_MS)) return { least, most: small.quickest.some - large.quickest.all, told: false };
   return { least: clamp(least, told - SKEW_MS, told), most: clamp(most, told, told + SKEW_MS), told: true };
 }
 
@@ -84,7 +82,7 @@ export function follows(frame, other, offset) {
   if (frame.rank === other.rank) return frame.time > other.time;
   const { least, most, told } = frame.rank === SMALL ? lead(frame, other, offset) : lead(other, frame, offset);
   // A large frame's slower way makes a small one seem earlier than it is.
-  return (told || frame.settled) && (frame.rank === SMALL ? least >= SAME_MS : -most > SAME_MS + SLOWER_MS);
+  return (told || frame.steady >= STEADY_FRAMES[frame.rank]) && (frame.rank === SMALL ? least >= SAME_MS : -most > SAME_MS + SLOWER_MS);
 }
 
 /** @param {number} ticks a difference of RTP timestamps, which may have wrapped */

@@ -1,8 +1,8 @@
-import { follows, LARGE, lead, SMALL, Timeline } from "./frame-order.js";
+import { follows, LARGE, lead, SMALL } from "./frame-order.js";
 
-/** @import { Frame } from "./frame-order.js" */
+/** @import { Frame, Timing } from "./frame-order.js" */
 /** @typedef {{now: () => number, wait: (then: () => void, ms: number) => void}} Clock */
-/** @typedef {{rank: number, rtp: number, ageMs: number}} OnScreen the last frame that was played before the merger was made */
+/** @typedef {{frame: Frame, ageMs: number}} OnScreen the last frame that was played before the merger was made */
 /**
  * @typedef {object} MergeSettings
  * @property {number} [offset] the small encoding's RTP timestamp less the large one's, once the relay has told it
@@ -23,7 +23,6 @@ const LAPSE_MS = 1000;
  * one's while those stall. A frame is shown only if it follows the one on screen. See journal/cover.md.
  */
 export class Merger {
-  #timelines = [new Timeline(LARGE), new Timeline(SMALL)];
   /** @type {MergeSettings} */
   #settings = {};
   /** @type {{frame: Frame, at: number}} */
@@ -45,14 +44,12 @@ export class Merger {
    * @param {Clock} clock
    * @param {OnScreen} onScreen
    * @param {(rank: number) => void} onRank is told the encoding of the first frame shown, and each change
-   * @param {number} [receivedAt] of the frame on screen
    */
-  constructor(clock, { rank, rtp, ageMs }, onRank, receivedAt) {
-    const at = clock.now() - ageMs;
+  constructor(clock, { frame, ageMs }, onRank) {
     this.#clock = clock;
     this.#onRank = onRank;
-    this.#shown = { frame: this.#timelines[rank].place(rtp, receivedAt ?? at), at };
-    this.#stalled = rank === SMALL;
+    this.#shown = { frame, at: clock.now() - ageMs };
+    this.#stalled = frame.rank === SMALL;
   }
 
   /** @param {MergeSettings} settings */
@@ -62,12 +59,11 @@ export class Merger {
 
   /**
    * Takes a frame of the large encoding, which has just been decoded.
-   * @param {number} rtp
+   * @param {Timing} timing
    * @param {() => void} show is called at once, or never
-   * @param {number} [receivedAt] when its last packet came
    */
-  large(rtp, show, receivedAt = this.#clock.now()) {
-    const [frame, at] = [this.#timelines[LARGE].place(rtp, receivedAt), this.#clock.now()];
+  large(timing, show) {
+    const [frame, at] = [{ ...timing, rank: LARGE }, this.#clock.now()];
     this.#large = { frame, at };
     if (this.#lags.push(at - frame.time) > KEPT) this.#lags.shift();
     this.#stalled = false;
@@ -77,12 +73,11 @@ export class Merger {
 
   /**
    * Takes a frame of the small encoding.
-   * @param {number} rtp
+   * @param {Timing} timing
    * @param {() => void} show is called if and when it is to be shown
-   * @param {number} [receivedAt] as for `large`
    */
-  small(rtp, show, receivedAt = this.#clock.now()) {
-    this.#waiting.push({ frame: this.#timelines[SMALL].place(rtp, receivedAt), show });
+  small(timing, show) {
+    this.#waiting.push({ frame: { ...timing, rank: SMALL }, show });
     this.#cover();
   }
 

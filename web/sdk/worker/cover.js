@@ -2,6 +2,7 @@
 
 import { LARGE, SMALL } from "../rendering/frame-order.js";
 import { Merger } from "../rendering/merge.js";
+import { Arrivals } from "./arrivals.js";
 import { arrivals } from "./transforms.js";
 
 /** @import { CoverJob } from "../rendering/cover.js" */
@@ -10,13 +11,12 @@ const now = () => performance.now();
 const timestamp = () => Math.round(1000 * now());
 
 /** @param {CoverJob} job */
-export function cover({ inputs, timed, onScreen, out, port }) {
+export function cover({ inputs, timed, onScreen: { frame: { rank, rtp }, ageMs }, out, port }) {
   const writer = out.getWriter();
   const ending = new AbortController();
-  /** @type {(rank: number, rtp: number) => number | undefined} */
-  const arrival = (rank, rtp) => arrivals.get(timed[rank])?.get(rtp);
+  const timings = timed.map((receiver) => arrivals.get(receiver) ?? new Arrivals());
   const clock = { now, wait: (/** @type {() => void} */ then, /** @type {number} */ ms) => void setTimeout(() => attempt(then), ms) };
-  const merger = new Merger(clock, onScreen, (rank) => port.postMessage(rank), arrival(onScreen.rank, onScreen.rtp));
+  const merger = new Merger(clock, { frame: { ...timings[rank].of(rtp), rank }, ageMs }, (shows) => port.postMessage(shows));
   /** The longer side of the large picture, which a small one is shown at. */
   let side = 0;
   /** A write fails only once the page has stopped the track. @param {VideoFrame} frame */
@@ -39,7 +39,7 @@ export function cover({ inputs, timed, onScreen, out, port }) {
   /** @type {(frame: VideoFrame, rtp: number) => void} */
   function takeLarge(frame, rtp) {
     side = Math.max(frame.displayWidth, frame.displayHeight);
-    merger.large(rtp, () => write(new VideoFrame(frame, { timestamp: timestamp() })), arrival(LARGE, rtp));
+    merger.large(timings[LARGE].of(rtp), () => write(new VideoFrame(frame, { timestamp: timestamp() })));
   }
 
   /**
@@ -53,11 +53,11 @@ export function cover({ inputs, timed, onScreen, out, port }) {
     const init = { format: frame.format ?? "RGBX", colorSpace: frame.format ? frame.colorSpace : undefined, codedWidth: width, codedHeight: height };
     const pixels = new Uint8Array(frame.allocationSize(options));
     const layout = await frame.copyTo(pixels, options);
-    merger.small(rtp, () => {
+    merger.small(timings[SMALL].of(rtp), () => {
       const scale = side / Math.max(width, height) || 1;
       const [displayWidth, displayHeight] = [Math.round(scale * width), Math.round(scale * height)];
       write(new VideoFrame(pixels, { ...init, layout, displayWidth, displayHeight, timestamp: timestamp() }));
-    }, arrival(SMALL, rtp));
+    });
   }
 
   port.onmessage = ({ data }) => (data === "end" ? ending.abort() : merger.configure(data));

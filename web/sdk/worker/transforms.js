@@ -1,14 +1,13 @@
 // What the worker does to encoded frames.
 
+import { Arrivals } from "./arrivals.js";
 import { copier, newestFrame } from "./red.js";
 
 /** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
 
 const RED_PAYLOAD_TYPE = 63;
-/** More frames than a receiver's buffer holds. */
-const KEPT_ARRIVALS = 60;
 
-/** For each video receiver, when its last frames were whole, by RTP timestamp. @type {Map<number | undefined, Map<number, number>>} */
+/** By the number of each video receiver. @type {Map<number | undefined, Arrivals>} */
 export const arrivals = new Map();
 /** Chromium may collect a new transformer that nothing refers to, and then no frame ever passes. @type {Map<unknown, object>} */
 const transformers = new Map();
@@ -46,12 +45,9 @@ export function forget(key) {
 
 /** @param {number} receiver */
 function arrivalNoter(receiver) {
-  const times = new Map();
-  arrivals.set(receiver, times);
-  return (/** @type {RTCEncodedAudioFrame} */ frame) => {
-    times.set(frame.getMetadata().rtpTimestamp ?? frame.timestamp, performance.now());
-    if (times.size > KEPT_ARRIVALS) times.delete(times.keys().next().value);
-  };
+  const own = new Arrivals();
+  arrivals.set(receiver, own);
+  return (/** @type {RTCEncodedAudioFrame} */ frame) => void own.note(frame.getMetadata().rtpTimestamp ?? frame.timestamp);
 }
 
 /** @param {MessagePort} port tells the distances of the copies, and whether to send at all */
