@@ -7,8 +7,9 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
-import { browserFor } from "./lib/fixtures.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { until, WEB } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
 
 /** Runs in the worker, after the SDK's code. */
 function collectAfterEachTransform() {
@@ -88,4 +89,28 @@ test("the worker keeps each transform while its connection needs it", async (t) 
   assert.equal((await until("a collection", () => call("transformers"), ({ made }) => made === 2)).kept, 2);
   await call("close");
   await until("the receiver's to be let go", () => call("transformers"), ({ kept }) => kept < 2);
+});
+
+/** Runs before the classroom. The page's title shows that a frame of video has passed a receiver's transform. */
+function noteTransformedVideo() {
+  const channel = Object.assign(new BroadcastChannel("video"), { onmessage: () => (document.title = "transformed") });
+  const addition = `const channel = new BroadcastChannel("video"), { getMetadata } = RTCEncodedVideoFrame.prototype;
+    RTCEncodedVideoFrame.prototype.getMetadata = function () { return channel.postMessage(0), getMetadata.call(this); };`;
+  Object.assign(window, { channel, Blob: class extends Blob {
+    /** @param {ConstructorParameters<typeof Blob>} args */
+    constructor(...[parts = [], options]) {
+      super([addition, ...parts], options);
+    }
+  } });
+}
+
+test("the worker sees the arrivals of a camera whose m-line was idle when it was first offered", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { members } = await cluster.room({}, {});
+  const first = await Tab.join(browser, cluster.info.api, members[0], [noteTransformedVideo]);
+  await first.shows("first one here");
+  const second = await Tab.join(browser, cluster.info.api, members[1]);
+  await first.plays(1);
+  await until("a frame in the worker", () => first.page.title(), (title) => title === "transformed", 5000);
+  await closeWithoutErrors([first, second]);
 });

@@ -71,7 +71,6 @@ export class Connection {
     this.#peer.addEventListener("track", ({ track }) => (track.onunmute = () => this.read()));
     this.#peer.addEventListener("track", ({ receiver }) => {
       if (redStripper && receiver.track.kind === "audio") receiver.transform ??= new RTCRtpScriptTransform(redStripper, "strip");
-      if (receiver.track.kind === "video") timeArrivals(receiver);
     });
   }
 
@@ -188,6 +187,8 @@ export class Connection {
   /** @param {Description} offer */
   async #negotiate(offer) {
     await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
+    // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
+    for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
     await this.#publisher.answered();
