@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} hears no other relay. If they run, open the peer port between the nodes, and forget none of them."
+      - alert: RelayOnLossyLinks
+        expr: brightrelay_lossy == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses many packets to the other relays, and gets new lessons only if they are full."
       - alert: LessonsWithoutStandby
         expr: >-
           brightrelay_rooms_exposed{standby="none"} > 0
@@ -113,7 +119,7 @@ groups:
         expr: increase(brightrelay_socket_rooms_shed_total[5m]) > 0 or sum without (shard) (brightrelay_shard_shed_streams) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} lacks CPU, and has paused videos to keep the sound. Look for what else uses its cores, or add relays."
+          summary: "{{ $labels.instance }} lacks CPU or bandwidth, and has paused videos to keep the sound. Look for what else uses its cores, or add relays."
       - alert: ShardsRunLate
         expr: histogram_quantile(0.999, rate(brightrelay_shard_lateness_seconds_bucket[5m])) > 0.02
         for: 5m

@@ -69,7 +69,7 @@ type Room struct {
 	Loads media.Loads
 	Limit media.VideoLimit
 	Place Place
-	// Held is the most that a Lender lets it have.
+	// Held is the most that a Lender and the Network let it have.
 	Held media.VideoLimit
 }
 
@@ -120,7 +120,7 @@ func (s *Shedder) Plan(m Measure, rooms []Room) {
 	if !s.limited {
 		s.allowance = math.Inf(1)
 	}
-	share(s.allowance, rooms)
+	climb(s.allowance, rooms, (*Room).cost, func(r *Room, limit media.VideoLimit) { r.Limit = limit })
 }
 
 // Thrifty reports whether the shard must save what it can before it touches a video, or while it does.
@@ -178,19 +178,23 @@ func (s *Shedder) refillIfCalm(m Measure, wanted float64) {
 	s.limited, s.trialEnds = s.allowance < wanted, s.now+onTrial
 }
 
-// share spends an allowance on each step of the ladder in turn, from the oldest room on.
-// It stops at the first that does not fit, so that a small change touches one room.
-func share(allowance float64, rooms []Room) {
-	for i := range rooms {
-		rooms[i].Limit = media.NoVideo
-	}
-	for limit := media.NoVideo; limit > media.AllVideo; limit-- {
-		for i := range rooms {
-			r := &rooms[i]
-			if allowance -= r.cost(limit-1) - r.cost(limit); allowance < 0 {
-				return
-			}
-			r.Limit = max(limit-1, r.Held)
+// climb spends an allowance on each step of the ladder in turn, from the oldest room on, and sets how far each room got.
+// It stops at the first step that does not fit, so that a small change touches one room.
+func climb(allowance float64, rooms []Room, cost func(*Room, media.VideoLimit) float64, set func(*Room, media.VideoLimit)) {
+	reached, ahead := media.NoVideo, 0 // the first rooms are a step further
+	for reached > media.AllVideo && len(rooms) > 0 {
+		if allowance -= cost(&rooms[ahead], reached-1) - cost(&rooms[ahead], reached); allowance < 0 {
+			break
 		}
+		if ahead++; ahead == len(rooms) {
+			reached, ahead = reached-1, 0
+		}
+	}
+	for i := range rooms {
+		limit := reached
+		if i < ahead {
+			limit--
+		}
+		set(&rooms[i], max(limit, rooms[i].Held))
 	}
 }

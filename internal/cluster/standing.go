@@ -19,6 +19,8 @@ type Standing struct {
 	Joined bool
 	// HearsNoPeer says that other relays are registered, and that none answers.
 	HearsNoPeer bool
+	// Lossy says that this relay loses many heartbeats to every other zone.
+	Lossy bool
 	// ZoneWithTheStore, unless empty, holds most of the store's members.
 	ZoneWithTheStore string
 	RelaysNeeded     int
@@ -29,7 +31,7 @@ func (c *Cluster) Standing() Standing {
 	return ask(c, func(p *plan.Planner, now time.Duration) Standing {
 		return Standing{
 			Exposure: p.Exposure(), Joined: c.hasJoined(), HearsNoPeer: len(p.Relays()) > 1 && len(p.LivePeers(now)) == 0,
-			ZoneWithTheStore: p.ZoneWithTheStore(), RelaysNeeded: p.RelaysNeeded(),
+			Lossy: p.Lossy(now), ZoneWithTheStore: p.ZoneWithTheStore(), RelaysNeeded: p.RelaysNeeded(),
 		}
 	})
 }
@@ -55,6 +57,7 @@ func (c *Cluster) logStanding(ctx context.Context) {
 		}
 		note(c.now()-heardAt >= unheardFor, "this relay hears none of the others", "this relay hears the others again",
 			"fix", "if they run, open UDP and TCP between the nodes at their --peer-advertise", "peer_advertise", c.config.Self.PeerAddr)
+		note(s.Lossy, "this relay loses many packets to the others, and is the last choice for new lessons", "this relay's links to the others are good again")
 		note(s.NoStandby > 0, "lessons are running without a standby", "every lesson has a standby again", "rooms", s.NoStandby)
 		note(s.ZoneWithTheStore != "", "one zone holds most of the store's members, so no lesson would fail over if it were lost",
 			"the store would outlive any one zone", "zone", s.ZoneWithTheStore, "fix", "put the members in three zones")

@@ -40,7 +40,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out := sink(ch)
 	out.engine(c.Engine.Stats())
 	out.shards(c.Engine.Status())
-	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU, or is starved of it.", c.Engine.Load().Overloaded)
+	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU or bandwidth, or is starved of CPU.", c.Engine.Load().Overloaded)
 	out.flag("deadline_filter", "Whether the kernel drops each packet that would leave late.", c.Engine.Filtered())
 	out.store(c.Store())
 	out.load(c.Load())
@@ -127,7 +127,7 @@ func (s sink) shards(shards []shard.Status) {
 		index := strconv.Itoa(i)
 		s.gauge("shard_busy_ratio", "Share of the last second in which a shard was working.", status.Busy, "shard", index)
 		s.gauge("shard_streams", "Outgoing video streams on a shard.", float64(status.Streams), "shard", index)
-		s.gauge("shard_shed_streams", "Outgoing video streams that a shard has paused for lack of CPU.", float64(status.Shed), "shard", index)
+		s.gauge("shard_shed_streams", "Outgoing video streams that a shard has paused for lack of CPU or bandwidth.", float64(status.Shed), "shard", index)
 		s.gauge("shard_sessions", "Connections on a shard, standbys included.", float64(status.Sessions), "shard", index)
 	}
 }
@@ -150,6 +150,7 @@ func (s sink) standing(standing cluster.Standing) {
 	s.gauge(exposed, help, float64(standing.ColdStandby), "standby", "cold")
 	s.flag("joined", "Whether this node has joined the cluster.", standing.Joined)
 	s.flag("hears_no_peer", "Whether other relays are registered, and none of them answers this one.", standing.HearsNoPeer)
+	s.flag("lossy", "Whether this relay loses many heartbeats to every other zone.", standing.Lossy)
 	s.flag("store_majority_in_one_zone", "Whether one of several zones holds most of the store's members.", standing.ZoneWithTheStore != "")
 	s.gauge("relays_needed", "Relays that the cluster needs for its present lessons, with slack and headroom.", float64(standing.RelaysNeeded))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/capacity"
 	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/logqueue"
@@ -80,11 +81,15 @@ func run(ctx context.Context, settings Settings, systemClock func() time.Time, l
 // leave returns once the node can stop without anyone noticing, or its time is up. It serves meanwhile, and is not ready.
 func (n *node) leave(ctx context.Context) {
 	n.log.Info("draining")
-	noticed := time.After(n.stopDelay)
-	ctx, cancel := context.WithTimeout(ctx, n.DrainTimeout)
+	noticed, deadline := time.After(n.stopDelay), time.Now().Add(n.DrainTimeout)
+	drain, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	n.cluster.Leave(ctx)
+	n.cluster.Leave(drain)
 	<-noticed
+	// That delay may have used up the time, and the store is asked at least once.
+	spared, cancel := context.WithTimeout(ctx, max(time.Until(deadline), store.CallTimeout))
+	defer cancel()
+	n.cluster.AwaitSpared(spared)
 	left, _ := n.hub.Sessions()
 	n.log.Info("stopping", "sessions_left", left)
 }
@@ -108,7 +113,10 @@ func (n *node) start() (err error) {
 	if err != nil {
 		return err
 	}
-	n.engine, err = shard.Start(shard.Config{Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, FastPath: n.FastPath, Logger: n.log})
+	n.engine, err = shard.Start(shard.Config{
+		Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, FastPath: n.FastPath, Logger: n.log,
+		Network: capacity.Network{Streams: n.Capacity, BitsPerSecond: 1e6 * float64(n.Bandwidth)},
+	})
 	if errors.Is(err, shard.ErrFastPath) {
 		return fmt.Errorf("--fast-path: %w", err)
 	} else if err != nil {
@@ -169,7 +177,7 @@ func (n *node) openStore(listener net.Listener) (err error) {
 func (n *node) startCluster(sockets *sockets) {
 	n.cluster = cluster.New(cluster.Config{
 		Self: store.Relay{
-			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.Capacity,
+			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.mostStreams(),
 			PeerAddr: n.peerAddress(sockets.calls),
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),

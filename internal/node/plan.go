@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/brightbay/brightrelay/internal/capacity"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -83,6 +84,8 @@ func (p *plan) checkValues() error {
 	switch {
 	case p.Capacity < 0 || p.Capacity == 1:
 		return wrong("capacity", "must be at least 2, the streams of one pair")
+	case p.Bandwidth < 0 || p.Bandwidth > 0 && p.Bandwidth < 2*capacity.MbitPerStream:
+		return wrong("bandwidth", "must be at least %d, the Mbit/s of one pair", 2*capacity.MbitPerStream)
 	case p.Shards < 0 || p.Shards > maxShards:
 		return wrong("shards", "must be from 1 to %d", maxShards)
 	case p.MaxConnections < 1:
@@ -102,6 +105,12 @@ func (p *plan) checkValues() error {
 		checkAdvertised("peer-advertise", p.PeerAdvertise),
 		checkAdvertised("turn-advertise", p.TURNAdvertise),
 		checkAdvertised("turn-tls-advertise", p.TURNTLSAdvertise))
+}
+
+// mostStreams is the operator's bound on what the relay admits, or zero.
+func (p *plan) mostStreams() int {
+	byBandwidth := p.Bandwidth / capacity.MbitPerStream
+	return min(cmp.Or(p.Capacity, byBandwidth), cmp.Or(byBandwidth, p.Capacity))
 }
 
 // checkAdvertised checks an address, if there is one, that others must dial.

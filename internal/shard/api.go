@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/capacity"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -22,7 +23,9 @@ type Config struct {
 	Advertise []netip.AddrPort
 	// FastPath names the network devices on which media goes past the kernel's IP stack: see udp.FastPath.
 	FastPath []string
-	Logger   *slog.Logger
+	// Network bounds what all shards send together.
+	Network capacity.Network
+	Logger  *slog.Logger
 }
 
 // RoomConfig describes a room on this relay.

@@ -17,7 +17,7 @@ type Load struct {
 	Filling bool
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
-	// Overloaded says that videos are paused for lack of CPU, or that a shard runs too seldom to carry its calls.
+	// Overloaded says that videos are paused for lack of CPU or bandwidth, or that a shard runs too seldom to carry its calls.
 	Overloaded bool
 	// Starved says that it runs too seldom because it is not given its cores, and not because it has used them up.
 	Starved bool
@@ -32,15 +32,21 @@ func (e *Engine) Load() Load {
 	load := Load{Cores: e.cores}
 	var all capacity.Usage
 	var processCPU float64
+	var traffic capacity.Traffic
 	for _, s := range e.shards {
 		all.CPU += s.shared.cpu.Load()
 		all.Streams += s.shared.carriedStreams.Load()
 		all.People += s.shared.carriedPeople.Load()
 		all.Booked += s.shared.carriedBooked.Load()
+		if s.shared.streams.Load() > 0 { // an idle shard ends no window
+			traffic.Wanted += s.shared.wantedOut.Load()
+			traffic.Carried += s.shared.carriedOut.Load()
+			traffic.BitsPerSecond += s.shared.bitsOut.Load()
+		}
 		behind := capacity.Behind(s.shared.behind.Load()).Starved()
 		load.Overloaded = load.Overloaded || behind || s.shared.shed.Load() > 0
 		load.Lagging = load.Lagging || s.shared.lagging.Load()
-		load.Saturated = load.Saturated || s.shared.shed.Load() > 0
+		load.Saturated = load.Saturated || s.shared.shed.Load() > 0 && !s.shared.onlyNetwork.Load()
 		processCPU = max(processCPU, s.shared.processCPU.Load())
 		load.Starved = load.Starved || behind && capacity.Deprived(s.shared.processCPU.Load(), e.cores)
 	}
@@ -50,6 +56,7 @@ func (e *Engine) Load() Load {
 	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
+	e.withheld.Store(1 - e.valve.Opening(udp.Now(), traffic))
 	booked := e.placement.booked()
 	load.Bounds = e.estimator.Bounds(udp.Now(), all, booked)
 	load.Filling = e.estimator.Filling(booked)
@@ -66,21 +73,22 @@ func (r *Room) Shard() int { return r.shard.index }
 
 // meter measures a shard, window by window. It belongs to the shard's thread.
 type meter struct {
-	from      time.Duration // when the window began
-	clocks    cpuClocks
-	used      cpuTimes // by then
-	drops     uint64   // of the socket, by then
-	slept     time.Duration
-	overslept time.Duration // the part of that which it did not ask for
-	ticks     int
-	wokeAt    time.Duration
-	pressure  capacity.Pressure
-	usage     capacity.Usage
-	cadence   capacity.Cadence
-	shedder   capacity.Shedder
-	lender    capacity.Lender
-	rooms     []capacity.Room          // in step with shard.active
-	places    map[*Room]capacity.Place // of those
+	from           time.Duration // when the window began
+	clocks         cpuClocks
+	used           cpuTimes // by then
+	drops          uint64   // of the socket, by then
+	packets, bytes uint64   // sent by then
+	slept          time.Duration
+	overslept      time.Duration // the part of that which it did not ask for
+	ticks          int
+	wokeAt         time.Duration
+	pressure       capacity.Pressure
+	usage          capacity.Usage
+	cadence        capacity.Cadence
+	shedder        capacity.Shedder
+	lender         capacity.Lender
+	rooms          []capacity.Room          // in step with shard.active
+	places         map[*Room]capacity.Place // of those
 }
 
 // noteSleep counts a sleep that was to last until a time. Any longer was spent waiting for the processor.
@@ -134,10 +142,27 @@ func (s *shard) endWindow(now time.Duration) {
 	if affords > 0 {
 		m.lender.Plan(affords, m.rooms)
 	}
+	heldForNetwork := s.holdToNetwork(elapsed)
 	m.shedder.Plan(window, m.rooms)
 	s.core.SetThrifty(m.shedder.Thrifty())
 	s.limitVideos(m.rooms)
+	s.shared.onlyNetwork.Store(heldForNetwork && !m.shedder.Thrifty())
 	m.from, m.used, m.drops, m.slept, m.overslept, m.ticks = now, used, drops, 0, 0, 0
+}
+
+// holdToNetwork publishes the window's traffic, and reports whether the relay's is past what the operator has stated.
+func (s *shard) holdToNetwork(elapsed time.Duration) bool {
+	m, sent := &s.meter, &s.outbox.Stats
+	traffic := capacity.TrafficOf(m.rooms, sent.Packets-m.packets, sent.Bytes-m.bytes, elapsed)
+	m.packets, m.bytes = sent.Packets, sent.Bytes
+	s.shared.wantedOut.Store(traffic.Wanted)
+	s.shared.carriedOut.Store(traffic.Carried)
+	s.shared.bitsOut.Store(traffic.BitsPerSecond)
+	withheld := s.engine.withheld.Load()
+	if withheld > 0 {
+		capacity.HoldTo((1-withheld)*traffic.Wanted, m.rooms)
+	}
+	return withheld > 0
 }
 
 func (s *shard) keepPlaces() {

@@ -48,6 +48,7 @@ func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeD
 
 func (s *Store) noteAnswer(endpoint int, took time.Duration) {
 	const weight = 8 // so that one call that sat through an election adds little
+	s.endOutage()
 	s.preferred.Store(int32(endpoint))
 	mean := s.latency.Load()
 	s.latency.Store(mean + (int64(took)-mean)/weight)
@@ -93,8 +94,8 @@ func (p *schedule) take(now time.Time, delay time.Duration) int {
 	return i
 }
 
-func (p *schedule) refused(now time.Time, endpoint int) {
-	p.due, p.notBefore[endpoint] = now, now.Add(refusalPause)
+func (p *schedule) refused(now time.Time, endpoint int, pause time.Duration) {
+	p.due, p.notBefore[endpoint] = now, now.Add(pause)
 }
 
 // hedged returns the first answer to a call that is safe to send many times. It
@@ -109,8 +110,13 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		endpoint int
 		took     time.Duration
 	}
-	answers := make(chan answer)
-	plan := s.newSchedule(time.Now())
+	var none T
+	if !s.replaced.Load() && !s.awaitOutage(ctx) {
+		s.counters.unavailable.Add(1)
+		return none, s.whyUnavailable()
+	}
+	answers, began := make(chan answer), time.Now()
+	plan := s.newSchedule(began)
 	send := func() {
 		sent := time.Now()
 		i := plan.take(sent, s.hedgeDelay())
@@ -124,7 +130,6 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 	}
 	var lastRefusal error
 	refusers, isOverloaded := map[int]bool{}, false
-	var none T
 	if s.replaced.Load() {
 		return none, ErrUnavailable
 	}
@@ -136,6 +141,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				return a.value, nil
 			}
 			if err := final(a.err); err != nil {
+				s.endOutage()
 				if errors.Is(err, ErrUnavailable) {
 					s.counters.unavailable.Add(1)
 					s.warning.Do(func() { s.log.Warn("the store refuses calls", "reason", err) })
@@ -143,7 +149,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				return a.value, err
 			}
 			lastRefusal = a.err
-			plan.refused(time.Now(), a.endpoint)
+			plan.refused(time.Now(), a.endpoint, s.pauseAfterRefusal())
 			if errors.Is(rpctypes.Error(a.err), rpctypes.ErrTooManyRequests) {
 				plan.notBefore[a.endpoint], isOverloaded = time.Now().Add(CallTimeout), true
 				s.throttle.cut(time.Now())
@@ -157,6 +163,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			s.counters.hedges.Add(1)
 			send()
 		case <-ctx.Done():
+			s.noteTimeout(time.Since(began))
 			s.counters.unavailable.Add(1)
 			if lastRefusal != nil { // it may be a wrong address or certificate
 				s.warning.Do(func() {

@@ -32,6 +32,8 @@ type Relay struct {
 	StoreOnly time.Time `json:"store_only,omitzero"`
 	// Forgetting identifies a forget that is under way. Any node that hears the relay clears it, and the forget then fails.
 	Forgetting string `json:"forgetting,omitempty"`
+	// Leaving equals Started once the process has asked to stop its member of the store.
+	Leaving time.Time `json:"leaving,omitzero"`
 	// Calls holds the latest drains and their ends.
 	Calls room.Calls `json:"calls,omitempty"`
 	// KeysInUse is this relay's last word on them, which outlasts its restarts.
@@ -43,6 +45,9 @@ type KeysInUse struct {
 	IDs  string `json:"ids"`
 	Term uint64 `json:"term"`
 }
+
+// IsLeaving reports whether the process has asked to stop its member of the store.
+func (r Relay) IsLeaving() bool { return !r.Leaving.IsZero() && r.Leaving.Equal(r.Started) }
 
 const relayVersion = 1
 

@@ -89,6 +89,7 @@ type Store struct {
 	own               *endpoint // the member's
 	changes           *window
 	throttle          throttle
+	outage            outage
 	turns             turns
 	receipts          receipts
 	failed            chan error
@@ -114,6 +115,7 @@ func Open(c Config) (*Store, error) {
 		identified: make(chan struct{}), doubts: make(chan struct{}, 1),
 		roster:  strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
 		turns:   newTurns(),
+		outage:  outage{began: make(chan struct{}, 1)},
 		failed:  make(chan error, 1),
 		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		warning: rate.Sometimes{Interval: warnEvery},
@@ -131,6 +133,7 @@ func Open(c Config) (*Store, error) {
 	}
 	s.background.Go(func() { s.keepIdentified(ctx, c.HoldAlone) })
 	s.background.Go(func() { s.keepSweeping(ctx) })
+	s.background.Go(func() { s.keepScouting(ctx) })
 	if s.isExternal() {
 		for _, e := range s.endpoints {
 			s.background.Go(func() { s.followMembership(ctx, e) })

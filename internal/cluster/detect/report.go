@@ -36,6 +36,8 @@ type Report struct {
 	Deaf bool `json:"deaf,omitempty"`
 	// Shunned says that it was lately starved, or could not be reached by clients.
 	Shunned bool `json:"shunned,omitempty"`
+	// Lossy says that it loses many heartbeats to every other zone. It is then Shunned.
+	Lossy bool `json:"lossy,omitempty"`
 	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.
 	Crowded string `json:"crowded,omitempty"`
 

@@ -28,12 +28,12 @@ func full() *fixture {
 
 func TestARefusalHoldsForTheRoomsOtherMembers(t *testing.T) {
 	f := full()
-	_, first := f.admit(room.Room{ID: "r"})
+	r, first := f.admit(room.Room{ID: "r"})
 	f.Remove("first", 9)
 	f.run(10 * time.Second)
-	_, second := f.admit(room.Room{ID: "r"})
+	second := f.Admit(f.now, noon.Add(10*time.Second), &r, []string{"client0"}, true)
 	f.run(10 * time.Second)
-	if _, later := f.admit(room.Room{ID: "r"}); !errors.Is(first, ErrFull) || !errors.Is(second, ErrFull) || later != nil {
+	if later := f.Admit(f.now, noon.Add(20*time.Second), &r, []string{"client0"}, true); !errors.Is(first, ErrFull) || !errors.Is(second, ErrFull) || later != nil {
 		t.Errorf("got %v, then %v, and later %v", first, second, later)
 	}
 }

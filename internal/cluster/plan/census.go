@@ -29,8 +29,8 @@ type census struct {
 }
 
 type counted struct {
-	cores, fill float64
-	closed      bool // to new lessons
+	cores, fill     float64
+	draining, lossy bool
 }
 
 type departure struct {
@@ -57,7 +57,7 @@ func (p *Planner) takeCensus(now time.Duration) {
 	c := &p.census
 	for _, name := range append(p.Peers.Watched(), p.self.Name) {
 		if r, isAlive := p.reportOf(now, name); isAlive {
-			c.peers[name] = counted{cores: r.Cores, fill: r.Fill, closed: r.Draining}
+			c.peers[name] = counted{cores: r.Cores, fill: r.Fill, draining: r.Draining, lossy: r.Lossy}
 		}
 	}
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return now-d.at > expectedBackFor })
@@ -73,7 +73,7 @@ func (p *Planner) zoneSizes() map[string]zoneSize {
 	for _, relay := range p.ring.relays {
 		peer, size := p.census.peers[relay.Name], sizes[relay.Zone]
 		cores := cmp.Or(peer.cores, own)
-		if size.all += cores; !relay.Draining && !peer.closed && p.silentSince[relay.Name] == 0 {
+		if size.all += cores; !relay.Draining && !peer.draining && !peer.lossy && p.silentSince[relay.Name] == 0 {
 			size.open += cores
 		}
 		sizes[relay.Zone] = size

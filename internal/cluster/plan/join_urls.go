@@ -38,8 +38,10 @@ func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
 	for _, name := range serving {
 		offer(name, !p.silentPeer(now, name))
 	}
-	for i := 0; i < len(all) && len(names) < maxJoinURLs; i++ {
-		offer(all[i].Name, p.mayAccept(now, all[i].Name))
+	for _, lossy := range []bool{false, true} {
+		for i := 0; i < len(all) && len(names) < maxJoinURLs; i++ {
+			offer(all[i].Name, p.census.peers[all[i].Name].lossy == lossy && p.mayAccept(now, all[i].Name))
+		}
 	}
 	if !slices.ContainsFunc(names, func(name string) bool { _, isAlive := p.reportOf(now, name); return isAlive }) {
 		names = names[:min(len(names), maxJoinURLs-1)]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 const (
@@ -41,4 +42,29 @@ func (p *Planner) Drained(now time.Duration, sessions int) bool {
 	}
 	p.heirSeen = now
 	return sessions == 0 && (p.Storeless(now) > leaveStorelessAfter || len(p.rooms.held) == 0)
+}
+
+// OthersStay reports whether a peer runs that is not stopping too.
+func (p *Planner) OthersStay(now time.Duration) bool {
+	return p.anyPeer(now, func(r detect.Report) bool { return !r.Stopping })
+}
+
+// TurnToStop says whether a member of the store should claim a turn to stop, and whether it has one. Each stores its claim
+// before it reads the others', so of two that stop at once at least one sees the other. The first by name keeps its claim.
+func TurnToStop(self string, members []string, registry []store.Relay, out []string) (claims, mayStop bool) {
+	var claimed bool
+	ahead, away := 0, 0
+	for _, name := range members {
+		leaving := slices.ContainsFunc(registry, func(r store.Relay) bool { return r.Name == name && r.IsLeaving() })
+		switch {
+		case name == self:
+			claimed = leaving
+		case slices.Contains(out, name) || leaving && name < self:
+			ahead, away = ahead+1, away+1
+		case leaving:
+			away++
+		}
+	}
+	spare := (len(members) - 1) / 2
+	return ahead < spare, claimed && away < spare
 }

@@ -23,6 +23,7 @@ func (p *Planner) choosePeers(now time.Duration) {
 	p.chosenAt = now
 	p.noteSilences(now)
 	p.noteLags(now)
+	p.noteLoss(now)
 	p.takeCensus(now)
 	for _, name := range p.neighbours {
 		p.Peers.Enlist(now, name)

@@ -54,7 +54,6 @@ type placer struct {
 	recent  map[string]placed // by room
 	pending map[string]int    // streams, by relay
 	expired time.Duration
-	refused map[string]time.Duration // by room
 }
 
 type placed struct {
@@ -64,7 +63,7 @@ type placed struct {
 }
 
 func newPlacer() *placer {
-	return &placer{recent: map[string]placed{}, pending: map[string]int{}, refused: map[string]time.Duration{}}
+	return &placer{recent: map[string]placed{}, pending: map[string]int{}}
 }
 
 // choose returns the least loaded candidate with space for a room. If there is
@@ -104,6 +103,13 @@ func (p *placer) reported(roomID string) {
 	if choice, ok := p.recent[roomID]; ok {
 		add(p.pending, choice.relay, -choice.cost)
 		delete(p.recent, roomID)
+	}
+}
+
+// found forgets a choice whose write has lost. A client dials several nodes, and each may have chosen itself.
+func (p *placer) found(roomID, owner string) {
+	if p.recent[roomID].relay != owner {
+		p.reported(roomID)
 	}
 }
 

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +60,19 @@ func TestAdmissionKeepsSlackForTheLargestZone(t *testing.T) {
 		f.silence(test.down...)
 		if f.run(time.Second); f.Report(f.now).Limit != test.limit {
 			t.Errorf("%s: the limit is %d, want %d", test.name, f.Report(f.now).Limit, test.limit)
+		}
+	}
+}
+
+func TestAStatedCapacityKeepsSpaceForAnUnevenShareOfAZone(t *testing.T) {
+	for bound, limit := range map[int]int{18: 10, 3056: 2000} {
+		f := inZones("abcabcabcabc")
+		for name := range f.reports {
+			f.reports[name] = detect.Report{Cores: min(8, float64(bound)/streamsPerCore)}
+		}
+		f.self.Capacity = bound
+		if f.run(time.Second); f.Report(f.now).Limit != limit {
+			t.Errorf("of %d, it admits %d, want %d", bound, f.Report(f.now).Limit, limit)
 		}
 	}
 }
@@ -151,5 +166,149 @@ func TestAZoneThatHoldsTheStoresMajorityIsNamed(t *testing.T) {
 		if f.SetEntrances(Entrances{StoreMembers: []string{"n0", "n1", "n2"}}); f.ZoneWithTheStore() != want {
 			t.Errorf("%s: got %q, want %q", layout, f.ZoneWithTheStore(), want)
 		}
+	}
+}
+
+// ready is the presence of a room on a standby to which its clients are connected.
+func (f *fixture) ready(searching ...string) map[string]room.Presence {
+	presence := map[string]room.Presence{}
+	for _, id := range f.Rooms(func(*room.Room) bool { return true }) {
+		p := room.Presence{Epoch: 1, Ready: f.room(id).Clients}
+		if slices.Contains(searching, id) {
+			p.Searching = []string{"ann"}
+		}
+		presence[id] = p
+	}
+	return presence
+}
+
+// firstTaken runs until rooms are taken, and says when and how many.
+func (f *fixture) firstTaken(within time.Duration, presence map[string]room.Presence) (after time.Duration, rooms int) {
+	for began := f.now; f.now-began < within; {
+		f.run(detect.TickEvery)
+		if list, _ := f.Decide(f.now, noon, f.Troubled(f.now), presence); len(list) > 0 {
+			return f.now - began, len(list)
+		}
+	}
+	return within, 0
+}
+
+func standingByForZoneB(layout string) *fixture {
+	f := inZones(layout)
+	for i := range 8 {
+		f.write(running(fmt.Sprint("room", i), 2, "n1", "n0", "n2"))
+	}
+	f.run(time.Second)
+	return f
+}
+
+func TestOnlyTheSilenceOfAWholeZoneWaitsForItsClients(t *testing.T) {
+	const plain = detect.DeadAfter + detect.PingEvery
+	for _, test := range []struct {
+		name, layout    string
+		earlier, silent []int
+		searching       []string
+		cold            bool
+		least, most     time.Duration
+		rooms           int
+	}{
+		{name: "one relay", layout: "abcabc", silent: []int{1}, most: plain, rooms: 8},
+		{name: "a zone of one", layout: "abcaca", silent: []int{1}, most: plain, rooms: 8},
+		{name: "the last of its zone", layout: "abcabc", earlier: []int{4}, silent: []int{1}, most: plain, rooms: 8},
+		{name: "two of three", layout: "abcabcabc", silent: []int{1, 4}, most: plain, rooms: 8},
+		{name: "without zones", layout: "------", silent: []int{1, 4}, most: plain, rooms: 8},
+		{name: "a zone", layout: "abcabc", silent: []int{1, 4}, least: blipLasts - detect.PingEvery, most: blipLasts, rooms: 8},
+		{name: "one room searches", layout: "abcabc", silent: []int{1, 4}, searching: []string{"room0"}, most: plain, rooms: 1},
+		{name: "several search", layout: "abcabc", silent: []int{1, 4}, searching: []string{"room0", "room1", "room2"}, most: plain, rooms: 8},
+		{name: "nobody could say", layout: "abcabc", silent: []int{1, 4}, cold: true, most: plain, rooms: 8},
+	} {
+		f := standingByForZoneB(test.layout)
+		f.silence(test.earlier...)
+		f.run(time.Second)
+		f.silence(test.silent...)
+		presence := f.ready(test.searching...)
+		if test.cold {
+			clear(presence)
+		}
+		if after, rooms := f.firstTaken(5*time.Second, presence); after < test.least || after > test.most || rooms != test.rooms {
+			t.Errorf("%s: %d rooms are taken after %v", test.name, rooms, after)
+		}
+	}
+}
+
+func TestNoRoomMovesAsABlipHeals(t *testing.T) {
+	f := standingByForZoneB("abcabc")
+	well := f.reports["n1"]
+	f.silence(1, 4)
+	_, during := f.firstTaken(2*time.Second, f.ready())
+	f.reports["n4"] = well
+	_, healing := f.firstTaken(2*detect.PingEvery, f.ready())
+	well.Storeless = 4 * time.Second // its TCP is still backing off
+	f.reports["n1"] = well
+	if _, after := f.firstTaken(2*time.Second, f.ready()); during+healing+after > 0 {
+		t.Errorf("%d rooms are taken in the blip, %d as it heals, and %d after it", during, healing, after)
+	}
+	if _, rooms := f.firstTaken(2*time.Second, f.ready()); rooms != 8 {
+		t.Errorf("an owner that stays without the store loses %d rooms", rooms)
+	}
+}
+
+// Each member of three or five takes steps in any order: it reads the registry, and then claims, withdraws or stops.
+func TestMembersThatStopAtOnceKeepAQuorumAndTheSpareOnesGo(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, members := rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c", "d", "e"}[:3+seed%2*2]
+		registry, read := make([]store.Relay, len(members)), map[int][]store.Relay{}
+		for i, name := range members {
+			registry[i] = store.Relay{Name: name, Started: noon}
+		}
+		var out []string
+		for range 300 {
+			i := random.IntN(len(members))
+			if read[i] == nil || slices.Contains(out, members[i]) {
+				read[i] = slices.Clone(registry)
+				continue
+			}
+			claims, mayStop := TurnToStop(members[i], members, read[i], out)
+			if registry[i].Leaving, read[i] = (time.Time{}), nil; claims || mayStop {
+				registry[i].Leaving = noon
+			}
+			if mayStop {
+				out = append(out, members[i])
+			}
+		}
+		if len(out) != len(members)/2 {
+			t.Fatalf("seed %d: %v of %v have stopped", seed, out, members)
+		}
+	}
+}
+
+func TestAChoiceWhoseWriteHasLostBooksNothing(t *testing.T) {
+	f := newFixture(1)
+	f.health.Capacity = 2
+	f.run(time.Second)
+	lost, next := room.New("lost", noon), room.New("next", noon)
+	if attempt := lost.Clone(); f.Admit(f.now, noon, &attempt, []string{"ann"}, false) != nil {
+		t.Fatal("the first room is refused")
+	}
+	if err := f.Admit(f.now, noon, &next, []string{"bo"}, false); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("while that write is under way, the next room gets %v", err)
+	}
+	lost.Owner = "n9"
+	if err := errors.Join(f.Admit(f.now, noon, &lost, []string{"ann"}, false), f.Admit(f.now, noon, &next, []string{"bo"}, false)); err != nil {
+		t.Errorf("once it has lost, the next room gets %v", err)
+	}
+}
+
+func TestOneNodesRefusalHoldsAtTheOthers(t *testing.T) {
+	full, empty, r := newFixture(1), newFixture(1), room.New("maths", noon)
+	full.health.Capacity = 1
+	full.run(time.Second)
+	for _, f := range []*fixture{full, empty} {
+		if err := f.Admit(f.now, noon, &r, []string{"ann"}, false); !errors.Is(err, ErrFull) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	if err := empty.Admit(empty.now, noon.Add(refusedFor), &r, []string{"ann"}, false); err != nil {
+		t.Errorf("later it gets %v", err)
 	}
 }

@@ -130,6 +130,12 @@ func (c *client) reaches(p *process) bool {
 	return !c.offline && !p.ended() && !p.paused && !p.shutAway && (c.confinedTo == nil || c.confinedTo == p.node)
 }
 
+// searches reports whether it has lost its room, which it tells its first standby.
+func (c *client) searches() bool {
+	owner := c.sessionWith(c.route.Owner)
+	return owner == nil || c.lesson.w.now-owner.missedSince >= coldAfter
+}
+
 func (c *client) sessionWith(relay string) *session {
 	if i := slices.IndexFunc(c.sessions, func(s *session) bool { return s.host.p.name == relay }); i >= 0 {
 		return c.sessions[i]

@@ -10,18 +10,22 @@ func passes(from, to *node) bool {
 	return from == to || !from.mute && !to.deaf && from.side == to.side && from.cutFrom != to
 }
 
+func (p *process) loses(peer *process) bool {
+	return p.w.chance(p.w.loss) || p.zone != peer.zone && p.w.chance(max(p.loss, peer.loss))
+}
+
 func (w *world) hop() time.Duration { return w.between(ms, 3*ms) }
 
 // send is a datagram. It waits in the socket of a paused process.
 func (p *process) send(peer *process, deliver func()) {
-	if peer != nil && passes(p.node, peer.node) && !p.w.chance(p.w.loss) {
+	if peer != nil && passes(p.node, peer.node) && !p.loses(peer) {
 		peer.after(p.w.hop(), deliver)
 	}
 }
 
 // stream is a message over TCP, which is sent again until the deadline.
 func (p *process) stream(peer *process, deadline time.Duration, deliver func()) {
-	if passes(p.node, peer.node) && !p.w.chance(p.w.loss) {
+	if passes(p.node, peer.node) && !p.loses(peer) {
 		peer.after(p.w.hop(), deliver)
 	} else if p.w.now+retransmitAfter < deadline {
 		p.after(retransmitAfter, func() { p.stream(peer, deadline, deliver) })

@@ -15,7 +15,7 @@ func simulateZones(t *testing.T, seeds int, scenario func(w *world)) {
 		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(*firstSeed+i, 12, 3, 600)
-			w.tracing = *traceTo != ""
+			w.tracing, w.warmResume = *traceTo != "", zoneResumeWithin
 			scenario(w)
 			report(t, w)
 		})
@@ -61,7 +61,7 @@ func TestAFullClusterCarriesTheLossOfAZone(t *testing.T) {
 
 func TestNoJoinFailsWhenAZoneIsLostInARushThatFits(t *testing.T) {
 	simulateZones(t, 3, func(w *world) {
-		w.fill(0.53, 4*time.Second)
+		w.fill(0.58, 4*time.Second)
 		w.run(2 * time.Second)
 		w.inflictOnAll(crash, w.zoneOf(w.store.leader))
 		w.run(5 * time.Second)
@@ -76,4 +76,65 @@ func (w *world) expectNobodyRefused() {
 			w.violate("refused", "%s was refused, though all lessons fit", l.id)
 		}
 	}
+}
+
+func TestABlipBetweenZonesMovesNoRoom(t *testing.T) {
+	simulateZones(t, 4, func(w *world) {
+		w.fill(0.5, time.Second)
+		w.run(8 * time.Second)
+		for _, lasts := range []time.Duration{300 * ms, 500 * ms, time.Second, 2 * time.Second} {
+			heal := w.inflictOnAll(setApart, w.zoneOf(pick(w, w.nodes)))
+			w.run(lasts)
+			heal()
+			if w.run(8 * time.Second); len(w.moves) > 0 {
+				w.violate("blip", "%v moved rooms: %v", lasts, w.moves)
+			}
+		}
+	})
+}
+
+func TestALossyZoneTakesNoNewLessonsUntilItIsMended(t *testing.T) {
+	simulateZones(t, 3, func(w *world) {
+		w.promised = false // so much loss passes for a death now and then
+		zone := w.zoneOf(pick(w, w.nodes))
+		startedThere := func(loss float64, after time.Duration) (rooms int) {
+			for _, n := range zone {
+				n.loss = loss
+			}
+			w.run(after)
+			earlier := len(w.lessons)
+			w.fill(0.15, 3*time.Second)
+			w.run(6 * time.Second)
+			for _, l := range w.lessons[earlier:] {
+				if slices.Contains(zone, w.byName[w.store.rooms[l.id].Owner]) {
+					rooms++
+				}
+			}
+			return rooms
+		}
+		w.run(3 * time.Second)
+		if lossy, mended := startedThere(0.3, 3*time.Second), startedThere(0, 20*time.Second); lossy > 0 || mended == 0 {
+			w.violate("lossy", "%d lessons began in the lossy zone, and %d once it was mended", lossy, mended)
+		}
+		w.expectAllPlaying()
+	})
+}
+
+func TestAllWhoFitGetInWhenTheStoreReturns(t *testing.T) {
+	simulateZones(t, 6, func(w *world) {
+		w.run(2 * time.Second)
+		w.store.down, w.store.sync = true, pick(w, []time.Duration{2 * ms, 30 * ms})
+		for range 12 * 400 / 2 * 97 / 100 {
+			w.newLesson(2, 2*time.Second)
+		}
+		w.run(w.between(5*time.Second, 8*time.Second))
+		w.store.down = false
+		w.expectAllPlaying()
+		w.expectNobodyRefused()
+		for _, l := range w.lessons {
+			if epoch := w.store.rooms[l.id].Epoch; epoch > 16 {
+				w.violate("circling", "%s began at epoch %d", l.id, epoch)
+			}
+		}
+	})
 }

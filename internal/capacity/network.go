@@ -1,0 +1,85 @@
+package capacity
+
+import (
+	"math"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+const (
+	// MbitPerStream is what admission books: 1.78 for a video with its sound, headers and repairs, and some space below cutAbove.
+	MbitPerStream = 2
+	// Video is cut above one share of the bandwidth, and comes back below another.
+	cutAbove, refillBelow = 0.95, 0.85
+	// sentOver outlasts the keyframes of a takeover.
+	sentOver = time.Second
+	// headerBytes are those of UDP, IPv4 and Ethernet.
+	headerBytes = 8 + 20 + 38
+)
+
+// Unevenness is how many streams more than its share a relay may get of a dead neighbour's, since lessons do not split:
+// one class of eight, or an eighth of a small relay.
+func Unevenness(capacity int) int { return min(capacity/8, 56) }
+
+// Network is what an operator has stated of a relay's. Zero is no bound.
+type Network struct {
+	Streams       int
+	BitsPerSecond float64
+}
+
+// Traffic is in outgoing streams' worth of video and sound.
+type Traffic struct {
+	Wanted, Carried float64
+	BitsPerSecond   float64
+}
+
+// TrafficOf describes some rooms, which have sent so much in a time.
+func TrafficOf(rooms []Room, packets, bytes uint64, elapsed time.Duration) Traffic {
+	t := Traffic{BitsPerSecond: 8 * float64(bytes+headerBytes*packets) / elapsed.Seconds()}
+	for i := range rooms {
+		t.Wanted, t.Carried = t.Wanted+rooms[i].Loads[media.AllVideo].Out, t.Carried+rooms[i].Carried().Streams
+	}
+	return t
+}
+
+// Valve keeps a relay's traffic within its Network.
+type Valve struct {
+	Network
+	carried, sent float64 // means
+	allowed       float64 // in streams, by the bandwidth
+	at            time.Duration
+}
+
+// Opening takes the traffic of all shards, and returns the share of what is wanted that each may send.
+func (v *Valve) Opening(now time.Duration, t Traffic) float64 {
+	elapsed := min(now-v.at, sentOver)
+	v.at = now
+	approach(&v.carried, t.Carried, elapsed, sentOver)
+	approach(&v.sent, t.BitsPerSecond, elapsed, sentOver)
+	most := math.Inf(1)
+	if v.BitsPerSecond > 0 && v.sent > 0 && v.carried > 0 {
+		fits := v.BitsPerSecond * v.carried / v.sent
+		if v.allowed == 0 || v.allowed >= t.Wanted {
+			v.allowed = cutAbove * fits
+		}
+		v.allowed = min(max(v.allowed, refillBelow*fits), cutAbove*fits)
+		most = v.allowed
+	}
+	if v.Streams > 0 { // so little more lowers every rate a little, which does less harm than a pause
+		most = min(most, float64(v.Streams+Unevenness(v.Streams)))
+	}
+	if t.Wanted <= most {
+		return 1
+	}
+	return most / t.Wanted
+}
+
+// HoldTo raises the Held of a shard's rooms, by the same ladder as for CPU, until they send at most so many streams' worth.
+func HoldTo(streams float64, rooms []Room) {
+	for i := range rooms {
+		streams -= rooms[i].Loads[media.NoVideo].Out
+	}
+	out := func(r *Room, limit media.VideoLimit) float64 { return r.Loads[max(limit, r.Held)].Out }
+	climb(streams, rooms, out, func(r *Room, limit media.VideoLimit) { r.Held = limit })
+}

@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+const (
+	// blipLasts is how long a silent zone keeps its rooms if no client says that it has lost them. It leaves a warm resume its time within 3 s.
+	blipLasts = 2500 * time.Millisecond
+	// One in searchingOneIn of an owner's rooms speak for all. Fewer may have troubles of their own.
+	searchingOneIn = 4
+
+	// lossyFrom is a share of round trips, or about a tenth of the packets each way. TCP then stalls for seconds.
+	lossyFrom = 0.2
+	// lossyFor bridges the lulls of a bad link.
+	lossyFor = 10 * time.Second
+)
+
+// zoneWatch is what heartbeats show of the links between zones.
+type zoneWatch struct {
+	// silentAt holds when all of a zone's relays had last fallen silent together.
+	silentAt map[string]time.Duration
+	// lossyAt is when this relay last lost many heartbeats to every other zone.
+	lossyAt time.Duration
+}
+
+// noteSilentZones finds the other zones of which no relay is heard, and of which at least two fell silent at the same moment.
+// One relay's death is never that, even if it was the last of its zone.
+func (p *Planner) noteSilentZones(now time.Duration) {
+	if !p.Peers.DoubtsSeveral(now) {
+		return
+	}
+	silences := map[string][]time.Duration{}
+	for _, name := range p.Peers.Watched() {
+		if relay, _ := p.ring.relay(name); relay.Zone != "" && relay.Zone != p.self.Zone && p.Peers.HeardSince(0, name) {
+			silences[relay.Zone] = append(silences[relay.Zone], p.Peers.Silence(now, name))
+		}
+	}
+	for zone, s := range silences {
+		if slices.Sort(s); len(s) > 1 && s[0] >= detect.DoubtAfter && s[1]-s[0] < detect.DeadAfter {
+			p.zones.silentAt[zone] = now
+		}
+	}
+}
+
+// sinceZoneSilent is the time since a peer's whole zone was silent.
+func (p *Planner) sinceZoneSilent(now time.Duration, peer string) time.Duration {
+	relay, _ := p.ring.relay(peer)
+	return now - p.zones.silentAt[relay.Zone]
+}
+
+// blips returns the dead owners of these rooms that may only be cut from this zone. Heartbeats cannot tell that from the loss
+// of their zone, but clients can: they search for a room after a second without its media.
+func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]room.Presence) map[string]bool {
+	lead := map[string]int{} // of the rooms that search, over the share that it takes
+	for _, h := range rooms {
+		// When a cut heals, the first pong from the zone may not be the owner's.
+		if p.sinceZoneSilent(now, h.Owner) >= detect.DeadAfter || p.Peers.Silence(now, h.Owner) >= blipLasts {
+			continue
+		}
+		n, present := lead[h.Owner], presence[h.ID]
+		if isSearched(present) {
+			n += searchingOneIn - 1
+		} else if h.Standby == p.self.Name && len(present.Ready) > 0 {
+			n--
+		}
+		lead[h.Owner] = n
+	}
+	blips := map[string]bool{}
+	for owner, n := range lead {
+		blips[owner] = n <= 0
+	}
+	return blips
+}
+
+// sitsOutBlip reports whether a room's clients would say so if they had lost it, and have not. Those of a room that
+// has just begun have no connection to say it by, and so lose no time.
+func (p *Planner) sitsOutBlip(now time.Duration, h *held, present room.Presence) bool {
+	firstListens := h.Standby != p.self.Name && p.Peers.Verdict(now, h.Standby) != detect.Dead
+	return !isSearched(present) && (len(present.Ready) > 0 || firstListens)
+}
+
+func isSearched(present room.Presence) bool {
+	return len(present.Searching)+len(present.Complaining) > 0
+}
+
+// noteLoss finds whether the bad links are this relay's own, or its zone's: most of its peers are lossy, in every other zone.
+func (p *Planner) noteLoss(now time.Duration) {
+	lead := map[string]int{} // of the lossy peers, over the others
+	for _, name := range p.Peers.Watched() {
+		relay, _ := p.ring.relay(name)
+		if loss, known := p.Peers.Loss(now, name); known && loss >= lossyFrom {
+			lead[relay.Zone]++
+		} else if known {
+			lead[relay.Zone]--
+		}
+	}
+	if len(lead) > 1 {
+		delete(lead, p.self.Zone)
+	}
+	for _, n := range lead {
+		if n <= 0 {
+			return
+		}
+	}
+	if len(lead) > 0 {
+		p.zones.lossyAt = now
+	}
+}
+
+// Lossy reports whether this relay has lately lost many of its heartbeats. It is then the last choice for every duty.
+func (p *Planner) Lossy(now time.Duration) bool { return now-p.zones.lossyAt < lossyFor }

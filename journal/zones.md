@@ -1,0 +1,65 @@
+# A zone as the unit of failure
+
+## The problem
+
+Outside tests on 9 to 40 real nodes found failover sound, even when a third died at once. What broke was everything around it:
+
+| Fault | What happened |
+| --- | --- |
+| A full cluster of 12 lost a zone, with each card limited to `capacity` | Survivors ran at 137%, and video fell from 600 to 390 kbit/s. |
+| The links between zones dropped out for 2 s | A healthy zone was emptied, the others ran at 144%, and pictures froze for up to 19 s. Even 0.3 s moved 80 of 120 rooms. |
+| A zone lost 30% of its packets | It kept getting lessons, and a fifth of all joins took over 3 s. |
+| A deploy stopped two members of the store together | Both exited in 0.7 s, and joins took 11 s. |
+
+## Slack
+
+Each relay admits the same share of its capacity: the cluster without its largest zone, over the cluster. I first derived it from the ring, as what each relay would get from its neighbours.
+That assumes equal loads, and the limits that come out of it are not equal, so it contradicts itself on uneven zones.
+
+Three cases shaped the formula.
+
+- **A zone is already down.** A fixed two thirds would then refuse every new lesson, just when the slack is meant to be used. So the share is over the relays that are open.
+- **Dead machines that nobody forgot** would then use the slack up for good. So no zone counts as larger than the largest open one.
+- **A deploy by zone** takes its relays off the list, which would look like a cluster of two zones. So relays that have left count as down for 10 minutes.
+
+A share of what? One relay's death may fill a neighbour to 58% of its cores. Two thirds of that is 0.71 of what was admitted before, at 17 relays or more. The full load of 75%, up to which the promises are given,
+makes it 0.92. A zone's loss is rare enough to do without the margin for cores that slow down at the same moment. Smaller pictures are not counted as slack at all, since many cameras have no small encoding.
+
+**Wrong guess:** that two thirds of a stated `capacity` would do. Of 18 that is 12, and the survivors got 16 to 20, because six rooms do not divide among eight standbys. On cards of exactly 18, the estimates of the two fullest
+collapsed: 4 of 144 viewers froze for 4 to 7.5 s. Processors have something to spare past their full load, and a card has not. So a stated bound first loses an eighth, or one class of eight if that is less.
+
+One simulated rush in 120 then left a first standby with 140 streams of a fair 120, all in three classes. No single swap helps there, so a class may now pass to a standby that has pairs to give back.
+
+## Blips
+
+To heartbeats, a cut between zones and a zone's death are the same. Only clients know.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer for every silent relay | It slows the common case, one relay's death. |
+| Wait a fixed time for a silent zone | It must outlast 2 s, which leaves under 1 s of the promise. |
+| Ask clients whether they hear the owner | It needs a new message and a round trip, and released clients would not answer. |
+| Wait for the `searching` that clients already send after 1 s without media | Built. |
+
+The wait applies only when at least two relays of a zone fell silent together and none answers, so three nodes in three zones lose no time. A quarter of an owner's rooms speak for the rest, which covers a client whose message is held up by TCP.
+A room whose clients have no connection with the standby cannot speak, and moves at once as before. The cost is real: a lost zone's median resume is 1.3 s, where it was 0.5.
+
+Two races needed rules of their own. When the cut heals, the first pong may come from the owner's neighbour, so the zone counts as silent for 300 ms longer. And the owner's TCP connection to the store backs off to 3 s after a cut of 2,
+which looks like an owner without a store, so that clock starts again at the heal.
+
+The takeover itself is unchanged. These rules only put it off, and the model of ownership lets any step be put off for ever.
+
+## A lossy zone
+
+A relay counts pongs against pings for each peer. It judges itself, and reports the result, since all nodes must agree on whom to avoid and most do not ping each other often.
+It is lossy if most peers in every other zone lose a fifth of the round trips. A mean over all peers would also condemn the healthy zones, half of whose peers are the lossy ones. One pong makes up for four pings at most, so an outage is not taken for loss.
+
+## Members that stop together
+
+Each would see the other still in the quorum, so a look is not enough. A member stores a claim in its registry entry and then reads the others', as in Dekker's algorithm, and the later name withdraws.
+A member waits only while some relay is not stopping, so a whole cluster still stops at once.
+
+## Shedding to the network
+
+`capacity` and `bandwidth` use the same ladder as a shortage of CPU, but do not make the relay report itself saturated, which would slow the detection of its death.
+For bandwidth the relay divides what it sent by what it carried, and allows as many streams as that price fits. The band from 85 to 95% keeps the allowance still: in a model with 10% noise and up to five times too much traffic, no video changed in a minute after it had settled.
