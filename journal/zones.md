@@ -54,6 +54,9 @@ The takeover itself is unchanged. These rules only put it off, and the model of 
 A relay counts pongs against pings for each peer. It judges itself, and reports the result, since all nodes must agree on whom to avoid and most do not ping each other often.
 It is lossy if most peers in every other zone lose a fifth of the round trips. A mean over all peers would also condemn the healthy zones, half of whose peers are the lossy ones. One pong makes up for four pings at most, so an outage is not taken for loss.
 
+At first its running lessons stayed. The outside test then passed, but narrowly: the longest gap was 2.56 s of an allowed 3, and after 50 s, 50 of its people were still there, leaving one room at a time by complaint or for lack of the store.
+So a relay that stays lossy for 3 s is drained.
+
 ## Members that stop together
 
 Each would see the other still in the quorum, so a look is not enough. A member stores a claim in its registry entry and then reads the others', as in Dekker's algorithm, and the later name withdraws.

@@ -38,6 +38,8 @@ type Report struct {
 	Shunned bool `json:"shunned,omitempty"`
 	// Lossy says that it loses many heartbeats to every other zone. It is then Shunned.
 	Lossy bool `json:"lossy,omitempty"`
+	// StaysLossy says that this has lasted for seconds, so that its rooms should go.
+	StaysLossy bool `json:"stays_lossy,omitempty"`
 	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.
 	Crowded string `json:"crowded,omitempty"`
 

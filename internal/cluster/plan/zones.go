@@ -18,14 +18,18 @@ const (
 	lossyFrom = 0.2
 	// lossyFor bridges the lulls of a bad link.
 	lossyFor = 10 * time.Second
+	// lossLull is the longest break in a loss that counts as lasting.
+	lossLull = time.Second
+	// drainLossyAfter is when a relay's running lessons go too. Their changes and failovers stall, and their media often shares the link.
+	drainLossyAfter = 3 * time.Second
 )
 
 // zoneWatch is what heartbeats show of the links between zones.
 type zoneWatch struct {
 	// silentAt holds when all of a zone's relays had last fallen silent together.
 	silentAt map[string]time.Duration
-	// lossyAt is when this relay last lost many heartbeats to every other zone.
-	lossyAt time.Duration
+	// This relay has lost many heartbeats to every other zone from the one to the other.
+	lossySince, lossyAt time.Duration
 }
 
 // noteSilentZones finds the other zones of which no relay is heard, and of which at least two fell silent at the same moment.
@@ -107,10 +111,18 @@ func (p *Planner) noteLoss(now time.Duration) {
 			return
 		}
 	}
-	if len(lead) > 0 {
-		p.zones.lossyAt = now
+	if len(lead) == 0 {
+		return
 	}
+	if now-p.zones.lossyAt > lossLull {
+		p.zones.lossySince = now
+	}
+	p.zones.lossyAt = now
 }
 
 // Lossy reports whether this relay has lately lost many of its heartbeats. It is then the last choice for every duty.
 func (p *Planner) Lossy(now time.Duration) bool { return now-p.zones.lossyAt < lossyFor }
+
+func (p *Planner) staysLossy(now time.Duration) bool {
+	return now-p.zones.lossyAt <= lossLull && p.zones.lossyAt-p.zones.lossySince >= drainLossyAfter
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/cluster/plan"
 )
 
 // simulateZones runs a scenario on 12 relays in three zones, each of which has a member of the store.
@@ -117,6 +119,30 @@ func TestALossyZoneTakesNoNewLessonsUntilItIsMended(t *testing.T) {
 			w.violate("lossy", "%d lessons began in the lossy zone, and %d once it was mended", lossy, mended)
 		}
 		w.expectAllPlaying()
+	})
+}
+
+func TestALossyZonesLessonsMoveOnceIfTheOthersAreBetterOff(t *testing.T) {
+	simulateZones(t, 2, func(w *world) {
+		w.promised = false
+		w.fill(0.3, time.Second)
+		w.run(6 * time.Second)
+		zone := w.zoneOf(pick(w, w.nodes))
+		for _, n := range zone {
+			n.loss = 0.2
+		}
+		w.run(15 * time.Second)
+		if slices.ContainsFunc(zone, func(n *node) bool { return w.load[n.name] > 0 }) {
+			w.violate("lossy", "lessons stay in the lossy zone: %v", w.load)
+		}
+		for _, n := range w.nodes {
+			n.loss = 0.2
+		}
+		w.run(3 * time.Second)
+		drained := w.moves[plan.Draining]
+		if w.run(10 * time.Second); w.moves[plan.Draining] > drained || drained > len(w.lessons)/2 {
+			w.violate("lossy", "%d of %d lessons were drained, and %d more once all zones were lossy", drained, len(w.lessons), w.moves[plan.Draining]-drained)
+		}
 	})
 }
 
