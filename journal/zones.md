@@ -25,6 +25,8 @@ Three cases shaped the formula.
 A share of what? One relay's death may fill a neighbour to 58% of its cores. Two thirds of that is 0.71 of what was admitted before, at 17 relays or more. The full load of 75%, up to which the promises are given,
 makes it 0.92. A zone's loss is rare enough to do without the margin for cores that slow down at the same moment. Smaller pictures are not counted as slack at all, since many cameras have no small encoding.
 
+With a zone down, that margin would still have held new lessons to 55% of the cores, or 0.73 of the cluster's usual total. So it is given up in step with the relays that are down.
+
 **Wrong guess:** that two thirds of a stated `capacity` would do. Of 18 that is 12, and the survivors got 16 to 20, because six rooms do not divide among eight standbys. On cards of exactly 18, the estimates of the two fullest
 collapsed: 4 of 144 viewers froze for 4 to 7.5 s. Processors have something to spare past their full load, and a card has not. So a stated bound first loses an eighth, or one class of eight if that is less.
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 type relaysCommand struct {
@@ -84,7 +85,7 @@ func printRelays(w io.Writer, list api.RelayList) {
 			state += ", store leader"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%d/%d\t%d/%d\t%s\t%s\n",
-			r.Name, state, cmp.Or(r.Zone, "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL, api.ProcessName(r.Started))
+			r.Name, state, cmp.Or(store.Relay{Region: r.Region, Zone: r.Zone}.Site(), "-"), r.Rooms, r.StandbyRooms, r.People, r.Streams, r.Capacity, r.Reserved, r.Limit, r.URL, api.ProcessName(r.Started))
 	}
 	for _, name := range list.StoreMembersOut {
 		if !slices.ContainsFunc(list.Relays, func(r api.Relay) bool { return r.Name == name }) {

@@ -79,11 +79,12 @@ func (r roomsShow) Run(parent *roomsCommand) error {
 type roomsCreate struct {
 	roomArg
 	budgetFlags
+	Region *string `help:"Where its lessons run. An empty one leaves that open."`
 }
 
 func (r roomsCreate) Run(parent *roomsCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
-		return c.PutRoom(ctx, r.Room, api.RoomChange{Budget: r.change()})
+		return c.PutRoom(ctx, r.Room, api.RoomChange{Budget: r.change(), Region: r.Region})
 	}, printRoom)
 }
 
@@ -130,6 +131,9 @@ func printRooms(w io.Writer, rooms ...api.Room) {
 
 func printRoom(w io.Writer, r api.Room) {
 	printRooms(w, r)
+	if r.Region != "" {
+		fmt.Fprintf(w, "\nregion: %s\n", r.Region)
+	}
 	if len(r.Members) > 0 {
 		fmt.Fprintln(w)
 		printMembers(w, r.Members...)

@@ -379,3 +379,24 @@ func FuzzAnAcceptedChangeLeavesAValidRoom(f *testing.F) {
 		}
 	})
 }
+
+func TestARoomsRegionStaysUntilItIsChangedAndIsRestored(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	expect := func(change RoomChange, want string) {
+		t.Helper()
+		if got, err := r.PutRoom(ctx, "a", change); err != nil || got.Region != want {
+			t.Errorf("got %q, %v, want %q", got.Region, err, want)
+		}
+	}
+	expect(RoomChange{Region: new("eu-west")}, "eu-west")
+	if _, err := r.PutRoom(ctx, "a", RoomChange{Region: new("eu west")}); CodeOf(err) != CodeInvalid || !strings.Contains(err.Error(), "region") {
+		t.Errorf("a bad name gets %v", err)
+	}
+	expect(RoomChange{}, "eu-west")
+	backup, err := r.Backup(ctx, "")
+	must(t, err)
+	expect(RoomChange{Region: new("")}, "")
+	must(t, r.DeleteRoom(ctx, "a"))
+	must(t, errOf(r.Restore(ctx, backup)))
+	expect(RoomChange{}, "eu-west")
+}

@@ -227,6 +227,7 @@ components:
           maxItems: 8
           items: {$ref: "#/components/schemas/Member"}
         budget: {$ref: "#/components/schemas/BudgetChange"}
+        region: {type: string, maxLength: 64, description: "Where the room runs from its next start, while that region has space. An empty one leaves it open. If absent, it stays as it is."}
     Room:
       type: object
       additionalProperties: false
@@ -236,6 +237,7 @@ components:
         created: {type: string, format: date-time}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
         budget: {$ref: "#/components/schemas/Budget"}
+        region: {type: string, description: Absent if the room names none.}
         owner: {type: string, description: The relay that carries the room. Empty while it is idle.}
         standby: {type: string, description: The relay that would take over. May be empty.}
         epoch: {type: integer, format: int64, description: Rises whenever the owner changes.}
@@ -267,6 +269,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/ID"}
         zone: {type: string}
+        region: {type: string, description: Absent if it has none.}
         url: {type: string}
         alive: {type: boolean}
         draining: {type: boolean}

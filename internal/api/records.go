@@ -16,6 +16,13 @@ func (c RoomChange) apply(record *room.Room) error {
 	if err := c.Budget.apply(&record.Budget); err != nil {
 		return within("budget", err)
 	}
+	if c.Region != nil {
+		if record.Region = *c.Region; record.Region != "" {
+			if err := room.ValidateID("region", record.Region); err != nil {
+				return err
+			}
+		}
+	}
 	if c.Members == nil {
 		return nil
 	}
@@ -64,7 +71,7 @@ func (s *server) roomOf(record room.Room) Room {
 	}
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
-		Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
+		Region: record.Region, Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
 	}
 }
 

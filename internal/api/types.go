@@ -13,6 +13,7 @@ type Room struct {
 	Created time.Time `json:"created"`
 	Members []Member  `json:"members"`
 	Budget  Budget    `json:"budget"`
+	Region  string    `json:"region,omitempty"`
 	Owner   string    `json:"owner"`
 	Standby string    `json:"standby"`
 	Epoch   uint64    `json:"epoch"`
@@ -43,6 +44,8 @@ type BudgetChange struct {
 type RoomChange struct {
 	Members []Member     `json:"members,omitzero"`
 	Budget  BudgetChange `json:"budget,omitzero"`
+	// Region, unless nil, is where the room runs from its next start. An empty one leaves that open.
+	Region *string `json:"region,omitempty"`
 }
 
 // RoomPage is part of the list of rooms. Next is empty on the last page.
@@ -70,6 +73,7 @@ type Token struct {
 type Relay struct {
 	Name     string `json:"name"`
 	Zone     string `json:"zone"`
+	Region   string `json:"region,omitempty"`
 	URL      string `json:"url"`
 	Alive    bool   `json:"alive"`
 	Draining bool   `json:"draining"`

@@ -160,6 +160,7 @@ func (c *Cluster) onPong(h heartbeat) {
 	if h.Report == nil {
 		return
 	}
+	c.planner.NoteRoundTrip(h.From, now-h.Sent)
 	c.planner.Peers.Pong(now, h.From, *h.Report, h.Testimony)
 	if len(h.Testimony.Silent) > 0 {
 		c.wakeTakeovers()

@@ -43,7 +43,7 @@ func (c *Cluster) Load() api.Relay {
 
 func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
 	return api.Relay{
-		Name: entry.Name, Zone: entry.Zone, URL: entry.URL, Started: entry.Started, Capacity: cmp.Or(r.Capacity, entry.Capacity),
+		Name: entry.Name, Zone: entry.Zone, Region: entry.Region, URL: entry.URL, Started: entry.Started, Capacity: cmp.Or(r.Capacity, entry.Capacity),
 		Alive: isAlive, Draining: entry.Draining || r.Draining, Unfit: r.Unfit,
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
 		Reserved: r.Reserved, Limit: r.Limit, RoomsWithoutStandby: r.Exposed,

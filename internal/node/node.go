@@ -177,7 +177,7 @@ func (n *node) openStore(listener net.Listener) (err error) {
 func (n *node) startCluster(sockets *sockets) {
 	n.cluster = cluster.New(cluster.Config{
 		Self: store.Relay{
-			Name: n.Name, Zone: n.Zone, URL: n.URL, Capacity: n.mostStreams(),
+			Name: n.Name, Zone: n.Zone, Region: n.Region, URL: n.URL, Capacity: n.mostStreams(),
 			PeerAddr: n.peerAddress(sockets.calls),
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),

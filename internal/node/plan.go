@@ -80,6 +80,11 @@ func (p *plan) checkValues() error {
 	if err := room.ValidateID("--name", p.Name); err != nil {
 		return err
 	}
+	if p.Region != "" {
+		if err := room.ValidateID("--region", p.Region); err != nil {
+			return err
+		}
+	}
 	const maxShards = 1024
 	switch {
 	case p.Capacity < 0 || p.Capacity == 1:

@@ -16,6 +16,8 @@ type Settings struct {
 	DataDir    string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data."`
 	// Zone lets a lesson outlive a whole rack or site. Only the operator knows it: set it where nodes share such a risk.
 	Zone string `env:"ZONE" help:"Names the relays that may fail together. Standbys go to other zones, and admission keeps slack for the largest."`
+	// Region keeps lessons near their people, which is worth 4 dB across an ocean. Set it where nodes are tens of milliseconds apart: journal/regions.md.
+	Region string `env:"REGION" help:"Names the relays that are near each other. A room may name the region that it runs in."`
 
 	Listen  string `env:"LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Default: the port of --url."`
 	TLSCert string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`

@@ -68,5 +68,10 @@ func (r Room) Validate() error {
 			return err
 		}
 	}
+	if r.Region != "" {
+		if err := ValidateID("region", r.Region); err != nil {
+			return err
+		}
+	}
 	return r.Budget.Validate()
 }

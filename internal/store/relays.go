@@ -20,6 +20,7 @@ import (
 type Relay struct {
 	Name     string `json:"name"`
 	Zone     string `json:"zone,omitempty"`
+	Region   string `json:"region,omitempty"`
 	URL      string `json:"url"`       // where clients reach it
 	PeerAddr string `json:"peer_addr"` // where other nodes reach it
 	Capacity int    `json:"capacity"`  // a bound on its outgoing video streams, or zero
@@ -44,6 +45,14 @@ type Relay struct {
 type KeysInUse struct {
 	IDs  string `json:"ids"`
 	Term uint64 `json:"term"`
+}
+
+// Site names the relays that may fail together with this one: its zone, or else its region. Regions may use the same names for their zones.
+func (r Relay) Site() string {
+	if r.Region == "" || r.Zone == "" {
+		return r.Region + r.Zone
+	}
+	return r.Region + "/" + r.Zone
 }
 
 // IsLeaving reports whether the process has asked to stop its member of the store.

@@ -7,7 +7,7 @@ import { element, find, percent, rate } from "./dom.js";
 /** @import { Chart, Span } from "./chart.js" */
 /** @import { Incident, PersonStats } from "./diagnosis.js" */
 /**
- * @typedef {{name: string, zone: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
+ * @typedef {{name: string, zone: string, region?: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
  *   standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, unfit?: string}} Relay
  * @typedef {{id: string, members: {id: string, name: string}[] | null, owner: string, standby: string, epoch: number,
  *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}}} Room
@@ -107,7 +107,8 @@ function relayRow(relay, stale) {
   if (stale) return [relay.name, relay.zone, "unknown", "", "", "", "", ""];
   const state = relay.alive ? (relay.unfit ? "unfit" : relay.draining ? "draining" : "up") : "down";
   return [
-    relay.name + (relay.store_leader ? " (store leader)" : ""), relay.zone, element("span", { className: state, title: relay.unfit ?? "" }, state),
+    relay.name + (relay.store_leader ? " (store leader)" : ""), [relay.region, relay.zone].filter(Boolean).join("/"),
+    element("span", { className: state, title: relay.unfit ?? "" }, state),
     relay.rooms, relay.standby_rooms, relay.people, gauge(relay.streams, relay.capacity), gauge(relay.reserved, relay.limit),
   ];
 }

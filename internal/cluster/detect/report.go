@@ -40,6 +40,8 @@ type Report struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// StaysLossy says that this has lasted for seconds, so that its rooms should go.
 	StaysLossy bool `json:"stays_lossy,omitempty"`
+	// NextRegion is the nearest to its own that takes lessons.
+	NextRegion string `json:"next_region,omitempty"`
 	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.
 	Crowded string `json:"crowded,omitempty"`
 

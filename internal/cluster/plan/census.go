@@ -26,6 +26,8 @@ type census struct {
 	departed map[string]departure
 	// zoneShare is the part of its capacity that a relay may fill, so that the others can take the largest zone's lessons.
 	zoneShare float64
+	// stretch is how much more each open relay must admit for those that are down. It is 1 without zones.
+	stretch float64
 }
 
 type counted struct {
@@ -39,7 +41,7 @@ type departure struct {
 }
 
 func newCensus() census {
-	return census{peers: map[string]counted{}, departed: map[string]departure{}, zoneShare: 1}
+	return census{peers: map[string]counted{}, departed: map[string]departure{}, zoneShare: 1, stretch: 1}
 }
 
 // noteDepartures compares the ring with an earlier one.
@@ -61,16 +63,23 @@ func (p *Planner) takeCensus(now time.Duration) {
 		}
 	}
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return now-d.at > expectedBackFor })
-	c.zoneShare = p.zoneShare()
+	c.zoneShare, c.stretch = p.zoneShare()
+}
+
+func (p *Planner) inRegion() []store.Relay {
+	if !p.ring.inRegions {
+		return p.ring.relays
+	}
+	return slices.DeleteFunc(slices.Clone(p.ring.relays), func(r store.Relay) bool { return r.Region != p.self.Region })
 }
 
 // zoneSize is in cores. Open are those of relays that take lessons.
 type zoneSize struct{ all, open float64 }
 
-// zoneSizes has the relays without a zone under "".
+// zoneSizes covers this relay's region. It has the relays without a zone under "".
 func (p *Planner) zoneSizes() map[string]zoneSize {
 	sizes, own := map[string]zoneSize{}, cmp.Or(p.census.peers[p.self.Name].cores, 1)
-	for _, relay := range p.ring.relays {
+	for _, relay := range p.inRegion() {
 		peer, size := p.census.peers[relay.Name], sizes[relay.Zone]
 		cores := cmp.Or(peer.cores, own)
 		if size.all += cores; !relay.Draining && !peer.draining && !peer.lossy && p.silentSince[relay.Name] == 0 {
@@ -79,7 +88,9 @@ func (p *Planner) zoneSizes() map[string]zoneSize {
 		sizes[relay.Zone] = size
 	}
 	for _, d := range p.census.departed {
-		sizes[d.Zone] = zoneSize{sizes[d.Zone].all + own, sizes[d.Zone].open}
+		if d.Region == p.self.Region {
+			sizes[d.Zone] = zoneSize{sizes[d.Zone].all + own, sizes[d.Zone].open}
+		}
 	}
 	return sizes
 }
@@ -87,7 +98,7 @@ func (p *Planner) zoneSizes() map[string]zoneSize {
 // zoneShare lets the cluster admit what it could carry without its largest zone. Relays that are down already count
 // as a part of that loss, since the slack is there to be used then. But no zone is taken to be larger than
 // the largest is now, or machines that were replaced and never forgotten would use the slack up.
-func (p *Planner) zoneShare() float64 {
+func (p *Planner) zoneShare() (share, stretch float64) {
 	sizes := p.zoneSizes()
 	var largest, open float64
 	for zone, size := range sizes {
@@ -96,7 +107,7 @@ func (p *Planner) zoneShare() float64 {
 		}
 	}
 	if len(sizes) < 2 || largest == 0 {
-		return 1
+		return 1, 1
 	}
 	whole := sizes[""].open
 	for _, zone := range slices.Sorted(maps.Keys(sizes)) { // a sum of floats depends on its order
@@ -104,15 +115,15 @@ func (p *Planner) zoneShare() float64 {
 			whole += min(sizes[zone].all, largest)
 		}
 	}
-	return min(max((whole-largest)/open, leastZoneShare), 1)
+	return min(max((whole-largest)/open, leastZoneShare), 1), whole / open
 }
 
-// RelaysNeeded is how many relays like the present ones would carry the cluster's lessons at targetFill, with the slack
+// RelaysNeeded is how many relays like the present ones would carry this region's lessons at targetFill, with the slack
 // for a failure. It does not depend on how many there are, so an autoscaler that follows it does not oscillate.
 func (p *Planner) RelaysNeeded() int {
 	var fill float64
 	zones := map[string]bool{}
-	for _, relay := range p.ring.relays {
+	for _, relay := range p.inRegion() {
 		if zones[relay.Zone] = true; p.silentSince[relay.Name] == 0 {
 			fill += p.census.peers[relay.Name].fill
 		}

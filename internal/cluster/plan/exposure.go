@@ -44,11 +44,11 @@ func (p *Planner) noteExposure(now time.Duration, owned []*held, presence map[st
 func (p *Planner) ZoneWithTheStore() string {
 	members, zones := p.entrances.StoreMembers, map[string]int{}
 	for _, relay := range p.ring.relays {
-		held := zones[relay.Zone]
+		held := zones[relay.Site()]
 		if slices.Contains(members, relay.Name) {
 			held++
 		}
-		zones[relay.Zone] = held
+		zones[relay.Site()] = held
 	}
 	delete(zones, "")
 	for zone, held := range zones {

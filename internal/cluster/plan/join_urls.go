@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,11 @@ func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
 		}
 	}
 	serving, all := append([]string{r.Owner}, r.Standbys()...), p.ring.from(r.ID)
+	owner, _ := p.ring.relay(r.Owner)
+	region := cmp.Or(owner.Region, r.Region)
+	if region != "" {
+		slices.SortStableFunc(all, func(a, b store.Relay) int { return p.distance(region, a.Name) - p.distance(region, b.Name) })
+	}
 	for _, name := range serving {
 		offer(name, !p.silentPeer(now, name))
 	}
@@ -53,6 +59,11 @@ func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
 	for _, relay := range all {
 		offer(relay.Name, !relay.Draining)
 	}
+	// Whoever reaches a relay of another region once this one is lost has the room placed again.
+	abroad := func(name string) bool { return region != "" && p.distance(region, name) > 0 }
+	if i := slices.IndexFunc(all, func(r store.Relay) bool { return abroad(r.Name) && p.mayAccept(now, r.Name) }); i >= 0 && !slices.ContainsFunc(names, abroad) {
+		names = append(names, all[i].Name)
+	}
 	for _, name := range names {
 		relay, _ := p.ring.relay(name)
 		urls = append(urls, relay.URL)
@@ -60,15 +71,20 @@ func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
 	if len(urls) == 0 {
 		urls = []string{p.self.URL}
 	}
-	return p.withEntrance(now, urls, all)
+	return p.withEntrance(now, urls, all, region == "" && p.ring.inRegions)
 }
 
 // withEntrance adds the cluster's URL, or else a member of the store. The first is the next best place, since a balancer
 // knows who is ready today. A member comes last, or the few that there are would get every slow join's second dial.
-func (p *Planner) withEntrance(now time.Duration, urls []string, relays []store.Relay) []string {
+//
+// For a room that may go anywhere, the cluster's URL comes first. A balancer that knows where people are then chooses its region.
+func (p *Planner) withEntrance(now time.Duration, urls []string, relays []store.Relay, anywhere bool) []string {
 	if url := p.entrances.ClusterURL; url != "" {
 		if slices.Contains(urls, url) {
 			return urls
+		}
+		if anywhere {
+			return slices.Insert(urls, 0, url)
 		}
 		return slices.Insert(urls, 1, url)
 	}

@@ -25,6 +25,7 @@ func (p *Planner) choosePeers(now time.Duration) {
 	p.noteLags(now)
 	p.noteLoss(now)
 	p.takeCensus(now)
+	p.noteNextRegions(now)
 	for _, name := range p.neighbours {
 		p.Peers.Enlist(now, name)
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
@@ -45,8 +46,18 @@ type candidate struct {
 	reserved, limit int
 	largest         int // of its rooms
 	cores           float64
+	distance        int  // from the room's region
 	shunned         bool // it is chosen only if no other has space
 	reached         bool // it is the one that chooses, and the client has reached it
+}
+
+// rank puts a far relay before one that is shunned.
+func (c candidate) rank() int {
+	const pastAnyDistance = 100
+	if c.shunned {
+		return c.distance + pastAnyDistance
+	}
+	return c.distance
 }
 
 // placer chooses owners. It remembers its recent choices, which reports do not show yet.
@@ -66,7 +77,7 @@ func newPlacer() *placer {
 	return &placer{recent: map[string]placed{}, pending: map[string]int{}}
 }
 
-// choose returns the least loaded candidate with space for a room. If there is
+// choose returns the least loaded of the nearest candidates with space for a room. If there is
 // none, soon says that one may have space once the reports have caught up.
 func (p *placer) choose(now time.Duration, roomID string, cost int, candidates []candidate) (owner string, soon bool) {
 	p.reported(roomID)
@@ -82,7 +93,7 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		if c.reached {
 			load = load*(1-keptShare) - float64(max(keptStreams, c.largest))
 		}
-		if load /= c.cores; best == nil || best.shunned && !c.shunned || best.shunned == c.shunned && load < lowest {
+		if load /= c.cores; best == nil || cmp.Or(c.rank()-best.rank(), cmp.Compare(load, lowest)) < 0 {
 			best, lowest = &candidates[i], load
 		}
 	}

@@ -19,6 +19,7 @@ type ring struct {
 	relays     []store.Relay
 	index      map[string]int
 	neighbours map[string]neighbours // a cache
+	inRegions  bool                  // not all relays have the same
 	absent     map[string]bool       // those that have long been silent
 	// maxStandbys is one while any node would drop a second from a record that it rewrites.
 	maxStandbys int
@@ -26,15 +27,18 @@ type ring struct {
 
 // neighbours are the relays that may stand by for one relay's rooms.
 type neighbours struct {
-	otherZone []string
-	sameZone  []string // for when none of the others is usable
+	// Each is for when none of those before it is usable. The first two are in its region.
+	otherZone, sameZone, otherRegion []string
 }
 
-func (n neighbours) all() []string { return slices.Concat(n.otherZone, n.sameZone) }
+func (n neighbours) tiers() [][]string { return [][]string{n.otherZone, n.sameZone, n.otherRegion} }
+
+func (n neighbours) all() []string { return slices.Concat(n.tiers()...) }
 
 func newRing(relays []store.Relay) *ring {
 	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}, maxStandbys: room.MaxStandbys}
 	r.relays = interleave(relays)
+	r.inRegions = slices.ContainsFunc(relays, func(relay store.Relay) bool { return relay.Region != relays[0].Region })
 	for i, relay := range r.relays {
 		if r.index[relay.Name] = i; !relay.TwoStandbys {
 			r.maxStandbys = 1
@@ -54,15 +58,15 @@ func interleave(relays []store.Relay) []store.Relay {
 	seats, sizes, seated := make([]seat, len(relays)), map[string]float64{}, map[string]float64{}
 	for i, relay := range relays {
 		seats[i] = seat{relay: &relays[i], hash: xxhash.Sum64String(relay.Name)}
-		sizes[relay.Zone]++
+		sizes[relay.Site()]++
 	}
 	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.hash, b.hash) })
 	for i, s := range seats {
-		seated[s.relay.Zone]++
-		seats[i].place = seated[s.relay.Zone] / sizes[s.relay.Zone]
+		seated[s.relay.Site()]++
+		seats[i].place = seated[s.relay.Site()] / sizes[s.relay.Site()]
 	}
 	slices.SortFunc(seats, func(a, b seat) int {
-		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.relay.Zone, b.relay.Zone))
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.relay.Site(), b.relay.Site()))
 	})
 	ordered := make([]store.Relay, len(seats))
 	for i, s := range seats {
@@ -90,15 +94,18 @@ func (r *ring) neighboursOf(name string) neighbours {
 	if cached || !known {
 		return n
 	}
-	var otherZone, sameZone []store.Relay
+	var otherZone, sameZone, otherRegion []store.Relay
 	for _, next := range slices.Concat(r.relays[start+1:], r.relays[:start]) {
-		if next.Zone == r.relays[start].Zone {
+		switch own := r.relays[start]; {
+		case next.Region != own.Region:
+			otherRegion = append(otherRegion, next)
+		case next.Zone == own.Zone:
 			sameZone = append(sameZone, next)
-		} else {
+		default:
 			otherZone = append(otherZone, next)
 		}
 	}
-	n = neighbours{r.nearest(otherZone), r.nearest(sameZone)}
+	n = neighbours{r.nearest(otherZone), r.nearest(sameZone), r.nearest(otherRegion)}
 	r.neighbours[name] = n
 	return n
 }
@@ -119,7 +126,7 @@ func (r *ring) nearest(relays []store.Relay) (names []string) {
 // standbys returns the usable relays over which an owner's first standbys are spread.
 func (r *ring) standbys(owner string, usable func(string) bool) []string {
 	n := r.neighboursOf(owner)
-	for _, names := range [][]string{n.otherZone, n.sameZone} {
+	for _, names := range n.tiers() {
 		if names = keep(names, usable); len(names) > 0 {
 			return names
 		}
@@ -131,7 +138,7 @@ func (r *ring) standbys(owner string, usable func(string) bool) []string {
 // since the slack is there to be used then.
 func (r *ring) sharers(owner string) int {
 	n := r.neighboursOf(owner)
-	for _, names := range [][]string{n.otherZone, n.sameZone} {
+	for _, names := range n.tiers() {
 		count := 0
 		for _, name := range names {
 			if !r.relays[r.index[name]].Draining {

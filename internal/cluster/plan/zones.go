@@ -40,8 +40,8 @@ func (p *Planner) noteSilentZones(now time.Duration) {
 	}
 	silences := map[string][]time.Duration{}
 	for _, name := range p.Peers.Watched() {
-		if relay, _ := p.ring.relay(name); relay.Zone != "" && relay.Zone != p.self.Zone && p.Peers.HeardSince(0, name) {
-			silences[relay.Zone] = append(silences[relay.Zone], p.Peers.Silence(now, name))
+		if relay, _ := p.ring.relay(name); relay.Site() != "" && relay.Site() != p.self.Site() && p.Peers.HeardSince(0, name) {
+			silences[relay.Site()] = append(silences[relay.Site()], p.Peers.Silence(now, name))
 		}
 	}
 	for zone, s := range silences {
@@ -54,7 +54,7 @@ func (p *Planner) noteSilentZones(now time.Duration) {
 // sinceZoneSilent is the time since a peer's whole zone was silent.
 func (p *Planner) sinceZoneSilent(now time.Duration, peer string) time.Duration {
 	relay, _ := p.ring.relay(peer)
-	return now - p.zones.silentAt[relay.Zone]
+	return now - p.zones.silentAt[relay.Site()]
 }
 
 // blips returns the dead owners of these rooms that may only be cut from this zone. Heartbeats cannot tell that from the loss
@@ -69,7 +69,7 @@ func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]ro
 		n, present := lead[h.Owner], presence[h.ID]
 		if isSearched(present) {
 			n += searchingOneIn - 1
-		} else if h.Standby == p.self.Name && len(present.Ready) > 0 {
+		} else if p.isNext(now, h) && len(present.Ready) > 0 {
 			n--
 		}
 		lead[h.Owner] = n
@@ -84,8 +84,12 @@ func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]ro
 // sitsOutBlip reports whether a room's clients would say so if they had lost it, and have not. Those of a room that
 // has just begun have no connection to say it by, and so lose no time.
 func (p *Planner) sitsOutBlip(now time.Duration, h *held, present room.Presence) bool {
-	firstListens := h.Standby != p.self.Name && p.Peers.Verdict(now, h.Standby) != detect.Dead
-	return !isSearched(present) && (len(present.Ready) > 0 || firstListens)
+	return !isSearched(present) && (len(present.Ready) > 0 || !p.isNext(now, h))
+}
+
+// isNext reports whether no live standby is ahead of this one.
+func (p *Planner) isNext(now time.Duration, h *held) bool {
+	return h.Standby == p.self.Name || p.Peers.Verdict(now, h.Standby) == detect.Dead
 }
 
 func isSearched(present room.Presence) bool {
@@ -98,13 +102,13 @@ func (p *Planner) noteLoss(now time.Duration) {
 	for _, name := range p.Peers.Watched() {
 		relay, _ := p.ring.relay(name)
 		if loss, known := p.Peers.Loss(now, name); known && loss >= lossyFrom {
-			lead[relay.Zone]++
+			lead[relay.Site()]++
 		} else if known {
-			lead[relay.Zone]--
+			lead[relay.Site()]--
 		}
 	}
 	if len(lead) > 1 {
-		delete(lead, p.self.Zone)
+		delete(lead, p.self.Site())
 	}
 	for _, n := range lead {
 		if n <= 0 {

@@ -64,6 +64,19 @@ func TestAdmissionKeepsSlackForTheLargestZone(t *testing.T) {
 	}
 }
 
+func TestAClusterThatItsProcessorsLimitAdmitsAsMuchWithAZoneDown(t *testing.T) {
+	f := inZones(strings.Repeat("abc", 13))
+	f.health = Health{Capacity: 8250, Reserve: 750, Margin: 2450, Cores: 8}
+	f.run(time.Second)
+	whole := 39 * f.Report(f.now).Limit
+	for i := 1; i < 39; i += 3 {
+		f.silence(i)
+	}
+	if f.run(3 * time.Second); whole != 39*5000 || 26*f.Report(f.now).Limit != whole {
+		t.Errorf("39 relays admit %d, and 26 of them %d", whole, 26*f.Report(f.now).Limit)
+	}
+}
+
 func TestAStatedCapacityKeepsSpaceForAnUnevenShareOfAZone(t *testing.T) {
 	for bound, limit := range map[int]int{18: 10, 3056: 2000} {
 		f := inZones("abcabcabcabc")

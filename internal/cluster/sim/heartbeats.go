@@ -39,6 +39,7 @@ func (p *process) ping(ping plan.Ping) {
 			if p.w.now-sent > stalePong {
 				return
 			}
+			p.planner.NoteRoundTrip(peer.name, p.w.now-sent)
 			if p.planner.Peers.Pong(p.now(), peer.name, report, testimony); len(testimony.Silent) > 0 {
 				p.takeOver()
 			}

@@ -130,7 +130,7 @@ func (c *client) reaches(p *process) bool {
 	return !c.offline && !p.ended() && !p.paused && !p.shutAway && (c.confinedTo == nil || c.confinedTo == p.node)
 }
 
-// searches reports whether it has lost its room, which it tells its first standby.
+// searches reports whether it has lost its room, which it tells its standbys.
 func (c *client) searches() bool {
 	owner := c.sessionWith(c.route.Owner)
 	return owner == nil || c.lesson.w.now-owner.missedSince >= coldAfter

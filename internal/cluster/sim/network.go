@@ -19,14 +19,14 @@ func (w *world) hop() time.Duration { return w.between(ms, 3*ms) }
 // send is a datagram. It waits in the socket of a paused process.
 func (p *process) send(peer *process, deliver func()) {
 	if peer != nil && passes(p.node, peer.node) && !p.loses(peer) {
-		peer.after(p.w.hop(), deliver)
+		peer.after(p.w.hop()+(p.at-peer.at).Abs(), deliver)
 	}
 }
 
 // stream is a message over TCP, which is sent again until the deadline.
 func (p *process) stream(peer *process, deadline time.Duration, deliver func()) {
 	if passes(p.node, peer.node) && !p.loses(peer) {
-		peer.after(p.w.hop(), deliver)
+		peer.after(p.w.hop()+(p.at-peer.at).Abs(), deliver)
 	} else if p.w.now+retransmitAfter < deadline {
 		p.after(retransmitAfter, func() { p.stream(peer, deadline, deliver) })
 	}

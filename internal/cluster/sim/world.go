@@ -37,12 +37,16 @@ type world struct {
 
 // newWorld starts a cluster, and returns once all of it has joined.
 func newWorld(seed uint64, relays, zones, capacity int) *world {
+	return newWorldOf(seed, relays, capacity, func(i int) place { return place{zone: fmt.Sprint("zone", i%zones)} })
+}
+
+func newWorldOf(seed uint64, relays, capacity int, placeOf func(relay int) place) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, uint64(relays))), events: map[time.Duration]*[]event{},
 		byName: map[string]*node{}, byID: map[string]*lesson{}, checks: newChecks(),
 	}
 	for i := range relays {
-		n := w.newNode(fmt.Sprintf("n%d-%d", i, seed), fmt.Sprint("zone", i%zones), capacity)
+		n := w.newNode(fmt.Sprintf("n%d-%d", i, seed), placeOf(i), capacity)
 		w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	}
 	w.store = newStore(w)

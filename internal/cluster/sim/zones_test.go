@@ -63,7 +63,7 @@ func TestAFullClusterCarriesTheLossOfAZone(t *testing.T) {
 
 func TestNoJoinFailsWhenAZoneIsLostInARushThatFits(t *testing.T) {
 	simulateZones(t, 3, func(w *world) {
-		w.fill(0.58, 4*time.Second)
+		w.fill(0.53, 4*time.Second) // the most that leaves one of eight survivors space for any class, and slack for another death
 		w.run(2 * time.Second)
 		w.inflictOnAll(crash, w.zoneOf(w.store.leader))
 		w.run(5 * time.Second)
