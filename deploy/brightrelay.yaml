@@ -1,6 +1,9 @@
 # The first of three nodes. The keys are the flags of `brightrelay serve --help`.
 name: relay1
-url: https://relay1.example.com:7440
+# Port 443 serves both HTTPS and TURN over TLS, so a school that allows nothing else can still join.
+url: https://relay1.example.com
+# Behind a NAT, give the public addresses. Without IPv6, networks that have only IPv6 use TURN.
+# media-advertise: 203.0.113.7,2001:db8::7
 keys: /etc/brightrelay/keys
 data-dir: /var/lib/brightrelay
 # The same on every node.

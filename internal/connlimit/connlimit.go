@@ -65,19 +65,34 @@ func (l *Listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		c := &conn{Conn: raw, listener: l}
-		switch surplus := l.admit(c); surplus {
-		case nil:
-			return c, nil
-		case c:
-			l.refused.Add(1)
-			_ = c.Close()
-		default:
-			l.evicted.Add(1)
-			_ = surplus.Close()
+		if c := l.hold(raw); c != nil {
 			return c, nil
 		}
 	}
+}
+
+// Take moves another Listener's connection to this one, as if this one had accepted it. It returns nil if it has been closed.
+func (l *Listener) Take(accepted net.Conn) net.Conn {
+	if c, ok := unwrap(accepted); ok && c.forget() {
+		return l.hold(c.Conn)
+	}
+	return nil
+}
+
+// hold returns nil for a connection that it has refused.
+func (l *Listener) hold(raw net.Conn) net.Conn {
+	c := &conn{Conn: raw, listener: l}
+	switch surplus := l.admit(c); surplus {
+	case nil:
+	case c:
+		l.refused.Add(1)
+		_ = c.Close()
+		return nil
+	default:
+		l.evicted.Add(1)
+		_ = surplus.Close()
+	}
+	return c
 }
 
 // admit adds a connection. If that is one too many, it returns the one to close.
@@ -177,14 +192,20 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}
+
+// forget frees the connection's place, and reports whether it had one.
+func (c *conn) forget() (held bool) {
 	c.listener.mu.Lock()
-	if !c.closed {
+	defer c.listener.mu.Unlock()
+	if held = !c.closed; held {
 		c.closed = true
 		c.listener.open--
 		c.unlist()
 	}
-	c.listener.mu.Unlock()
-	return c.Conn.Close()
+	return held
 }
 
 // SyscallConn is for options and states of the socket.

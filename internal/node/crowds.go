@@ -26,6 +26,9 @@ const (
 	turnConnections = 18_000
 )
 
+// sharedTURNPort names, in the metrics, the connections of the HTTP port that have turned out to be TURN.
+const sharedTURNPort = "turn_shared"
+
 // shares are how many connections each port may hold.
 type shares struct{ http, webSockets, turn, peers, metrics int }
 
@@ -47,6 +50,9 @@ func shareOut(descriptors, maxWebSockets, turnPorts int) (s shares) {
 // The store's port belongs to its member's process.
 func (n *node) guard(s *sockets) {
 	turnPorts := 0
+	if n.sharedTURN != "" {
+		turnPorts++
+	}
 	for _, listener := range []net.Listener{s.turn, s.turnTLS} {
 		if listener != nil {
 			turnPorts++
@@ -71,6 +77,9 @@ func (n *node) guard(s *sockets) {
 			n.ports[port.name] = connlimit.New(pacedListener{*port.listener, n.engine.NewPacer(acceptPrice)}, port.limit)
 			*port.listener = n.ports[port.name]
 		}
+	}
+	if n.sharedTURN != "" {
+		n.ports[sharedTURNPort] = connlimit.New(nil, share.turn) // it takes its connections from the port of HTTP
 	}
 	if s.tls != nil {
 		pacer := n.engine.NewPacer(tlsPrice)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,6 +42,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		ReadOnlyKeys: n.keys.ReadOnlyKeys, RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
+	mux.HandleFunc("GET /speedtest", speedTest)
+	mux.HandleFunc("POST /speedtest", speedTest)
 	mux.HandleFunc("GET /healthz", n.health)
 	mux.HandleFunc("GET /readyz", n.readiness)
 	if n.Pprof {
@@ -65,11 +66,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 		n.serve(sockets.metrics, private)
 	}
 
-	listener := sockets.http
-	if n.https {
-		listener = tls.NewListener(listener, sockets.tls)
-	}
-	n.serve(listener, api.NoteAnswers(favourKeys(anyKey, api.RefuseUncleanPaths(mux))))
+	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(anyKey, api.RefuseUncleanPaths(mux))))
 }
 
 // favourKeys lets a request with a key keep its connection, for as long as its answer takes.

@@ -16,7 +16,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/logqueue"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/signal"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -203,35 +202,4 @@ func (n *node) untilEnd(task func(context.Context)) {
 		cancel()
 		<-stopped
 	})
-}
-
-func (n *node) startTURN(sockets *sockets) (err error) {
-	if sockets.turn == nil && sockets.turnTLS == nil {
-		return nil
-	}
-	config := turn.Config{TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, Tunnels: n.engine.Tunnels(), Media: n.mediaPorts()}
-	if config.TCP != nil {
-		config.TCPAddress = n.public(n.TURNAdvertise, config.TCP)
-	}
-	if config.TLS != nil {
-		config.TLSAddress = n.public(n.TURNTLSAdvertise, config.TLS)
-	}
-	if n.turn, err = turn.Start(config); err != nil {
-		return wrong("turn-listen", "%w", err)
-	}
-	n.atEnd(func() { _ = n.turn.Close() })
-	return nil
-}
-
-func (n *node) iceServers(session string) []protocol.ICEServer {
-	if n.turn == nil {
-		return nil
-	}
-	return []protocol.ICEServer{n.turn.Credentials(session)}
-}
-
-func (n *node) revokeTURN(session string) {
-	if n.turn != nil {
-		n.turn.Revoke(session)
-	}
 }

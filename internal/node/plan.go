@@ -31,6 +31,7 @@ type plan struct {
 	host           string // of the URL
 	https          bool   // this node ends TLS itself
 	stopDelay      time.Duration
+	sharedTURN     string // the URL of TURN on the port of HTTP, if it is served there
 	mediaListen    netip.AddrPort
 	mediaAdvertise []netip.AddrPort
 	members        map[string]string
@@ -147,6 +148,7 @@ func (p *plan) planHTTP() error {
 	case !p.https && !p.PlainHTTP && !isLoopback(host):
 		return wrong("url", "http would send tokens and the API key in the clear; use https, or say --plain-http")
 	}
+	p.planSharedTURN(u)
 	return nil
 }
 
@@ -171,6 +173,18 @@ func (p *plan) planBalancer() error {
 		return wrong("stop-delay", "must not be negative")
 	}
 	return nil
+}
+
+// planSharedTURN offers TURN at the URL, unless that leads to a proxy, which passes only HTTP, or TURN of its kind has a port of its own.
+func (p *plan) planSharedTURN(u *url.URL) {
+	scheme, port, own := "turn", "80", p.TURNListen
+	if u.Scheme == "https" {
+		scheme, port, own = "turns", "443", p.TURNTLSListen
+	}
+	proxied := u.Scheme == "https" && !p.https || strings.Trim(u.Path, "/") != ""
+	if p.TURN != off && own == "" && !proxied {
+		p.sharedTURN = scheme + ":" + net.JoinHostPort(p.host, cmp.Or(u.Port(), port))
+	}
 }
 
 // everywhere is the default place to listen: all addresses, unless the URL is a loopback one.

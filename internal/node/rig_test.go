@@ -206,10 +206,15 @@ func joinAs(token string) protocol.Join { return protocol.Join{Token: token, Cli
 
 func dial(t *testing.T, url string, join protocol.Join) *socket {
 	t.Helper()
+	return dialWith(t, http.DefaultClient, url, join)
+}
+
+func dialWith(t *testing.T, client *http.Client, url string, join protocol.Join) *socket {
+	t.Helper()
 	//nolint:bodyclose // the connection owns it
 	conn, _, err := websocket.Dial(t.Context(), join.URL(url), &websocket.DialOptions{
 		Subprotocols: join.Subprotocols(), HTTPHeader: http.Header{"Origin": {"https://school.example"}},
-		CompressionMode: protocol.Compression,
+		CompressionMode: protocol.Compression, HTTPClient: client,
 	})
 	if err != nil {
 		t.Fatal(err)

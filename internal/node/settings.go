@@ -9,7 +9,7 @@ import (
 type Settings struct {
 	Config string `env:"CONFIG" placeholder:"FILE" help:"A YAML file of settings, named as these flags are."`
 	Name   string `env:"NAME" required:"" help:"This node's name. No two nodes may share one."`
-	URL    string `env:"URL" required:"" help:"Where clients reach this node, such as https://relay1.example.com:7440."`
+	URL    string `env:"URL" required:"" help:"Where clients reach this node, such as https://relay1.example.com."`
 	// ClusterURL keeps tokens valid while relays are replaced. Only the operator can make such a name: journal/cluster-url.md.
 	ClusterURL string `env:"CLUSTER_URL" help:"One name for all nodes, behind a balancer or proxy. Every token carries it."`
 	Keys       string `env:"KEYS" required:"" placeholder:"DIR" help:"The cluster's secrets, made by 'brightrelay keys'."`
@@ -37,11 +37,12 @@ type Settings struct {
 	// the host's firewall unseen. Set it where processors are the limit and the firewall is elsewhere: journal/fast-path.md.
 	FastPath []string `env:"FAST_PATH" group:"Media" placeholder:"DEVICE" help:"Carry media past the kernel's IP stack and firewall on these network devices. Needs privileges."`
 
-	// TURN lets in students whose network blocks UDP. It opens a public port, and TLS needs a certificate
-	// that browsers trust. Set both wherever students join from schools: journal/turn.md.
-	TURNListen       string `env:"TURN_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TCP, for networks that block UDP."`
+	// TURN on the port of Listen needs nothing else. The four after it are for a port of its own, which a node behind a proxy
+	// needs. They are off because they open another public port: journal/turn.md.
+	TURN             string `env:"TURN" group:"TURN" default:"on" enum:"on,off" help:"Serve TURN on the port of --url too, for networks that block UDP."`
+	TURNListen       string `env:"TURN_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TCP on a port of its own."`
 	TURNAdvertise    string `env:"TURN_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
-	TURNTLSListen    string `name:"turn-tls-listen" env:"TURN_TLS_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TLS, with the certificate of --tls-cert."`
+	TURNTLSListen    string `name:"turn-tls-listen" env:"TURN_TLS_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TLS on a port of its own, with the certificate of --tls-cert."`
 	TURNTLSAdvertise string `name:"turn-tls-advertise" env:"TURN_TLS_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
 
 	PeerListen    string `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`

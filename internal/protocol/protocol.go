@@ -162,6 +162,8 @@ type Quality struct {
 	Refusals          uint64  `json:"refusals"`
 	// NarrowPath says that the path drops packets of a video's size, and that TURN may do better.
 	NarrowPath bool `json:"narrow_path,omitempty"`
+	// UnheardMillis is the time since the client's last SRTP or SRTCP arrived, in whole seconds.
+	UnheardMillis int64 `json:"unheard_ms,omitempty"`
 	// The rest is only for an adaptive client.
 	Recent RecentLoss           `json:"recent,omitzero"`
 	Others map[string]OtherLink `json:"others,omitempty"` // by member

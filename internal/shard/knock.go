@@ -14,12 +14,14 @@ import (
 // KnockCredentials sign a knock and its answer. No other process has the same.
 func (e *Engine) KnockCredentials() transport.Credentials { return e.knock }
 
-func (s *shard) answerKnock(p *udp.Packet) {
-	if reply, verdict := s.responder.Reply(s.engine.knock, p.From); verdict == transport.Accepted {
-		s.send(reply, p.Local, p.From, 0)
-	} else {
+func (s *shard) answerKnock(p *udp.Packet, credentials transport.Credentials) (signed bool) {
+	reply, verdict := s.responder.Reply(credentials, p.From)
+	if verdict != transport.Accepted && verdict != transport.Nominated {
 		s.count(DroppedUnauthenticated)
+		return false
 	}
+	s.send(reply, p.Local, p.From, 0)
+	return true
 }
 
 // Port is how clients reach one shard.

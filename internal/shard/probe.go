@@ -41,6 +41,12 @@ func (s *Session) Contact() (Contact, bool) {
 	}, fedBack != 0
 }
 
+// SinceMedia is the time since the client's last SRTP or SRTCP, or since the session was opened. A firewall may pass checks alone.
+func (s *Session) SinceMedia() (since time.Duration) {
+	s.shard.call(func() { since = udp.Now() - max(s.opened, s.mediaAt) })
+	return since
+}
+
 // Unreached reports whether a session that is at least so old has its client's answer, and still no path that works both ways.
 func (s *Session) Unreached(age time.Duration) (unreached bool) {
 	if udp.Now()-s.opened >= age {

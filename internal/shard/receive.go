@@ -71,13 +71,18 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		s.count(DroppedOversized)
 	case kind == transport.Unknown:
 		s.count(DroppedMalformed)
-	case kind == transport.STUN && viaTURN && s.engine.tunnels.Leg(p.From) == nil:
-		s.count(DroppedUnknownSender) // its allocation has ended, so it must prove no address
+	case kind == transport.STUN && viaTURN:
+		if leg := s.engine.tunnels.Leg(p.From); leg != nil {
+			s.handleCheck(p, leg.Relayed) // Firefox refuses a reply that names a loopback address
+		} else {
+			s.count(DroppedUnknownSender) // its allocation has ended, so it must prove no address
+		}
 	case kind == transport.STUN:
-		s.handleCheck(p)
+		s.handleCheck(p, p.From)
 	default:
 		session := s.byAddr[p.From]
 		switch {
+		case session == nil && kind == transport.DTLS && s.endPathTest(p):
 		case session == nil:
 			s.count(DroppedUnknownSender)
 			s.followStray(p, kind)
@@ -91,7 +96,8 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	}
 }
 
-func (s *shard) handleCheck(p *udp.Packet) {
+// handleCheck answers a check with `mapped` as the address that it came from.
+func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 	ufrag, ok := s.responder.Parse(p.Data)
 	if !ok {
 		if id, isReply := transport.ReplyID(p.Data); isReply {
@@ -102,7 +108,11 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		return
 	}
 	if string(ufrag) == s.engine.knock.Ufrag {
-		s.answerKnock(p)
+		s.answerKnock(p, s.engine.knock)
+		return
+	}
+	if string(ufrag) == transport.PathTest.Ufrag {
+		s.answerPathTest(p)
 		return
 	}
 	session := s.byUfrag[string(ufrag)]
@@ -110,7 +120,7 @@ func (s *shard) handleCheck(p *udp.Packet) {
 		s.count(DroppedUnknownSender)
 		return
 	}
-	reply, verdict := s.responder.Reply(session.ice, p.From)
+	reply, verdict := s.responder.Reply(session.ice, mapped)
 	switch verdict {
 	case transport.Unsigned:
 		s.count(DroppedUnauthenticated)
@@ -196,6 +206,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 	if kind == transport.RTCP {
 		s.noteReporter(p.Data)
 	}
+	s.mediaAt = p.Arrival
 	s.noteHeard()
 	s.freeHandshake()
 	switch {

@@ -32,6 +32,7 @@ type Session struct {
 	local    netip.Addr  // the relay's end of the path; see udp.Packet
 	leg      *tunnel.Leg // nil unless the path is through TURN
 	legAt    netip.AddrPort
+	mediaAt  time.Duration // its last authentic SRTP or SRTCP
 
 	legs               []*tunnel.Leg // all that it has had
 	handshake          *transport.Handshake

@@ -2,8 +2,12 @@ package shard
 
 import (
 	"bytes"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/pion/stun/v4"
 
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -31,7 +35,7 @@ func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
 	a, b := r.pair(room)
 	cuts := make(chan struct{}, 10)
 	b.conn = r.socket()
-	leg := r.engine.Tunnels().Open(b.conn.Addr(), func() { cuts <- struct{}{} })
+	leg := r.engine.Tunnels().Open(b.conn.Addr(), b.conn.Addr(), func() { cuts <- struct{}{} })
 	r.clients = []*client{a}
 
 	const age = maxWait / 2
@@ -75,7 +79,7 @@ func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))
 	b.conn = r.socket()
-	leg := r.engine.Tunnels().Open(b.conn.Addr(), func() {})
+	leg := r.engine.Tunnels().Open(b.conn.Addr(), b.conn.Addr(), func() {})
 	r.clients = []*client{a}
 	arrived := func() (media int) {
 		b.send(r.engine.Tunnels().StampArrival(b.check(), tunnel.Arrival{At: udp.Now()}))
@@ -131,5 +135,24 @@ func TestOneClientsDroppedPacketsAgeNoOtherRoomsRepairs(t *testing.T) {
 				return false
 			})
 		})
+	}
+}
+
+func TestACheckThroughTURNIsAnsweredWithTheRelayedAddress(t *testing.T) {
+	r := newRig(t, 1)
+	_, b := r.pair(r.room(false))
+	r.clients, b.conn = nil, r.socket()
+	relayed := netip.MustParseAddrPort("192.0.2.1:50000")
+	r.engine.Tunnels().Open(b.conn.Addr(), relayed, func() {})
+	var mapped stun.XORMappedAddress
+	r.until("a reply", func() bool {
+		b.send(r.engine.Tunnels().StampArrival(b.check(), tunnel.Arrival{At: udp.Now()}))
+		return slices.ContainsFunc(b.conn.Receive(r.inbox), func(p udp.Packet) bool {
+			var reply stun.Message
+			return stun.Decode(p.Data, &reply) == nil && mapped.GetFrom(&reply) == nil
+		})
+	})
+	if mapped.String() != relayed.String() {
+		t.Errorf("the reply names %v", mapped)
 	}
 }

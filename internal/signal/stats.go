@@ -79,7 +79,7 @@ func (l *lesson) sendQuality(s *session) {
 		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
-		NarrowPath: s.media.Narrow(),
+		NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
 	}
 	if s.features.Adaptive {
 		quality.Recent, quality.Others = s.recent, l.otherLinks(s)

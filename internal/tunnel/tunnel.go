@@ -62,6 +62,8 @@ func (h *Hub) split(stamped []byte, size int) (packet, stamp []byte) {
 type Leg struct {
 	// Cut ends the connection, and discards all that waits for it, in the kernel too. It may be called again.
 	Cut func()
+	// Relayed is the allocation's address as the client knows it.
+	Relayed netip.AddrPort
 
 	hub    *Hub
 	addr   netip.AddrPort
@@ -75,8 +77,8 @@ type Leg struct {
 }
 
 // Open announces the leg whose packets come from an address.
-func (h *Hub) Open(addr netip.AddrPort, cut func()) *Leg {
-	leg := &Leg{Cut: cut, hub: h, addr: addr}
+func (h *Hub) Open(addr, relayed netip.AddrPort, cut func()) *Leg {
+	leg := &Leg{Cut: cut, Relayed: relayed, hub: h, addr: addr}
 	if h != nil {
 		leg.id = h.opened.Add(1)
 		h.legs.Store(addr, leg)

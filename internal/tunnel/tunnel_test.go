@@ -20,7 +20,7 @@ func TestOnlyTheNodesOwnStampIsRead(t *testing.T) {
 }
 
 func TestAFirstSendThatNeverLeavesPaysForNoResend(t *testing.T) {
-	leg := NewHub().Open(netip.AddrPort{}, nil)
+	leg := NewHub().Open(netip.AddrPort{}, netip.AddrPort{}, nil)
 	var unsent int
 	stamp := func(size int, resend bool) []byte {
 		stamped, lost := leg.Stamp(make([]byte, size), Limits{SendBy: 1, Resend: resend})
@@ -46,11 +46,11 @@ func TestAFirstSendThatNeverLeavesPaysForNoResend(t *testing.T) {
 
 func TestALegTakesNothingThatWasMeantForTheLastAtItsAddress(t *testing.T) {
 	hub, rtp := NewHub(), append([]byte{0x80, 96}, make([]byte, 100)...)
-	earlier := hub.Open(netip.AddrPort{}, nil)
+	earlier := hub.Open(netip.AddrPort{}, netip.AddrPort{}, nil)
 	earlier.Stamp(rtp, Limits{SendBy: 1})
 	media, _ := earlier.Stamp(slices.Clone(rtp), Limits{SendBy: 1})
 	earlier.Close()
-	later := hub.Open(netip.AddrPort{}, nil)
+	later := hub.Open(netip.AddrPort{}, netip.AddrPort{}, nil)
 	for _, foreign := range [][]byte{media, earlier.Address([]byte("a report")), rtp} {
 		if !later.Unpack(foreign).Stray {
 			t.Errorf("%x may leave", foreign)

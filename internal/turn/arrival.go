@@ -24,10 +24,13 @@ type pulse struct {
 	last, stalled, recovered time.Duration
 }
 
-func (p *pulse) run(stop <-chan struct{}) {
+func (p *pulse) run(stop <-chan struct{}, needed func() bool) {
+	p.mu.Lock()
+	p.last = udp.Now() // the rest before this was no stall
+	p.mu.Unlock()
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
-	for {
+	for needed() {
 		select {
 		case <-ticker.C:
 			p.awakeUntil()

@@ -3,6 +3,7 @@ package turn
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +35,7 @@ type connections struct {
 	refused     atomic.Uint64 // cut for passing a limit
 	stalled     atomic.Uint64 // and so cut
 	pulse       pulse
+	opened      chan struct{} // wakes the pulse
 
 	mu   sync.Mutex
 	open map[route]*connection
@@ -65,7 +67,7 @@ type connection struct {
 }
 
 func newConnections(grace time.Duration, maxChannels int) *connections {
-	return &connections{maxChannels: maxChannels, grace: grace, open: map[route]*connection{}}
+	return &connections{maxChannels: maxChannels, grace: grace, opened: make(chan struct{}, 1), open: map[route]*connection{}}
 }
 
 // admit returns nil for what is no socket.
@@ -85,7 +87,35 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
 	c.open[conn.route()] = conn
+	select {
+	case c.opened <- struct{}{}:
+	default:
+	}
 	return conn
+}
+
+// beat keeps the pulse going while there are connections, so that an idle node sleeps.
+func (c *connections) beat(stop <-chan struct{}) {
+	for {
+		select {
+		case <-c.opened:
+			c.pulse.run(stop, c.anyOpen)
+		case <-stop:
+			return
+		}
+	}
+}
+
+func (c *connections) anyOpen() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.open) > 0
+}
+
+// LocalAddr has the type that pion needs, which the API's wrapper on a shared port hides.
+func (c *connection) LocalAddr() net.Addr {
+	addr, _ := netip.ParseAddrPort(c.Conn.LocalAddr().String())
+	return net.TCPAddrFromAddrPort(addr)
 }
 
 // keep spares a connection that has an allocation. It returns nil if that has closed.

@@ -61,8 +61,8 @@ func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net
 		_ = conn.Close()
 		return nil, nil, err
 	}
-	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), socket.cut)
 	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
+	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), relayed, socket.cut)
 	socket.relayed = net.UDPAddrFromAddrPort(relayed)
 	m.sockets.Store(socket.relayed, socket)
 	return socket, socket.relayed, nil

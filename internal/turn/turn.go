@@ -17,6 +17,7 @@ import (
 	"github.com/pion/logging"
 	pion "github.com/pion/turn/v5"
 
+	"github.com/brightbay/brightrelay/internal/portmux"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/tunnel"
 )
@@ -38,7 +39,7 @@ type MediaPort struct {
 	Local netip.AddrPort
 }
 
-// Config describes a node's TURN service. It needs at least one listener.
+// Config describes a node's TURN service. It needs a listener or a SharedURL.
 type Config struct {
 	// TCP and TLS are plain TCP listeners whose connections are syscall.Conns, or nil. The Server closes them.
 	// It tells a connlimit.Listener to keep each connection that has an allocation.
@@ -46,6 +47,8 @@ type Config struct {
 	// TCPAddress and TLSAddress are the listeners' advertised host:port.
 	TCPAddress, TLSAddress string
 	TLSConfig              *tls.Config
+	// SharedURL, such as turns:host:443, leads to a port that is shared with HTTP, whose connections come by Serve.
+	SharedURL string
 	// Media is all that clients may reach.
 	Media []MediaPort
 	// Tunnels is shared with the shards behind those ports.
@@ -67,6 +70,7 @@ type Server struct {
 	passes *passes
 	conns  *connections
 	ports  *mediaPorts
+	shared *portmux.Queue
 	stop   context.CancelFunc
 }
 
@@ -87,6 +91,10 @@ func Start(config Config) (*Server, error) {
 		listeners = append(listeners, pion.ListenerConfig{
 			Listener: listener, RelayAddressGenerator: s.ports, PermissionHandler: s.ports.permits,
 		})
+	}
+	if config.SharedURL != "" {
+		s.shared = portmux.NewQueue(&net.TCPAddr{})
+		add(s.shared, config.SharedURL)
 	}
 	if config.TCP != nil {
 		add(s.conns.watch(config.TCP), "turn:"+config.TCPAddress)
@@ -114,8 +122,17 @@ func Start(config Config) (*Server, error) {
 	}
 	running, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	go s.conns.pulse.run(running.Done())
+	go s.conns.beat(running.Done())
 	return s, nil
+}
+
+// Serve takes a connection of the shared port, as portmux hands it over.
+func (s *Server) Serve(accepted net.Conn, resume func(wrapped net.Conn) net.Conn) {
+	if conn := s.conns.admit(accepted); conn != nil {
+		s.shared.Put(resume(conn))
+	} else {
+		_ = accepted.Close()
+	}
 }
 
 func (s *Server) events() pion.EventHandler {

@@ -15,6 +15,13 @@ import { RELAY_ADDRESS } from "./relay.js";
 /** The browser tests' copy. */
 export const puppeteer = createRequire(join(import.meta.dirname, "../../web/"))("puppeteer-core");
 export const WIDTH = 1280;
+export const FIREFOX = {
+  browser: "firefox", executablePath: process.env.FIREFOX ?? "/usr/bin/firefox-esr",
+  extraPrefsFirefox: {
+    "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true, "media.autoplay.default": 0,
+    "permissions.default.camera": 1, "permissions.default.microphone": 1, "network.proxy.type": 0, "privacy.reduceTimerPrecision": false,
+  },
+};
 
 /** @type {(method: string, argument?: object) => string} */
 const script = (method, argument) => `seat.${method}(${JSON.stringify(argument) ?? ""})`;

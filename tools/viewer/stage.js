@@ -50,6 +50,7 @@ export class Stage {
     const child = spawn("ip", ["netns", "exec", namespace, ...command], { stdio: ["pipe", "pipe", this.#log] });
     const kill = () => child.kill("SIGKILL");
     this.atEnd(kill);
+    child.stdin?.on("error", () => {}); // `ask` reports its end
     const lines = createInterface(/** @type {NodeJS.ReadableStream} */ (child.stdout))[Symbol.asyncIterator]();
     /** Sends it a line, if given, and reads one. */
     const ask = async (line = "") => {

@@ -83,7 +83,7 @@ async function join() {
     await lesson.join({ url: urls, token });
   } catch (error) {
     lesson.leave();
-    const code = error instanceof LessonError ? error.code : "unreachable";
+    const code = error instanceof LessonError ? (error.reason ?? error.code) : "unreachable";
     showEnding(code === "ended" ? "left" : code);
   }
 }

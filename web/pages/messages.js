@@ -12,6 +12,9 @@ const DEVICE_PROBLEMS = {
   screen_missing: "There is no screen to share. Check that your system allows this browser to record it.",
 };
 
+const UNREACHABLE = { title: "We can't reach your lesson", advice: "Check your internet connection, and that you have the whole link. Then try again.", retry: true };
+const BLOCKED = { title: "This network blocks video calls", advice: "Ask whoever runs it to let this site through, or try another network.", retry: true };
+
 /** @type {Record<string, {title: string, advice: string, retry?: boolean}>} */
 const ENDINGS = {
   left: { title: "You left the lesson", advice: "See you next time!", retry: true },
@@ -23,7 +26,13 @@ const ENDINGS = {
   no_link: { title: "You need a lesson link", advice: "Open the link that your tutor sent you." },
   room_full: { title: "This lesson is full", advice: "It has room for eight people. Try again when someone has left.", retry: true },
   full: { title: "All classrooms are busy", advice: "Try again in a minute.", retry: true },
-  unreachable: { title: "We can't reach your lesson", advice: "Check your internet connection, and that you have the whole link. Then try again.", retry: true },
+  unreachable: UNREACHABLE,
+  no_connection: UNREACHABLE,
+  relay_unavailable: { title: "Your classroom isn't ready", advice: "Your connection works. Try again in a minute.", retry: true },
+  udp_blocked: BLOCKED,
+  media_blocked: BLOCKED,
+  websocket_blocked: BLOCKED,
+  local_network_denied: { title: "Your browser blocks this lesson", advice: "Allow this site to use your local network, in the site's settings. Then try again.", retry: true },
 };
 
 /** @param {string} code such as camera_denied */

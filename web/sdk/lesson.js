@@ -16,8 +16,8 @@ import { startWorker } from "./worker.js";
  * @typedef {object} JoinOptions
  * @property {string | string[]} url the base URL of one or more nodes
  * @property {string} token from the HTTP API
- * @property {boolean} [forceTurn] use only TURN over TCP or TLS, never UDP. It saves 2 s on a network that blocks UDP, but
- *   elsewhere each loss would stall the whole connection. Set it where UDP is known to be blocked: journal/turn.md.
+ * @property {boolean} [forceTurn] use only TURN over TCP or TLS, never UDP. It saves under a second on a network that blocks UDP, but
+ *   elsewhere each loss would stall the whole connection. Set it to test TURN: journal/choosing-a-transport.md.
  */
 
 /** @typedef {"idle" | "connecting" | "connected" | "reconnecting" | "ended"} LessonState */
@@ -93,6 +93,15 @@ export class Lesson extends Emitter {
     return this.#relays?.owner?.relay;
   }
 
+  /**
+   * How the media travels now.
+   * @returns {"udp" | "turn" | undefined}
+   */
+  get transport() {
+    const owner = this.#relays?.owner;
+    return owner && (owner.viaTurn ? "turn" : "udp");
+  }
+
   /** The tracks that are switched on. */
   get devices() {
     return { microphone: this.#microphone.track, camera: this.#camera.track, screen: this.#screen.track };
@@ -115,7 +124,7 @@ export class Lesson extends Emitter {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
       token: (renewed) => this.emit("token", renewed),
-      refused: ({ code, message }) => this.#end(new LessonError(code, message)),
+      refused: ({ code, message, reason }) => this.#end(new LessonError(code, message, { reason })),
     });
     this.#relays = relays;
     for (const device of this.#allDevices) device.joining();
@@ -125,7 +134,7 @@ export class Lesson extends Emitter {
     const expire = (excusedMs) => {
       const { answeringMs } = relays;
       if (answeringMs > excusedMs) timeout = setTimeout(expire, answeringMs - excusedMs, answeringMs);
-      else this.#end(new LessonError("unreachable", `could not join: ${relays.lastFailure ?? "no answer"}`));
+      else this.#end(relays.failure);
     };
     let timeout = setTimeout(expire, JOIN_TIMEOUT_MS, 0);
     addEventListener("pagehide", this.#onPageHide);

@@ -206,23 +206,3 @@ for (const [name, { online, silent, again }] of Object.entries({
     assert.deepEqual([connection.connectionState === "closed", world.socket("a") !== socket], [again, again]);
   });
 }
-
-test("a path that is too narrow for video gives way to TURN, and is used again if TURN finds none", async (t) => {
-  const world = new World(t);
-  const ice_servers = [{ urls: ["turn:a"] }];
-  const narrow = { type: "quality", quality: { level: "good", narrow_path: true } };
-  /** @type {(connection: string, sdp: string) => Promise<RTCIceTransportPolicy | undefined>} */
-  async function connect(connection, sdp) {
-    await world.socket("a").say(ROUTE, { ...WELCOME, connection, ice_servers }, { type: "offer", id: 1, sdp });
-    await world.tick(25);
-    return world.connection(sdp).config.iceTransportPolicy;
-  }
-  assert.equal(await connect("a1", "udp"), undefined);
-  await world.socket("a").say(narrow);
-  await world.tick(5);
-  assert.equal(await connect("a2", "blocked"), "relay");
-  await world.tick(5);
-  assert.equal(await connect("a3", "again"), "all");
-  await world.socket("a").say(narrow);
-  assert.equal(world.connection("again").connectionState, "connected");
-});

@@ -35,6 +35,15 @@ export class Connection {
   beating = false;
   /** It is kept, and its last reading showed packets all the same. */
   straying = false;
+  /** @type {string[]} the relay's, as lines of SDP */
+  candidates = [];
+  /** When the first offer was answered. */
+  answeredAt = Infinity;
+  /** When it came up, was put to use or last brought a packet, and how long before the last reading that was. */
+  heardAt = 0;
+  silentMs = 0;
+  /** As of the last reading. These count RTCP too, but not ICE checks. */
+  bytes = { received: 0, sent: 0 };
 
   #peer;
   /** @type {Report} */
@@ -53,18 +62,22 @@ export class Connection {
 
   /**
    * @param {{relay: string, id: string}} name
-   * @param {RTCConfiguration} config
+   * @param {{iceServers: RTCIceServer[], viaTurn: boolean}} transport what the relay offers, and whether to use that and nothing else
    * @param {Report} report
    */
-  constructor({ relay, id }, config, report) {
+  constructor({ relay, id }, { iceServers, viaTurn }, report) {
     this.relay = relay;
-    this.hasTurn = Boolean(config.iceServers?.length);
+    this.iceServers = iceServers;
+    this.viaTurn = viaTurn;
     this.id = id;
     this.#report = (...event) => void (this.#closed || report(...event));
-    this.#peer = new RTCPeerConnection({ ...config, bundlePolicy: "max-bundle" });
+    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers, iceTransportPolicy: "relay" }) });
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
-      if (this.#peer.connectionState === "connected") this.#report("up");
+      if (this.#peer.connectionState === "connected") {
+        this.heardAt = performance.now();
+        this.#report("up");
+      }
       if (this.#peer.connectionState === "failed") this.#report("failed", `no media path to ${relay}`);
     });
     // No hidden tab holds this event back. Some browsers fire it with no packet, so it only prompts a reading.
@@ -78,9 +91,14 @@ export class Connection {
     return this.#peer.connectionState === "connected";
   }
 
-  /** Whether ICE is under way and has had no answer. */
+  /** Whether ICE has begun and has had no answer. */
   get pathless() {
-    return this.#negotiated && ["new", "checking"].includes(this.#peer.iceConnectionState);
+    return this.#negotiated && ["new", "checking", "failed"].includes(this.#peer.iceConnectionState);
+  }
+
+  /** Whether the browser has found an address of its own, which on TURN is an allocation. */
+  get gathered() {
+    return Boolean(this.#peer.localDescription?.sdp.includes("a=candidate:"));
   }
 
   /**
@@ -97,6 +115,7 @@ export class Connection {
 
   /** @param {Output} output */
   publish(output) {
+    if (!this.#output) [this.heardAt, this.silentMs] = [performance.now(), 0];
     this.#output = output;
     if (this.#kept) this.#playAgain();
     if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
@@ -163,16 +182,20 @@ export class Connection {
     this.publish(this.#output);
     const heard = this.#hasGrown(stats);
     this.beating ||= heard;
+    if (heard) this.heardAt = performance.now();
+    this.silentMs = this.up ? performance.now() - this.heardAt : 0;
     this.#report(heard ? "heard" : "quiet");
   }
 
   /**
-   * Whether bytes have come since the last reading. These count RTCP too, but not ICE checks.
+   * Whether bytes have come since the last reading.
    * @param {Record<string, any>[]} stats
    */
   #hasGrown(stats) {
     const last = this.#bytes;
-    this.#bytes = stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one.bytesReceived ?? 0) : 0), 0);
+    const total = (/** @type {string} */ field) => stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one[field] ?? 0) : 0), 0);
+    this.bytes = { received: total("bytesReceived"), sent: total("bytesSent") };
+    this.#bytes = this.bytes.received;
     return last !== undefined && this.#bytes !== last;
   }
 
@@ -193,6 +216,8 @@ export class Connection {
     await answer(this.#peer, offer.sdp ?? "");
     await this.#publisher.answered();
     this.#negotiated = true;
+    this.answeredAt = Math.min(this.answeredAt, performance.now());
+    this.candidates = [...new Set(offer.sdp?.match(/^a=candidate:.*/gm))];
     if (this.#output) this.publish(this.#output);
     this.receivers = new Map();
     /** @type {Map<string | null | undefined, string>} by mid */

@@ -106,6 +106,6 @@ export class Dialler {
  * @param {string} url
  * @param {AbortSignal} [signal]
  */
-function probe(url, signal) {
+export function probe(url, signal) {
   return fetch(`${url.replace("ws", "http")}/sdk/index.js`, { method: "HEAD", cache: "no-store", credentials: "omit", signal }).then(({ ok }) => ok, () => false);
 }

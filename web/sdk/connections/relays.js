@@ -1,14 +1,16 @@
 import { Age } from "./age.js";
 import { Connection } from "./connection.js";
 import { Demand } from "../devices/demand.js";
+import { Diagnosis } from "./diagnosis.js";
 import { Dialler } from "./dialler.js";
 import { Failover } from "./failover.js";
+import { Network } from "./network.js";
 import { Paths } from "./paths.js";
 import { baseURL, SOURCES } from "../protocol.js";
 import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "../devices/publisher.js";
-import { Reach } from "./reach.js";
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
+import { Transport } from "./transport.js";
 import { IS_CHROMIUM, PLAYS_RED, redStripper, soundWorker, worker } from "../worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
@@ -29,7 +31,7 @@ export const JOIN_TIMEOUT_MS = 20_000;
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
  * @property {(token: string) => void} token
- * @property {(failure: Failure) => void} refused the stay is over
+ * @property {(failure: Failure & {reason?: string}) => void} refused the stay is over
  */
 /** @typedef {{error?: Failure, ice_servers?: RTCIceServer[]}} InHand the message, or the part of one, that caused an event */
 
@@ -39,8 +41,6 @@ export class Relays {
   owner;
   /** @type {string | undefined} our own member id */
   member;
-  /** @type {unknown} why the latest socket or connection was lost */
-  lastFailure;
   paths = new Paths();
 
   /** @type {Map<string, Socket>} by URL */
@@ -62,8 +62,8 @@ export class Relays {
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #age = new Age();
   #flowing = false;
-  /** @type {string[]} standbys whose connections were given up with the owner's, and who do not know that */
-  #pathless = [];
+  /** @type {Set<string>} standbys whose connections were given up with the owner's, and who do not know that */
+  #givenUp = new Set();
   /** @type {string[]} the URLs in the latest route to arrive */
   #routed = [];
   #standbysDue = 0;
@@ -71,8 +71,11 @@ export class Relays {
   #keeps = false;
   #token;
   #hooks;
-  #reach;
-  #heardAt = 0;
+  #transport;
+  #network = new Network();
+  #diagnosis;
+  /** @type {unknown} why the latest socket or connection was lost */
+  #lastFailure;
 
   /**
    * @param {{urls: string[], token: string, forceTurn: boolean}} options
@@ -82,12 +85,18 @@ export class Relays {
     this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
     this.#token = token;
     this.#hooks = hooks;
-    this.#reach = new Reach(forceTurn);
+    this.#transport = new Transport(forceTurn, () => this.#startOver());
+    this.#diagnosis = new Diagnosis(urls.map(baseURL));
   }
 
   /** Whether the owner's packets are arriving. */
   get flowing() {
     return this.#flowing && Boolean(this.owner?.beating);
+  }
+
+  /** Why the join has not succeeded. */
+  get failure() {
+    return this.#diagnosis.error(this.#lastFailure);
   }
 
   /** How long this device's own work on offers has held up its connections. That says nothing of a relay or the way to it. */
@@ -100,7 +109,7 @@ export class Relays {
     this.#keeps = IS_CHROMIUM || Boolean(soundWorker());
     if (this.#keeps) this.#machine.keepConnections();
     this.#step({ kind: "tick" });
-    this.#reach.listen();
+    this.#network.listen();
     this.#stopTicker = startTicker(() => this.#tick(), TICK_MS);
   }
 
@@ -126,7 +135,8 @@ export class Relays {
 
   leave() {
     this.#stopTicker?.();
-    this.#reach.close();
+    this.#network.close();
+    this.#transport.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
     // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
     if (![...this.#sockets.values()].some(({ open }) => open)) {
@@ -167,7 +177,14 @@ export class Relays {
     this.#dialler.tick();
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
+    this.#chooseTransport();
     this.#hooks.changed();
+  }
+
+  #chooseTransport() {
+    const socket = [...this.#sockets.values()].find(({ relay }) => relay === this.owner?.relay);
+    this.#transport.tick(this.owner, socket, [...this.#connections.values()]);
+    this.#giveUp(({ viaTurn, iceServers }) => viaTurn !== this.#transport.wantsTurn(iceServers.length > 0));
   }
 
   /**
@@ -182,12 +199,7 @@ export class Relays {
       this.#demand.moved();
       this.#connections.get(action.relay)?.publish(this.#output);
     }
-    const usedTurn = this.#reach.usesTurn;
     for (const action of actions) this.#do(action, inHand);
-    if (usedTurn || !this.#reach.usesTurn) return;
-    // The standbys' connections would find no path either, and a takeover would wait for them to time out.
-    this.#pathless = [...this.#connections.values()].flatMap(({ relay, up, hasTurn }) => (up || hasTurn ? [] : relay));
-    for (const relay of this.#pathless) this.#step({ kind: "failed", relay });
   }
 
   /**
@@ -200,7 +212,8 @@ export class Relays {
         this.#dial(action);
         break;
       case "hangup":
-        if (action.reason) this.lastFailure = `timed out waiting for ${action.url}`;
+        if (action.reason) this.#lastFailure = `timed out waiting for ${action.url}`;
+        this.#diagnosis.socketFailed().then((error) => error && this.#hooks.refused(error));
         this.#sockets.get(action.url)?.close();
         this.#sockets.delete(action.url);
         break;
@@ -244,7 +257,7 @@ export class Relays {
     const { seen } = this.#machine;
     // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
     if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
-      return this.#hooks.refused({ code: "unreachable", message: `could not join: ${this.lastFailure ?? "no answer"}` });
+      return this.#hooks.refused(this.failure);
     }
     const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
@@ -266,18 +279,33 @@ export class Relays {
    * @param {RTCIceServer[]} [iceServers]
    */
   #open({ relay, connection: id }, iceServers = []) {
-    this.#connections.set(relay, new Connection({ relay, id }, this.#reach.configuration(iceServers), (kind, cause, epoch) => {
-      if (kind === "heard" || kind === "up") this.#heardAt = performance.now();
+    const transport = { iceServers, viaTurn: this.#transport.wantsTurn(iceServers.length > 0) };
+    const connection = new Connection({ relay, id }, transport, (kind, cause, epoch) => {
       if (kind === "quiet") this.#standbysDue = 0;
+      if (kind === "failed" && connection === this.owner && !connection.beating) this.#transport.stalled(connection);
       this.#report({ kind, relay, epoch }, cause);
-      if (kind === "quiet" && this.#reach.addressLost(this.#heardAt)) this.#startOver();
-    }));
+      if (kind !== "quiet" || !this.#network.addressLost(connection.heardAt)) return;
+      this.#transport.forget();
+      this.#startOver();
+    });
+    this.#connections.set(relay, connection);
+  }
+
+  /**
+   * Gives up some connections at once. The standbys' are asked for again with the owner's next welcome, since a takeover needs them.
+   * @param {(connection: Connection) => boolean} matches
+   */
+  #giveUp(matches) {
+    for (const connection of [...this.#connections.values()].filter(matches)) {
+      if (connection !== this.owner) this.#givenUp.add(connection.relay);
+      this.#step({ kind: "failed", relay: connection.relay });
+    }
   }
 
   /** Gives up every connection and socket at once, where the machine would wait for seconds. */
   #startOver() {
-    const [relays, sockets] = [[...this.#connections.keys()], [...this.#sockets.values()]];
-    for (const relay of relays) this.#step({ kind: "failed", relay });
+    const sockets = [...this.#sockets.values()];
+    this.#giveUp(() => true);
     for (const socket of sockets) if (this.#sockets.get(socket.url) === socket) this.#step({ kind: "disconnected", url: socket.url });
     this.#hooks.changed();
   }
@@ -285,9 +313,12 @@ export class Relays {
   /** @param {Action & {kind: "close"}} action */
   #close({ relay, reason }) {
     const connection = this.#connections.get(relay);
-    if (reason) this.lastFailure = `no media from ${relay}: check that its media address can be reached`;
-    if (reason === "stalled" && connection?.pathless) this.#reach.pathless();
-    if (connection === this.owner) this.owner = undefined;
+    if (reason) this.#lastFailure = `no media from ${relay}: check that its media address can be reached`;
+    if (connection && connection === this.owner) {
+      if (reason === "stalled") this.#transport.stalled(connection);
+      if (!connection.up) this.#diagnosis.connectionFailed(connection);
+      this.owner = undefined;
+    }
     connection?.close();
     this.#connections.delete(relay);
   }
@@ -297,7 +328,7 @@ export class Relays {
    * @param {unknown} [cause]
    */
   #report(event, cause) {
-    this.lastFailure = cause ?? this.lastFailure;
+    this.#lastFailure = cause ?? this.#lastFailure;
     this.#step(event);
     this.#hooks.changed();
   }
@@ -307,11 +338,13 @@ export class Relays {
    * @param {Message} message
    */
   #receive(socket, message) {
-    if (message.type === "error") this.lastFailure = message.error.message;
+    this.#diagnosis.socketSpoke();
+    if (message.type === "error") this.#lastFailure = message.error.message;
     const event = eventOf(socket.url, message);
     if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys].map(({ url }) => url);
     this.#step(event, /** @type {InHand} */ (message));
     if (this.#sockets.get(socket.url) === socket) this.#take(socket, message);
+    if (message.type === "pong") this.#chooseTransport(); // a join on a blocked network waits for two
     this.#hooks.changed();
   }
 
@@ -331,7 +364,9 @@ export class Relays {
         this.member = message.member;
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
         this.#tell();
-        if (connection === this.owner) for (const relay of this.#pathless.splice(0)) socket.send({ type: "reopen", relay });
+        if (connection !== this.owner) break;
+        for (const relay of this.#givenUp) if (!this.#connections.has(relay)) socket.send({ type: "reopen", relay });
+        this.#givenUp.clear();
         break;
       case "offer":
         this.#answer(socket, connection, message);
@@ -354,7 +389,7 @@ export class Relays {
         this.#demand.settle();
         connection.publish(this.#output);
         this.#hooks.quality(message.quality);
-        if (message.quality.narrow_path && this.#reach.narrow()) this.#startOver();
+        this.#transport.report(connection, socket, message.quality);
         break;
       case "needs":
         if (connection !== this.owner) break;

@@ -13,6 +13,8 @@ export class Socket {
   relay;
   /** While an offer is being answered, when it came or the relay was last pinged. */
   busySince = Infinity;
+  /** When the relay last answered a ping. */
+  pongAt = -Infinity;
   #credentials;
   #hooks;
   /** @type {WebSocket | undefined} */
@@ -24,6 +26,8 @@ export class Socket {
   /** Since when a pong has been awaited. */
   #awaitedSince = Infinity;
   #pings = 0;
+  /** @type {((answered: boolean) => void)[]} */
+  #echoes = [];
   #closing = new AbortController();
 
   /**
@@ -54,7 +58,11 @@ export class Socket {
     this.#socket.addEventListener("message", ({ data }) => {
       try {
         const parsed = JSON.parse(data);
-        if (parsed.type === "pong") this.#awaitedSince = (parsed.id ?? 0) < this.#pings ? performance.now() : Infinity;
+        if (parsed.type === "pong") {
+          this.pongAt = performance.now();
+          this.#awaitedSince = (parsed.id ?? 0) < this.#pings ? this.pongAt : Infinity;
+          for (const resolve of this.#echoes.splice(0)) resolve(true);
+        }
         message(parsed);
       } catch (error) {
         if (!signal.aborted) lost(error);
@@ -112,7 +120,21 @@ export class Socket {
   showWork(now) {
     if (now - this.busySince < BUSY_PING_EVERY_MS) return;
     this.busySince = now;
+    this.ping();
+  }
+
+  /** Asks for a pong, without giving the socket up if that is late. */
+  ping() {
     this.send({ type: "ping", id: this.#pings });
+  }
+
+  /**
+   * Pings, and waits for the next pong.
+   * @returns {Promise<boolean>} false if the socket is closed first
+   */
+  async echo() {
+    this.ping();
+    return this.open && new Promise((resolve) => this.#echoes.push(resolve));
   }
 
   /** Whether a confirmation is overdue. */
@@ -122,6 +144,7 @@ export class Socket {
 
   close() {
     this.#closing.abort();
+    for (const resolve of this.#echoes.splice(0)) resolve(false);
     this.withdraw();
   }
 }

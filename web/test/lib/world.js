@@ -113,7 +113,7 @@ class FakeSocket extends EventTarget {
   }
 }
 
-/** It cannot apply the SDP "bad", finishes with "slow" only when told to, and finds no path for "blocked". Any other connects at once. */
+/** It cannot apply the SDP "bad", finishes with "slow" only when told to, and finds no path for one that begins with "blocked". Any other connects at once. */
 class FakeConnection extends EventTarget {
   connectionState = "new";
   iceConnectionState = "checking";
@@ -124,6 +124,7 @@ class FakeConnection extends EventTarget {
   stats = [];
   /** Nothing comes any more. */
   silent = false;
+  isPathTest = false;
   /** `getStats` never settles, as Firefox's does not once it is closed. */
   hangs = false;
   /** Ends the work on a "slow" offer. */
@@ -133,7 +134,7 @@ class FakeConnection extends EventTarget {
   /** @param {RTCConfiguration} config */
   constructor(config) {
     super();
-    this.config = config;
+    this.config = config ?? {};
   }
 
   /** @param {{sdp: string}} offer */
@@ -146,9 +147,20 @@ class FakeConnection extends EventTarget {
 
   async setLocalDescription() {
     this.localDescription = { sdp: `answer to ${this.offered}` };
-    if (this.offered === "blocked") return;
-    this.connectionState = this.iceConnectionState = "connected";
-    this.dispatchEvent(new Event("connectionstatechange"));
+    if (!this.isPathTest && !this.offered.startsWith("blocked")) this.become("connected", "connected");
+  }
+
+  /**
+   * @param {string} iceState
+   * @param {string} state
+   */
+  become(iceState, state) {
+    [this.iceConnectionState, this.connectionState] = [iceState, state];
+    for (const type of ["iceconnectionstatechange", "connectionstatechange"]) this.dispatchEvent(new Event(type));
+  }
+
+  createDataChannel() {
+    this.isPathTest = true;
   }
 
   async getStats() {

@@ -1,0 +1,52 @@
+# Choosing between UDP and TURN
+
+**Problem.** The SDK had two special cases: TURN if ICE got no answer in 2 s, and TURN if large checks got none. It never came back.
+A firewall that passed only STUN failed the join after 20 s. One that cut each flow after 300 packets made it reconnect without end. A blocked join took 2.7 s.
+TURN was off by default, and needed a second port, where many schools allow only 443.
+
+**The rule.** Leave a transport when it does not deliver, and the other shows that it would. `web/sdk/connections/transport.js` has it, and [the manual](../docs/firewalls.md) its numbers.
+Each connection uses one transport, so the SDK always knows which.
+
+| Option | Why not |
+| --- | --- |
+| Give every connection both, and let ICE choose | ICE goes by STUN, which is just what these firewalls pass. And each of 74,000 people would hold three TLS connections that nearly none use. |
+| Add TURN to a connection whose checks go unanswered | A browser gathers again only at an ICE restart, which needs a new offer. That costs as much as a new connection. |
+| Switch on silence alone | An outage is silent too, and on a lossy radio TURN is far worse than UDP. |
+| Try UDP again on a timer | Each try costs 0.3 s if it works and 1 to 10 s if not, in a lesson that was going well. |
+| Test UDP with the session's own ICE credentials | It needs nothing new in the relay, but a nominated check moves the path of a session that is still in its handshake. |
+| **A path test that needs no session, with pings by TCP as its control** | Chosen. |
+
+The path test is a PeerConnection whose remote description the SDK writes itself. The relay answers its ClientHello with an alert of 15 bytes, straight from the shard.
+So it tells a firewall that passes only STUN from a relay whose handshakes are queued, which must not send a whole rush of joins to TURN.
+It tries the standbys' ports too: if one of them answers, the cluster will move the room, and needs the connections that a switch would close.
+
+A trickle cannot be told from a thin link without trying TCP. Sixteen pings come first, since they cost nothing and few rows of them survive a lossy radio.
+Only then does a speed test load the link, for about a second. Without the pings, BBR would now and then pass the speed test at 15% loss (reasoned), where TURN is unusable.
+
+**One port.** ALPN cannot tell TURN from HTTPS, since Chromium's TURN client names no protocol and nor do some HTTP clients. `portmux` ends TLS and reads one byte.
+TURN's own layer, which dates arrivals and watches what the kernel holds, must lie under TLS, so it is slipped in there after the handshake.
+
+**Results,** from `tools/viewer/firewalls`, with no delay on the links. Each case ran once in Chromium 156, and those marked * once in Firefox too.
+
+| Firewall | Result |
+| --- | --- |
+| UDP dropped*, rejected, or dropped downwards; only TCP 443; only STUN*; a proxy with CONNECT alone*; only IPv6* | Joins by TURN in 1.0 to 1.4 s. The slower runs shared their cores. |
+| UDP cut in the lesson*, both ways; downwards; upwards | Silent for 2.9 to 3.2 s; 3.4 s; 4.3 s |
+| UDP restored* | Back at the next test, with a gap of 0.3 s |
+| Policed to 160* or 400 kbit/s, or closed to large packets, in either direction | Moves to TURN with a gap of 0.4 s |
+| Each flow cut after 1,000 packets | Two silences of 4 s, then TURN |
+| Outages of 2, 3 and 8 s | Stays on UDP |
+| The relay is killed while on TURN* | Silent for 0.4 to 0.9 s |
+
+## What went wrong on the way
+
+- **Firefox had never worked through TURN** on a node that listens on every address. A check through TURN reaches the shard from 127.0.0.1, the reply said so, and Firefox discards a reply that maps to loopback. Only Chromium had been tested. The reply now names the relayed address.
+- **The end of an outage looked like a dead flow.** After 3.8 s of outage the path test passed a tick before the media came back, and two such outages moved the client. The test in virtual time found it. A silence must now outlast the test's success by a second.
+- **The last report's loss was too jumpy.** Behind a policer of 400 kbit/s the estimate fell, the loss swung between 0 and 36%, and three bad reports never came in a row. The mean counts too, and so does a low estimate with 10% loss.
+- **Two faults were the test network's.** Chromium looks a TURN server up with a dot after its name, which missed `/etc/hosts` and waited 8 s for a name server. A real network whose name server drops queries will delay TURN as long. And nftables on a veth sees a batch of datagrams as one large one.
+
+## Left open
+
+- A firewall that cuts flows makes the standby take the room once, since it hears the client and the owner does not.
+- Where STUN and a small DTLS record pass and the handshake does not, a join takes two timeouts, about 7 s.
+- A policer that is lifted goes unnoticed while TURN delivers well.

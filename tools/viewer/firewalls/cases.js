@@ -1,0 +1,58 @@
+// The firewalls, and what must come of each. Times are seconds from the student's join.
+
+/** @typedef {{up?: string[], down?: string[], both?: string[]}} Rules */
+
+/**
+ * @typedef {object} Case
+ * @property {Rules} [rules] at the join
+ * @property {[number, Rules | "kill"][]} [then] later rules, or the death of the room's relay
+ * @property {string} [transports] each that carries the student's media, in turn
+ * @property {number} [joinS] the longest join
+ * @property {number} [gapS] the longest silence that either hears, after their first sound
+ * @property {number} [seconds] of the lesson. In the last few, both must get full sound and picture
+ * @property {number} [moves] of the room, at most, beyond one for each death. To a standby, a cut flow looks like the owner's fault
+ * @property {string} [fails] the error's reason or code, in place of a lesson
+ * @property {string[]} [settings] the nodes'
+ * @property {boolean} [ipv6Only]
+ * @property {boolean} [proxied]
+ * @property {"address" | "name"} [publicPage] the page is a public site's, is denied the local network, and knows the relay by this
+ */
+
+const UDP = "meta l4proto udp";
+const noUDP = { both: [`${UDP} drop`] };
+const notSTUN = `${UDP} @th,96,32 != 0x2112a442 drop`;
+const only443 = { up: ["tcp dport 443 accept", "drop"] };
+const policed = (/** @type {number} */ kbps) => `${UDP} limit rate over ${kbps / 8} kbytes/second drop`;
+const blocked = { transports: "turn", joinS: 1.5, gapS: 1 };
+
+/** @type {Record<string, Case>} */
+export const CASES = {
+  open: { transports: "udp", joinS: 1, gapS: 1 },
+  dropped: { ...blocked, rules: noUDP },
+  rejected: { ...blocked, rules: { up: [`${UDP} reject`] } },
+  "nothing-down": { ...blocked, rules: { down: [`${UDP} drop`] } },
+  "only-443": { ...blocked, rules: only443 },
+  "only-stun": { ...blocked, rules: { both: [notSTUN] } },
+  "only-stun-up": { ...blocked, rules: { up: [notSTUN] } },
+  proxy: { ...blocked, proxied: true, rules: { up: ["tcp dport 3128 accept", "drop"] } },
+  "ipv6-only": { ...blocked, ipv6Only: true },
+  "tiny-packets": { rules: { both: ["udp length > 300 drop"] }, transports: "turn", joinS: 8, gapS: 1 },
+  "small-packets": { rules: { both: ["udp length > 1100 drop"] }, transports: "udp turn", gapS: 1.5, seconds: 30 },
+  "small-packets-up": { rules: { up: ["udp length > 1000 drop"] }, transports: "udp turn", gapS: 1.5, seconds: 35 },
+  policed: { rules: { both: [policed(160)] }, transports: "udp turn", seconds: 35 },
+  "policed-down": { rules: { down: [policed(400)] }, transports: "udp turn", seconds: 35 },
+  "policed-up": { rules: { up: [policed(400)] }, transports: "udp turn", seconds: 35 },
+  "short-flows": { rules: { both: [`${UDP} ct packets > 1000 drop`] }, transports: "udp turn", gapS: 5, seconds: 35, moves: 2 },
+  "cut-and-restored": { then: [[5, noUDP], [15, {}]], transports: "udp turn udp", gapS: 3.5, seconds: 30 },
+  "cut-up": { then: [[5, { up: [`${UDP} drop`] }]], transports: "udp turn", gapS: 6, seconds: 20 },
+  "cut-down": { then: [[5, { down: [`${UDP} drop`] }]], transports: "udp turn", gapS: 3.5, seconds: 20 },
+  "stun-then-open": { rules: { both: [notSTUN] }, then: [[5, {}]], transports: "turn udp", gapS: 1.5, seconds: 20 },
+  outages: { then: [[3, { both: ["drop"] }], [5, {}], [9, { both: ["drop"] }], [12, {}], [16, { both: ["drop"] }], [24, {}]], transports: "udp", seconds: 35 },
+  "outage-on-turn": { rules: only443, then: [[3, { both: ["drop"] }], [6, only443]], transports: "turn", gapS: 6, seconds: 20 },
+  "relay-dies-on-turn": { rules: only443, then: [[3, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
+  "relay-dies-after-cut": { then: [[3, noUDP], [8, "kill"]], transports: "udp turn", gapS: 3.5, seconds: 20 },
+  "no-turn": { rules: noUDP, settings: ["--turn=off"], fails: "udp_blocked" },
+  "turn-port-closed": { rules: only443, settings: ["--turn-tls-listen=:5349"], fails: "media_blocked" },
+  "local-network-denied": { publicPage: "address", fails: "local_network_denied" },
+  "local-name-denied": { publicPage: "name", fails: "no_connection" },
+};
