@@ -176,6 +176,10 @@ class FakeConnection extends EventTarget {
     await settle();
   }
 
+  getReceivers() {
+    return [];
+  }
+
   getTransceivers() {
     return [];
   }
