@@ -46,8 +46,12 @@ var ErrMisfit = errors.New("the peer must be the DTLS server, in version 1.2 or 
 
 var errBothClients = errors.New("the peer sent a ClientHello, though the offer has a=setup:active")
 
-// Keys are a connection's SRTP keys, as one side uses them.
-type Keys struct{ Send, Receive srtp.MasterKey }
+// Keys are what a handshake yields, as one side uses it.
+type Keys struct {
+	Send, Receive srtp.MasterKey
+	// Traffic is set if a channel was asked for, and the peer has DTLS 1.3.
+	Traffic *TrafficSecrets
+}
 
 // HandshakeConfig describes one side of a DTLS handshake.
 type HandshakeConfig struct {
@@ -56,6 +60,7 @@ type HandshakeConfig struct {
 	// Relay is set on the relay, which is the DTLS client: it then owns the
 	// retransmission timer that matters.
 	Relay   bool
+	Channel bool // asks for the secrets of a control channel
 	Workers *Workers
 	// Send and Done are called on the handshake's own goroutines. Send may keep
 	// the datagram. Done is called once, also after Close.
@@ -116,6 +121,7 @@ func (h *Handshake) Close() { h.cancel() }
 type handshakeRun struct {
 	HandshakeConfig
 	link     link
+	keyLog   keyLog
 	verified atomic.Bool
 	finished sync.Once
 }
@@ -134,6 +140,9 @@ func (r *handshakeRun) open() (*dtls.Conn, error) {
 		dtls.WithFlightInterval(retransmitInterval),
 		dtls.WithDisableRetransmitBackoff(r.Relay),
 		dtls.WithLoggerFactory(quietLoggers),
+	}
+	if r.Channel {
+		common = append(common, channelSuites, dtls.WithKeyLogWriter(&r.keyLog))
 	}
 	var client []dtls.ClientOption
 	// ICE has proved the address, so no cookie is needed.
@@ -184,7 +193,7 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 	}
 	timeout.Reset(linger)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	// There is no data channel, but data that nobody reads would keep pion's reader, and its worker.
+	// Data is not pion's to deliver, but if nobody read it, it would keep pion's reader and its worker.
 	for discard := make([]byte, 1); ctx.Err() == nil && !errors.Is(err, io.EOF); {
 		_, err = conn.Read(discard)
 	}
@@ -225,8 +234,9 @@ func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
 	for _, part := range [][]byte{client.Key[:], server.Key[:], client.Salt[:], server.Salt[:]} {
 		material = material[copy(part, material):]
 	}
+	keys := Keys{Send: server, Receive: client, Traffic: r.keyLog.secrets(r.Relay)}
 	if r.Relay {
-		return Keys{Send: client, Receive: server}, nil
+		keys.Send, keys.Receive = client, server
 	}
-	return Keys{Send: server, Receive: client}, nil
+	return keys, nil
 }

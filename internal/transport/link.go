@@ -11,6 +11,7 @@ import (
 
 	"github.com/pion/dtls/v4/pkg/protocol"
 	"github.com/pion/dtls/v4/pkg/protocol/handshake"
+	"github.com/pion/dtls/v4/pkg/protocol/recordlayer"
 	"github.com/pion/transport/v5/deadline"
 )
 
@@ -27,6 +28,7 @@ type link struct {
 	workers  *Workers
 	readBy   *deadline.Deadline
 	giveBack atomic.Pointer[func()]
+	records  atomic.Int64 // that pion has written
 }
 
 var nowhere = &net.UDPAddr{}
@@ -63,9 +65,14 @@ func isClientHello(datagram []byte) bool {
 		binary.BigEndian.Uint16(datagram[epochAt:]) == 0 && handshake.Type(datagram[messageAt]) == handshake.TypeClientHello
 }
 
-// WriteTo sends nothing once the handshake has ended. A close_notify would end the peer's media too.
+// WriteTo sends nothing once the handshake has ended, since a close_notify would end the peer's media too.
+// Nor does it once pion may have reached the record numbers of a control channel, whatever a peer has drawn from it.
 func (l *link) WriteTo(datagram []byte, _ net.Addr) (int, error) {
-	if l.ctx.Err() == nil {
+	records, err := recordlayer.UnpackDatagram(datagram, recordlayer.UnpackDatagramConfig{})
+	if err != nil {
+		return 0, err
+	}
+	if l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
 		datagram = bytes.Clone(datagram)
 		for range l.copies {
 			l.send(datagram)

@@ -21,6 +21,7 @@ type rig struct {
 	gates     map[uint64]*gate.Gate
 	publisher publisher
 	cluster   cluster
+	echoes    map[uint64]*echo
 }
 
 // linkRequest makes or changes the link of the person with this seed.
@@ -81,7 +82,7 @@ func handle[Request any](path string, do func(Request) (any, error)) {
 }
 
 func main() {
-	r := &rig{gates: map[uint64]*gate.Gate{}}
+	r := &rig{gates: map[uint64]*gate.Gate{}, echoes: map[uint64]*echo{}}
 	handle("/link", r.setLink)
 	handle("/rebind", func(request linkRequest) (any, error) {
 		r.gates[request.Seed].Rebind()
@@ -94,6 +95,9 @@ func main() {
 	handle("/cluster", r.cluster.start)
 	handle("/fault", r.cluster.fault)
 	handle("/heal", r.cluster.heal)
+	handle("/channel", r.openChannel)
+	handle("/channel/answer", r.answerChannel)
+	handle("/channel/cut", r.cutChannel)
 	handle("/record", record)
 	handle("/listen", listen)
 	handle("/simulate", simulate)

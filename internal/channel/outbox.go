@@ -1,0 +1,150 @@
+package channel
+
+import "slices"
+
+const (
+	// The window runs from the first unconfirmed fragment. It bounds what a receiver holds out of order.
+	windowFragments = 256
+	windowBytes     = 64 << 10
+
+	maxBacklog = 256 << 10
+	// fragmentCost is about a fragment's own memory, so that empty values are bounded too.
+	fragmentCost = 64
+)
+
+// A fragment's flags.
+const (
+	continues = 1 // the next fragment belongs to the same value
+	withdrawn = 2 // its value was replaced, and only its number is left
+)
+
+// piece is a fragment as both ends see it.
+type piece struct {
+	flags byte
+	data  []byte
+}
+
+type fragment struct {
+	piece
+	key       string
+	size      int // as it was queued, since the peer may hold that copy
+	begins    bool
+	confirmed bool
+}
+
+// outbox holds values until the peer has confirmed them.
+type outbox struct {
+	queue     []fragment // from the first that is unconfirmed
+	first     uint16     // the number of queue[0]
+	sent      int        // how many have left at least once
+	turn      int        // the next to repeat
+	sentBytes int
+	backlog   int
+}
+
+func (o *outbox) add(key string, value []byte) error {
+	if len(value) > MaxValue {
+		return ErrTooLarge
+	}
+	// Checked first, so that a refusal withdraws nothing.
+	count := max(1, (len(value)+maxFragment-1)/maxFragment)
+	cost := len(value) + count*fragmentCost
+	if o.backlog+cost > maxBacklog {
+		return ErrBacklog
+	}
+	if key != "" {
+		o.withdraw(key)
+	}
+	o.backlog += cost
+	for i := range count {
+		f := fragment{key: key, begins: i == 0, size: min(len(value), maxFragment)}
+		if f.data, value = value[:f.size], value[f.size:]; i < count-1 {
+			f.flags = continues
+		}
+		o.queue = append(o.queue, f)
+	}
+	return nil
+}
+
+// withdraw drops a key's earlier values. One of several fragments that has begun to leave is finished,
+// or a key that changes often might never arrive.
+func (o *outbox) withdraw(key string) {
+	for i := range o.sent {
+		if f := &o.queue[i]; f.key == key && f.begins && f.flags == 0 {
+			f.piece = piece{flags: withdrawn}
+		}
+	}
+	dropping := false
+	unsent := slices.DeleteFunc(o.queue[o.sent:], func(f fragment) bool {
+		if f.begins {
+			dropping = f.key == key
+		}
+		if dropping {
+			o.backlog -= f.size + fragmentCost
+		}
+		return dropping
+	})
+	o.queue = o.queue[:o.sent+len(unsent)]
+}
+
+func (o *outbox) hasNew() bool {
+	return o.sent < min(len(o.queue), windowFragments) && o.sentBytes+o.queue[o.sent].size <= windowBytes
+}
+
+// appendNew appends fragments that have never left, until dst would pass the limit.
+func (o *outbox) appendNew(dst []byte, limit int) []byte {
+	for o.hasNew() && o.fits(dst, o.sent, limit) {
+		dst = o.appendFragment(dst, o.sent)
+		o.sentBytes += o.queue[o.sent].size
+		o.sent++
+	}
+	return dst
+}
+
+// appendRepeats appends unconfirmed fragments in turn, so that the last need not wait for the first's receipt.
+func (o *outbox) appendRepeats(dst []byte, limit int) []byte {
+	for range o.sent {
+		o.turn %= o.sent
+		if !o.queue[o.turn].confirmed {
+			if !o.fits(dst, o.turn, limit) {
+				break
+			}
+			dst = o.appendFragment(dst, o.turn)
+		}
+		o.turn++
+	}
+	return dst
+}
+
+func (o *outbox) fits(dst []byte, i, limit int) bool {
+	return len(dst)+fragmentHeaderSize+len(o.queue[i].data) <= limit
+}
+
+func (o *outbox) appendFragment(dst []byte, i int) []byte {
+	f := &o.queue[i]
+	dst = be.AppendUint16(be.AppendUint16(append(dst, f.flags), o.first+uint16(i)), uint16(len(f.data)))
+	return append(dst, f.data...)
+}
+
+// confirm takes a receipt: the peer has all before next, and those of the bitmap.
+func (o *outbox) confirm(next uint16, bitmap []byte) error {
+	done := int(int16(next - o.first))
+	if done < 0 {
+		return nil // a later receipt has overtaken it
+	}
+	if done > o.sent {
+		return ErrViolation
+	}
+	for _, f := range o.queue[:done] {
+		o.sentBytes -= f.size
+		o.backlog -= f.size + fragmentCost
+	}
+	o.queue = slices.Delete(o.queue, 0, done)
+	o.first, o.sent, o.turn = next, o.sent-done, max(0, o.turn-done)
+	for bit := range min(8*len(bitmap), o.sent-1) {
+		if bitmap[bit/8]&(1<<(bit%8)) != 0 {
+			o.queue[1+bit].confirmed = true
+		}
+	}
+	return nil
+}

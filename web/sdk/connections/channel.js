@@ -1,0 +1,58 @@
+// The page's end of the control channel, which travels beside the media.
+
+import { Lane, LANE_BITS } from "./lane.js";
+
+/** Signalling, and the application's messages. A loss or a backlog in one does not delay the other. */
+export const [CONTROL, MESSAGES] = [0, 1];
+
+export class ControlChannel {
+  #lanes = [new Lane(CONTROL), new Lane(MESSAGES)];
+  #channel;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+
+  /**
+   * @param {RTCPeerConnection} peer
+   * @param {(lane: number, value: Uint8Array) => void} deliver
+   */
+  constructor(peer, deliver) {
+    // The lanes repair losses, so the browser's SCTP and its slow timers need not.
+    this.#channel = peer.createDataChannel("", { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
+    this.#channel.binaryType = "arraybuffer";
+    this.#channel.onopen = () => this.#flush();
+    this.#channel.onmessage = ({ data }) => {
+      const frame = new Uint8Array(data);
+      const id = frame[0] & LANE_BITS;
+      // A listener that throws must not cost the next value, which is already confirmed.
+      for (const value of this.#lanes[id]?.receive(frame) ?? []) queueMicrotask(() => deliver(id, value));
+      queueMicrotask(() => this.#flush());
+    };
+  }
+
+  /** @param {boolean} overTcp whether the path is TURN over TCP */
+  setOverTcp(overTcp) {
+    for (const lane of this.#lanes) lane.overTcp = overTcp;
+  }
+
+  /**
+   * Queues a value, which the relay gets once and in its lane's order. It throws a RangeError past a limit.
+   * @param {number} lane
+   * @param {Uint8Array} value
+   * @param {string} [key] makes it state: the relay gets the key's latest value, and may never get those before it
+   */
+  send(lane, value, key) {
+    this.#lanes[lane].send(value, key);
+    queueMicrotask(() => this.#flush()); // so that the values of one task share a frame
+  }
+
+  #flush() {
+    clearTimeout(this.#timer);
+    if (this.#channel.readyState !== "open") return;
+    const now = performance.now();
+    for (const lane of this.#lanes) {
+      for (let frame; (frame = lane.poll(now)); ) this.#channel.send(frame);
+    }
+    const due = Math.min(...this.#lanes.map((lane) => lane.due));
+    if (due < Infinity) this.#timer = setTimeout(() => this.#flush(), Math.ceil(due - now));
+  }
+}

@@ -1,0 +1,235 @@
+// One lane of the control channel: values in order, repeated until they are confirmed.
+// It is the twin of lane.go, outbox.go and inbox.go in internal/channel, which give the frame's layout and each limit's reason.
+
+export const LANE_BITS = 0x0f;
+const WANTS_ANSWER = 0x80;
+const [CONTINUES, WITHDRAWN] = [1, 2];
+const [FRAME_HEADER, FRAGMENT_HEADER, MAX_FRAME] = [4, 5, 1024];
+const [WINDOW_FRAGMENTS, WINDOW_BYTES] = [256, 64 << 10];
+const MAX_FRAGMENT = MAX_FRAME - FRAME_HEADER - WINDOW_FRAGMENTS / 8 - FRAGMENT_HEADER;
+const [MAX_VALUE, MAX_BACKLOG, FRAGMENT_COST] = [64 << 10, 256 << 10, 64];
+const [MAX_UNANSWERED, MIN_CHARGE] = [4800, 400];
+const [REPEAT_OVER_UDP_MS, REPEAT_OVER_TCP_MS, PROBE_MS] = [40, 500, 250];
+
+/** @typedef {{flags: number, data: Uint8Array}} Piece */
+/** @typedef {Piece & {key: string, size: number, begins: boolean, confirmed: boolean}} Fragment */
+
+/** How far one 16-bit number is ahead of another. */
+const ahead = (/** @type {number} */ number, /** @type {number} */ of) => ((number - of) << 16) >> 16;
+
+/** A frame that is being written. */
+class Frame {
+  bytes = new Uint8Array(MAX_FRAME);
+  size = 0;
+
+  /** @param {ArrayLike<number>} bytes each is cut to its low eight bits */
+  append(bytes) {
+    this.bytes.set(bytes, this.size);
+    this.size += bytes.length;
+  }
+
+  /**
+   * @param {number} number
+   * @param {Piece} piece
+   * @returns {boolean} whether it fitted
+   */
+  appendFragment(number, { flags, data }) {
+    if (this.size + FRAGMENT_HEADER + data.length > MAX_FRAME) return false;
+    this.append([flags, number >> 8, number, data.length >> 8, data.length]);
+    this.append(data);
+    return true;
+  }
+}
+
+/** Holds values until the relay has confirmed them. */
+class Outbox {
+  /** @type {Fragment[]} from the first that is unconfirmed */
+  queue = [];
+  sent = 0;
+  #first = 0;
+  #turn = 0;
+  #sentBytes = 0;
+  #backlog = 0;
+
+  /**
+   * @param {string} key
+   * @param {Uint8Array} value
+   */
+  add(key, value) {
+    if (value.length > MAX_VALUE) throw new RangeError("a value on the control channel has at most 64 KiB");
+    const count = Math.max(1, Math.ceil(value.length / MAX_FRAGMENT));
+    const cost = value.length + count * FRAGMENT_COST;
+    if (this.#backlog + cost > MAX_BACKLOG) throw new RangeError("256 KiB wait on the control channel");
+    if (key) this.#withdraw(key);
+    this.#backlog += cost;
+    for (let i = 0; i < count; i++) {
+      const data = value.slice(i * MAX_FRAGMENT, (i + 1) * MAX_FRAGMENT);
+      this.queue.push({ key, data, flags: i < count - 1 ? CONTINUES : 0, size: data.length, begins: i === 0, confirmed: false });
+    }
+  }
+
+  /** @param {string} key */
+  #withdraw(key) {
+    let dropping = false;
+    this.queue = this.queue.filter((fragment, i) => {
+      if (i < this.sent) {
+        if (fragment.key === key && fragment.begins && !fragment.flags) Object.assign(fragment, { flags: WITHDRAWN, data: new Uint8Array() });
+        return true;
+      }
+      if (fragment.begins) dropping = fragment.key === key;
+      if (dropping) this.#backlog -= fragment.size + FRAGMENT_COST;
+      return !dropping;
+    });
+  }
+
+  get hasNew() {
+    return this.sent < Math.min(this.queue.length, WINDOW_FRAGMENTS) && this.#sentBytes + this.queue[this.sent].size <= WINDOW_BYTES;
+  }
+
+  /** @param {Frame} frame */
+  appendNew(frame) {
+    while (this.hasNew && frame.appendFragment(this.#first + this.sent, this.queue[this.sent])) this.#sentBytes += this.queue[this.sent++].size;
+  }
+
+  /** @param {Frame} frame */
+  appendRepeats(frame) {
+    for (let i = 0; i < this.sent; i++, this.#turn++) {
+      this.#turn %= this.sent;
+      const fragment = this.queue[this.#turn];
+      if (!fragment.confirmed && !frame.appendFragment(this.#first + this.#turn, fragment)) return;
+    }
+  }
+
+  /**
+   * @param {number} next
+   * @param {Uint8Array} bitmap
+   */
+  confirm(next, bitmap) {
+    const done = ahead(next, this.#first);
+    if (done < 0) return; // a later receipt has overtaken it
+    for (const { size } of this.queue.splice(0, done)) {
+      this.#sentBytes -= size;
+      this.#backlog -= size + FRAGMENT_COST;
+    }
+    [this.#first, this.sent, this.#turn] = [next, this.sent - done, Math.max(0, this.#turn - done)];
+    for (let bit = 0; bit < Math.min(8 * bitmap.length, this.sent - 1); bit++) {
+      if (bitmap[bit >> 3] & (1 << (bit & 7))) this.queue[1 + bit].confirmed = true;
+    }
+  }
+}
+
+/** Puts fragments in order, and joins them into values. It trusts the relay to keep the limits. */
+class Inbox {
+  #next = 0;
+  /** @type {Map<number, Piece>} */
+  #early = new Map();
+  /** @type {Uint8Array[]} */
+  #parts = [];
+
+  /** @param {Frame} frame */
+  appendReceipt(frame) {
+    const bits = [...this.#early.keys()].map((number) => ahead(number, this.#next) - 1);
+    const bitmap = new Uint8Array((Math.max(-1, ...bits) >> 3) + 1);
+    for (const bit of bits) bitmap[bit >> 3] |= 1 << (bit & 7);
+    frame.append([this.#next >> 8, this.#next, bitmap.length]);
+    frame.append(bitmap);
+  }
+
+  /**
+   * @param {number} number
+   * @param {Piece} arrived
+   * @param {Uint8Array[]} values takes those that are now whole
+   */
+  add(number, arrived, values) {
+    if (ahead(number, this.#next) >= 0) this.#early.set(number, arrived);
+    for (let piece; (piece = this.#early.get(this.#next)); this.#next = (this.#next + 1) & 0xffff) {
+      this.#early.delete(this.#next);
+      if (piece.flags & WITHDRAWN) continue;
+      this.#parts.push(piece.data);
+      if (piece.flags & CONTINUES) continue;
+      const value = new Uint8Array(this.#parts.reduce((sum, part) => sum + part.length, 0));
+      this.#parts.splice(0).reduce((at, part) => (value.set(part, at), at + part.length), 0);
+      values.push(value);
+    }
+  }
+}
+
+/** Has no clock or timer: its times are arguments, in milliseconds. */
+export class Lane {
+  /** Whether the path is TURN over TCP, which repairs nearly every loss by itself. */
+  overTcp = false;
+  #id;
+  #out = new Outbox();
+  #in = new Inbox();
+  #owesAnswer = false;
+  #unanswered = 0;
+  #repeatAt = 0;
+  #probeAt = 0;
+
+  /** @param {number} id */
+  constructor(id) {
+    this.#id = id;
+  }
+
+  /**
+   * Queues a value, or throws a RangeError past a limit.
+   * @param {Uint8Array} value
+   * @param {string} [key] makes it state, which replaces the key's earlier values
+   */
+  send(value, key = "") {
+    this.#out.add(key, value);
+  }
+
+  /** When `poll` next has a frame. It may be Infinity. */
+  get due() {
+    if (this.#owesAnswer) return 0;
+    if (!this.#out.queue.length) return Infinity;
+    if (this.#unanswered >= MAX_UNANSWERED) return this.#probeAt;
+    return this.#out.hasNew ? 0 : this.#repeatAt;
+  }
+
+  /**
+   * @param {number} now
+   * @returns {Uint8Array<ArrayBuffer> | undefined} the next frame, if one is due
+   */
+  poll(now) {
+    if (this.due > now) return undefined;
+    const frame = new Frame();
+    frame.append([this.#id]);
+    this.#in.appendReceipt(frame);
+    this.#owesAnswer = false;
+    const [bare, silenced, repeats] = [frame.size, this.#unanswered >= MAX_UNANSWERED, !this.#out.sent || this.#repeatAt <= now];
+    if (!silenced) {
+      if (repeats) this.#out.appendRepeats(frame);
+      this.#out.appendNew(frame);
+    }
+    if (silenced ? this.#probeAt <= now : frame.size > bare) {
+      const repeatMs = this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS;
+      frame.bytes[0] |= WANTS_ANSWER;
+      this.#unanswered += Math.max(frame.size, MIN_CHARGE);
+      this.#probeAt = now + Math.max(PROBE_MS, repeatMs);
+      if (repeats) this.#repeatAt = now + repeatMs;
+    }
+    return frame.bytes.subarray(0, frame.size);
+  }
+
+  /**
+   * @param {Uint8Array} frame
+   * @returns {Uint8Array[]} the values that it completes
+   */
+  receive(frame) {
+    const word = (/** @type {number} */ at) => (frame[at] << 8) | frame[at + 1];
+    let at = FRAME_HEADER + frame[3];
+    this.#out.confirm(word(1), frame.subarray(FRAME_HEADER, at));
+    this.#unanswered = 0;
+    this.#owesAnswer ||= Boolean(frame[0] & WANTS_ANSWER);
+    /** @type {Uint8Array[]} */
+    const values = [];
+    while (at < frame.length) {
+      const end = at + FRAGMENT_HEADER + word(at + 3);
+      this.#in.add(word(at + 1), { flags: frame[at], data: frame.subarray(at + FRAGMENT_HEADER, end) }, values);
+      at = end;
+    }
+    return values;
+  }
+}
