@@ -163,6 +163,8 @@ export class Lane {
   #in = new Inbox();
   #owesAnswer = false;
   #unanswered = 0;
+  #frames = 0;
+  #sendAt = 0;
   #repeatAt = 0;
   #probeAt = 0;
 
@@ -185,7 +187,7 @@ export class Lane {
     if (this.#owesAnswer) return 0;
     if (!this.#out.queue.length) return Infinity;
     if (this.#unanswered >= MAX_UNANSWERED) return this.#probeAt;
-    return this.#out.hasNew ? 0 : this.#repeatAt;
+    return Math.max(this.#sendAt, this.#out.hasNew ? 0 : this.#repeatAt);
   }
 
   /**
@@ -199,15 +201,16 @@ export class Lane {
     this.#in.appendReceipt(frame);
     this.#owesAnswer = false;
     const [bare, silenced, repeats] = [frame.size, this.#unanswered >= MAX_UNANSWERED, !this.#out.sent || this.#repeatAt <= now];
-    if (!silenced) {
+    if (!silenced && this.#sendAt <= now) {
       if (repeats) this.#out.appendRepeats(frame);
       this.#out.appendNew(frame);
     }
     if (silenced ? this.#probeAt <= now : frame.size > bare) {
       const repeatMs = this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS;
       frame.bytes[0] |= WANTS_ANSWER;
+      this.#sendAt = now + frame.size / 50;
       this.#unanswered += Math.max(frame.size, MIN_CHARGE);
-      this.#probeAt = now + Math.max(PROBE_MS, repeatMs);
+      this.#probeAt = now + Math.max(++this.#frames < 12 ? 0 : PROBE_MS, repeatMs);
       if (repeats) this.#repeatAt = now + repeatMs;
     }
     return frame.bytes.subarray(0, frame.size);
@@ -221,7 +224,7 @@ export class Lane {
     const word = (/** @type {number} */ at) => (frame[at] << 8) | frame[at + 1];
     let at = FRAME_HEADER + frame[3];
     this.#out.confirm(word(1), frame.subarray(FRAME_HEADER, at));
-    this.#unanswered = 0;
+    this.#unanswered = this.#frames = 0;
     this.#owesAnswer ||= Boolean(frame[0] & WANTS_ANSWER);
     /** @type {Uint8Array[]} */
     const values = [];
