@@ -77,7 +77,10 @@ func New(secrets transport.TrafficSecrets, relay bool) *Channel {
 		association: association{initiates: relay},
 	}
 	for i := range c.lanes {
-		c.lanes[i] = lane{id: Lane(i), repeatEvery: repeatOverUDP}
+		c.lanes[i] = lane{id: Lane(i), repeatEvery: repeatOverUDP, maxFlight: clientFlight}
+		if relay {
+			c.lanes[i].maxFlight = relayFlight
+		}
 	}
 	// The relay has to ask even if it has nothing to say, or a browser's channel would never open.
 	c.lanes[Control].greeting = relay
@@ -120,7 +123,7 @@ func (c *Channel) Due(lane Lane) time.Duration {
 	case c.association.carries():
 		return c.lanes[lane].due()
 	case lane == Control && c.association.initiates:
-		return c.lanes[lane].timer() // which repeats the association's handshake
+		return c.lanes[lane].repeatAt // which repeats the association's handshake
 	}
 	return unit.Never
 }
@@ -140,7 +143,7 @@ func (c *Channel) Poll(now time.Duration, lane Lane, dst []byte) []byte {
 	packet := len(dst)
 	dst = c.association.begin(dst)
 	if l, data := &c.lanes[lane], len(dst); !c.association.carries() {
-		l.asked(now, 0)
+		l.repeated(now)
 	} else if l.due() <= now && data-packet <= maxBeforeData {
 		dst = c.association.endData(l.appendFrame(now, c.association.beginData(dst)), data)
 	}

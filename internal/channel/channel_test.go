@@ -114,7 +114,7 @@ func TestAnOutageDrawsOnlyProbesAndEndsAtOnce(t *testing.T) {
 	for _, datagram := range p.client.datagrams {
 		total += len(datagram)
 	}
-	if count := len(p.client.datagrams); count > 5+4*60 || total > 6000+4*60*64 {
+	if count := len(p.client.datagrams); count > 20+4*60 || total > 10_000+4*60*70 {
 		t.Errorf("%d datagrams and %d bytes went into the outage", count, total)
 	}
 	p.cut = false
@@ -126,19 +126,23 @@ func TestAnOutageDrawsOnlyProbesAndEndsAtOnce(t *testing.T) {
 func TestRepeatsTakeOneDatagramInEachInterval(t *testing.T) {
 	for overTCP, every := range map[bool]time.Duration{false: repeatOverUDP, true: repeatOverTCP} {
 		p := openPair(t)
-		p.client.SetOverTCP(overTCP)
-		check(t, p.client.Send(Messages, numbered(1, 3*maxFragment)))
-		count := 0
-		for until := p.now + 10*time.Second; p.now < until; p.now += ms {
-			// The relay is heard, but confirms nothing.
-			p.client.Receive(framed(p.relay.Channel, []byte{byte(Messages), 0, 0, 0}), ignore)
-			for _, datagram := range pollAll(t, p.client.Channel, p.now) {
-				count += len(datagram) / maxFragment
-			}
+		p.relay.SetOverTCP(overTCP)
+		check(t, p.relay.Send(Messages, numbered(1, 3*maxFragment)))
+		p.cut = true
+		if p.run(10*every + ms); len(p.relay.datagrams) != 3+10 {
+			t.Errorf("over TCP %v: %d datagrams", overTCP, len(p.relay.datagrams))
 		}
-		if want := 2 + int(10*time.Second/every); count != want {
-			t.Errorf("over TCP %v: %d full datagrams, want %d", overTCP, count, want)
-		}
+	}
+}
+
+func TestABurstThatTakesAWholeFlightCostsOneRoundTrip(t *testing.T) {
+	p := openPair(t)
+	check(t, p.relay.Send(Messages, numbered(1, 16<<10)))
+	p.cut = true
+	p.run(ms)
+	p.cut = false
+	if p.run(repeatOverUDP + 40*ms); len(p.client.got[Messages]) != 1 {
+		t.Error("the value has not arrived")
 	}
 }
 
@@ -174,7 +178,7 @@ func TestARefusedValueChangesNothing(t *testing.T) {
 
 func TestAPeerThatBreaksALimitEndsTheChannel(t *testing.T) {
 	fragment := func(flags byte, number, size int) []byte {
-		frame := be.AppendUint16(be.AppendUint16([]byte{0, 0, 0, 0, flags}, uint16(number)), uint16(size))
+		frame := be.AppendUint16(be.AppendUint16(bare(0, flags), uint16(number)), uint16(size))
 		return append(frame, make([]byte, size)...)
 	}
 	var endless, hoard [][]byte
@@ -183,9 +187,9 @@ func TestAPeerThatBreaksALimitEndsTheChannel(t *testing.T) {
 	}
 	for name, frames := range map[string][][]byte{
 		"a short frame":              {{0, 0}},
-		"a short bitmap":             {{0, 0, 0, 9}},
-		"a short fragment":           {fragment(0, 0, 10)[:12]},
-		"a receipt for nothing sent": {{0, 0, 1, 0}},
+		"a short bitmap":             {{0, 0, 0, 0, 0, 0, 0, 9}},
+		"a short fragment":           {fragment(0, 0, 10)[:16]},
+		"a receipt for nothing sent": {{0, 0, 0, 0, 0, 0, 1, 0}},
 		"a number past the window":   {fragment(0, windowFragments, 1)},
 		"an endless value":           endless,
 		"too much out of order":      hoard,
@@ -202,7 +206,7 @@ func TestAPeerThatBreaksALimitEndsTheChannel(t *testing.T) {
 
 func TestAFrameThatABrowserSplitIsJoined(t *testing.T) {
 	p := openPair(t)
-	frame := append([]byte{0, 0, 0, 0, 0, 0, 0, 0, 5}, "split"...)
+	frame := append(bare(0, 0, 0, 0, 0, 5), "split"...)
 	var got []string
 	send := func(tsn uint32, flags byte, part []byte) {
 		packet := appendChunk(make([]byte, commonHeaderSize), chunkData, part, tsn, 0, binaryMessage)

@@ -34,7 +34,7 @@ func feed(t *testing.T, to *Channel, input []byte, wrap func([]byte) []byte) {
 		now += 30 * ms
 		pollAll(t, to, now)
 		for _, l := range to.lanes {
-			if len(l.in.early) >= windowFragments || l.in.earlyBytes < 0 || l.out.sentBytes < 0 || l.out.backlog < 0 {
+			if len(l.in.early) >= windowFragments || l.in.earlyBytes < 0 || l.out.sentBytes < 0 || l.out.backlog < 0 || l.out.flight() < 0 {
 				t.Fatalf("the lane's counts are wrong: %+v", l)
 			}
 		}
@@ -55,7 +55,7 @@ func FuzzPackets(f *testing.F) {
 	relay, client := newEnds()
 	client.association.peerTag = ownTag
 	header := make([]byte, commonHeaderSize)
-	data := appendChunk(header, chunkData, []byte{wantsAnswer, 0, 0, 0}, 1, 0, binaryMessage)
+	data := appendChunk(header, chunkData, bare(wantsAnswer), 1, 0, binaryMessage)
 	data[commonHeaderSize+1] = firstPart | lastPart
 	f.Add(bytes.Join([][]byte{client.association.begin(nil), appendChunk(header, chunkHeartbeat, make([]byte, maxEcho)), data}, []byte("|")))
 	f.Add(bytes.Join([][]byte{relay.association.begin(nil), appendChunk(header, chunkCookieEcho, nil), data}, []byte("|")))
@@ -69,7 +69,7 @@ func FuzzPackets(f *testing.F) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add([]byte{wantsAnswer, 0, 1, 1, 5, continues, 0, 1, 0, 1, 'a', '|', 0, 0, 3, 0, withdrawn, 0, 0, 0, 0})
+	f.Add([]byte{wantsAnswer, 0, 6, 8, 0, 0, 1, 1, 5, continues, 0, 1, 0, 1, 'a', '|', 0, 0, 11, 9, 0, 0, 3, 0, withdrawn, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		relay, client := opened(t)
 		feed(t, relay, input, func(frame []byte) []byte { return framed(client, frame) })

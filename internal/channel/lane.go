@@ -9,7 +9,9 @@ import (
 // A frame is one message of the data channel. web/sdk/connections/lane.js is this file's twin.
 //
 //	head      1 byte   the lane, and whether an answer is wanted
-//	next      2 bytes  the first fragment that the frame's sender lacks
+//	offset    2 bytes  how many bytes of fragments its sender has sent, with repeats and with this frame's
+//	echo      2 bytes  the offset of the last frame that it got
+//	next      2 bytes  the first fragment that it lacks
 //	size      1 byte   of the bitmap
 //	bitmap             which fragments it has after that one, lowest bit first
 //	fragments          each with flags (1 byte), a number (2), a size (2) and its bytes
@@ -17,7 +19,7 @@ const (
 	laneBits    = 0x0f
 	wantsAnswer = 0x80
 
-	frameHeaderSize    = 4
+	frameHeaderSize    = 8
 	fragmentHeaderSize = 5
 	// maxFrame fits one of a browser's SCTP packets, and one of ours beside a browser's cookie.
 	maxFrame    = 1024
@@ -28,92 +30,84 @@ const (
 	// About as long as a burst of loss, and less than a round trip: a repeat does not wait to learn of the loss.
 	repeatOverUDP = 40 * time.Millisecond
 	repeatOverTCP = 500 * time.Millisecond
-
-	// Frames that are sent into an outage fill a browser's SCTP window, which then waits for seconds.
-	// So twelve small frames or five large ones go unanswered at most, and then only probes.
-	maxUnanswered = 4800
-	minCharge     = 400
+	// After so many repeats with no answer, only probes go into the outage.
+	maxUnanswered = 12
 	probeEvery    = 250 * time.Millisecond
+
+	// The bytes that may be on their way. A browser whose SCTP window of 12 kB is full of lost ones waits for seconds.
+	clientFlight = 7000
+	relayFlight  = 32_000
 )
 
-// lane decides when to send. Its queues decide what.
+// lane decides when to send. Its outbox decides what.
 type lane struct {
 	id          Lane
 	out         outbox
 	in          inbox
 	repeatEvery time.Duration
+	maxFlight   int
 	greeting    bool // it asks for an answer until it has had one
 	owesAnswer  bool
-	unanswered  int           // what was sent since the peer was last heard
-	repeatAt    time.Duration // one frame of repeats at most in each interval, however much is unconfirmed
-	probeAt     time.Duration
+	peersOffset uint16
+	unanswered  int           // repeats since the peer was last heard
+	repeatAt    time.Duration // one frame of repeats in each interval, however much is unconfirmed
 }
 
-func (l *lane) silenced() bool { return l.unanswered >= maxUnanswered }
+func (l *lane) waits() bool { return len(l.out.queue) > 0 || l.greeting }
+
+// hasRoom reports whether fragments may leave. Otherwise a repeat is only a probe.
+func (l *lane) hasRoom() bool { return l.unanswered < maxUnanswered && l.out.flight() < l.maxFlight }
 
 func (l *lane) due() time.Duration {
 	switch {
-	case l.owesAnswer:
+	case l.owesAnswer, l.hasRoom() && l.out.hasUrgent():
 		return 0
-	case len(l.out.queue) == 0 && !l.greeting:
-		return unit.Never
-	case l.out.hasNew() && !l.silenced():
-		return 0
+	case l.waits():
+		return l.repeatAt
 	}
-	return l.timer()
-}
-
-// timer is when to ask again.
-func (l *lane) timer() time.Duration {
-	if l.silenced() {
-		return l.probeAt
-	}
-	return l.repeatAt
+	return unit.Never
 }
 
 // hurry has the next repeat go at once, after a step of the association's handshake.
 func (l *lane) hurry() { l.unanswered, l.repeatAt = 0, 0 }
 
+func (l *lane) repeated(now time.Duration) {
+	l.repeatAt = now + l.repeatEvery
+	if l.unanswered++; l.unanswered >= maxUnanswered {
+		l.repeatAt = now + max(l.repeatEvery, probeEvery)
+	}
+}
+
 func (l *lane) appendFrame(now time.Duration, dst []byte) []byte {
-	start := len(dst)
-	dst = l.in.appendReceipt(append(dst, byte(l.id)))
-	l.owesAnswer = false
-	bare, repeats := len(dst), l.out.sent == 0 || l.repeatAt <= now
-	if l.silenced() {
-		if l.probeAt <= now {
-			dst[start] |= wantsAnswer
-			l.asked(now, 0)
-		}
-		return dst
+	start, offset := len(dst), l.out.offset
+	dst = l.in.appendReceipt(be.AppendUint16(append(dst, byte(l.id), 0, 0), l.peersOffset))
+	repeats := l.waits() && (l.repeatAt <= now || l.hasRoom() && l.out.sent == 0 && l.out.hasNew())
+	if l.hasRoom() {
+		dst = l.out.appendFragments(dst, start+maxFrame, repeats)
 	}
 	if repeats {
-		dst = l.out.appendRepeats(dst, start+maxFrame)
+		l.repeated(now)
 	}
-	if dst = l.out.appendNew(dst, start+maxFrame); len(dst) > bare || l.greeting {
+	if repeats || l.out.offset > offset {
 		dst[start] |= wantsAnswer
-		repeatAt := l.repeatAt
-		if l.asked(now, len(dst)-start); !repeats {
-			l.repeatAt = repeatAt
-		}
 	}
+	be.PutUint16(dst[start+1:], uint16(l.out.offset))
+	l.owesAnswer = false
 	return dst
 }
 
-// asked notes that something has left which needs an answer.
-func (l *lane) asked(now time.Duration, size int) {
-	l.unanswered = min(maxUnanswered, l.unanswered+max(size, minCharge))
-	l.repeatAt, l.probeAt = now+l.repeatEvery, now+max(probeEvery, l.repeatEvery)
-}
-
 func (l *lane) receive(frame []byte, deliver func(Lane, []byte)) error {
-	if len(frame) < frameHeaderSize || len(frame) < frameHeaderSize+int(frame[3]) {
+	if len(frame) < frameHeaderSize || len(frame) < frameHeaderSize+int(frame[7]) {
 		return ErrViolation
 	}
-	fragments := frame[frameHeaderSize+int(frame[3]):]
-	if err := l.out.confirm(be.Uint16(frame[1:]), frame[frameHeaderSize:len(frame)-len(fragments)]); err != nil {
+	fragments := frame[frameHeaderSize+int(frame[7]):]
+	if err := l.out.confirm(be.Uint16(frame[3:]), be.Uint16(frame[5:]), frame[frameHeaderSize:len(frame)-len(fragments)]); err != nil {
 		return err
 	}
-	l.unanswered, l.greeting = 0, false
+	if l.unanswered >= maxUnanswered {
+		l.repeatAt = 0
+	}
+	l.peersOffset, l.unanswered, l.greeting = be.Uint16(frame[1:]), 0, false
 	l.owesAnswer = l.owesAnswer || frame[0]&wantsAnswer != 0
 	for len(fragments) > 0 {
 		if len(fragments) < fragmentHeaderSize {

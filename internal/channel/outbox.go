@@ -28,6 +28,7 @@ type fragment struct {
 	piece
 	key       string
 	size      int // as it was queued, since the peer may hold that copy
+	offset    int // the outbox's, when it last left
 	begins    bool
 	confirmed bool
 }
@@ -40,6 +41,8 @@ type outbox struct {
 	turn      int        // the next to repeat
 	sentBytes int
 	backlog   int
+	offset    int // all bytes that have left
+	echoed    int // the highest offset that the peer has seen
 }
 
 func (o *outbox) add(key string, value []byte) error {
@@ -91,49 +94,59 @@ func (o *outbox) hasNew() bool {
 	return o.sent < min(len(o.queue), windowFragments) && o.sentBytes+o.queue[o.sent].size <= windowBytes
 }
 
-// appendNew appends fragments that have never left, until dst would pass the limit.
-func (o *outbox) appendNew(dst []byte, limit int) []byte {
-	for o.hasNew() && o.fits(dst, o.sent, limit) {
-		dst = o.appendFragment(dst, o.sent)
-		o.sentBytes += o.queue[o.sent].size
-		o.sent++
-	}
-	return dst
+// flight is the bytes that have been neither seen by the peer nor overtaken.
+func (o *outbox) flight() int { return o.offset - o.echoed }
+
+// isLost reports whether the peer has seen a later frame, and still lacks a fragment that has left.
+func (o *outbox) isLost(f fragment) bool { return !f.confirmed && f.offset <= o.echoed }
+
+func (o *outbox) hasUrgent() bool {
+	return o.hasNew() || slices.ContainsFunc(o.queue[:o.sent], o.isLost)
 }
 
-// appendRepeats appends unconfirmed fragments in turn, so that the last need not wait for the first's receipt.
-func (o *outbox) appendRepeats(dst []byte, limit int) []byte {
-	for range o.sent {
-		o.turn %= o.sent
-		if !o.queue[o.turn].confirmed {
-			if !o.fits(dst, o.turn, limit) {
-				break
-			}
-			dst = o.appendFragment(dst, o.turn)
+// appendFragments appends the lost ones, then the new, and then any repeats, until dst would pass the limit.
+func (o *outbox) appendFragments(dst []byte, limit int, repeats bool) []byte {
+	before := o.offset
+	put := func(i int) bool {
+		f := &o.queue[i]
+		size := fragmentHeaderSize + len(f.data)
+		if len(dst)+size > limit {
+			return false
 		}
-		o.turn++
+		dst = be.AppendUint16(be.AppendUint16(append(dst, f.flags), o.first+uint16(i)), uint16(len(f.data)))
+		dst, o.offset = append(dst, f.data...), o.offset+size
+		f.offset = o.offset
+		return true
+	}
+	for i, f := range o.queue[:o.sent] {
+		if o.isLost(f) && !put(i) {
+			return dst
+		}
+	}
+	for ; o.hasNew() && put(o.sent); o.sent++ {
+		o.sentBytes += o.queue[o.sent].size
+	}
+	// Repeats take turns, so that the last need not wait for the first's receipt.
+	for i := 0; repeats && i < o.sent; i, o.turn = i+1, o.turn+1 {
+		o.turn %= o.sent
+		if f := &o.queue[o.turn]; !f.confirmed && f.offset <= before && !put(o.turn) {
+			break
+		}
 	}
 	return dst
 }
 
-func (o *outbox) fits(dst []byte, i, limit int) bool {
-	return len(dst)+fragmentHeaderSize+len(o.queue[i].data) <= limit
-}
-
-func (o *outbox) appendFragment(dst []byte, i int) []byte {
-	f := &o.queue[i]
-	dst = be.AppendUint16(be.AppendUint16(append(dst, f.flags), o.first+uint16(i)), uint16(len(f.data)))
-	return append(dst, f.data...)
-}
-
-// confirm takes a receipt: the peer has all before next, and those of the bitmap.
-func (o *outbox) confirm(next uint16, bitmap []byte) error {
+// confirm takes a receipt: the peer has seen the frame at echo, and has all fragments before next and those of the bitmap.
+func (o *outbox) confirm(echo, next uint16, bitmap []byte) error {
 	done := int(int16(next - o.first))
 	if done < 0 {
 		return nil // a later receipt has overtaken it
 	}
 	if done > o.sent {
 		return ErrViolation
+	}
+	if ahead := int(echo - uint16(o.echoed)); ahead <= o.flight() {
+		o.echoed += ahead
 	}
 	for _, f := range o.queue[:done] {
 		o.sentBytes -= f.size

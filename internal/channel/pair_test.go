@@ -128,6 +128,9 @@ func check(t testing.TB, err error) {
 
 func ignore(Lane, []byte) {}
 
+// bare is a frame with an empty receipt, and then any bytes.
+func bare(head byte, more ...byte) []byte { return append([]byte{head, 0, 0, 0, 0, 0, 0, 0}, more...) }
+
 // sealed is any content, as an authentic record from this end.
 func sealed(from *Channel, content []byte) []byte {
 	return from.sealer.seal(append(beginRecord(nil), content...), 0)

@@ -38,7 +38,7 @@ func TestRecordNumbersWrapAndSurviveLoss(t *testing.T) {
 
 func TestReplaysAreDropped(t *testing.T) {
 	p := openPair(t)
-	record := func() []byte { return framed(p.client.Channel, []byte{wantsAnswer, 0, 0, 0}) }
+	record := func() []byte { return framed(p.client.Channel, bare(wantsAnswer)) }
 	tooOld, late := record(), record()
 	for range replayWindow - 2 {
 		record()

@@ -4,15 +4,15 @@
 export const LANE_BITS = 0x0f;
 const WANTS_ANSWER = 0x80;
 const [CONTINUES, WITHDRAWN] = [1, 2];
-const [FRAME_HEADER, FRAGMENT_HEADER, MAX_FRAME] = [4, 5, 1024];
+const [FRAME_HEADER, FRAGMENT_HEADER, MAX_FRAME] = [8, 5, 1024];
 const [WINDOW_FRAGMENTS, WINDOW_BYTES] = [256, 64 << 10];
 const MAX_FRAGMENT = MAX_FRAME - FRAME_HEADER - WINDOW_FRAGMENTS / 8 - FRAGMENT_HEADER;
 const [MAX_VALUE, MAX_BACKLOG, FRAGMENT_COST] = [64 << 10, 256 << 10, 64];
-const [MAX_UNANSWERED, MIN_CHARGE] = [4800, 400];
+const [MAX_UNANSWERED, MAX_FLIGHT] = [12, 7000];
 const [REPEAT_OVER_UDP_MS, REPEAT_OVER_TCP_MS, PROBE_MS] = [40, 500, 250];
 
 /** @typedef {{flags: number, data: Uint8Array}} Piece */
-/** @typedef {Piece & {key: string, size: number, begins: boolean, confirmed: boolean}} Fragment */
+/** @typedef {Piece & {key: string, size: number, offset: number, begins: boolean, confirmed: boolean}} Fragment */
 
 /** How far one 16-bit number is ahead of another. */
 const ahead = (/** @type {number} */ number, /** @type {number} */ of) => ((number - of) << 16) >> 16;
@@ -46,6 +46,9 @@ class Outbox {
   /** @type {Fragment[]} from the first that is unconfirmed */
   queue = [];
   sent = 0;
+  /** All bytes that have left. */
+  offset = 0;
+  #echoed = 0;
   #first = 0;
   #turn = 0;
   #sentBytes = 0;
@@ -64,7 +67,7 @@ class Outbox {
     this.#backlog += cost;
     for (let i = 0; i < count; i++) {
       const data = value.slice(i * MAX_FRAGMENT, (i + 1) * MAX_FRAGMENT);
-      this.queue.push({ key, data, flags: i < count - 1 ? CONTINUES : 0, size: data.length, begins: i === 0, confirmed: false });
+      this.queue.push({ key, data, flags: i < count - 1 ? CONTINUES : 0, size: data.length, offset: 0, begins: i === 0, confirmed: false });
     }
   }
 
@@ -86,27 +89,50 @@ class Outbox {
     return this.sent < Math.min(this.queue.length, WINDOW_FRAGMENTS) && this.#sentBytes + this.queue[this.sent].size <= WINDOW_BYTES;
   }
 
-  /** @param {Frame} frame */
-  appendNew(frame) {
-    while (this.hasNew && frame.appendFragment(this.#first + this.sent, this.queue[this.sent])) this.#sentBytes += this.queue[this.sent++].size;
+  get flight() {
+    return this.offset - this.#echoed;
   }
 
-  /** @param {Frame} frame */
-  appendRepeats(frame) {
-    for (let i = 0; i < this.sent; i++, this.#turn++) {
+  /** @param {Fragment} fragment */
+  #isLost = ({ confirmed, offset }) => !confirmed && offset <= this.#echoed;
+
+  get hasUrgent() {
+    return this.hasNew || this.queue.slice(0, this.sent).some(this.#isLost);
+  }
+
+  /**
+   * Appends the lost fragments, then the new, and then any repeats.
+   * @param {Frame} frame
+   * @param {boolean} repeats
+   */
+  appendFragments(frame, repeats) {
+    const before = this.offset;
+    const put = (/** @type {number} */ i) => {
+      const fits = frame.appendFragment(this.#first + i, this.queue[i]);
+      if (fits) this.queue[i].offset = this.offset += FRAGMENT_HEADER + this.queue[i].data.length;
+      return fits;
+    };
+    for (let i = 0; i < this.sent; i++) {
+      if (this.#isLost(this.queue[i]) && !put(i)) return;
+    }
+    while (this.hasNew && put(this.sent)) this.#sentBytes += this.queue[this.sent++].size;
+    for (let i = 0; repeats && i < this.sent; i++, this.#turn++) {
       this.#turn %= this.sent;
-      const fragment = this.queue[this.#turn];
-      if (!fragment.confirmed && !frame.appendFragment(this.#first + this.#turn, fragment)) return;
+      const { confirmed, offset } = this.queue[this.#turn];
+      if (!confirmed && offset <= before && !put(this.#turn)) return;
     }
   }
 
   /**
+   * @param {number} echo
    * @param {number} next
    * @param {Uint8Array} bitmap
    */
-  confirm(next, bitmap) {
+  confirm(echo, next, bitmap) {
     const done = ahead(next, this.#first);
     if (done < 0) return; // a later receipt has overtaken it
+    const seen = (echo - this.#echoed) & 0xffff;
+    if (seen <= this.flight) this.#echoed += seen;
     for (const { size } of this.queue.splice(0, done)) {
       this.#sentBytes -= size;
       this.#backlog -= size + FRAGMENT_COST;
@@ -163,10 +189,8 @@ export class Lane {
   #in = new Inbox();
   #owesAnswer = false;
   #unanswered = 0;
-  #frames = 0;
-  #sendAt = 0;
   #repeatAt = 0;
-  #probeAt = 0;
+  #peersOffset = 0;
 
   /** @param {number} id */
   constructor(id) {
@@ -182,12 +206,15 @@ export class Lane {
     this.#out.add(key, value);
   }
 
+  /** Whether fragments may leave. Otherwise a repeat is only a probe. */
+  get #hasRoom() {
+    return this.#unanswered < MAX_UNANSWERED && this.#out.flight < MAX_FLIGHT;
+  }
+
   /** When `poll` next has a frame. It may be Infinity. */
   get due() {
-    if (this.#owesAnswer) return 0;
-    if (!this.#out.queue.length) return Infinity;
-    if (this.#unanswered >= MAX_UNANSWERED) return this.#probeAt;
-    return Math.max(this.#sendAt, this.#out.hasNew ? 0 : this.#repeatAt);
+    if (this.#owesAnswer || (this.#hasRoom && this.#out.hasUrgent)) return 0;
+    return this.#out.queue.length ? this.#repeatAt : Infinity;
   }
 
   /**
@@ -196,23 +223,15 @@ export class Lane {
    */
   poll(now) {
     if (this.due > now) return undefined;
-    const frame = new Frame();
-    frame.append([this.#id]);
+    const [frame, out, offset] = [new Frame(), this.#out, this.#out.offset];
+    frame.append([this.#id, 0, 0, this.#peersOffset >> 8, this.#peersOffset]);
     this.#in.appendReceipt(frame);
+    const repeats = out.queue.length > 0 && (this.#repeatAt <= now || (this.#hasRoom && !out.sent));
+    if (this.#hasRoom) out.appendFragments(frame, repeats);
+    if (repeats) this.#repeatAt = now + Math.max(this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS, ++this.#unanswered < MAX_UNANSWERED ? 0 : PROBE_MS);
+    if (repeats || out.offset > offset) frame.bytes[0] |= WANTS_ANSWER;
+    frame.bytes.set([out.offset >> 8, out.offset], 1);
     this.#owesAnswer = false;
-    const [bare, silenced, repeats] = [frame.size, this.#unanswered >= MAX_UNANSWERED, !this.#out.sent || this.#repeatAt <= now];
-    if (!silenced && this.#sendAt <= now) {
-      if (repeats) this.#out.appendRepeats(frame);
-      this.#out.appendNew(frame);
-    }
-    if (silenced ? this.#probeAt <= now : frame.size > bare) {
-      const repeatMs = this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS;
-      frame.bytes[0] |= WANTS_ANSWER;
-      this.#sendAt = now + frame.size / 50;
-      this.#unanswered += Math.max(frame.size, MIN_CHARGE);
-      this.#probeAt = now + Math.max(++this.#frames < 12 ? 0 : PROBE_MS, repeatMs);
-      if (repeats) this.#repeatAt = now + repeatMs;
-    }
     return frame.bytes.subarray(0, frame.size);
   }
 
@@ -222,9 +241,10 @@ export class Lane {
    */
   receive(frame) {
     const word = (/** @type {number} */ at) => (frame[at] << 8) | frame[at + 1];
-    let at = FRAME_HEADER + frame[3];
-    this.#out.confirm(word(1), frame.subarray(FRAME_HEADER, at));
-    this.#unanswered = this.#frames = 0;
+    let at = FRAME_HEADER + frame[7];
+    this.#out.confirm(word(3), word(5), frame.subarray(FRAME_HEADER, at));
+    if (this.#unanswered >= MAX_UNANSWERED) this.#repeatAt = 0;
+    [this.#peersOffset, this.#unanswered] = [word(1), 0];
     this.#owesAnswer ||= Boolean(frame[0] & WANTS_ANSWER);
     /** @type {Uint8Array[]} */
     const values = [];
