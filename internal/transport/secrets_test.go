@@ -53,7 +53,7 @@ func TestHandshakeStopsShortOfTheChannelsRecordNumbers(t *testing.T) {
 	records := 0
 	l := link{ctx: context.Background(), copies: 1, send: func(datagram []byte) { records += len(datagram) / len(record) }}
 	for range ReservedRecords {
-		if _, err := l.WriteTo(append(record[:len(record):len(record)], record...), nil); err != nil {
+		if _, err := l.WriteTo(bytes.Repeat(record, 2), nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 )
 
 // simulations run without the race detector: it makes them ten times as slow, and sim's own tests cover their threads.
-var simulations = []string{"internal/cluster/sim", "internal/lab/edgecases", "scenarios"}
+var simulations = []string{"internal/channel", "internal/cluster/sim", "internal/lab/edgecases", "scenarios"}
 
 // Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
 var goTest = []string{"go", "test", "-count=1", "-vet=off"}
