@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/member"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -38,7 +39,7 @@ type identity struct {
 	name string
 }
 
-func (s source) identity() *identity { return &identity{s, member.ParseLabel([]byte(s.label)).ID} }
+func (s source) identity() *identity { return &identity{s, disk.ParseLabel([]byte(s.label)).ID} }
 
 // Identity names the store that most endpoints first answered for, and is empty until they have.
 // Revisions mean nothing across stores, so no answer of another is ever returned.
@@ -199,7 +200,7 @@ func (s *Store) accept(said claim, floor, revision int64) {
 func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	request := &pb.TxnRequest{
 		Compare: []*pb.Compare{unwrittenSince(layout.Label, 0)},
-		Success: []*pb.RequestOp{putOp(layout.Label, member.NewLabel()), getOp(layout.Label)},
+		Success: []*pb.RequestOp{putOp(layout.Label, disk.NewLabel()), getOp(layout.Label)},
 		Failure: []*pb.RequestOp{getOp(layout.Label)},
 	}
 	var refusal error

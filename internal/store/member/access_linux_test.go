@@ -10,6 +10,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
+	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
 )
 
 // heedPermissions binds the test's thread by the modes of files, even as root. The thread ends with the test.
@@ -33,24 +36,24 @@ func TestADiskThatMayNotBeReadIsNamedAndNeverReplaced(t *testing.T) {
 	config := members[0].config
 	dir := dataDir(config.Dir)
 	heedPermissions(t)
-	for _, path := range []string{dir, datadir.ToWALDir(dir), firstLogIn(dir)} {
+	for _, path := range []string{dir, datadir.ToWALDir(dir), disktest.FirstLog(dir)} {
 		m := &server{log: slog.New(slog.DiscardHandler), config: config}
 		must(0, os.MkdirAll(m.stagingDir(), 0o700))
 		must(0, os.Chmod(path, 0))
 		own := must(m.status())
 		_, othersErr := decide("c", []string{"a", "b", "c"}, map[string]status{"a": own, "b": own, "c": {}})
-		_, _, salvageErr := readSalvageable(dir, t.TempDir())
+		_, salvageErr := disk.Salvage(t.TempDir(), dir, t.TempDir())
 		for name, err := range map[string]error{
 			"its start": m.prepareDisk(), "the others": othersErr, "a salvage": salvageErr, "a store of one": m.startAlone(),
 			"a copy from a quorum": m.startFrom(decision{donor: "other", live: true}, nil),
 		} {
-			if !errors.Is(err, errNoAccess) {
+			if !errors.Is(err, disk.ErrNoAccess) {
 				t.Errorf("%s, without access to %s: %v", name, filepath.Base(path), err)
 			}
 		}
 		must(0, os.Chmod(path, 0o700))
-		if disk, err := m.stopped(); err != nil || disk.isBlank() {
-			t.Fatalf("with access to %s again: %+v, %v", filepath.Base(path), disk, err)
+		if found, err := m.stopped(); err != nil || found.IsBlank() {
+			t.Fatalf("with access to %s again: %+v, %v", filepath.Base(path), found, err)
 		}
 	}
 }

@@ -7,20 +7,14 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/exec"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/collector"
 	"github.com/brightbay/brightrelay/internal/names"
+	"github.com/brightbay/brightrelay/internal/store/child"
 )
 
-// A child is this same program, started under the name of its role.
-const (
-	memberRole  = "brightrelay: store member"
-	checkerRole = "brightrelay: store checker"
-)
+const memberRole = "brightrelay: store member"
 
 const (
 	reportInterval = 100 * time.Millisecond
@@ -28,26 +22,7 @@ const (
 	socketFD = 3
 )
 
-// Choosing the role here lets any program that links a member be its child, tests included.
-func init() {
-	role := map[string]func(){memberRole: runMember, checkerRole: runChecker}[os.Args[0]]
-	if role == nil {
-		return
-	}
-	// A terminal or a service manager signals every process, but the parent needs its store while it drains.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM)
-	markAsChild()
-	role()
-	os.Exit(0)
-}
-
-func command(ctx context.Context, role string, args ...string) *exec.Cmd {
-	child := selfCommand(ctx, args...)
-	child.Args[0] = role
-	// etcd would send raft through a proxy that is meant for the web. Every other call between nodes goes directly.
-	child.Env = append(os.Environ(), "NO_PROXY=*")
-	return child
-}
+func init() { child.Register(memberRole, runMember) }
 
 // orders are what a member reads from its standard input. The names of suspects follow, and the end of that input stops it.
 type orders struct {

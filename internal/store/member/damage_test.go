@@ -21,6 +21,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/store/disk"
+	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
@@ -124,7 +126,7 @@ func TestARunningMemberFindsDamageThatNoCallReads(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*testing.T, *server){
 		"a record":           spoilRecord,
-		"its log":            func(_ *testing.T, m *server) { flipLast(firstLogIn(dataDir(m.config.Dir)), "peerURLs") },
+		"its log":            func(_ *testing.T, m *server) { flipLast(disktest.FirstLog(dataDir(m.config.Dir)), "peerURLs") },
 		"a member's address": func(_ *testing.T, m *server) { spoilDatabase(m, "https://127") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,12 +150,12 @@ func TestALogThatLacksAppliedEntriesIsDamagedOnlyIfNoWriteIsUnderWay(t *testing.
 	etcd := m.etcd.Load()
 	check := func() error {
 		private[atomic.Uint64](etcd.EtcdServer, "appliedIndex").Store(1 << 30)
-		_, err := m.readRunningLog(etcd, anyIndex)
+		_, err := m.readRunningLog(etcd, disk.AnyIndex)
 		return err
 	}
-	eventually(t, "the finding", func() bool { err := check(); return err != nil && !errors.Is(err, errNotChecked) })
+	eventually(t, "the finding", func() bool { err := check(); return err != nil && !errors.Is(err, disk.ErrNotChecked) })
 	halt(m) // raft's loop stands still, as in a write that hangs
-	if err := check(); !errors.Is(err, errNotChecked) || m.isUnfitDonor(etcd) {
+	if err := check(); !errors.Is(err, disk.ErrNotChecked) || m.isUnfitDonor(etcd) {
 		t.Errorf("it took the disk for damaged: %v", err)
 	}
 }
@@ -179,7 +181,7 @@ func TestALeadersDamagedDatabaseIsNotTaken(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer answer.Body.Close()
-		_, err = os.Stat(snapshotFile(dataDir(receiver.config.Dir), index))
+		_, err = os.Stat(disk.SnapshotFile(dataDir(receiver.config.Dir), index))
 		return answer.StatusCode == http.StatusNoContent || err == nil
 	}
 	if !send(1000) {

@@ -14,12 +14,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	bolt "go.etcd.io/bbolt"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
@@ -84,8 +88,8 @@ func wantFoundOrHarmless(t *testing.T, casesAt func(page int) []damage) {
 	size := os.Getpagesize()
 	sound = sound[:len(bytes.TrimRight(sound, "\x00"))/size*size+size]
 	read := func(file []byte) error {
-		_, err := readDatabase(must(path, os.WriteFile(path, file, 0o600)))
-		if errors.Is(err, errNotChecked) {
+		_, err := disk.ReadDatabase(must(path, os.WriteFile(path, file, 0o600)))
+		if errors.Is(err, disk.ErrNotChecked) {
 			t.Fatal(err)
 		}
 		return err
@@ -151,7 +155,7 @@ func TestAGarbledNameOfTheTermIsFound(t *testing.T) {
 	t.Parallel()
 	file := bytes.ReplaceAll(usedDatabase(t.Context(), t.TempDir()), []byte("term\x00"), []byte("ward\x00"))
 	path := filepath.Join(t.TempDir(), "db")
-	if _, err := readDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "no term") {
+	if _, err := disk.ReadDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "no term") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -165,9 +169,46 @@ func TestABucketThatLeadsToItselfIsFound(t *testing.T) {
 		clear(rest[16:48]) // its page's header and first element
 	}
 	path := filepath.Join(t.TempDir(), "db")
-	if _, err := readDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "cannot be read") {
+	if _, err := disk.ReadDatabase(must(path, os.WriteFile(path, file, 0o600))); !strings.Contains(fmt.Sprint(err), "cannot be read") {
 		t.Errorf("got %v", err)
 	} else {
 		t.Log(err)
+	}
+}
+
+func TestDamageThatNoChecksumCoversIsFound(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	etcd := startBare(dir, new(guard).stand)
+	for _, keys := range disktest.Lessons {
+		write(t.Context(), etcd, keys...)
+	}
+	must(etcd.Compact(t.Context(), &pb.CompactionRequest{Revision: 2, Physical: true}))
+	etcd.Stop()
+	sound := datadir.ToBackendFileName(dataDir(dir))
+	must(disk.ReadDatabase(sound))
+	const metaCount = -5*16 - 6 // from the first of its bucket's five keys
+	for name, c := range map[string]struct {
+		text   string
+		offset int
+		bits   []int
+	}{
+		"a deletion's key":        {"t\x0a\x14" + layout.Rooms + "l1", 22, []int{0}},
+		"the sweep's key":         {layout.Sweep, len(layout.Sweep) - 1, []int{0}},
+		"the compaction's number": {"scheduledCompactRev", len("scheduledCompactRev") + 6, []int{0}},
+		"a member's ID":           {`"voters":[`, len(`"voters":[`) + 3, []int{0}},
+		"the last entry's number": {"consistent_index", len("consistent_index") + 7, []int{0}},
+		"etcd's own count":        {"confState", metaCount, []int{0, 2}},
+	} {
+		path := filepath.Join(t.TempDir(), "db")
+		must(0, os.WriteFile(path, must(os.ReadFile(sound)), 0o600))
+		for _, bit := range c.bits {
+			flipAt(path, placesOf(path, c.text), c.offset, bit)
+		}
+		if _, err := disk.ReadDatabase(path); err == nil || errors.Is(err, disk.ErrNotChecked) {
+			t.Errorf("damage to %s: %v", name, err)
+		} else {
+			t.Log(name, err)
+		}
 	}
 }

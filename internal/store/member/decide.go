@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 // bootstrapTerm is the term of a cluster that has never had a leader.
@@ -55,7 +57,7 @@ func decideByDisks(self string, members []string, answers map[string]status) (de
 	}
 	d, err := compareDisks(self, members, answers, quorumOf(len(members)))
 	if i := slices.IndexFunc(members, func(name string) bool { return answers[name].NoAccess }); err != nil && i >= 0 {
-		err = fmt.Errorf("waiting for %s: %w", members[i], errNoAccess)
+		err = fmt.Errorf("waiting for %s: %w", members[i], disk.ErrNoAccess)
 	}
 	return d, err
 }
@@ -63,7 +65,7 @@ func decideByDisks(self string, members []string, answers map[string]status) (de
 // found has one member found the store and the others copy it, so that all have the same identity.
 // That is the first whose disk takes writes. As that can change, each yields to one that has said that it will.
 func found(self string, members []string, answers map[string]status) (decision, error) {
-	if begun := slices.IndexFunc(members, func(name string) bool { return !answers[name].isBlank() }); begun >= 0 {
+	if begun := slices.IndexFunc(members, func(name string) bool { return !answers[name].IsBlank() }); begun >= 0 {
 		return decision{donor: members[begun], term: bootstrapTerm}, nil
 	}
 	founder := slices.IndexFunc(members, func(name string) bool { return name != self && answers[name].Founding })
@@ -81,27 +83,27 @@ func compareDisks(self string, members []string, answers map[string]status, quor
 	var d decision
 	var blank, fitting int
 	for _, s := range answers {
-		if !s.isBlank() && !s.Misfit {
+		if !s.IsBlank() && !s.Misfit {
 			fitting++
 		}
 	}
 	for _, name := range members {
-		disk := answers[name].diskState
-		if disk.isBlank() {
+		found := answers[name].State
+		if found.IsBlank() {
 			blank++
 			continue
 		}
-		if disk.Misfit && fitting >= quorum { // its list of members is damaged, or of another store
+		if found.Misfit && fitting >= quorum { // its list of members is damaged, or of another store
 			continue
 		}
 		var covered int
 		var term uint64
 		for _, other := range answers {
-			if !other.isBlank() && other.Store.mayPrecede(disk.Store) && other.Last.compare(disk.Last) <= 0 {
+			if !other.IsBlank() && other.Store.MayPrecede(found.Store) && other.Last.Compare(found.Last) <= 0 {
 				covered, term = covered+1, max(term, other.Term)
 			}
 		}
-		if order := disk.Last.compare(answers[d.donor].Last); covered >= quorum && (order > 0 || order == 0 && name == self) {
+		if order := found.Last.Compare(answers[d.donor].Last); covered >= quorum && (order > 0 || order == 0 && name == self) {
 			d = decision{donor: name, term: term + 1}
 		}
 	}
@@ -110,7 +112,7 @@ func compareDisks(self string, members []string, answers map[string]status, quor
 			"restore from a backup, or from a surviving disk", blank, len(members), quorum)
 	}
 	for _, name := range members {
-		if answers[name].Store.isLaterThan(answers[d.donor].Store) {
+		if answers[name].Store.IsLaterThan(answers[d.donor].Store) {
 			return decision{}, fmt.Errorf("most disks are of an earlier store than the disk of %[1]s: restore from that disk, "+
 				"or empty it to go on with the earlier store", name)
 		}
@@ -125,13 +127,13 @@ func compareDisks(self string, members []string, answers map[string]status, quor
 // isBorneOut keeps the disk of another store from winning where no disk has a label. It must share a mark with enough
 // others, or they must hold what it has committed. If neither, it is as likely a stranger as that another disk is old.
 func isBorneOut(donor string, answers map[string]status, quorum int) bool {
-	disk := answers[donor]
-	if disk.Store.Label.ID != "" {
+	found := answers[donor]
+	if found.Store.Label.ID != "" {
 		return true
 	}
 	witnesses := 0
 	for _, other := range answers {
-		if !other.isBlank() && (other.Unused || other.Store.sharesMark(disk.Store) || other.Last.compare(disk.Committed) >= 0) {
+		if !other.IsBlank() && (other.Unused || other.Store.SharesMark(found.Store) || other.Last.Compare(found.Committed) >= 0) {
 			witnesses++
 		}
 	}

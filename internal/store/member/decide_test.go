@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 func TestAnAbsentMemberIsNamedBeforeAnyAdviceToRestore(t *testing.T) {
-	sound := status{diskState: diskState{Store: identity{Cluster: 1, Label: Label{ID: "store"}}, Last: position{2, 9}, Term: 2}}
+	sound := status{State: disk.State{Store: disk.Identity{Cluster: 1, Label: disk.Label{ID: "store"}}, Last: disk.Position{Term: 2, Index: 9}, Term: 2}}
 	members, answers := []string{"a", "b", "c", "d", "e"}, map[string]status{"a": sound, "b": sound, "c": {}, "d": {}}
 	if _, err := decide("a", members, answers); !strings.HasPrefix(fmt.Sprint(err), "waiting for [e]") || strings.Contains(err.Error(), "restore") {
 		t.Errorf("got %v", err)
@@ -30,8 +32,8 @@ func TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites(t *testing.T) {
 		"the first is mended meanwhile": {map[string]status{"a": {}, "b": founding, "c": {}}, ""},
 		"two have said that they will":  {map[string]status{"a": founding, "b": founding, "c": {}}, ""},
 		"the first is absent":           {map[string]status{"b": {}, "c": {}}, ""},
-		"it holds a store":              {map[string]status{"a": {Unwritable: true, diskState: diskState{Last: position{2, 9}, Term: 2}}, "b": {}, "c": {}}, ""},
-		"it cannot be read":             {map[string]status{"a": {Unwritable: true, diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, ""},
+		"it holds a store":              {map[string]status{"a": {Unwritable: true, State: disk.State{Last: disk.Position{Term: 2, Index: 9}, Term: 2}}, "b": {}, "c": {}}, ""},
+		"it cannot be read":             {map[string]status{"a": {Unwritable: true, State: disk.State{Damaged: true}}, "b": {}, "c": {}}, ""},
 	} {
 		var founders string
 		for self, own := range c.answers {
@@ -46,11 +48,11 @@ func TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites(t *testing.T) {
 }
 
 func TestAQuorumThatElectsNobodyIsPassedOverOnlyIfEveryMemberAnswers(t *testing.T) {
-	running := func(last position, term uint64) status {
-		return status{Running: true, diskState: diskState{Store: current, Last: last, Term: term}}
+	running := func(last disk.Position, term uint64) status {
+		return status{Running: true, State: disk.State{Store: current, Last: last, Term: term}}
 	}
-	behind, members := running(position{2, 9}, 4), []string{"a", "b", "c", "d", "e"}
-	answers := map[string]status{"a": {}, "b": behind, "c": running(position{3, 10}, 3), "d": behind}
+	behind, members := running(disk.Position{Term: 2, Index: 9}, 4), []string{"a", "b", "c", "d", "e"}
+	answers := map[string]status{"a": {}, "b": behind, "c": running(disk.Position{Term: 3, Index: 10}, 3), "d": behind}
 	if d, err := decideByDisks("a", members, answers); err == nil {
 		t.Errorf("the absent member may lead, and it chose %+v", d)
 	}

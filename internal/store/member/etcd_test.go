@@ -3,6 +3,8 @@ package member
 import (
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
@@ -15,7 +17,7 @@ func TestAFewLargeWritesCutTheLogShort(t *testing.T) {
 		must(etcd.Put(t.Context(), &pb.PutRequest{Key: []byte("large"), Value: make([]byte, size)}))
 	}
 	etcd.Stop()
-	if log := must(readLog(dataDir(dir), anyIndex)); len(log.entries) > 5 {
-		t.Errorf("a start would copy %d of them", len(log.entries))
+	if log := must(disk.ReadLog(dataDir(dir), disk.AnyIndex)); len(log.Entries) > 5 {
+		t.Errorf("a start would copy %d of them", len(log.Entries))
 	}
 }

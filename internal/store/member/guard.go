@@ -11,11 +11,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
@@ -63,11 +65,11 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 	}
 	var mended [][]byte
 	for i, revision := range revisions {
-		kv, err := parseRecord(revision, records[i])
+		kv, err := disk.ParseRecord(revision, records[i])
 		if err == nil && end == nil && hasTwin(from, revision) {
 			err = errDamaged
 		}
-		if err == nil && isSound(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
+		if err == nil && disk.IsIntact(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
 			if string(kv.Key) == layout.Label && g.label.Load() == nil {
 				g.label.Store(&storedRecord{bytes.Clone(revision), bytes.Clone(records[i])})
 			}
@@ -79,7 +81,7 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 		if label := g.label.Load(); label != nil && bytes.Equal(label.revision, revision) {
 			mended[i] = label.record
 		} else if err != nil {
-			mended[i] = standIn(revision, records[i])
+			mended[i] = disk.StandIn(revision, records[i])
 		}
 	}
 	if mended == nil {
@@ -120,13 +122,6 @@ func (g *guard) isAsFirstSeen(revision, record []byte) bool {
 	sum := crc32.ChecksumIEEE(record)
 	first, _ := g.deletions.LoadOrStore(string(revision), sum)
 	return first == sum
-}
-
-// standIn takes the place of a garbled record. It has the true revision, and fails its checksum.
-func standIn(revision, garbled []byte) []byte {
-	number := mvcc.BytesToRev(revision).Main // if that is garbled too, the member crashes, and checks its disk
-	record, _ := proto.Marshal(&mvccpb.KeyValue{Key: keyLike.Find(garbled), Value: []byte("damaged"), CreateRevision: number, ModRevision: number, Version: 1})
-	return record
 }
 
 type guardedKV struct {
@@ -206,4 +201,13 @@ func (tx guardedBatch) isInForce(revision []byte) bool {
 	}
 	latest, _, _, err := tx.guard.index().Get(kv.Key, math.MaxInt64)
 	return err == nil && latest.Main == kv.ModRevision
+}
+
+// sealIndex applies to each later commit, in the database of a snapshot too.
+func sealIndex(etcd *etcdserver.EtcdServer) {
+	commits := etcd.Backend().BatchTx()
+	commits.LockOutsideApply()
+	defer commits.Unlock()
+	indexer := private[cindex.ConsistentIndexer](etcd, "beHooks", "indexer")
+	*indexer = disk.Sealing(*indexer)
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -137,7 +139,7 @@ func TestNoFlippedBitInARecordsPlaceGivesItForAnotherKey(t *testing.T) {
 			read := etcd.Backend().ConcurrentReadTx()
 			_, records := g.read(read, schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: int64(taken)}, mvcc.NewRevBytes()), nil, 0)
 			for _, record := range records {
-				if kv := must(parseRecord(place, record)); string(kv.Key) != keys[taken] && checksum.Holds(kv.Key, kv.Value) {
+				if kv := must(disk.ParseRecord(place, record)); string(kv.Key) != keys[taken] && checksum.Holds(kv.Key, kv.Value) {
 					t.Errorf("%s passes for %s", kv.Key, keys[taken])
 				}
 			}

@@ -29,19 +29,19 @@ type survivor struct {
 func newElectorate(t *testing.T) *electorate {
 	e := &electorate{voters: map[uint64]*survivor{}}
 	for _, id := range []uint64{2, 3} {
-		disk := raft.NewMemoryStorage()
+		storage := raft.NewMemoryStorage()
 		founding := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}}
-		if err := disk.ApplySnapshot(&raftpb.Snapshot{Metadata: founding}); err != nil {
+		if err := storage.ApplySnapshot(&raftpb.Snapshot{Metadata: founding}); err != nil {
 			t.Fatal(err)
 		}
 		node, err := raft.NewRawNode(&raft.Config{
-			ID: id, ElectionTick: 10, HeartbeatTick: 1, Storage: disk, MaxInflightMsgs: 1, MaxSizePerMsg: 1 << 10, PreVote: true, CheckQuorum: true,
+			ID: id, ElectionTick: 10, HeartbeatTick: 1, Storage: storage, MaxInflightMsgs: 1, MaxSizePerMsg: 1 << 10, PreVote: true, CheckQuorum: true,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		e.voters[id] = &survivor{e, node, disk}
+		e.voters[id] = &survivor{e, node, storage}
 		e.voters[id].receive(&raftpb.Message{Type: new(raftpb.MsgHeartbeat), From: new(uint64(1)), To: &id, Term: new(uint64(1))})
 	}
 	return e

@@ -5,20 +5,22 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 // Released programs gave two stores the same cluster ID if they had the same keys and members.
 func TestDisksOfReleasesAreToldApartWithoutALabel(t *testing.T) {
-	storeOn := func(release string) identity {
+	storeOn := func(release string) disk.Identity {
 		archive, dir := must(zip.OpenReader("../testdata/"+release+"/disk.zip")), t.TempDir()
 		defer archive.Close()
 		must(0, os.CopyFS(dir, archive))
-		disk := must(readStopped(dataDir(filepath.Join(dir, "store"))))
-		store := disk.log.storeOf(disk.db.Store)
+		found := must(disk.ReadStopped(dataDir(filepath.Join(dir, "store"))))
+		store := found.Log.StoreOf(found.DB.Store)
 		store.Cluster = 1
 		return store
 	}
-	if one, other := storeOn("38a3309"), storeOn("bcdecc3"); one.mayPrecede(other) || one != storeOn("38a3309") {
+	if one, other := storeOn("38a3309"), storeOn("bcdecc3"); one.MayPrecede(other) || one != storeOn("38a3309") {
 		t.Errorf("%+v and %+v", one, other)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,7 +52,7 @@ func (m *server) serveImage(w http.ResponseWriter, r *http.Request) {
 }
 
 type image struct {
-	log      *raftLog
+	log      *disk.Log
 	database interface {
 		io.WriterTo
 		io.Closer
@@ -64,12 +66,12 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 		if live {
 			return image{}, errors.New("this member is not running")
 		}
-		disk, err := readStopped(dir)
-		if m.inspection.checkAgainst(disk, err); err != nil {
+		found, err := disk.ReadStopped(dir)
+		if m.inspection.checkAgainst(found, err); err != nil {
 			return image{}, err
 		}
-		data, err := os.Open(disk.path)
-		return image{disk.log, data}, err
+		data, err := os.Open(found.Path)
+		return image{found.Log, data}, err
 	}
 	if live {
 		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
@@ -90,8 +92,8 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 
 func (i image) send(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, imageBuffer)
-	messages := []proto.Message{i.log.metadata, i.log.start, i.log.state, wrapperspb.Int64(int64(len(i.log.entries)))}
-	for _, entry := range i.log.entries {
+	messages := []proto.Message{i.log.Metadata, i.log.Start, i.log.HardState, wrapperspb.Int64(int64(len(i.log.Entries)))}
+	for _, entry := range i.log.Entries {
 		messages = append(messages, entry)
 	}
 	for _, message := range messages {
@@ -106,11 +108,11 @@ func (i image) send(w io.Writer) error {
 }
 
 // receiveImage returns an image's log, and copies its database to a writer.
-func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
+func receiveImage(r io.Reader, database io.Writer) (*disk.Log, error) {
 	buffered := bufio.NewReaderSize(r, imageBuffer)
-	log := &raftLog{metadata: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+	log := &disk.Log{Metadata: &pb.Metadata{}, Start: &walpb.Snapshot{}, HardState: &raftpb.HardState{}}
 	count := &wrapperspb.Int64Value{}
-	for _, message := range []proto.Message{log.metadata, log.start, log.state, count} {
+	for _, message := range []proto.Message{log.Metadata, log.Start, log.HardState, count} {
 		if err := protodelim.UnmarshalFrom(buffered, message); err != nil {
 			return nil, err
 		}
@@ -120,7 +122,7 @@ func receiveImage(r io.Reader, database io.Writer) (*raftLog, error) {
 		if err := protodelim.UnmarshalFrom(buffered, entry); err != nil {
 			return nil, err
 		}
-		log.entries = append(log.entries, entry)
+		log.Entries = append(log.Entries, entry)
 	}
 	_, err := buffered.WriteTo(database)
 	return log, err

@@ -1,11 +1,16 @@
 package member
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"sync"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 // inspection remembers what a stopped member found on its disk, since a check takes seconds and surveys come many times in one.
@@ -13,11 +18,11 @@ import (
 type inspection struct {
 	mu    sync.Mutex
 	files map[string]fs.FileInfo // as they were before the check, or nil
-	found diskState
+	found disk.State
 }
 
 // stopped returns the state of the disk as it is now. It is for the time until etcd starts.
-func (m *server) stopped() (diskState, error) {
+func (m *server) stopped() (disk.State, error) {
 	last := &m.inspection
 	last.mu.Lock()
 	defer last.mu.Unlock()
@@ -32,10 +37,10 @@ func (m *server) stopped() (diskState, error) {
 }
 
 // checkAgainst takes a later reading of the disk, which shows damage that has left the files' dates as they were.
-func (i *inspection) checkAgainst(disk stoppedDisk, err error) {
+func (i *inspection) checkAgainst(found disk.Stopped, err error) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if err != nil || disk.log.diskState().Last != i.found.Last {
+	if err != nil || found.Log.State().Last != i.found.Last {
 		i.files = nil
 	}
 }
@@ -61,4 +66,35 @@ func filesUnder(dir string) map[string]fs.FileInfo {
 
 func isUntouched(a, b fs.FileInfo) bool {
 	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+// inspectDisk counts a disk that cannot be read as one with nothing on it.
+func (m *server) inspectDisk() (disk.State, error) {
+	dir := currentDir(m.config.Dir)
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return disk.State{}, nil
+	}
+	denied := disk.CheckAccess(dir) != nil // first, since a chown may be under way
+	if _, err := os.Stat(datadir.ToWALDir(dir)); errors.Is(err, fs.ErrNotExist) {
+		db, err := disk.ReadDatabase(datadir.ToBackendFileName(dir)) // a first start makes that before the log, and may be cut short
+		if errors.Is(err, disk.ErrNotChecked) {
+			return disk.State{}, err
+		}
+		return disk.State{Damaged: db.Applied > 0 || denied, NoAccess: denied}, nil
+	}
+	found, err := disk.ReadStopped(dir)
+	switch {
+	case errors.Is(err, disk.ErrNotChecked):
+		return disk.State{}, err
+	case err != nil && denied:
+		return disk.State{Damaged: true, NoAccess: true}, nil
+	case err != nil:
+		m.log.Error("the store's disk is damaged", "dir", dir, "error", err)
+		return disk.State{Damaged: true}, nil
+	}
+	state := found.Log.State()
+	members := found.Log.Members(found.DB)
+	state.Store, state.Members, state.Misfit = found.Log.StoreOf(found.DB.Store), len(members), !m.areConfigured(members)
+	state.Unused = found.Log.Start.GetIndex() == 0 && state.Store.FirstCall == 0 && state.Store.Label.ID == ""
+	return state, nil
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
@@ -25,7 +27,7 @@ func (m *server) serveClock(w http.ResponseWriter, _ *http.Request) {
 func (m *server) dateLabel(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if txn, _ := request.(*pb.TxnRequest); len(txn.GetSuccess()) > 0 {
 		if put := txn.Success[0].GetRequestPut(); string(put.GetKey()) == layout.Label && m.etcd.Load().store().Label.ID == "" {
-			put.Value = checksum.Add(put.Key, labelAt(m.medianClock(ctx)))
+			put.Value = checksum.Add(put.Key, disk.LabelAt(m.medianClock(ctx)))
 		}
 	}
 	return handle(ctx, request)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -16,11 +18,11 @@ func TestOneWrongClockDoesNotDateAStore(t *testing.T) {
 	for _, wrongBy := range []time.Duration{time.Hour, -time.Hour} {
 		m := startThree(t)[0]
 		m.clock = func() time.Time { return time.Now().Add(wrongBy) }
-		put := &pb.PutRequest{Key: []byte(layout.Label), Value: labelAt(m.clock())}
+		put := &pb.PutRequest{Key: []byte(layout.Label), Value: disk.LabelAt(m.clock())}
 		request := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
 		eventually(t, "a label with the others' date", func() bool { // on a busy machine they may answer too late
 			must(m.dateLabel(t.Context(), request, nil, func(context.Context, any) (any, error) { return nil, nil }))
-			return time.Since(ParseLabel(put.Value).Given).Abs() < time.Minute && checksum.Holds(put.Key, put.Value)
+			return time.Since(disk.ParseLabel(put.Value).Given).Abs() < time.Minute && checksum.Holds(put.Key, put.Value)
 		})
 	}
 }

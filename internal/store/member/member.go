@@ -28,6 +28,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/brightbay/brightrelay/internal/logqueue"
+	"github.com/brightbay/brightrelay/internal/store/child"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -146,21 +147,21 @@ func (m *Member) keepRunning(ctx context.Context, o orders) error {
 func (m *Member) runChild(ctx context.Context, o orders) error {
 	runtime.LockOSThread() // the child dies with the thread that started it
 	defer runtime.UnlockOSThread()
-	child := command(ctx, memberRole)
-	if child.ExtraFiles = []*os.File{m.socket}; m.lock != nil {
-		child.ExtraFiles = append(child.ExtraFiles, m.lock.File) // so the directory stays locked until both have ended
+	cmd := child.Command(ctx, memberRole)
+	if cmd.ExtraFiles = []*os.File{m.socket}; m.lock != nil {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, m.lock.File) // so the directory stays locked until both have ended
 	}
-	child.Stderr = logqueue.Stderr() // for the trace of a crash
-	input, inputErr := child.StdinPipe()
-	output, outputErr := child.StdoutPipe()
-	child.Cancel, child.WaitDelay = func() error { return input.Close() }, stopWithin
+	cmd.Stderr = logqueue.Stderr() // for the trace of a crash
+	input, inputErr := cmd.StdinPipe()
+	output, outputErr := cmd.StdoutPipe()
+	cmd.Cancel, cmd.WaitDelay = func() error { return input.Close() }, stopWithin
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return err
 	}
-	if err := child.Start(); err != nil {
+	if err := cmd.Start(); err != nil {
 		return err
 	}
-	m.update(func(s *State) { s.PID = child.Process.Pid })
+	m.update(func(s *State) { s.PID = cmd.Process.Pid })
 	_ = json.NewEncoder(input).Encode(o) // it fails only if the child has ended
 
 	var missed atomic.Int64
@@ -174,14 +175,14 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 			if missed.Add(1) > maxMissedReports {
 				m.update(func(s *State) { s.Waiting, s.Leading, s.HasLeader = "it hangs", false, false })
 				m.log.Error("store member hangs, and is killed")
-				_ = child.Process.Kill()
+				_ = cmd.Process.Kill()
 				m.showDiskOfKilled(watching, o)
 				return
 			}
 		}
 	})
 	reason := m.readReports(output, func() { missed.Store(0) })
-	if err := child.Wait(); reason == nil && !errors.Is(err, context.Canceled) {
+	if err := cmd.Wait(); reason == nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return reason

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 const (
@@ -30,7 +32,7 @@ func (m *server) keepChecking(ctx context.Context, etcd *running) {
 		case <-etcd.recheck:
 		}
 		began := time.Now()
-		if err := m.checkRunning(etcd); errors.Is(err, errNotChecked) {
+		if err := m.checkRunning(etcd); errors.Is(err, disk.ErrNotChecked) {
 			m.log.Warn("store member could not check its disk", "error", err)
 		} else if err != nil {
 			m.log.Error("the store's disk is damaged", "dir", m.config.Dir, "error", err)
@@ -42,16 +44,16 @@ func (m *server) keepChecking(ctx context.Context, etcd *running) {
 
 // checkRunning makes the checks of a start. The checker needs a copy, since the file changes under it.
 func (m *server) checkRunning(etcd *running) error {
-	if _, err := m.readRunningLog(etcd, anyIndex); err != nil {
+	if _, err := m.readRunningLog(etcd, disk.AnyIndex); err != nil {
 		return err
 	}
-	var disk unix.Statfs_t
-	if err := unix.Statfs(m.config.Dir, &disk); err != nil || int64(disk.Bavail)*int64(disk.Bsize) < etcd.Backend().Size()+spareSpace { //nolint:unconvert // the types differ by system
-		return fmt.Errorf("%w: there is no space for a copy", errNotChecked)
+	var volume unix.Statfs_t
+	if err := unix.Statfs(m.config.Dir, &volume); err != nil || int64(volume.Bavail)*int64(volume.Bsize) < etcd.Backend().Size()+spareSpace { //nolint:unconvert // the types differ by system
+		return fmt.Errorf("%w: there is no space for a copy", disk.ErrNotChecked)
 	}
 	file, err := m.scratchFile()
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNotChecked, err)
+		return fmt.Errorf("%w: %w", disk.ErrNotChecked, err)
 	}
 	defer os.Remove(file.Name())
 	snapshot := etcd.Backend().Snapshot()
@@ -59,34 +61,34 @@ func (m *server) checkRunning(etcd *running) error {
 	if err = errors.Join(err, snapshot.Close(), file.Close()); errors.Is(err, unix.EIO) {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("%w: %w", errNotChecked, err)
+		return fmt.Errorf("%w: %w", disk.ErrNotChecked, err)
 	}
 	return m.checkCopy(file.Name())
 }
 
 // checkCopy is for the database of a running member of this store.
 func (m *server) checkCopy(path string) error {
-	db, err := readDatabase(path)
+	db, err := disk.ReadDatabase(path)
 	if err == nil && db.Applied > uint64(len(m.config.Members)) && len(m.config.Members) > 1 && !m.areConfigured(db.Members) {
 		err = errors.New("it lists other members")
 	}
-	if err != nil && !errors.Is(err, errNotChecked) {
+	if err != nil && !errors.Is(err, disk.ErrNotChecked) {
 		return fmt.Errorf("%w: %w", errBadCopy, err)
 	}
 	return err
 }
 
 // errUnsaved says that the log cannot be judged, since etcd may still be writing to it.
-var errUnsaved = fmt.Errorf("%w: a write to the log has not returned", errNotChecked)
+var errUnsaved = fmt.Errorf("%w: a write to the log has not returned", disk.ErrNotChecked)
 
 // readRunningLog fails only for a log that is bad twice, since etcd may add to it or drop a file during a read.
 // It also applies entries while it saves them, so the second read comes after raft's loop has gone round.
-func (m *server) readRunningLog(etcd *running, upTo uint64) (*raftLog, error) {
+func (m *server) readRunningLog(etcd *running, upTo uint64) (*disk.Log, error) {
 	applied, at := etcd.AppliedIndex(), time.Now()
-	read := func() (*raftLog, error) {
-		log, err := readLog(dataDir(m.config.Dir), upTo)
-		if err == nil && log.diskState().Last.Index < applied {
-			return nil, fmt.Errorf("the log ends at entry %d, but %d has been applied", log.diskState().Last.Index, applied)
+	read := func() (*disk.Log, error) {
+		log, err := disk.ReadLog(dataDir(m.config.Dir), upTo)
+		if err == nil && log.State().Last.Index < applied {
+			return nil, fmt.Errorf("the log ends at entry %d, but %d has been applied", log.State().Last.Index, applied)
 		}
 		return log, err
 	}

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -51,7 +53,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	var electingSince time.Time
 	for {
 		answers, absences := m.survey(ctx, failedDonor)
-		if errors.Is(absences, errNotChecked) || errors.Is(absences, errMisconfigured) {
+		if errors.Is(absences, disk.ErrNotChecked) || errors.Is(absences, errMisconfigured) {
 			return absences
 		}
 		d, err := decide(m.config.Name, m.names(), answers)
@@ -68,7 +70,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			continue
 		}
 		if err == nil && d.donor != "" {
-			err = m.stage(ctx, d, answers[d.donor].diskState)
+			err = m.stage(ctx, d, answers[d.donor].State)
 			// A running member's list may be damaged, so it takes two of them to show that this one's is wrong.
 			if d.live && errors.Is(err, errMisconfigured) && (misfitDonor == "" || misfitDonor == d.donor) {
 				misfitDonor, err = d.donor, fmt.Errorf("%w of %s: %s", errBadCopy, d.donor, err.Error())
@@ -107,11 +109,11 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 func (m *server) startAgain(ctx context.Context) (started bool, err error) {
 	if m.othersHaveQuorum(ctx) {
 		answers, _ := m.survey(ctx, "")
-		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d, answers[d.donor].diskState) == nil {
+		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d, answers[d.donor].State) == nil {
 			return true, m.startFrom(d, answers)
 		}
 	}
-	if disk, err := m.stopped(); err != nil || !m.config.Reached.isOn(disk) || disk.Term <= bootstrapTerm {
+	if found, err := m.stopped(); err != nil || !m.config.Reached.isOn(found) || found.Term <= bootstrapTerm {
 		return false, err // it was damaged or swapped under the parent, or its store never began
 	}
 	m.log.Info("store member goes on from its own disk")
@@ -125,16 +127,16 @@ func (m *server) startAgain(ctx context.Context) (started bool, err error) {
 func (m *server) startAlone() error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
-	switch disk, err := m.stopped(); {
+	switch found, err := m.stopped(); {
 	case err != nil:
 		return err
-	case disk.NoAccess:
-		return errNoAccess
-	case disk.Damaged || !m.config.Reached.isOn(disk):
+	case found.NoAccess:
+		return disk.ErrNoAccess
+	case found.Damaged || !m.config.Reached.isOn(found):
 		return refusalError("the disk is damaged: try backup --from-disk, then empty the disk and restore")
-	case disk.members > 1:
-		return fmt.Errorf("%w: it had %d", errMisconfigured, disk.members)
-	case disk.Committed.Index == 0 && disk.Last.Index <= 1: // a first start was cut short, and etcd would wait for members that it never added
+	case found.Members > 1:
+		return fmt.Errorf("%w: it had %d", errMisconfigured, found.Members)
+	case found.Committed.Index == 0 && found.Last.Index <= 1: // a first start was cut short, and etcd would wait for members that it never added
 		if err := os.RemoveAll(dataDir(m.config.Dir)); err != nil {
 			return err
 		}
@@ -145,14 +147,14 @@ func (m *server) startAlone() error {
 func (m *server) startFrom(d decision, answers map[string]status) error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
-	disk, err := m.stopped()
+	found, err := m.stopped()
 	if err != nil {
 		return err
 	}
-	if disk.NoAccess {
-		return errNoAccess
+	if found.NoAccess {
+		return disk.ErrNoAccess
 	}
-	if surveyed, ok := answers[m.config.Name]; ok && !d.live && disk != surveyed.diskState {
+	if surveyed, ok := answers[m.config.Name]; ok && !d.live && found != surveyed.State {
 		return errors.New("its disk has changed since the disks were compared")
 	}
 	if d.donor == "" {
@@ -163,7 +165,7 @@ func (m *server) startFrom(d decision, answers map[string]status) error {
 		return m.startEtcd()
 	}
 	m.log.Info("store member has caught up", "from", d.donor, "quorum_was_up", d.live)
-	if err := m.setAsideIfForeign(disk, answers[d.donor].Store); err != nil {
+	if err := m.setAsideIfForeign(found, answers[d.donor].Store); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(m.stagingDir(), stagedDir(m.config.Dir)), durable.SyncDirs(m.config.Dir)); err != nil {
@@ -176,12 +178,12 @@ func (m *server) startFrom(d decision, answers map[string]status) error {
 }
 
 // setAsideIfForeign keeps a disk that yields to another store, since it may be the last of its own, and dates can be wrong.
-func (m *server) setAsideIfForeign(disk diskState, to identity) error {
-	if disk.Store.Label.ID == "" || disk.Store.mayPrecede(to) {
+func (m *server) setAsideIfForeign(found disk.State, to disk.Identity) error {
+	if found.Store.Label.ID == "" || found.Store.MayPrecede(to) {
 		return nil
 	}
 	aside := filepath.Join(m.config.Dir, "earlier")
-	if disk.Store.isLaterThan(to) {
+	if found.Store.IsLaterThan(to) {
 		aside = filepath.Join(m.config.Dir, "later")
 	}
 	aside = unusedName(aside)
@@ -206,7 +208,7 @@ func (m *server) awaitOtherStore(ctx context.Context, etcd *running) error {
 			continue
 		}
 		answers, _ := m.survey(ctx, "")
-		if d, err := decide(m.config.Name, m.names(), answers); err == nil && !etcd.store().sharesRaft(answers[d.donor].Store) {
+		if d, err := decide(m.config.Name, m.names(), answers); err == nil && !etcd.store().SharesRaft(answers[d.donor].Store) {
 			return fmt.Errorf("%s belongs to another store, which most members hold", d.donor)
 		}
 	}
@@ -237,7 +239,7 @@ func (m *server) finishReplacing() error {
 }
 
 // stage builds this member's next directory from the donor's state, which must hold all that it did in the survey.
-func (m *server) stage(ctx context.Context, d decision, surveyed diskState) (err error) {
+func (m *server) stage(ctx context.Context, d decision, surveyed disk.State) (err error) {
 	dir := m.stagingDir()
 	defer func() {
 		if err != nil {
@@ -251,37 +253,37 @@ func (m *server) stage(ctx context.Context, d decision, surveyed diskState) (err
 	if err != nil {
 		return fmt.Errorf("copying the state of %s: %w", d.donor, err)
 	}
-	db, err := readDatabase(datadir.ToBackendFileName(dir))
-	if errors.Is(err, errNotChecked) {
+	db, err := disk.ReadDatabase(datadir.ToBackendFileName(dir))
+	if errors.Is(err, disk.ErrNotChecked) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w of %s: %w", errBadCopy, d.donor, err)
 	}
-	if err := log.covers(db); err != nil {
+	if err := log.Covers(db); err != nil {
 		return err
 	}
-	if !d.live && (log.diskState().Last.compare(surveyed.Last) < 0 || !surveyed.Store.mayPrecede(log.storeOf(db.Store))) {
+	if !d.live && (log.State().Last.Compare(surveyed.Last) < 0 || !surveyed.Store.MayPrecede(log.StoreOf(db.Store))) {
 		return fmt.Errorf("the disk of %s has changed since the disks were compared", d.donor)
 	}
 	id, err := m.ownID(log, db)
 	if err != nil {
 		return err
 	}
-	log.metadata = &pb.Metadata{NodeID: &id, ClusterID: log.metadata.ClusterID}
+	log.Metadata = &pb.Metadata{NodeID: &id, ClusterID: log.Metadata.ClusterID}
 	// A vote for itself stands in for whichever vote it has forgotten. After a cold
 	// start the term is a new one, which unseats a leader that remembers too much.
-	log.state = &raftpb.HardState{
-		Term:   new(max(d.term, log.diskState().Term)),
+	log.HardState = &raftpb.HardState{
+		Term:   new(max(d.term, log.State().Term)),
 		Vote:   &id,
-		Commit: new(max(log.state.GetCommit(), db.Applied)),
+		Commit: new(max(log.HardState.GetCommit(), db.Applied)),
 	}
-	if err := log.write(dir); err != nil {
+	if err := log.Write(dir); err != nil {
 		return err
 	}
 	return durable.SyncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
 }
 
-func (m *server) download(ctx context.Context, d decision, database string) (*raftLog, error) {
+func (m *server) download(ctx context.Context, d decision, database string) (*disk.Log, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	path, patience := imagePath, m.donorPatience
@@ -307,9 +309,9 @@ func (m *server) download(ctx context.Context, d decision, database string) (*ra
 }
 
 // ownID finds this member among a store's, and checks that they are those configured.
-func (m *server) ownID(log *raftLog, db database) (uint64, error) {
-	members := log.members(db)
-	if len(members) < len(m.config.Members) && log.diskState().Last.Index <= uint64(len(members)) {
+func (m *server) ownID(log *disk.Log, db disk.Database) (uint64, error) {
+	members := log.Members(db)
+	if len(members) < len(m.config.Members) && log.State().Last.Index <= uint64(len(members)) {
 		return 0, errors.New("the new store is still adding its members")
 	}
 	var found []string

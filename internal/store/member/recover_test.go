@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
+	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -32,7 +34,7 @@ func TestADiskThatIsDamagedWhileItIsFullIsNotVouchedFor(t *testing.T) {
 	halt(members[1])
 	halt(members[2])
 	m := nextChild(t, members[0])
-	probe, log := filepath.Join(m.config.Dir, "probe"), firstLogIn(dataDir(m.config.Dir))
+	probe, log := filepath.Join(m.config.Dir, "probe"), disktest.FirstLog(dataDir(m.config.Dir))
 	if err := os.Mkdir(probe, 0o700); err != nil { // so that it cannot write
 		t.Fatal(err)
 	}
@@ -41,7 +43,7 @@ func TestADiskThatIsDamagedWhileItIsFullIsNotVouchedFor(t *testing.T) {
 	starting.Go(func() { _ = m.recoverAndStart(t.Context()); ended.Store(true) })
 	t.Cleanup(starting.Wait)
 	eventually(t, "a wait for the disk", func() bool { return strings.HasPrefix(m.state().Waiting, "its disk") })
-	if answer := must(m.status()); !m.config.Reached.isOn(answer.diskState) {
+	if answer := must(m.status()); !m.config.Reached.isOn(answer.State) {
 		t.Fatalf("the sound disk shows as %+v", answer)
 	}
 	was := must(os.Stat(log))
@@ -62,7 +64,7 @@ func TestEachDiskThatIsSetAsideIsKept(t *testing.T) {
 	names := []string{"earlier", "earlier.2", "earlier.3"}
 	for _, name := range names {
 		err := os.MkdirAll(filepath.Join(dataDir(m.config.Dir), name), 0o700)
-		if err := errors.Join(err, m.setAsideIfForeign(diskState{Store: earlier}, current)); err != nil {
+		if err := errors.Join(err, m.setAsideIfForeign(disk.State{Store: earlier}, current)); err != nil {
 			t.Fatal(err)
 		}
 	}

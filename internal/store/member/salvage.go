@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"syscall"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // Salvage reads from the disk of one stopped member, without a quorum and without
@@ -33,11 +33,8 @@ func Salvage(ctx context.Context, dir string, reads *pb.TxnRequest) (_ *pb.TxnRe
 		return nil, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	disk, bad, err := readSalvageable(source, scratch)
+	bad, err := disk.Salvage(dataDir(scratch), source, scratch)
 	if err != nil {
-		return nil, nil, err
-	}
-	if err := copyCommitted(disk, dataDir(scratch)); err != nil {
 		return nil, nil, err
 	}
 
@@ -61,52 +58,4 @@ func Salvage(ctx context.Context, dir string, reads *pb.TxnRequest) (_ *pb.TxnRe
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()
 	}
-}
-
-// readSalvageable gets what it can from a disk. If the database has to be rebuilt, that is done in scratch.
-func readSalvageable(dir, scratch string) (_ stoppedDisk, badKeys []string, _ error) {
-	disk, err := readStopped(dir)
-	if err == nil || errors.As(err, new(badRecordsError)) {
-		return disk, disk.db.Bad, nil
-	}
-	if err := checkAccess(dir); err != nil {
-		return disk, nil, err
-	}
-	original := datadir.ToBackendFileName(dir)
-	disk.path = original
-	if disk.db, err = readDatabase(original); errors.Is(err, errNotChecked) {
-		return disk, nil, err
-	} else if damage := err; err != nil && !errors.As(err, new(badRecordsError)) {
-		disk.path = filepath.Join(scratch, "rebuilt")
-		if disk.db, err = rebuildDatabase(original, disk.path); err != nil {
-			return disk, nil, errors.Join(damage, err)
-		}
-	}
-	if disk.log, err = scavengeLog(dir, disk.db); err != nil {
-		return disk, nil, err
-	}
-	lost := fmt.Sprint("the log after entry ", disk.log.diskState().Last.Index)
-	if disk.path != original {
-		lost = "a damaged page, which may have held any room's last change or deletion"
-	}
-	return disk, append(disk.db.Bad, lost), nil
-}
-
-func copyCommitted(disk stoppedDisk, to string) error {
-	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
-		return err
-	}
-	original, err := os.Open(disk.path)
-	if err != nil {
-		return err
-	}
-	defer original.Close()
-	file, err := os.Create(datadir.ToBackendFileName(to))
-	if err != nil {
-		return err
-	}
-	_, err = original.WriteTo(file)
-	state := disk.log.diskState()
-	disk.log.state.Term, disk.log.state.Commit = &state.Term, &state.Last.Index
-	return errors.Join(err, file.Close(), mendCopy(file.Name(), disk.db), disk.log.write(to))
 }

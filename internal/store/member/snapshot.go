@@ -3,7 +3,6 @@ package member
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -11,11 +10,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/durable"
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 const (
@@ -23,11 +22,6 @@ const (
 	snapshotPath  = "/raft/snapshot"
 	clusterHeader = "X-Etcd-Cluster-ID"
 )
-
-// snapshotFile is where etcd looks for the database that goes with one of raft's snapshots.
-func snapshotFile(dir string, index uint64) string {
-	return filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", index))
-}
 
 // serveSnapshot stands in for etcd's own handler, which would install the database unchecked.
 func (m *server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
@@ -74,7 +68,7 @@ func (m *server) receiveSnapshot(body io.Reader) (*raftpb.Message, error) {
 	if err := m.checkCopy(file.Name()); err != nil {
 		return message, err
 	}
-	target := snapshotFile(dataDir(m.config.Dir), message.GetSnapshot().GetMetadata().GetIndex())
+	target := disk.SnapshotFile(dataDir(m.config.Dir), message.GetSnapshot().GetMetadata().GetIndex())
 	return message, errors.Join(os.Rename(file.Name(), target), durable.SyncDirs(filepath.Dir(target)))
 }
 

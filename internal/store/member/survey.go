@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 const (
@@ -17,35 +18,6 @@ const (
 	// statusTimeout lets a stopped member check a large disk before it answers.
 	statusTimeout = 5 * time.Second
 )
-
-// position is the end of a raft log. Term is zero on an empty or damaged disk.
-type position struct {
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
-}
-
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
-}
-
-// diskState is what decides which disk to start from.
-type diskState struct {
-	Store   identity `json:"store"`
-	Last    position `json:"last"`
-	Term    uint64   `json:"term"` // the highest in which the member took part
-	Damaged bool     `json:"damaged,omitempty"`
-	// NoAccess says that it counts as damaged only because the member may not read it.
-	NoAccess bool `json:"no_access,omitempty"`
-	// Committed is on a quorum of its store's disks.
-	Committed position `json:"committed,omitzero"`
-	// Unused says that its log is whole, and holds no call.
-	Unused bool `json:"unused,omitempty"`
-	// Misfit says that it lists other members than are configured.
-	Misfit  bool `json:"misfit,omitempty"`
-	members int
-}
-
-func (d diskState) isBlank() bool { return d.Last.Term == 0 }
 
 // status is a member's answer to a survey.
 type status struct {
@@ -56,7 +28,7 @@ type status struct {
 	Unwritable bool `json:"unwritable,omitempty"`
 	// Founding says that it is about to found the store, or has done so.
 	Founding bool `json:"founding,omitempty"`
-	diskState
+	disk.State
 }
 
 // survey asks every member for its status. It stops early at one that is serving,
@@ -131,20 +103,20 @@ func (m *server) status() (status, error) {
 	defer m.disk.RUnlock()
 	etcd := m.etcd.Load()
 	if etcd == nil {
-		disk, err := m.stopped()
-		return status{Unwritable: !m.writable.Load(), Founding: m.founding.Load(), diskState: disk}, err
+		found, err := m.stopped()
+		return status{Unwritable: !m.writable.Load(), Founding: m.founding.Load(), State: found}, err
 	}
 	store := etcd.store()
 	if etcd.Lead() != 0 {
-		return status{Running: true, Serving: true, diskState: diskState{Store: store}}, nil
+		return status{Running: true, Serving: true, State: disk.State{Store: store}}, nil
 	}
-	log, err := m.readRunningLog(etcd, anyIndex)
+	log, err := m.readRunningLog(etcd, disk.AnyIndex)
 	if err != nil {
 		return status{}, err
 	}
-	disk := log.diskState()
-	disk.Store = log.storeOf(store)
-	return status{Running: true, Founding: m.founding.Load(), diskState: disk}, nil
+	found := log.State()
+	found.Store = log.StoreOf(store)
+	return status{Running: true, Founding: m.founding.Load(), State: found}, nil
 }
 
 func (m *server) names() []string { return slices.Sorted(maps.Keys(m.config.Members)) }

@@ -5,34 +5,36 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 
 // A released program founded the store of unlabelled, which was labelled when it was upgraded.
 var (
-	unlabelled = identity{Cluster: 1}
-	current    = identity{Cluster: 1, Label: Label{"current", time.Unix(2000, 0)}}
-	earlier    = identity{Cluster: 2, Label: Label{"earlier", time.Unix(1000, 0)}}
+	unlabelled = disk.Identity{Cluster: 1}
+	current    = disk.Identity{Cluster: 1, Label: disk.Label{ID: "current", Given: time.Unix(2000, 0)}}
+	earlier    = disk.Identity{Cluster: 2, Label: disk.Label{ID: "earlier", Given: time.Unix(1000, 0)}}
 )
 
 // Every quorum that may have acknowledged a write, with every one bad disk, and
 // every set of members that answers: the decision waits, or picks a holder.
 func TestNoColdStartLosesAWriteToOneBadDisk(t *testing.T) {
-	for _, store := range []identity{{}, unlabelled, current} {
-		badDisks := []diskState{{}, {Damaged: true}, {Store: store, Last: position{2, 10}, Term: 2}, {Last: position{1, 3}, Term: 1}}
+	for _, store := range []disk.Identity{{}, unlabelled, current} {
+		badDisks := []disk.State{{}, {Damaged: true}, {Store: store, Last: disk.Position{Term: 2, Index: 10}, Term: 2}, {Last: disk.Position{Term: 1, Index: 3}, Term: 1}}
 		if store.Cluster != 0 {
-			badDisks = append(badDisks, diskState{Store: earlier, Last: position{6, 900}, Term: 6}, diskState{Store: identity{Cluster: 9}, Last: position{6, 900}, Term: 6})
+			badDisks = append(badDisks, disk.State{Store: earlier, Last: disk.Position{Term: 6, Index: 900}, Term: 6}, disk.State{Store: disk.Identity{Cluster: 9}, Last: disk.Position{Term: 6, Index: 900}, Term: 6})
 		}
 		if store == unlabelled { // any label counts as later
 			badDisks = slices.Delete(badDisks, 4, 5)
 		}
-		lagging := diskState{Store: store, Last: position{4, 120}, Term: 7} // a longer log of an earlier term
-		checkEveryColdStart(t, diskState{Store: store, Last: position{5, 100}, Term: 5}, lagging, badDisks)
-		lagging.Store.Label = Label{}
-		checkEveryColdStart(t, diskState{Store: store, Last: position{5, 100}, Term: 5}, lagging, badDisks)
+		lagging := disk.State{Store: store, Last: disk.Position{Term: 4, Index: 120}, Term: 7} // a longer log of an earlier term
+		checkEveryColdStart(t, disk.State{Store: store, Last: disk.Position{Term: 5, Index: 100}, Term: 5}, lagging, badDisks)
+		lagging.Store.Label = disk.Label{}
+		checkEveryColdStart(t, disk.State{Store: store, Last: disk.Position{Term: 5, Index: 100}, Term: 5}, lagging, badDisks)
 	}
 }
 
-func checkEveryColdStart(t *testing.T, holder, lagging diskState, badDisks []diskState) {
+func checkEveryColdStart(t *testing.T, holder, lagging disk.State, badDisks []disk.State) {
 	for _, members := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}} {
 		everyone := uint(1)<<len(members) - 1
 		for holders := range everyone + 1 {
@@ -47,11 +49,11 @@ func checkEveryColdStart(t *testing.T, holder, lagging diskState, badDisks []dis
 							switch {
 							case present>>i&1 == 0:
 							case i == bad:
-								answers[name] = status{diskState: badDisk}
+								answers[name] = status{State: badDisk}
 							case holders>>i&1 == 1:
-								answers[name] = status{diskState: holder}
+								answers[name] = status{State: holder}
 							default:
-								answers[name] = status{diskState: lagging}
+								answers[name] = status{State: lagging}
 							}
 						}
 						checkDecision(t, members, answers, holder)
@@ -62,7 +64,7 @@ func checkEveryColdStart(t *testing.T, holder, lagging diskState, badDisks []dis
 	}
 }
 
-func checkDecision(t *testing.T, members []string, answers map[string]status, holder diskState) {
+func checkDecision(t *testing.T, members []string, answers map[string]status, holder disk.State) {
 	t.Helper()
 	d, err := decide("a", members, answers)
 	if (err == nil) != (len(answers) == len(members)) { // an absent member may be a paused leader
@@ -70,11 +72,11 @@ func checkDecision(t *testing.T, members []string, answers map[string]status, ho
 	} else if err != nil {
 		return
 	}
-	if answers[d.donor].diskState != holder {
+	if answers[d.donor].State != holder {
 		t.Fatalf("%v: chose %+v", answers, d)
 	}
 	for _, s := range answers {
-		if s.Store.sharesRaft(holder.Store) && d.term <= s.Term {
+		if s.Store.SharesRaft(holder.Store) && d.term <= s.Term {
 			t.Fatalf("%v: term %d is not new", answers, d.term)
 		}
 	}
@@ -82,32 +84,32 @@ func checkDecision(t *testing.T, members []string, answers map[string]status, ho
 
 func TestDecisions(t *testing.T) {
 	members := []string{"a", "b", "c"}
-	used := diskState{Last: position{3, 50}, Term: 3}
-	fresh := status{Running: true, diskState: diskState{Last: position{1, 3}, Term: 1}}
-	short := func(store identity) status {
-		return status{diskState: diskState{Store: store, Last: position{2, 9}, Term: 2}}
+	used := disk.State{Last: disk.Position{Term: 3, Index: 50}, Term: 3}
+	fresh := status{Running: true, State: disk.State{Last: disk.Position{Term: 1, Index: 3}, Term: 1}}
+	short := func(store disk.Identity) status {
+		return status{State: disk.State{Store: store, Last: disk.Position{Term: 2, Index: 9}, Term: 2}}
 	}
-	long := func(store identity) status {
-		return status{diskState: diskState{Store: store, Last: position{8, 90}, Term: 8}}
+	long := func(store disk.Identity) status {
+		return status{State: disk.State{Store: store, Last: disk.Position{Term: 8, Index: 90}, Term: 8}}
 	}
 	running := func(s status) status { s.Running = true; return s }
-	swept := func(revision int64) identity { return identity{Cluster: 1, FirstSweep: revision} }
-	called := func(id uint64) identity { return identity{Cluster: 1, FirstCall: id} }
+	swept := func(revision int64) disk.Identity { return disk.Identity{Cluster: 1, FirstSweep: revision} }
+	called := func(id uint64) disk.Identity { return disk.Identity{Cluster: 1, FirstCall: id} }
 	committed := func(s status) status { s.Committed = s.Last; return s }
 	unused := func(s status) status { s.Unused = true; return s }
-	proposed, own, others := identity{Cluster: 1, Label: Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
+	proposed, own, others := disk.Identity{Cluster: 1, Label: disk.Label{ID: "current"}}, &decision{donor: "a", term: 3}, &decision{donor: "c", term: 9}
 	for name, c := range map[string]struct {
 		answers map[string]status
 		want    *decision // nil: wait
 	}{
 		"all are empty":           {map[string]status{"a": {}, "b": {}, "c": {}}, &decision{}},
 		"two are empty, one away": {map[string]status{"a": {}, "b": {}}, nil},
-		"two are empty, one used": {map[string]status{"a": {}, "b": {}, "c": {diskState: used}}, nil},
+		"two are empty, one used": {map[string]status{"a": {}, "b": {}, "c": {State: used}}, nil},
 		"one has just begun":      {map[string]status{"a": {}, "b": fresh, "c": {}}, &decision{donor: "b", term: 1}},
 		"a quorum serves":         {map[string]status{"b": {Running: true, Serving: true}}, &decision{donor: "b", live: true}},
-		"a quorum is electing":    {map[string]status{"a": {}, "b": {Running: true, diskState: used}, "c": {Running: true, diskState: used}}, nil},
-		"all are damaged":         {map[string]status{"a": {diskState: diskState{Damaged: true}}, "b": {}, "c": {}}, nil},
-		"a tie needs no copy":     {map[string]status{"a": {diskState: used}, "b": {diskState: used}, "c": {}}, &decision{donor: "a", term: 4}},
+		"a quorum is electing":    {map[string]status{"a": {}, "b": {Running: true, State: used}, "c": {Running: true, State: used}}, nil},
+		"all are damaged":         {map[string]status{"a": {State: disk.State{Damaged: true}}, "b": {}, "c": {}}, nil},
+		"a tie needs no copy":     {map[string]status{"a": {State: used}, "b": {State: used}, "c": {}}, &decision{donor: "a", term: 4}},
 
 		"an earlier store that a release rebuilt":  {map[string]status{"a": short(current), "b": short(current), "c": long(unlabelled)}, own},
 		"no disk has a label":                      {map[string]status{"a": short(swept(7)), "b": short(swept(7)), "c": long(swept(8))}, own},
@@ -121,7 +123,7 @@ func TestDecisions(t *testing.T) {
 		"an earlier disk and an empty one":         {map[string]status{"a": short(current), "b": {}, "c": long(earlier)}, nil},
 		"members of two stores run":                {map[string]status{"a": short(current), "b": running(short(current)), "c": running(long(earlier))}, own},
 		"a label that was never committed":         {map[string]status{"a": short(proposed), "b": short(unlabelled), "c": long(unlabelled)}, others},
-		"the best disk is under a released member": {map[string]status{"a": short(current), "b": short(current), "c": long(identity{})}, others},
+		"the best disk is under a released member": {map[string]status{"a": short(current), "b": short(current), "c": long(disk.Identity{})}, others},
 	} {
 		if got, err := decide("a", members, c.answers); (err != nil) != (c.want == nil) || err == nil && got != *c.want {
 			t.Errorf("%s: got %+v, %v", name, got, err)
@@ -131,7 +133,7 @@ func TestDecisions(t *testing.T) {
 
 func TestOnlyTheFirstFoundsAStoreAndOnlyIfAllArePresent(t *testing.T) {
 	members := []string{"a", "b", "c", "d", "e"}
-	begun := status{diskState: diskState{Last: position{1, 5}, Term: 1}} // it may be an old copy
+	begun := status{State: disk.State{Last: disk.Position{Term: 1, Index: 5}, Term: 1}} // it may be an old copy
 	for _, self := range members {
 		if _, err := decide(self, members, map[string]status{"a": {}, "b": {}, "c": {}, "d": {}, "e": {}}); (err == nil) != (self == "a") {
 			t.Errorf("%s: %v", self, err)

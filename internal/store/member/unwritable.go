@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/store/disk"
 	"github.com/brightbay/brightrelay/internal/wait"
 )
 
@@ -169,4 +171,26 @@ func (m *server) prepareDisk() error {
 		}
 	}
 	return checkSpace(m.config.Dir)
+}
+
+// checkSpace keeps a member off a full disk. Its log is allocated ahead, so etcd
+// would take part in the quorum for a moment after each start, and then fail again.
+func checkSpace(dir string) error {
+	const growthStep = 16 << 20 // of the database
+	file, err := os.Create(filepath.Join(dir, "probe"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(file.Name()), fileutil.Preallocate(file, growthStep, true), file.Close())
+}
+
+// checkOwnAccess passes a disk that can be read without the file that it may not open.
+func (m *server) checkOwnAccess() error {
+	denied := disk.CheckAccess(currentDir(m.config.Dir))
+	if denied != nil {
+		if found, err := m.stopped(); err == nil && !found.NoAccess {
+			return nil
+		}
+	}
+	return denied
 }

@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"hash/maphash"

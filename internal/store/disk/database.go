@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"bytes"
@@ -20,11 +20,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
-// database is what recovery needs to know of etcd's bbolt file.
-type database struct {
+// Database is what recovery needs to know of etcd's bbolt file.
+type Database struct {
 	Applied uint64 // the index of the last log entry in it
 	Members []membership.Member
-	Store   identity
+	Store   Identity
 	Bad     badRecordsError
 	Garbled [][]byte // the revisions of those of them that etcd cannot read
 	Term    uint64   // of the last entry
@@ -44,7 +44,7 @@ func (e badRecordsError) Error() string {
 }
 
 // note checks one record. Only our own values have checksums, so the rest goes by form.
-func (db *database) note(bucket, key, value []byte) error {
+func (db *Database) note(bucket, key, value []byte) error {
 	switch {
 	case bytes.Equal(bucket, schema.Key.Name()):
 		return db.checkRevision(key, value)
@@ -76,7 +76,7 @@ func (db *database) note(bucket, key, value []byte) error {
 }
 
 // finish checks the parts against each other, once all are noted. A wrong count can hide any record of a small bucket.
-func (db *database) finish() error {
+func (db *Database) finish() error {
 	db.Bad = append(db.Bad, db.history.falseDeletions(db.compacted)...)
 	isMissing := func(id uint64) bool {
 		return !slices.ContainsFunc(db.Members, func(m membership.Member) bool { return uint64(m.ID) == id })
@@ -97,33 +97,33 @@ func (db *database) finish() error {
 // keyLike finds the key in a garbled record.
 var keyLike = regexp.MustCompile(`brightrelay/[!-~]+`)
 
-// parseRecord relies on the store's keys being text.
-func parseRecord(revision, record []byte) (*mvccpb.KeyValue, error) {
+// ParseRecord relies on the store's keys being text.
+func ParseRecord(revision, record []byte) (*mvccpb.KeyValue, error) {
 	if !isRevision(revision) {
 		return nil, fmt.Errorf("%.32x is no revision", revision)
 	}
 	kv := &mvccpb.KeyValue{}
 	// A bad tag makes a field unknown, or hides another by repeating it.
-	sound := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, kv) == nil && proto.Size(kv) == len(record) && isText(kv.Key)
+	intact := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, kv) == nil && proto.Size(kv) == len(record) && isText(kv.Key)
 	if number := mvcc.BytesToRev(revision).Main; !mvcc.IsTombstone(revision) {
-		sound = sound && kv.ModRevision == number && kv.Version > 0 && kv.Lease == 0
+		intact = intact && kv.ModRevision == number && kv.Version > 0 && kv.Lease == 0
 	}
-	if !sound {
+	if !intact {
 		return nil, fmt.Errorf("revision %.32x is garbled", revision)
 	}
 	return kv, nil
 }
 
-// isSound asks for a matching checksum, or for a record of a kind that has none.
-func isSound(revision []byte, kv *mvccpb.KeyValue) bool {
+// IsIntact asks for a matching checksum, or for a record of a kind that has none.
+func IsIntact(revision []byte, kv *mvccpb.KeyValue) bool {
 	if len(kv.Value) == 0 {
 		return mvcc.IsTombstone(revision) || layout.IsMark(string(kv.Key))
 	}
 	return checksum.Holds(kv.Key, kv.Value)
 }
 
-func (db *database) checkRevision(revision, record []byte) error {
-	kv, err := parseRecord(revision, record)
+func (db *Database) checkRevision(revision, record []byte) error {
+	kv, err := ParseRecord(revision, record)
 	if !isRevision(revision) {
 		return err
 	} else if err != nil {
@@ -132,7 +132,7 @@ func (db *database) checkRevision(revision, record []byte) error {
 	}
 	db.history.note(mvcc.BytesToRev(revision).Main, string(kv.Key), mvcc.IsTombstone(revision))
 	switch {
-	case err != nil, !isSound(revision, kv):
+	case err != nil, !IsIntact(revision, kv):
 		db.Bad = append(db.Bad, string(kv.Key))
 	case string(kv.Key) == layout.Label:
 		db.Store.Label = ParseLabel(kv.Value)
@@ -149,3 +149,10 @@ func isRevision(b []byte) bool {
 }
 
 func isText(b []byte) bool { return len(b) > 0 && utf8.Valid(b) && bytes.IndexByte(b, 0) < 0 }
+
+// StandIn takes the place of a garbled record. It has the true revision, and fails its checksum.
+func StandIn(revision, garbled []byte) []byte {
+	number := mvcc.BytesToRev(revision).Main // if that is garbled too, the member crashes, and checks its disk
+	record, _ := proto.Marshal(&mvccpb.KeyValue{Key: keyLike.Find(garbled), Value: []byte("damaged"), CreateRevision: number, ModRevision: number, Version: 1})
+	return record
+}

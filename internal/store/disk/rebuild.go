@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 
 // rebuildDatabase writes a file that etcd can run on, with what can be read in a damaged one. A record that
 // is lost brings back the one before it, so any room in the result may be out of date.
-func rebuildDatabase(from, to string) (db database, _ error) {
+func rebuildDatabase(from, to string) (db Database, _ error) {
 	file, err := os.Open(from)
 	if err != nil {
 		return db, err
@@ -34,7 +34,7 @@ func rebuildDatabase(from, to string) (db database, _ error) {
 		if err = copyTree(newTree(file, c), to); err != nil {
 			continue
 		}
-		if db, err = readDatabase(to); err == nil || errors.As(err, new(badRecordsError)) {
+		if db, err = ReadDatabase(to); err == nil || errors.As(err, new(badRecordsError)) {
 			return db, nil
 		}
 	}

@@ -1,13 +1,11 @@
-package member
+package disk
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"reflect"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -28,26 +26,9 @@ func unseal(record []byte) (uint64, error) {
 	return binary.BigEndian.Uint64(record), nil
 }
 
-// sealIndex applies to each later commit, in the database of a snapshot too.
-func sealIndex(etcd *etcdserver.EtcdServer) {
-	commits := etcd.Backend().BatchTx()
-	commits.LockOutsideApply()
-	defer commits.Unlock()
-	indexer := private[cindex.ConsistentIndexer](etcd, "beHooks", "indexer")
-	*indexer = sealingIndexer{*indexer}
-}
-
-// private reaches a field for which etcd has no hook. It panics at the first start if an upgrade of etcd has moved it.
-func private[T any](etcd *etcdserver.EtcdServer, path ...string) *T {
-	return pointerTo(etcd, path...).Interface().(*T)
-}
-
-func pointerTo(owner any, path ...string) reflect.Value {
-	field := reflect.ValueOf(owner)
-	for _, name := range path {
-		field = reflect.Indirect(field).FieldByName(name)
-	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer())
+// Sealing returns an indexer that saves the checksum too.
+func Sealing(indexer cindex.ConsistentIndexer) cindex.ConsistentIndexer {
+	return sealingIndexer{indexer}
 }
 
 type sealingIndexer struct{ cindex.ConsistentIndexer }

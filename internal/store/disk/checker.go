@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"bytes"
@@ -15,32 +15,41 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/store/child"
 )
 
 // A loop among the pages makes bbolt grow its stack or its heap without end. Checking a
-// sound file takes a few calls' depth, and some tens of bytes for each page and each key.
+// healthy file takes a few calls' depth, and some tens of bytes for each page and each key.
 const (
 	checkerStack = 1 << 20
 	checkerHeap  = 64 << 20 // plus a quarter of the file
 )
 
-// errNotChecked says nothing about the file.
-var errNotChecked = errors.New("the database could not be checked")
+// lockTimeout is how long a file that was free a moment ago may stay locked.
+const lockTimeout = 5 * time.Second
 
-// readDatabase checks the whole of a file that is not in use, to find damage now and not after other
+const checkerRole = "brightrelay: store checker"
+
+func init() { child.Register(checkerRole, runChecker) }
+
+// ErrNotChecked says nothing about the file.
+var ErrNotChecked = errors.New("the database could not be checked")
+
+// ReadDatabase checks the whole of a file that is not in use, to find damage now and not after other
 // members have copied it. bbolt can crash on a bad file, so this takes a process of its own.
 // With a badRecordsError, the database is returned too.
-func readDatabase(path string) (db database, err error) {
+func ReadDatabase(path string) (db Database, err error) {
 	runtime.LockOSThread() // the child dies with the thread that started it
 	defer runtime.UnlockOSThread()
-	output, err := command(context.Background(), checkerRole, path).Output()
+	output, err := child.Command(context.Background(), checkerRole, path).Output()
 	// A signal comes from outside. Go's own crashes end with a status.
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		reason, _, _ := bytes.Cut(exit.Stderr, []byte("\n"))
 		return db, fmt.Errorf("%s cannot be read: %.300s", path, reason)
 	}
 	if err := errors.Join(err, json.Unmarshal(output, &db)); err != nil {
-		return db, fmt.Errorf("%w: %w", errNotChecked, err)
+		return db, fmt.Errorf("%w: %w", ErrNotChecked, err)
 	}
 	if db.Bad != nil {
 		return db, fmt.Errorf("%s: %w", path, db.Bad)
@@ -55,7 +64,7 @@ func runChecker() {
 	}
 	path, err := withoutLock(os.Args[1])
 	if err != nil {
-		return // with no verdict, since the file may be sound
+		return // with no verdict, since the file may be healthy
 	}
 	file, err := os.Stat(path)
 	if err != nil {
@@ -71,7 +80,7 @@ func runChecker() {
 		}
 		fail(errors.New("its pages form a loop"))
 	}()
-	db := database{history: newHistory()}
+	db := Database{history: newHistory()}
 	if err := walkDatabase(path, db.note); err != nil {
 		fail(err)
 	}
@@ -94,7 +103,7 @@ func withoutLock(path string) (string, error) {
 }
 
 func walkDatabase(path string, visit func(bucket, key, value []byte) error) error {
-	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, PreLoadFreelist: true, Timeout: statusTimeout})
+	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, PreLoadFreelist: true, Timeout: lockTimeout})
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,17 @@
-package member
+package disk
 
 import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+
+	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
 )
 
 // sampleLog has one write for each of its entries, but for the last five, which share one.
@@ -22,14 +23,10 @@ type sampleLog struct {
 
 const sampleEntries = 25
 
-func firstLogIn(dir string) string {
-	return must(filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal")))[0]
-}
-
 func newSampleLog(t *testing.T) *sampleLog {
 	l := &sampleLog{dir: t.TempDir()}
 	writer := must(wal.Create(zap.NewNop(), datadir.ToWALDir(l.dir), []byte{8, 1}))
-	l.path = firstLogIn(l.dir)
+	l.path = disktest.FirstLog(l.dir)
 	var entries []*raftpb.Entry
 	for i := uint64(1); i <= sampleEntries; i++ {
 		entries = append(entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(i), Data: bytes.Repeat([]byte("x"), int(200+i*13))})
@@ -49,11 +46,11 @@ func (l *sampleLog) read(spoil func(file []byte)) (int, error) {
 	file := bytes.Clone(l.sound)
 	spoil(file)
 	must(0, os.WriteFile(l.path, file, 0o600))
-	log, err := readLog(l.dir, anyIndex)
+	log, err := ReadLog(l.dir, AnyIndex)
 	if err != nil {
 		return 0, err
 	}
-	return len(log.entries), checkLogEnd(l.dir)
+	return len(log.Entries), checkLogEnd(l.dir)
 }
 
 func TestNoFlippedBitInALengthCutsTheLogUnnoticed(t *testing.T) {

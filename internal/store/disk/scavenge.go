@@ -1,4 +1,4 @@
-package member
+package disk
 
 import (
 	"bytes"
@@ -19,11 +19,11 @@ import (
 )
 
 // scavengeLog makes a log for a database from what is whole in a damaged one. It ends before the first entry that is missing.
-func scavengeLog(dir string, db database) (*raftLog, error) {
-	log := &raftLog{metadata: &pb.Metadata{}, start: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+func scavengeLog(dir string, db Database) (*Log, error) {
+	log := &Log{Metadata: &pb.Metadata{}, Start: &walpb.Snapshot{}, HardState: &raftpb.HardState{}}
 	if db.Applied > 0 && len(db.Voters) > 0 {
-		log.metadata = &pb.Metadata{NodeID: &db.Voters[0], ClusterID: new(uint64(1))} // any member of any cluster will do for reading
-		log.start = &walpb.Snapshot{Index: &db.Applied, Term: &db.Term, ConfState: &raftpb.ConfState{Voters: db.Voters}}
+		log.Metadata = &pb.Metadata{NodeID: &db.Voters[0], ClusterID: new(uint64(1))} // any member of any cluster will do for reading
+		log.Start = &walpb.Snapshot{Index: &db.Applied, Term: &db.Term, ConfState: &raftpb.ConfState{Voters: db.Voters}}
 	}
 	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
 	for _, path := range paths {
@@ -38,28 +38,28 @@ func scavengeLog(dir string, db database) (*raftLog, error) {
 		}
 		err = cmp.Or(err, readErr)
 	}
-	if log.metadata.NodeID == nil {
+	if log.Metadata.NodeID == nil {
 		return nil, errors.Join(errors.New("the database is empty, and the log's first record is damaged"), err)
 	}
 	return log, nil
 }
 
 // add takes an entry only if it continues the log, or replaces its end.
-func (l *raftLog) add(record *walpb.Record) {
+func (l *Log) add(record *walpb.Record) {
 	entry := &raftpb.Entry{}
 	switch {
-	case record.GetType() == wal.MetadataType && l.metadata.NodeID == nil:
-		_ = proto.Unmarshal(record.Data, l.metadata) // it has passed its checksum
-	case record.GetType() == wal.EntryType && proto.Unmarshal(record.Data, entry) == nil && entry.GetIndex() > l.start.GetIndex():
-		if at := entry.GetIndex() - l.start.GetIndex() - 1; at <= uint64(len(l.entries)) {
-			l.entries = append(l.entries[:at], entry)
+	case record.GetType() == wal.MetadataType && l.Metadata.NodeID == nil:
+		_ = proto.Unmarshal(record.Data, l.Metadata) // it has passed its checksum
+	case record.GetType() == wal.EntryType && proto.Unmarshal(record.Data, entry) == nil && entry.GetIndex() > l.Start.GetIndex():
+		if at := entry.GetIndex() - l.Start.GetIndex() - 1; at <= uint64(len(l.Entries)) {
+			l.Entries = append(l.Entries[:at], entry)
 		}
 	}
 }
 
 // mendCopy lets etcd start on a copy of a database. It puts stand-ins for garbled
 // records, and replaces etcd's own, which have no checksums and can make it panic.
-func mendCopy(path string, checked database) error {
+func mendCopy(path string, checked Database) error {
 	db, err := bolt.Open(path, 0o600, &bolt.Options{NoFreelistSync: true})
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func mendCopy(path string, checked database) error {
 	err = db.Update(func(tx *bolt.Tx) (err error) {
 		records := tx.Bucket(schema.Key.Name())
 		for _, revision := range checked.Garbled {
-			err = errors.Join(err, records.Put(revision, standIn(revision, records.Get(revision))))
+			err = errors.Join(err, records.Put(revision, StandIn(revision, records.Get(revision))))
 		}
 		if err != nil || len(checked.Voters) == 0 { // then the log has the members
 			return err

@@ -1,10 +1,9 @@
 //go:build !linux
 
-package member
+package child
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 )
@@ -15,5 +14,3 @@ func selfCommand(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func markAsChild() {}
-
-func copyToMemory(*os.File) (string, error) { return "", errors.ErrUnsupported }

@@ -1,0 +1,8 @@
+package disk
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
