@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/recovery"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -26,7 +27,7 @@ func TestABackupOfANewStoreKeepsTheLastOfTheOneBefore(t *testing.T) {
 	must(t, err)
 	for of, copies := range map[*store.Origin]int{{Store: "lost"}: 1, nil: 1, {Store: c.Stores[0].Identity()}: 0} {
 		path := filepath.Join(t.TempDir(), "rooms.json")
-		must(t, backupFile[room.Room]{Version: backupVersion, Origin: of, Mark: marks[0], Rooms: pagesOfRooms(2)}.write(path))
+		must(t, recovery.File[room.Room]{Version: recovery.Version, Origin: of, Mark: marks[0], Rooms: pagesOfRooms(2)}.Write(path))
 		backup := backupCommand{Admin: admin{URL: node.URL, APIKey: c.Keys.APIKeys[0], Wait: time.Minute}, File: outputFile(path)}
 		must(t, backup.Run())
 		must(t, backup.Run())
@@ -35,7 +36,7 @@ func TestABackupOfANewStoreKeepsTheLastOfTheOneBefore(t *testing.T) {
 			t.Fatalf("over a backup of %v, it kept %v", of, kept)
 		}
 		for _, path := range kept {
-			if saved, _, err := readBackup(path); len(saved.Rooms) != 2 {
+			if saved, _, err := recovery.Read(path); len(saved.Rooms) != 2 {
 				t.Errorf("%s has %d rooms, %v", path, len(saved.Rooms), err)
 			}
 		}
@@ -73,9 +74,9 @@ func TestABackupIsKeptIfItsStoreHasGoneBackAndThenPassedIt(t *testing.T) {
 	if len(kept) != 1 {
 		t.Fatalf("it kept %v", kept)
 	}
-	before, _, err := readBackup(kept[0])
+	before, _, err := recovery.Read(kept[0])
 	must(t, err)
-	after, _, err := readBackup(path)
+	after, _, err := recovery.Read(path)
 	must(t, err)
 	if len(before.Rooms) != 2 || len(after.Rooms) != 1 || after.Origin.Store != before.Origin.Store || after.Origin.Revision <= before.Origin.Revision {
 		t.Errorf("before: %+v, after: %+v", before, after)
@@ -84,7 +85,7 @@ func TestABackupIsKeptIfItsStoreHasGoneBackAndThenPassedIt(t *testing.T) {
 
 func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rooms.json")
-	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: pagesOfRooms(2)}.write(path))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: pagesOfRooms(2)}.Write(path))
 	clean, err := os.ReadFile(path)
 	must(t, err)
 	for _, slip := range []struct {
@@ -98,12 +99,12 @@ func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
 		{`"rooms"`, `"room"`, `no "rooms"`, 0},
 	} {
 		must(t, os.WriteFile(path, []byte(strings.Replace(string(clean), slip.from, slip.to, 1)), 0o600))
-		if saved, unreadable, err := readBackup(path); len(saved.Rooms) != slip.rooms || !strings.Contains(fmt.Sprint(unreadable, err), slip.named) {
+		if saved, unreadable, err := recovery.Read(path); len(saved.Rooms) != slip.rooms || !strings.Contains(fmt.Sprint(unreadable, err), slip.named) {
 			t.Errorf("with %s: %d rooms, %v, %v", slip.to, len(saved.Rooms), unreadable, err)
 		}
 	}
-	must(t, backupFile[room.Room]{Version: backupVersion}.write(path))
-	if _, unreadable, err := readBackup(path); unreadable != nil || err != nil {
+	must(t, recovery.File[room.Room]{Version: recovery.Version}.Write(path))
+	if _, unreadable, err := recovery.Read(path); unreadable != nil || err != nil {
 		t.Errorf("a backup of no rooms: %v, %v", unreadable, err)
 	}
 }
@@ -111,7 +112,7 @@ func TestASlipInAnEditedBackupIsNamed(t *testing.T) {
 func TestMisspeltMembersAreNamedAndOtherUnknownFieldsPass(t *testing.T) {
 	path, lesson := filepath.Join(t.TempDir(), "rooms.json"), room.New("maths", time.Now())
 	lesson.Members = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "a"}}
-	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: []room.Room{lesson}}.write(path))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: []room.Room{lesson}}.Write(path))
 	clean, err := os.ReadFile(path)
 	must(t, err)
 	for _, edit := range []struct{ members, named, kept string }{
@@ -126,7 +127,7 @@ func TestMisspeltMembersAreNamedAndOtherUnknownFieldsPass(t *testing.T) {
 			text = strings.Replace(text, `"a"}]`, `"a"}]]`, 1)
 		}
 		must(t, os.WriteFile(path, []byte(text), 0o600))
-		saved, unreadable, err := readBackup(path)
+		saved, unreadable, err := recovery.Read(path)
 		must(t, err)
 		rooms, err := json.Marshal(saved.Rooms)
 		must(t, err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/node"
+	"github.com/brightbay/brightrelay/internal/recovery"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -35,10 +36,10 @@ func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
 	if err := os.WriteFile(path, nil, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if err := (backupFile[any]{Version: backupVersion}).write(path); err != nil {
+	if err := (recovery.File[any]{Version: recovery.Version}).Write(path); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := readBackup(path); err != nil {
+	if _, _, err := recovery.Read(path); err != nil {
 		t.Fatal(err)
 	}
 	if file, _ := os.Stat(path); file.Mode().Perm() != 0o600 {
@@ -49,10 +50,10 @@ func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
 func TestABadRoomInABackupCostsOnlyItself(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rooms.json")
 	rooms := []any{map[string]any{"v": 2, "id": "later"}, room.New("sound", time.Now()), room.New("a/b", time.Now())}
-	if err := (backupFile[any]{Version: backupVersion, Rooms: rooms}).write(path); err != nil {
+	if err := (recovery.File[any]{Version: recovery.Version, Rooms: rooms}).Write(path); err != nil {
 		t.Fatal(err)
 	}
-	sound, unreadable, err := readBackup(path)
+	sound, unreadable, err := recovery.Read(path)
 	if named := fmt.Sprint(unreadable); err != nil || len(sound.Rooms) != 1 || !strings.Contains(named, `"later"`) || !strings.Contains(named, `"a/b"`) {
 		t.Errorf("got %v and %v; %v", sound, unreadable, err)
 	}
@@ -63,7 +64,7 @@ func TestABackupDoesNotReplaceAPipe(t *testing.T) {
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := (backupFile[any]{}).write(path); err == nil {
+	if err := (recovery.File[any]{}).Write(path); err == nil {
 		t.Error("it was replaced")
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/recovery"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -67,7 +68,7 @@ func TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce(t *testing.T) {
 		rooms = append(rooms, room.New(fmt.Sprint("room-", i), time.Now()))
 	}
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: time.Second}, File: filepath.Join(t.TempDir(), "rooms.json")}
-	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: rooms}.Write(c.File))
 
 	stored[rooms[0].ID], stored[rooms[api.MaxRestoreRooms].ID] = "earlier", "earlier"
 	output := captureOutput(t)
@@ -94,7 +95,7 @@ func TestAPendingRestoreNamesTheRelaysOfEveryPage(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(api.Pending(awaited[number]))
 	})
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
-	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: pagesOfRooms(4*api.MaxRestoreRooms + 1)}.write(c.File))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: pagesOfRooms(4*api.MaxRestoreRooms + 1)}.Write(c.File))
 	pending := api.JoinPending(c.Run())
 	if pending == nil || !slices.Equal(pending.Relays, []string{"a", "b", "c"}) || !slices.Equal(waits, []int{0, 2, 4}) {
 		t.Errorf("after waits for the pages %v: %v", waits, pending)
@@ -129,7 +130,7 @@ func TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach(t *testing.T) {
 		})
 		rooms := pagesOfRooms(2*api.MaxRestoreRooms + 1)
 		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key", Wait: 300 * time.Millisecond}, File: filepath.Join(t.TempDir(), "rooms.json")}
-		must(t, backupFile[room.Room]{Version: backupVersion, Rooms: rooms}.write(c.File))
+		must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: rooms}.Write(c.File))
 		err := c.Run()
 		node.Close()
 		if got := strings.Join(slices.Compact(calls), ", "); got != want || (err == nil) != confirms {
@@ -142,7 +143,7 @@ func TestABackupThatAnEditorSavedGivesTheSameRoomsOrNamesTheCause(t *testing.T) 
 	const name = "Zoë\u00a0B"
 	path, saved := filepath.Join(t.TempDir(), "rooms.json"), room.New("a", time.Now())
 	must(t, saved.SetMember("pupil", name, room.Student))
-	must(t, backupFile[room.Room]{Version: backupVersion, Rooms: []room.Room{saved}}.write(path))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: []room.Room{saved}}.Write(path))
 	clean, err := os.ReadFile(path)
 	must(t, err)
 	for as, usable := range map[encoding.Encoding]bool{
@@ -151,7 +152,7 @@ func TestABackupThatAnEditorSavedGivesTheSameRoomsOrNamesTheCause(t *testing.T) 
 		data, err := as.NewEncoder().Bytes(clean)
 		must(t, err)
 		must(t, os.WriteFile(path, data, 0o600))
-		backup, _, err := readBackup(path)
+		backup, _, err := recovery.Read(path)
 		rooms := backup.Rooms
 		if usable && (len(rooms) != 1 || rooms[0].Members[0].Name != name) || !usable && !strings.Contains(fmt.Sprint(err), "UTF-8") {
 			t.Errorf("in %v: got %v, %v", as, rooms, err)
@@ -182,7 +183,7 @@ func TestARestoreGoesOnInSmallPagesIfTheStoreIsTooSlowForLargeOnes(t *testing.T)
 			_ = json.NewEncoder(w).Encode(api.RestoreResult{Restored: len(page.Rooms)})
 		})
 		c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
-		must(t, backupFile[room.Room]{Version: backupVersion, Origin: &store.Origin{Store: "earlier"}, Rooms: pagesOfRooms(api.MaxRestoreRooms + 1)}.write(c.File))
+		must(t, recovery.File[room.Room]{Version: recovery.Version, Origin: &store.Origin{Store: "earlier"}, Rooms: pagesOfRooms(api.MaxRestoreRooms + 1)}.Write(c.File))
 		if err := c.Run(); stored != want || (err == nil) != (want > 0) {
 			t.Errorf("with pages of up to %d, it stored %d: %v", takes, stored, err)
 		}
@@ -196,7 +197,7 @@ func TestARestoreGivesTheBackupsMarkInItsFirstCall(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(api.RestoreResult{})
 	})
 	c := restoreCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: filepath.Join(t.TempDir(), "rooms.json")}
-	must(t, backupFile[room.Room]{Version: backupVersion, Origin: &store.Origin{Store: "earlier"}, Mark: "its-mark", Rooms: pagesOfRooms(1)}.write(c.File))
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Origin: &store.Origin{Store: "earlier"}, Mark: "its-mark", Rooms: pagesOfRooms(1)}.Write(c.File))
 	captureOutput(t)
 	if err := c.Run(); err != nil || len(marks) == 0 || marks[0] != "its-mark" {
 		t.Errorf("the calls had the marks %q: %v", marks, err)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -21,10 +20,6 @@ func (c *Cluster) Awaited() map[string]int {
 	counts := map[string]int{c.name: 0}
 	maps.Copy(counts, c.awaited)
 	return counts
-}
-
-func awaits(r room.Room, relay string) bool {
-	return len(plan.Unconfirmed(r, func(name string) bool { return name != relay })) > 0
 }
 
 // countAwaited asks the store, because a room that has emptied names no relay that runs.
@@ -43,7 +38,7 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 			return
 		}
 		for _, r := range rooms {
-			if awaits(r, relay) {
+			if plan.Awaits(r, relay) {
 				counts[relay]++
 			}
 		}

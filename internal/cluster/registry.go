@@ -98,7 +98,7 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 		go c.resolve(ctx, batch.Put)
 		for _, entry := range batch.Put {
 			if entry.Forgetting != "" {
-				go c.objectToForget(ctx, entry)
+				go c.forgetter().Object(ctx, entry)
 			}
 		}
 		caughtUp()

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/metrics"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/recovery"
 	"github.com/brightbay/brightrelay/web"
 )
 
@@ -109,9 +109,9 @@ func (n *node) serve(listener net.Listener, handler http.Handler) {
 // health fails only when a restart would help. A relay without its store still carries calls.
 func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 	const stuckAfter = 5 * time.Second
-	w.Header().Set(cluster.RelayHeader, n.Name)
-	w.Header().Set(cluster.StoreHeader, n.store.Identity())
-	w.Header().Set(cluster.ProcessHeader, n.cluster.Process())
+	w.Header().Set(recovery.RelayHeader, n.Name)
+	w.Header().Set(recovery.StoreHeader, n.store.Identity())
+	w.Header().Set(recovery.ProcessHeader, n.cluster.Process())
 	if n.engine.Overdue() > stuckAfter {
 		http.Error(w, "a shard is stuck", http.StatusServiceUnavailable)
 		return

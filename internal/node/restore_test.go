@@ -15,8 +15,8 @@ import (
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/cluster"
 	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/recovery"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -136,7 +136,7 @@ func TestAnEarlierRelayIsKnownByItsProcessThoughItsStoreHasTheSameIdentity(t *te
 	restoreWith := func(first *local) error {
 		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(first.url)))
 		proxy.ModifyResponse = func(answer *http.Response) error {
-			answer.Header.Set(cluster.StoreHeader, identity)
+			answer.Header.Set(recovery.StoreHeader, identity)
 			return nil
 		}
 		server := httptest.NewServer(proxy)

@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"context"
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -24,9 +23,6 @@ const (
 	StoreHeader   = "Brightrelay-Store"
 	ProcessHeader = "Brightrelay-Process"
 )
-
-// Process names this run of the node, as its entry in the registry does.
-func (c *Cluster) Process() string { return api.ProcessName(c.config.Self.Started) }
 
 // signs maps the description of each sign of life to its check.
 type signs map[string]func(context.Context) bool
@@ -53,17 +49,17 @@ func (s signs) expectNone(ctx context.Context) error {
 
 // expectSilence listens for a relay in every way that this node can.
 // One that is only cut off from the cluster looks dead to its peers, and still serves its clients.
-func (c *Cluster) expectSilence(ctx context.Context, relay store.Relay) error {
+func (f Forgetter) expectSilence(ctx context.Context, relay store.Relay) error {
 	return signs{
-		"it answers heartbeats":           func(ctx context.Context) bool { return c.answersPeers(ctx, relay.Name) },
-		"its member of the store answers": func(ctx context.Context) bool { return c.config.Store.MemberAnswers(ctx, relay.Name) },
+		"it answers heartbeats":           func(ctx context.Context) bool { return f.Hears(ctx, relay.Name) },
+		"its member of the store answers": func(ctx context.Context) bool { return f.Store.MemberAnswers(ctx, relay.Name) },
 		"it answers at " + relay.URL:      func(ctx context.Context) bool { return askHealth(ctx, relay.URL).Get(RelayHeader) == relay.Name },
 	}.expectNone(ctx)
 }
 
 // expectNoEarlierRelay asks at a backup's URLs. A process of this cluster may have taken a relay's name and URL.
-func (c *Cluster) expectNoEarlierRelay(ctx context.Context, urls map[string]string) error {
-	entries, err := c.config.Store.Relays(ctx)
+func (f Forgetter) expectNoEarlierRelay(ctx context.Context, urls map[string]string) error {
+	entries, err := f.Store.Relays(ctx)
 	if err != nil {
 		return err
 	}
@@ -72,20 +68,11 @@ func (c *Cluster) expectNoEarlierRelay(ctx context.Context, urls map[string]stri
 		earlier[relay+" of an earlier store answers at "+url] = func(ctx context.Context) bool {
 			answer := askHealth(ctx, url)
 			return answer.Get(RelayHeader) == relay && !slices.ContainsFunc(entries, func(entry store.Relay) bool {
-				return entry.Name == relay && answer.Get(ProcessHeader) == api.ProcessName(entry.Started) && answer.Get(StoreHeader) == c.config.Store.Identity()
+				return entry.Name == relay && answer.Get(ProcessHeader) == api.ProcessName(entry.Started) && answer.Get(StoreHeader) == f.Store.Identity()
 			})
 		}
 	}
 	return earlier.expectNone(ctx)
-}
-
-// answersPeers does not count a heartbeat from before the call, which may be the last of a relay that has just stopped.
-func (c *Cluster) answersPeers(ctx context.Context, relay string) bool {
-	began := c.now()
-	return relay == c.name || until(ctx, func() bool {
-		c.probe(relay)
-		return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Peers.HeardSince(began, relay) })
-	})
 }
 
 // askHealth returns nil if there is no answer.

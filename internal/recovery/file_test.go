@@ -1,4 +1,4 @@
-package main
+package recovery
 
 import (
 	"path/filepath"
@@ -11,7 +11,6 @@ import (
 )
 
 func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
-	captureOutput(t)
 	now := time.Now().UTC()
 	a, b, laterA := room.Room{ID: "a", Created: now}, room.Room{ID: "b", Created: now}, room.Room{ID: "a", Created: now.Add(time.Hour)}
 	at := func(revision int64) *store.Origin { return &store.Origin{Store: "same", Revision: revision} }
@@ -35,8 +34,10 @@ func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
 		"unmarked, and empty":          {earlier: at(9), next: at(10), copies: 1},
 	} {
 		path := filepath.Join(t.TempDir(), "rooms.json")
-		must(t, backupFile[room.Room]{Version: backupVersion, Origin: c.earlier, Mark: c.mark, Rooms: []room.Room{a}}.write(path))
-		must(t, keepUnlessSuperseded(path, api.BackupPage{Origin: c.next, Marks: c.marks, Rooms: c.rooms}))
+		written := File[room.Room]{Version: Version, Origin: c.earlier, Mark: c.mark, Rooms: []room.Room{a}}.Write(path)
+		if _, err := KeepUnlessSuperseded(path, api.BackupPage{Origin: c.next, Marks: c.marks, Rooms: c.rooms}); err != nil || written != nil {
+			t.Fatal(written, err)
+		}
 		if kept, _ := filepath.Glob(path + ".*"); len(kept) != c.copies {
 			t.Errorf("%s: it kept %v", name, kept)
 		}
