@@ -28,6 +28,8 @@ type commands struct {
 	Relays  relaysCommand  `cmd:"" help:"List and drain relays."`
 	Backup  backupCommand  `cmd:"" help:"Save all rooms to a file."`
 	Restore restoreCommand `cmd:"" help:"Add the rooms of a backup that do not exist."`
+
+	Recordings recordingsCommand `cmd:"" help:"List, export and erase the recordings in an archive."`
 }
 
 func main() {

@@ -85,7 +85,7 @@ func MkdirPrivate(dir string) error {
 	if err := MkdirPrivate(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) { // another may have just made it
 		return err
 	}
 	return SyncDirs(parent)

@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"

@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// bucketTries rides out a dropped connection, and leaves an outage to the Spool or the user.
+const bucketTries = 3
+
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// openBucket takes its keys from the environment alone.
+func openBucket(location string) (*bucket, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.RawQuery != "" || u.Port() != "" {
+		return nil, errors.New("an archive is a directory or s3://BUCKET/PREFIX; another server than Amazon's goes in AWS_ENDPOINT_URL")
+	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	server, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || server.Host == "" || strings.Trim(server.Path, "/") != "" || server.Scheme != "http" && server.Scheme != "https" {
+		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
+	}
+	secure := server.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxDirect
+	client, err := minio.New(server.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: bucketTries,
+	})
+	return &bucket{client: client, name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, err
+}
+
+func (b *bucket) failure(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch answer := minio.ToErrorResponse(err); {
+	case answer.StatusCode == http.StatusPreconditionFailed:
+		err = fs.ErrExist
+	case answer.Code == minio.NoSuchKey:
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("s3://%s/%s: %w", b.name, b.prefix+name, err)
+}
+
+func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	// The MD5 guards the bytes, and a bucket with Object Lock demands it.
+	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return b.failure(name, err)
+}
+
+func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.failure(name, err)
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	return data, b.failure(name, err)
+}
+
+func (b *bucket) list(ctx context.Context, name string, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {
+	options.Prefix = b.prefix + name
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if object.Err != nil {
+			return nil, b.failure(name, object.Err)
+		}
+		objects = append(objects, object)
+	}
+	return objects, ctx.Err()
+}
+
+func (b *bucket) Files(ctx context.Context, folder string) (files []File, err error) {
+	objects, err := b.list(ctx, folder, minio.ListObjectsOptions{Recursive: true})
+	for _, object := range objects {
+		if !strings.HasSuffix(object.Key, "/") {
+			files = append(files, File{Name: strings.TrimPrefix(object.Key, b.prefix), Size: object.Size, Made: object.LastModified})
+		}
+	}
+	return files, err
+}
+
+func (b *bucket) Folders(ctx context.Context, folder string) (folders []string, err error) {
+	objects, err := b.list(ctx, folder, minio.ListObjectsOptions{})
+	for _, object := range objects {
+		if name := strings.TrimPrefix(object.Key, b.prefix); strings.HasSuffix(name, "/") && name != folder {
+			folders = append(folders, name)
+		}
+	}
+	return folders, err
+}
+
+// Remove names each version, since a bucket that keeps them would otherwise only hide the file.
+func (b *bucket) Remove(ctx context.Context, name string) (int, error) {
+	objects, err := b.list(ctx, name, minio.ListObjectsOptions{Recursive: true, WithVersions: true})
+	if !strings.HasSuffix(name, "/") {
+		objects = slices.DeleteFunc(objects, func(o minio.ObjectInfo) bool { return o.Key != b.prefix+name })
+	}
+	if err != nil || len(objects) == 0 {
+		return 0, err
+	}
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return 0, b.failure(name, err)
+	}
+	for result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	return len(objects), b.failure(name, cmp.Or(err, ctx.Err()))
+}

@@ -1,0 +1,139 @@
+package recording
+
+import (
+	"slices"
+	"sort"
+)
+
+// Gap is a time of which a track has nothing.
+type Gap struct {
+	Span
+	Cause Cause `json:"cause"`
+}
+
+// Cause says why there is a Gap.
+type Cause string
+
+// The causes.
+const (
+	Absent     Cause = "absent"   // the member was not there, or had not been told of the recording
+	Muted      Cause = "muted"    // the track was off
+	NoRelay    Cause = "relay"    // the recorder was cut off from the lesson, as in a failover
+	NoRecorder Cause = "recorder" // none was running, or it died before it had stored this
+	NoFile     Cause = "archive"  // a file is missing, or is still in a spool
+	Loss       Cause = "loss"     // the network lost it
+)
+
+// Lost reports whether there may have been something to record.
+func (c Cause) Lost() bool { return c != Absent && c != Muted }
+
+// reachMS is how much loss beside a gap of this cause is part of it. A fault takes time to notice,
+// and a keyframe to come after it. A change of the roster is only a message and a frame away.
+func (c Cause) reachMS() int64 {
+	if c.Lost() {
+		return 5000
+	}
+	return 1000
+}
+
+// history explains one track's gaps.
+type history struct {
+	id       trackID
+	sessions []*stored
+	missing  []Span
+}
+
+func (h history) gaps(whole Span, segments []Segment) []Gap {
+	gaps, covered := []Gap{}, whole.From
+	for _, segment := range segments {
+		between := Span{covered, segment.From}
+		switch {
+		case segment.Follows && h.id.source.Video(): // a still picture needs no frames
+			gaps = append(gaps, slices.DeleteFunc(h.explain(between), func(g Gap) bool { return g.Cause.Lost() })...)
+		case !segment.Follows || between.Until-between.From > pauseMS:
+			gaps = append(gaps, h.explain(between)...)
+		}
+		covered = max(covered, segment.Until)
+	}
+	if whole.Until-covered > pauseMS {
+		gaps = append(gaps, h.explain(Span{covered, whole.Until})...)
+	}
+	return gaps
+}
+
+// explain splits a gap wherever its cause changes.
+func (h history) explain(span Span) (gaps []Gap) {
+	for at := span.From; at < span.Until; {
+		cause, until := h.causeAt(at)
+		until = min(until, span.Until)
+		gaps, at = appendGap(gaps, Gap{Span{at, until}, cause}), until
+	}
+	var merged []Gap
+	for i, gap := range gaps {
+		for _, beside := range gaps[max(0, i-1):min(len(gaps), i+2)] {
+			if gap.Cause == Loss && gap.Until-gap.From <= beside.Cause.reachMS() {
+				gap.Cause = beside.Cause
+			}
+		}
+		merged = appendGap(merged, gap)
+	}
+	return merged
+}
+
+func appendGap(gaps []Gap, next Gap) []Gap {
+	if last := len(gaps) - 1; last >= 0 && gaps[last].Cause == next.Cause {
+		gaps[last].Until = next.Until
+		return gaps
+	}
+	return append(gaps, next)
+}
+
+// causeAt says why a track might have nothing at a time, and until when that holds at least.
+func (h history) causeAt(at int64) (cause Cause, until int64) {
+	until = 1<<63 - 1
+	within := func(span Span) bool {
+		for _, edge := range []int64{span.From, span.Until} {
+			if edge > at {
+				until = min(until, edge)
+			}
+		}
+		return span.From <= at && at < span.Until
+	}
+	// Of two recorders at once, the one that was better placed knows more.
+	ranks, cause := []Cause{NoRecorder, NoRelay, Loss, Absent, Muted}, NoRecorder
+	for _, s := range h.sessions {
+		if !within(s.Span) {
+			continue
+		}
+		next := sort.Search(len(s.states), func(i int) bool { return s.states[i].At > at })
+		if next < len(s.states) {
+			until = min(until, s.states[next].At)
+		}
+		if own := h.causeIn(s.states[:next]); slices.Index(ranks, own) > slices.Index(ranks, cause) {
+			cause = own
+		}
+	}
+	for _, span := range h.missing {
+		if within(span) && cause == Loss {
+			cause = NoFile
+		}
+	}
+	return cause, until
+}
+
+// causeIn goes by the last of a session's states so far.
+func (h history) causeIn(states []state) Cause {
+	if !slices.ContainsFunc(states, func(s state) bool { return s.Connected && s.People != nil }) {
+		return NoRecorder // it was still joining
+	}
+	now := &states[len(states)-1]
+	switch _, present := now.find(h.id.member); {
+	case !now.Connected:
+		return NoRelay
+	case !present:
+		return Absent
+	case !now.sends(h.id):
+		return Muted
+	}
+	return Loss
+}

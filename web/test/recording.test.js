@@ -1,0 +1,159 @@
+// Three browsers at 15% loss are recorded through a relay's death and a recorder's. Each flashes and beeps at once,
+// so the exported file itself shows whether sound and picture are in step.
+
+import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { build, run, scratch, sleep, start } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** @typedef {{from_ms: number, until_ms: number}} Span */
+/** @typedef {{member: string, name: string, source: string, segments: (Span & {codec: string})[], gaps: (Span & {cause: string})[]}} Track */
+
+const PHASE_MS = 9000;
+const TONES = [500, 1300, 2900];
+const FPS = 30;
+
+/** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
+function clapperboard() {
+  navigator.mediaDevices.getUserMedia = async (wanted) => {
+    const made = Reflect.get(window, "board") ?? make();
+    Object.assign(window, { board: made });
+    return new MediaStream([wanted?.audio && made.audio.clone(), wanted?.video && made.video.clone()].filter(Boolean));
+  };
+  function make() {
+    const audio = new AudioContext({ sampleRate: 48_000 });
+    const [tone, gain] = [new OscillatorNode(audio, { frequency: Number(new URLSearchParams(location.search).get("tone")) }), new GainNode(audio, { gain: 0 })];
+    const output = new MediaStreamAudioDestinationNode(audio, { channelCount: 1 });
+    tone.connect(gain).connect(output);
+    tone.start();
+    const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
+    const paint = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    setInterval(() => {
+      const on = Date.now() % 1000 < 300;
+      paint.fillStyle = on ? "#ddd" : "#333";
+      paint.fillRect(0, 0, canvas.width, canvas.height);
+      for (let i = 0; i < 60; i++) { // enough for several packets a frame
+        paint.fillStyle = `hsl(${Math.random() * 360} 80% 50%)`;
+        paint.fillRect(Math.random() * canvas.width, Math.random() * canvas.height, 7, 7);
+      }
+      gain.gain.value = on ? 0.25 : 0;
+    }, 33);
+    return { audio: output.stream.getTracks()[0], video: canvas.captureStream().getTracks()[0] };
+  }
+}
+
+/**
+ * @param {string} file
+ * @param {string} args
+ */
+async function decode(file, args) {
+  return (await run("ffmpeg", ["-v", "error", "-xerror", "-i", file, ...args.split(" "), "-"], { encoding: "buffer", maxBuffer: 1 << 28 })).stdout;
+}
+
+/**
+ * The times at which a level rises, after at least 400 ms below.
+ * @param {boolean[]} levels
+ * @param {number} stepMs
+ */
+function onsets(levels, stepMs) {
+  const quiet = Math.round(400 / stepMs);
+  return levels.flatMap((on, i) => (on && i >= quiet && !levels.slice(i - quiet, i).includes(true) ? [i * stepMs] : []));
+}
+
+/**
+ * @param {Buffer} sound 16 bits at 8 kHz
+ * @param {number} hertz
+ */
+function beeps(sound, hertz) {
+  const [RATE, WINDOW, STEP] = [8000, 80, 40];
+  const levels = Array.from({ length: Math.floor((sound.length / 2 - WINDOW) / STEP) }, (_, step) => {
+    let [sine, cosine] = [0, 0];
+    for (let i = 0; i < WINDOW; i++) {
+      const [sample, angle] = [sound.readInt16LE(2 * (step * STEP + i)) / 2 ** 15, (2 * Math.PI * hertz * i) / RATE];
+      [sine, cosine] = [sine + sample * Math.sin(angle), cosine + sample * Math.cos(angle)];
+    }
+    return (2 * Math.hypot(sine, cosine)) / WINDOW > 0.08;
+  });
+  return onsets(levels, (1000 * STEP) / RATE);
+}
+
+test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", async (t) => {
+  const [archive, file] = [join(scratch, "archive"), join(scratch, "-lesson: $(one).mp4")];
+  mkdirSync(archive);
+  const [cluster] = await Promise.all([clusterFor(t), build("./test/recorder")]);
+  const browser = await browserFor(t, chromium());
+  const link = { name: "mobile15" };
+  const name = "../Zoë \"<b>\"";
+  const { id, members } = await cluster.room({ link, name }, { link }, { link }, {});
+  const tabs = [];
+  for (const [i, tone] of TONES.entries()) {
+    const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
+    await tabs[i].click("#join");
+  }
+  await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
+
+  /** Each has a spool of its own, as if the last one's machine were gone. */
+  const record = async (/** @type {string} */ spool) => {
+    const recorder = await start("./test/recorder", archive, join(scratch, spool), id, members[3].token, ...members[3].urls);
+    t.after(recorder.stop);
+    return recorder;
+  };
+  const first = await record("spool1");
+  await sleep(PHASE_MS);
+  process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
+  const relayDied = Date.now();
+  await sleep(PHASE_MS + 900); // the worst moment is just before a flush
+  process.kill(first.announced, "SIGKILL");
+  const recorderDied = Date.now();
+  const second = await record("spool2");
+  await sleep(PHASE_MS);
+  await second.stop();
+  await closeWithoutErrors(tabs);
+
+  const command = async (/** @type {string[]} */ ...args) => (await run(await build("../cmd/brightrelay"), ["recordings", ...args, "--archive", archive])).stdout;
+  /** @type {{recordings: {start: string, length_ms: number, tracks: Track[]}[]}} */
+  const { recordings: [{ start: began, length_ms, tracks }, ...others] } = JSON.parse(await command("manifest", id));
+  assert.deepEqual([others, tracks.length, tracks[0].name], [[], 6, name]);
+  assert.deepEqual(new Set(tracks.flatMap(({ segments }) => segments.map(({ codec }) => codec))), new Set(["opus", "av1", "vp8"]));
+  await command("export", id, file);
+  const probed = JSON.parse((await run("ffprobe", ["-v", "error", "-of", "json", "-show_streams", file])).stdout);
+  assert.deepEqual(probed.streams.map((/** @type {Record<string, string>} */ s) => [s.codec_type, Math.abs(1000 * Number(s.duration) - length_ms) < 100]).sort(),
+    [["audio", true], ["video", true]]);
+
+  /** What a track lacks in the 5 s before and after a death, by the segments that are there. */
+  const lostAround = (/** @type {Track} */ { segments }, /** @type {number} */ died) => {
+    const at = died - Date.parse(began);
+    return 10_000 - segments.reduce((sum, s) => sum + Math.max(0, Math.min(s.until_ms, at + 6000) - Math.max(s.from_ms, at - 4000)), 0);
+  };
+  const lost = { relay: tracks.map((track) => lostAround(track, relayDied)), recorder: tracks.map((track) => lostAround(track, recorderDied)) };
+
+  const [tiles, sound] = await Promise.all([decode(file, "-vf scale=2:2:flags=area -pix_fmt gray -f rawvideo"), decode(file, "-ac 1 -ar 8000 -f s16le")]);
+  const people = TONES.map((tone, i) => {
+    const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id);
+    const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
+    const flashes = onsets(Array.from({ length: tiles.length / 4 }, (_, n) => tiles[4 * n + i] > 128), 1000 / FPS);
+    const heard = beeps(sound, tone);
+    const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
+    // Every beep and flash outside the listed gaps has its twin, so the manifest hides no gap either.
+    return [...new Set([...flashes.filter(isWhole), ...heard.filter((at) => at < length_ms - 300 && isWhole(at)).map((at) => nearest(flashes, at))])]
+      .map((flash) => Math.round(nearest(heard, flash) - flash));
+  });
+  t.diagnostic(JSON.stringify({ lost, soundLateMs: people }));
+  if (process.env.KEEP) await run("cp", ["-r", archive, file, process.env.KEEP]);
+
+  for (const [cause, each] of Object.entries(lost)) {
+    assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
+  }
+  for (const { gaps } of tracks) {
+    const at = recorderDied - Date.parse(began);
+    assert.ok(gaps.some((gap) => gap.cause === "recorder" && gap.from_ms <= at && at <= gap.until_ms), `no gap holds ${at}: ${JSON.stringify(gaps)}`);
+  }
+  for (const late of people) {
+    assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
+  }
+});
