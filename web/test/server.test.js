@@ -1,0 +1,110 @@
+// The API client for Node.js.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
+import { API, verifyWebhook } from "../sdk/server/index.js";
+import { clusterFor } from "./lib/fixtures.js";
+
+/** @import { TestContext } from "node:test" */
+
+test("each call works on a cluster whose first node is dead", async (t) => {
+  const { info: { nodes, api_key, read_only_key } } = await clusterFor(t);
+  const urls = nodes.map(({ url }) => `${url}/`);
+  process.kill(nodes[0].pid, "SIGKILL");
+  const api = new API({ urls, key: `\uFEFF${api_key}\r\n` });
+
+  const name = "Zoë \"</b>\"";
+  const made = await api.putRoom("a.b:c", { members: [{ id: "t", role: "tutor" }], budget: { ratio: 0.4 } });
+  assert.deepEqual(await api.putMember(made.id, { id: "token", name }), { id: "token", name, role: "student" });
+  assert.deepEqual(await api.setBudget(made.id, { max_age_ms: 300 }), { ...made.budget, ratio: 0.4, max_age_ms: 300 });
+  assert.ok(Date.parse((await api.token(made.id, "token", { ttl_seconds: 60 })).expires) < Date.now() + 62_000);
+  assert.equal((await api.stats(made.id)).people.length, 2);
+  for (const id of ["..", ".", "", "../..", "t/token", "\ud800", /** @type {any} */ (undefined)]) {
+    await assert.rejects(api.removeMember(made.id, id), { name: "APIError", code: "invalid" });
+  }
+  await api.removeMember(made.id, "t");
+  assert.deepEqual((await api.room(made.id)).members.map(({ id }) => id), ["token"]);
+  await assert.rejects(api.putMember(made.id, /** @type {any} */ ({ id: "x", role: "boss" })), { code: "invalid", field: "role" });
+
+  await api.drain(nodes[1].id);
+  await api.drain(nodes[1].id, false);
+  const reader = new API({ urls, key: read_only_key, fetch: (url, init) => fetch(String(url).replace("limit=1000", "limit=1"), init) });
+  assert.equal((await reader.relays()).length, 3);
+  await api.putRoom("z");
+  const ids = [];
+  for await (const { id } of reader.rooms()) ids.push(id);
+  assert.deepEqual([ids[0], ids.at(-1), new Set(ids).size], [made.id, "z", ids.length]);
+  await assert.rejects(reader.token(made.id, "token"), { code: "forbidden" });
+  await api.deleteRoom(made.id);
+  await assert.rejects(api.room(made.id), { code: "not_found" });
+});
+
+/**
+ * Removes a member at nodes that the test plays, in virtual time. Their clocks are an hour ahead.
+ * @param {TestContext} t
+ * @param {Record<string, (signal: AbortSignal) => Response | Promise<Response>>} nodes how each answers a change
+ */
+async function removeAt(t, nodes) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  /** @type {{node: string, at: number, deadline: number}[]} */
+  const tries = [];
+  const api = new API({
+    urls: Object.keys(nodes).map((node) => `http://${node}`), key: "key",
+    async fetch(url, init) {
+      const { host: node, pathname } = new URL(String(url));
+      if (pathname === "/v1/time") return new Response(null, { status: 204, headers: { "Brightrelay-Time": new Date(Date.now() + 3_600_000).toISOString() } });
+      tries.push({ node, at: Date.now(), deadline: Date.parse(String(new Headers(init?.headers).get("Brightrelay-Deadline"))) - 3_600_000 });
+      return nodes[node](/** @type {AbortSignal} */ (init?.signal));
+    },
+  });
+  let code;
+  api.removeMember("room", "ann").then(() => (code = "ok"), (error) => (code = error.code));
+  for (await settle(); !code; await settle()) t.mock.timers.tick(100);
+  return { code, tries, took: Date.now() };
+}
+
+const done = () => new Response(null, { status: 204 });
+const refuse = (/** @type {string} */ code) => () => Response.json({ code, message: code }, { status: 503 });
+const fail = (/** @type {string} */ syscall) => () => Promise.reject(new TypeError("fetch failed", { cause: { syscall } }));
+
+test("a change goes from node to node, each time with a deadline by that node's clock", async (t) => {
+  const silent = (/** @type {AbortSignal} */ signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  const { code, tries, took } = await removeAt(t, { a: refuse("pending"), b: refuse("unavailable"), c: fail("connect"), d: silent, e: done });
+  assert.deepEqual([code, tries.map(({ node }) => node).join(""), took], ["ok", "abcde", 7400]);
+  assert.deepEqual(new Set(tries.map(({ at, deadline }) => deadline - at)), new Set([7000]));
+});
+
+for (const [what, a] of Object.entries({ "whose connection broke": fail("read"), "that a proxy gave up on": () => new Response("<h1>", { status: 504 }) })) {
+  test(`a change ${what} is not acknowledged while that try could still land`, async (t) => {
+    const { code, tries, took } = await removeAt(t, { a, b: done });
+    assert.deepEqual([code, tries[1].at, took], ["ok", 100, tries[0].deadline]);
+  });
+}
+
+test("a change that stays pending says so", async (t) => {
+  const { code, took } = await removeAt(t, { a: refuse("pending"), b: fail("connect"), c: fail("connect"), d: fail("connect"), e: fail("connect"), f: fail("connect"), g: fail("connect") });
+  assert.deepEqual([code, took], ["pending", 30_000]);
+});
+
+for (const status of [200, 302]) {
+  test(`a proxy's ${status} is no acknowledgement`, async (t) => {
+    assert.equal((await removeAt(t, { a: () => new Response("{}", { status }), b: done })).code, "bad_answer");
+  });
+}
+
+test("a webhook is taken only with its signature, and while it is fresh", async (t) => {
+  // The example of the specification's own libraries.
+  const [secret, body] = ["whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n", "{\"test\": 2432232314}"];
+  const headers = { "webhook-id": "msg_p5jXN8AQM9LWM0D4loKWxJek", "Webhook-Timestamp": "1614265330", "webhook-signature": `v1,${"A".repeat(43)}= v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=` };
+  await assert.rejects(verifyWebhook(secret, headers, body), /five minutes/);
+  t.mock.timers.enable({ apis: ["Date"], now: 1614265340_000 });
+  assert.deepEqual(await verifyWebhook(secret, headers, body), { id: headers["webhook-id"], test: 2432232314 });
+  assert.ok(await verifyWebhook(secret, new Headers(headers), Buffer.from(body)));
+  await assert.rejects(verifyWebhook(secret, headers, `${body} `), /signature/);
+  await assert.rejects(verifyWebhook(secret, { ...headers, "webhook-id": "other" }, body), /signature/);
+  await assert.rejects(verifyWebhook(secret, {}, body), /headers/);
+  await assert.rejects(verifyWebhook(secret, headers, JSON.parse(body)), /not parsed/);
+  await assert.rejects(verifyWebhook("", headers, body), /webhook.key/);
+});
