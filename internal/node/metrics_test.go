@@ -29,7 +29,7 @@ func TestEveryMetricInTheManualAndTheAlertsIsServed(t *testing.T) {
 
 	// A name, with its label if that is given one value.
 	metric := regexp.MustCompile(`\bbrightrelay_[a-z_]*[a-z]\b(\{\w+="\w+"\})?`)
-	for _, path := range append(must(filepath.Glob("../../docs/*.md")), "../../deploy/alerts.yaml") {
+	for _, path := range append(must(filepath.Glob("../../docs/*.md")), "../../deploy/alerts.yaml", "../../deploy/grafana.json") {
 		for _, name := range metric.FindAllString(string(must(os.ReadFile(path))), -1) {
 			if !strings.Contains(served, "# TYPE "+name+" ") && !strings.Contains(served, "\n"+name+" ") && !strings.Contains(served, "\n"+name+"{") {
 				t.Errorf("%s names %s, which a node does not serve", filepath.Base(path), name)

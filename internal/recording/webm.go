@@ -86,7 +86,7 @@ const longestCluster = 30_000
 // writeFrames appends frames whose times do not go back, and are not below zero.
 func writeFrames(w io.Writer, frames []frame) error {
 	var clusters struct {
-		Cluster []webm.Cluster `ebml:"Cluster"`
+		Cluster []webm.Cluster `ebml:"Cluster,size=unknown"` // to learn a size, the library would copy all once more
 	}
 	var open *webm.Cluster
 	for _, f := range frames {
