@@ -50,7 +50,6 @@ type recorder struct {
 
 	mu      sync.Mutex
 	session session
-	lesson  *client.Client // nil until it has joined
 	pending int
 	stats   Stats
 }
@@ -62,32 +61,31 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}}
-	r.session = session{folder: newSessionFolder(config.Room, time.Now()), cutters: map[trackID]*cutter{}, store: r.store, askForKeyframe: r.askForKeyframe}
-	lesson, err := client.Join(ctx, client.Config{
+	r.session = session{folder: newSessionFolder(config.Room, time.Now()), cutters: map[trackID]*cutter{}, store: r.store}
+	sockets := &network{}
+	lesson, err := client.New(client.Config{
 		URLs: config.URLs, Token: config.Token, TLS: config.TLS,
 		OnFrame:  func(f *client.Frame) { r.locked(func() { r.session.add(f) }) },
 		OnPeople: r.onPeople, OnStatus: r.onStatus,
-	})
+	}, sockets)
 	if err != nil {
 		return Stats{}, err
 	}
-	r.locked(func() { r.lesson = lesson })
-	stop := context.AfterFunc(ctx, lesson.Leave)
-	defer stop()
-	flushes := time.NewTicker(flushEvery)
-	defer flushes.Stop()
-	for ended := false; !ended; {
-		select {
-		case <-flushes.C:
-		case <-lesson.Done():
-			ended = true
-			r.locked(func() { r.session.mark(time.Now()) })
+	r.session.askForKeyframe = func(id trackID) { _ = lesson.RequestKeyframe(id.member, id.source) } // it is a video
+	defer context.AfterFunc(ctx, lesson.Leave)()
+	for flushed := time.Now(); lesson.Status() != client.Closed; {
+		if sockets.poll(lesson); time.Since(flushed) >= flushEvery-pollEvery {
+			flushed = time.Now()
+			r.locked(func() { r.session.flush(flushed) })
 		}
-		r.locked(func() { r.session.flush(time.Now()) })
 	}
+	r.locked(func() { r.session.end(time.Now()) })
 	lesson.Close()
 	r.storing.Wait()
 	r.stats.FramesNotTold, r.stats.FramesUnusable = r.session.notTold, r.session.unusable
+	if lesson.Err() == nil && r.session.notes == 0 {
+		return r.stats, errors.New("the recorder reached no relay")
+	}
 	return r.stats, lesson.Err()
 }
 
@@ -119,12 +117,6 @@ func (r *recorder) onStatus(status client.Status) {
 	}
 }
 
-func (r *recorder) askForKeyframe(id trackID) {
-	if r.lesson != nil {
-		_ = r.lesson.RequestKeyframe(id.member, id.source) // it is a video
-	}
-}
-
 // store is called under the lock.
 func (r *recorder) store(f file) {
 	if r.pending >= maxStoring {
@@ -150,5 +142,7 @@ func (r *recorder) store(f file) {
 func (r *recorder) lose(f file, err error) {
 	r.stats.FilesLost++
 	f.lost()
-	r.warn.Do(func() { r.Log.Error("part of a recording is lost", "room", r.Room, "files", r.stats.FilesLost, "error", err) })
+	r.warn.Do(func() {
+		r.Log.Error("part of a recording is lost", "room", r.Room, "files", r.stats.FilesLost, "error", err)
+	})
 }

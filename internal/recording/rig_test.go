@@ -136,8 +136,7 @@ func (s *script) run(until int64) {
 // finish plays until the recorder is stopped.
 func (s *script) finish(until int64) {
 	s.run(until)
-	s.mark(at(until))
-	s.flush(at(until))
+	s.end(at(until))
 }
 
 func recordings(a archive.Archive) []Recording {

@@ -172,7 +172,7 @@ func (s *session) flush(now time.Time) {
 	for id, c := range s.cutters {
 		s.cut(id, c)
 	}
-	if now.UnixMilli()-s.state.At >= aliveEveryMS {
+	if s.joined() && now.UnixMilli()-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
 	if states := s.unsaved; len(states) > 0 {
@@ -184,4 +184,13 @@ func (s *session) flush(now time.Time) {
 			lost:   func() { s.unsaved = slices.Concat(states, s.unsaved) },
 		})
 	}
+}
+
+func (s *session) joined() bool { return s.state.At != 0 }
+
+func (s *session) end(now time.Time) {
+	if s.joined() {
+		s.mark(now)
+	}
+	s.flush(now)
 }
