@@ -5,6 +5,8 @@
 //
 // Join is all that most programs need. A program that runs thousands of clients
 // can make them with New, give them a Network, and call Poll from a few threads.
+//
+// API is for an application's server, which makes the rooms and the tokens.
 package client
 
 import (
@@ -13,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,11 +116,11 @@ func New(config Config, network Network) (*Client, error) {
 	if !protocol.TokenPattern.MatchString(config.Token) {
 		return nil, protocol.NewError(CodeBadToken, "a token has only letters, digits, and . _ -")
 	}
+	if err := checkURLs(config.URLs); err != nil {
+		return nil, err
+	}
 	var urls []string
 	for _, base := range config.URLs {
-		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("%q is not an http or https URL", base)
-		}
 		urls = append(urls, baseURL(base))
 	}
 	published, err := config.published()

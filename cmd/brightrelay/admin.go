@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,16 +13,18 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/apiclient"
 	"github.com/brightbay/brightrelay/internal/pki"
 )
 
 // admin holds the flags of every command that calls a running cluster.
 type admin struct {
-	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7440" help:"Any node."`
+	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7440" help:"Any node, or several with commas between, to try in turn."`
 	Keys   string        `env:"BRIGHTRELAY_KEYS" type:"path" placeholder:"DIR" help:"Take the API key and an authority to trust from this key directory."`
 	APIKey string        `env:"BRIGHTRELAY_API_KEY" placeholder:"KEY" help:"The API key, in place of --keys."`
 	Wait   time.Duration `default:"10s" help:"Keep repeating a call that is pending or unavailable for this long."`
@@ -31,7 +34,8 @@ type admin struct {
 }
 
 func (a *admin) connect() error {
-	if err := checkNodeURLs("--url", a.URL); err != nil {
+	urls := strings.Split(strings.ReplaceAll(a.URL, " ", ""), ",")
+	if err := checkNodeURLs("--url", urls...); err != nil {
 		return err
 	}
 	roots, err := x509.SystemCertPool()
@@ -54,7 +58,7 @@ func (a *admin) connect() error {
 		}
 		key = keys[0]
 	}
-	a.client = &api.Client{URL: a.URL, Key: key, HTTP: &http.Client{
+	a.client = &api.Client{URL: urls[0], Others: urls[1:], Key: key, HTTP: &http.Client{
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}},
 	}}
 	return nil
@@ -69,7 +73,7 @@ func checkNodeURLs(flag string, urls ...string) error {
 	return nil
 }
 
-// ask makes a call, and repeats it while the node says to. A node that cannot be
+// ask makes a call, and repeats it while the node says to. A lone node that cannot be
 // reached is reported at once, since the likeliest cause is a wrong --url.
 func ask[T any](a *admin, call func(context.Context, *api.Client) (T, error)) (T, error) {
 	answer, err := askQuietly(a, call)
@@ -83,15 +87,15 @@ func askQuietly[T any](a *admin, call func(context.Context, *api.Client) (T, err
 			return answer, err
 		}
 	}
-	patience, cancel := context.WithTimeout(context.Background(), a.Wait)
-	defer cancel()
-	_ = api.Retry(patience, func() error {
-		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" {
+	var lone error
+	err = apiclient.Repeat(context.Background(), a.Wait, func() error {
+		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" && len(a.client.Others) == 0 {
+			lone = err
 			return nil
 		}
 		return err
 	})
-	return answer, err
+	return answer, cmp.Or(lone, err)
 }
 
 // report returns an error, after printing the API's refusal in it if JSON is wanted.

@@ -18,10 +18,10 @@ import (
 )
 
 type recordingsCommand struct {
-	List     listRecordings     `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
-	Manifest showManifest       `cmd:"" help:"Print a room's segments and gaps, as JSON."`
-	Export   exportRecording    `cmd:"" help:"Make one playable file of a recording, through ffmpeg."`
-	Erase    eraseRecordings    `cmd:"" help:"Remove all that the archive holds of a room, for good."`
+	List     listRecordings   `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
+	Manifest showManifest     `cmd:"" help:"Print a room's segments and gaps, as JSON."`
+	Export   exportRecording  `cmd:"" help:"Make one playable file of a recording, through ffmpeg."`
+	Erase    eraseRecordings  `cmd:"" help:"Remove all that the archive holds of a room, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 }
 

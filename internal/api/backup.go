@@ -133,18 +133,10 @@ func (s *server) restore(r *http.Request) (any, error) {
 	return result, nil
 }
 
-// mark is the backup's own, if this page has it.
-func (page BackupPage) mark() string {
-	if len(page.Marks) == 0 {
-		return ""
-	}
-	return page.Marks[len(page.Marks)-1]
-}
-
 // beginRestore makes every change wait for the relays of the backup's store, unless that is this store or they are stopped.
 func (s *server) beginRestore(ctx context.Context, page BackupPage, query url.Values) error {
 	origin := cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms))
-	wait, err := s.Store.BeginRestore(ctx, *origin, cmp.Or(query.Get("mark"), page.mark()))
+	wait, err := s.Store.BeginRestore(ctx, *origin, cmp.Or(query.Get("mark"), page.Mark()))
 	if err != nil || wait == "" || query.Get("earlier_nodes_stopped") != "true" {
 		return err
 	}

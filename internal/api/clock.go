@@ -60,3 +60,6 @@ func (c *deadlineClock) until(deadline time.Time, wall *wallclock.Clock) time.Du
 	}
 	return left
 }
+
+// timeReading is a time of day, and when that was by the monotonic clock.
+type timeReading struct{ said, at time.Time }

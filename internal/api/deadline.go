@@ -2,48 +2,15 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/apiclient"
 )
 
-// deadlineHeader names the time after which the caller no longer wants a call carried out.
-// TCP can deliver a request long after its caller gave up, and nothing else shows that.
-const deadlineHeader = "Brightrelay-Deadline"
-
-// timeHeader gives the node's time with each answer, so that a deadline need not go by the caller's clock.
-const timeHeader = "Brightrelay-Time"
-
-// trustTimeFor keeps the drift between a caller's clock and the node's to milliseconds.
-const trustTimeFor = time.Minute
+const deadlineHeader, timeHeader = apiclient.DeadlineHeader, apiclient.TimeHeader
 
 var errStarting = &Error{Code: CodeUnavailable, Message: "this node is starting"}
-
-// timeReading is what a node said, and when that arrived by the monotonic clock.
-type timeReading struct{ said, at time.Time }
-
-func (c *Client) noteTime(answer *http.Response) {
-	if said, err := time.Parse(time.RFC3339, answer.Header.Get(timeHeader)); err == nil {
-		c.nodeTime.Store(&timeReading{said, time.Now()})
-	}
-}
-
-// setDeadline puts the end of the request's context in the node's time. The reading
-// was already old when it arrived, so the node gives up before the caller does.
-func (c *Client) setDeadline(r *http.Request) error {
-	if known := c.nodeTime.Load(); known == nil || time.Since(known.at) > trustTimeFor {
-		if err := c.do(r.Context(), http.MethodGet, "/v1/time", nil, nil); err != nil {
-			return err
-		}
-	}
-	known := c.nodeTime.Load()
-	if known == nil {
-		return fmt.Errorf("%s answered without a %s header; a proxy must pass it on", c.URL, timeHeader)
-	}
-	end, _ := r.Context().Deadline()
-	r.Header.Set(deadlineHeader, known.said.Add(end.Sub(known.at)).Format(time.RFC3339Nano))
-	return nil
-}
 
 // getTime is the cheapest call that is answered with timeHeader.
 func (s *server) getTime(*http.Request) (any, error) {

@@ -12,8 +12,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
-func (c RoomChange) apply(record *room.Room) error {
-	if err := c.Budget.apply(&record.Budget); err != nil {
+func applyRoomChange(c RoomChange, record *room.Room) error {
+	if err := applyBudgetChange(c.Budget, &record.Budget); err != nil {
 		return within("budget", err)
 	}
 	if c.Region != nil {
@@ -42,7 +42,7 @@ func (c RoomChange) apply(record *room.Room) error {
 	return nil
 }
 
-func (c BudgetChange) apply(b *media.Budget) error {
+func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 	if c.Ratio != nil {
 		b.Ratio = *c.Ratio
 	}

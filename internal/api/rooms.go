@@ -70,7 +70,7 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
 			record.Reopen(s.Clock.Now())
 		}
-		if err := change.apply(record); err != nil {
+		if err := applyRoomChange(change, record); err != nil {
 			return err
 		}
 		if change.Members != nil && !isNew {
@@ -157,7 +157,7 @@ func (s *server) setBudget(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.update(r, func(record *room.Room) error { return change.apply(&record.Budget) })
+	record, err := s.update(r, func(record *room.Room) error { return applyBudgetChange(change, &record.Budget) })
 	return budgetOf(record.Budget), err
 }
 

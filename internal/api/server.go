@@ -1,5 +1,5 @@
-// Package api is the HTTP API through which an application manages rooms, with a
-// Go client for it. Any node answers it.
+// Package api is the HTTP API through which an application manages rooms.
+// Any node answers it.
 package api
 
 import (

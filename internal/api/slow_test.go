@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/apiclient"
 )
 
 // trickle answers with an empty page, one byte after each pause.
@@ -31,7 +33,7 @@ func (l trickle) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestABackupGoesOnWhileItsAnswerArrives(t *testing.T) {
-	for pause, want := range map[time.Duration]error{defaultCallTimeout / 2: nil, 2 * defaultCallTimeout: context.DeadlineExceeded} {
+	for pause, want := range map[time.Duration]error{apiclient.DefaultTimeout / 2: nil, 2 * apiclient.DefaultTimeout: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &Client{URL: "http://node", HTTP: &http.Client{Transport: trickle{pause}}}
 			if _, err := c.Backup(t.Context(), ""); !errors.Is(err, want) {

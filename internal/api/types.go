@@ -1,188 +1,53 @@
 package api
 
 import (
-	"time"
+	"context"
 
-	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/apiclient"
 )
 
-// Room is a lesson as the application sees it.
-type Room struct {
-	ID      string    `json:"id"`
-	Created time.Time `json:"created"`
-	Members []Member  `json:"members"`
-	Budget  Budget    `json:"budget"`
-	Region  string    `json:"region,omitempty"`
-	Owner   string    `json:"owner"`
-	Standby string    `json:"standby"`
-	Epoch   uint64    `json:"epoch"`
-}
+// What calls and answers carry is defined beside the client, which applications link without the store.
+type (
+	BackupPage    = apiclient.BackupPage
+	Budget        = apiclient.Budget
+	BudgetChange  = apiclient.BudgetChange
+	Client        = apiclient.Client
+	Code          = apiclient.Code
+	Error         = apiclient.Error
+	LessonStats   = apiclient.LessonStats
+	Member        = apiclient.Member
+	Move          = apiclient.Move
+	PersonStats   = apiclient.PersonStats
+	Relay         = apiclient.Relay
+	RelayList     = apiclient.RelayList
+	RestoreResult = apiclient.RestoreResult
+	Room          = apiclient.Room
+	RoomChange    = apiclient.RoomChange
+	RoomPage      = apiclient.RoomPage
+	Sample        = apiclient.Sample
+	Token         = apiclient.Token
+	TokenRequest  = apiclient.TokenRequest
+)
 
-// Member is someone who may join a room. In a request, Role defaults to student.
-type Member struct {
-	ID   string    `json:"id"`
-	Name string    `json:"name"`
-	Role room.Role `json:"role,omitempty"`
-}
+// The codes.
+const (
+	CodeInvalid      = apiclient.CodeInvalid
+	CodeUnauthorized = apiclient.CodeUnauthorized
+	CodeForbidden    = apiclient.CodeForbidden
+	CodeNotFound     = apiclient.CodeNotFound
+	CodeMethod       = apiclient.CodeMethod
+	CodeRoomFull     = apiclient.CodeRoomFull
+	CodeRelayAlive   = apiclient.CodeRelayAlive
+	CodeRelayAwaited = apiclient.CodeRelayAwaited
+	CodeTooLarge     = apiclient.CodeTooLarge
+	CodeInternal     = apiclient.CodeInternal
+	CodeBusy         = apiclient.CodeBusy
+	CodeUnavailable  = apiclient.CodeUnavailable
+	CodePending      = apiclient.CodePending
+)
 
-// Budget holds the limits on repair that are in force.
-type Budget struct {
-	Ratio      float64 `json:"ratio"`
-	BurstBytes int     `json:"burst_bytes"`
-	MaxAgeMS   int     `json:"max_age_ms"`
-}
+// CodeOf is apiclient's.
+func CodeOf(err error) Code { return apiclient.CodeOf(err) }
 
-// BudgetChange changes the values that are not nil.
-type BudgetChange struct {
-	Ratio      *float64 `json:"ratio,omitempty"`
-	BurstBytes *int     `json:"burst_bytes,omitempty"`
-	MaxAgeMS   *int     `json:"max_age_ms,omitempty"`
-}
-
-// RoomChange creates a room or changes one. Members, unless nil, is the whole list.
-type RoomChange struct {
-	Members []Member     `json:"members,omitzero"`
-	Budget  BudgetChange `json:"budget,omitzero"`
-	// Region, unless nil, is where the room runs from its next start. An empty one leaves that open.
-	Region *string `json:"region,omitempty"`
-}
-
-// RoomPage is part of the list of rooms. Next is empty on the last page.
-type RoomPage struct {
-	Rooms []Room `json:"rooms"`
-	Next  string `json:"next,omitempty"`
-	// Unreadable holds the IDs of rooms that were left out, because their records cannot be read.
-	Unreadable []string `json:"unreadable,omitempty"`
-}
-
-// TokenRequest asks for a token. No TTLSeconds means DefaultTokenTTL.
-type TokenRequest struct {
-	TTLSeconds *int `json:"ttl_seconds,omitempty"`
-}
-
-// Token is all that a client needs to join.
-type Token struct {
-	Token   string    `json:"token"`
-	Expires time.Time `json:"expires"`
-	// URLs are relays to join through, the best first.
-	URLs []string `json:"urls"`
-}
-
-// Relay is one node and its load.
-type Relay struct {
-	Name     string `json:"name"`
-	Zone     string `json:"zone"`
-	Region   string `json:"region,omitempty"`
-	URL      string `json:"url"`
-	Alive    bool   `json:"alive"`
-	Draining bool   `json:"draining"`
-	// Started tells the relay's latest process from its others.
-	Started time.Time `json:"started,omitzero"`
-	// Unfit says why it cannot carry lessons. It is then draining too.
-	Unfit string `json:"unfit,omitempty"`
-	// StoreLeader is filled in by the handler.
-	StoreLeader  bool `json:"store_leader"`
-	Rooms        int  `json:"rooms"`
-	StandbyRooms int  `json:"standby_rooms"`
-	People       int  `json:"people"`
-	// Streams and Capacity count outgoing video streams.
-	Streams  int `json:"streams"`
-	Capacity int `json:"capacity"`
-	// Reserved counts those of its rooms with every member present. It takes new rooms up to Limit.
-	Reserved int `json:"reserved"`
-	Limit    int `json:"limit"`
-	// RoomsWithoutStandby are running, and have had no standby that answers for seconds.
-	RoomsWithoutStandby int `json:"rooms_without_standby,omitempty"`
-}
-
-// RelayList holds every relay, by name.
-type RelayList struct {
-	Relays []Relay `json:"relays"`
-	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
-	StoreMembersOut []string `json:"store_members_out,omitempty"`
-	// StoreMajorityZone, unless empty, holds most of the store's members. Its loss would stop every failover.
-	StoreMajorityZone string `json:"store_majority_zone,omitempty"`
-	// Waits hold up every change after a restore, until they are forgotten.
-	Waits []string `json:"waits,omitempty"`
-	// Stale says that the store has not confirmed the list. It is the last that this node knew.
-	Stale bool `json:"stale,omitempty"`
-}
-
-// LessonStats shows how each person's link has been doing.
-type LessonStats struct {
-	Room   string        `json:"room"`
-	Relay  string        `json:"relay"`
-	People []PersonStats `json:"people"`
-}
-
-// PersonStats holds one member's recent samples, the oldest first.
-type PersonStats struct {
-	Member
-	Connected bool     `json:"connected"`
-	Samples   []Sample `json:"samples"`
-	// Moved is set if they were in the room when it came to its present relay.
-	Moved *Move `json:"moved,omitempty"`
-}
-
-// Move is a takeover of a room. Its causes are those of the takeovers' metric.
-type Move struct {
-	Time  time.Time `json:"time"`
-	From  string    `json:"from"`
-	Cause string    `json:"cause"`
-}
-
-// Sample is the state of one person's link. Rates and counts cover DurationMS: the
-// time since the sample before, less any in which the person was not connected.
-// Fields without "uplink" are of the relay-to-person direction.
-type Sample struct {
-	Time              time.Time `json:"time"`
-	DurationMS        int       `json:"duration_ms"`
-	EstimateBps       int       `json:"estimate_bps"`
-	UplinkEstimateBps int       `json:"uplink_estimate_bps"`
-	MediaBps          int       `json:"media_bps"`
-	ResentBps         int       `json:"resent_bps"`
-	Loss              float64   `json:"loss"`
-	UplinkLoss        float64   `json:"uplink_loss"`
-	RTTMS             int       `json:"rtt_ms"`
-	QueueDelayMS      int       `json:"queue_delay_ms"`
-	PacerDelayMS      int       `json:"pacer_delay_ms"`
-	TokenBytes        int       `json:"token_bytes"`
-	Resends           int       `json:"resends"`
-	Refusals          int       `json:"refusals"`
-	KeyframeRequests  int       `json:"keyframe_requests"`
-	PausedStreams     int       `json:"paused_streams"`
-	// SilentMS is the time in which nothing came from them, though something should have.
-	SilentMS   int  `json:"silent_ms"`
-	SendsVideo bool `json:"sends_video"`
-}
-
-// BackupPage is part of a backup, in the stored form. All pages of one backup are
-// read at the same instant.
-type BackupPage struct {
-	Rooms []room.Room `json:"rooms"`
-	Next  string      `json:"next,omitempty"`
-	// Unreadable names the store's records that were left out.
-	Unreadable []string `json:"unreadable,omitempty"`
-	// Origin is on every page. It tells a restore which pages are of one backup.
-	Origin *store.Origin `json:"origin,omitempty"`
-	// Marks are those of the latest backups in the store's past, and last this one's. Only the first page has any.
-	Marks []string `json:"marks,omitempty"`
-	// EarlierNodesStopped is the operator's promise that no relay of the backup's store runs outside this cluster.
-	EarlierNodesStopped bool `json:"-"`
-	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
-	Run string `json:"-"`
-	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.
-	Stored bool `json:"-"`
-	// NoWait has the answer be pending as soon as the rooms are stored.
-	NoWait bool `json:"-"`
-}
-
-// RestoreResult counts the rooms of a BackupPage that were restored, and those
-// that were kept as they are because they exist.
-type RestoreResult struct {
-	Restored int `json:"restored"`
-	Kept     int `json:"kept"`
-	// Unreadable holds the IDs of rooms that were not restored, because the store has a record of each that cannot be read.
-	Unreadable []string `json:"unreadable,omitempty"`
-}
+// Retry is apiclient's.
+func Retry(ctx context.Context, call func() error) error { return apiclient.Retry(ctx, call) }

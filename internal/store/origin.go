@@ -10,14 +10,7 @@ import (
 )
 
 // Origin is the store that a backup was made of.
-type Origin struct {
-	Store string `json:"store"`
-	// Revision tells one backup of a store from another.
-	Revision int64    `json:"revision,omitempty"`
-	Relays   []string `json:"relays"`
-	// URLs says, by name, where a relay that still runs may be found.
-	URLs map[string]string `json:"urls,omitempty"`
-}
+type Origin = room.Origin
 
 // Origin describes this store for a backup of a revision.
 func (s *Store) Origin(ctx context.Context, revision int64) (Origin, error) {

@@ -1,61 +1,24 @@
-package api
+package apiclient
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
-
-	"github.com/brightbay/brightrelay/internal/wait"
 )
-
-// Client calls one node's API. Each method makes one try; see Retry.
-// An answer that is not a success is returned as an *Error.
-//
-// A change carries the time at which the call times out, and the node refuses it after
-// that. If a call is cancelled or its connection breaks, it may take effect until then.
-// A read goes on for as long as its answer keeps arriving, unless HTTP has a Timeout.
-type Client struct {
-	URL  string       // such as https://relay1.example:7440
-	Key  string       // the API key
-	HTTP *http.Client // nil means http.DefaultClient
-
-	nodeTime atomic.Pointer[timeReading]
-}
-
-// defaultCallTimeout is twice the longest that a node takes to answer.
-const defaultCallTimeout = 12 * time.Second
-
-// retryPause is short because the server has already waited before it refused.
-const retryPause = 100 * time.Millisecond
-
-// Retry repeats call while it fails in a way that time may mend: pending,
-// unavailable, busy, or no answer. When ctx ends it returns the last error.
-func Retry(ctx context.Context, call func() error) error {
-	for {
-		err := call()
-		_, noAnswer := errors.AsType[*url.Error](err)
-		if code := CodeOf(err); !noAnswer && code != CodePending && code != CodeUnavailable && code != CodeBusy {
-			return err
-		}
-		if !wait.Sleep(ctx, retryPause) {
-			return err
-		}
-	}
-}
 
 // PutRoom creates a room, or changes the one that exists.
 func (c *Client) PutRoom(ctx context.Context, id string, change RoomChange) (Room, error) {
+	for i, m := range change.Members {
+		if err := checkName(fmt.Sprintf("members[%d].name", i), m); err != nil {
+			return Room{}, err
+		}
+	}
 	return request[Room](ctx, c, http.MethodPut, roomPath(id), change)
 }
 
@@ -77,8 +40,8 @@ func (c *Client) Rooms(ctx context.Context, after string, limit int) (RoomPage, 
 
 // PutMember adds a member, or changes their name and role.
 func (c *Client) PutMember(ctx context.Context, roomID string, m Member) (Member, error) {
-	if !utf8.ValidString(m.Name) { // the encoder would silently replace the bytes
-		return Member{}, invalid("name", "is not UTF-8")
+	if err := checkName("name", m); err != nil {
+		return Member{}, err
 	}
 	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m)
 }
@@ -88,7 +51,7 @@ func (c *Client) RemoveMember(ctx context.Context, roomID, member string) error 
 	return c.do(ctx, http.MethodDelete, memberPath(roomID, member), nil, nil)
 }
 
-// Token makes a token for a member. Zero ttl means DefaultTokenTTL.
+// Token makes a token for a member. Zero ttl means the default.
 func (c *Client) Token(ctx context.Context, roomID, member string, ttl time.Duration) (Token, error) {
 	var body TokenRequest
 	if ttl != 0 { // it is rounded away from zero
@@ -142,7 +105,7 @@ func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
 	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?mark=true&after="+url.QueryEscape(next), nil)
 }
 
-// Restore adds those of the page's rooms that do not exist. It takes MaxRestoreRooms at most.
+// Restore adds those of the page's rooms that do not exist. It takes api.MaxRestoreRooms at most.
 func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {
 	query := url.Values{"run": {page.Run}}
 	if page.Stored {
@@ -154,10 +117,18 @@ func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, e
 	if page.EarlierNodesStopped {
 		query.Set("earlier_nodes_stopped", "true")
 	}
-	if mark := page.mark(); mark != "" {
+	if mark := page.Mark(); mark != "" {
 		query.Set("mark", mark)
 	}
 	return request[RestoreResult](ctx, c, http.MethodPost, "/v1/restore?"+query.Encode(), page)
+}
+
+// checkName refuses bytes that the encoder would silently replace.
+func checkName(field string, m Member) error {
+	if !utf8.ValidString(m.Name) {
+		return &Error{Code: CodeInvalid, Field: field, Message: "is not UTF-8"}
+	}
+	return nil
 }
 
 // segment keeps any ID, however wrong, within its own part of the path. Otherwise
@@ -177,84 +148,4 @@ func request[T any](ctx context.Context, c *Client, method, path string, body an
 	var answer T
 	err := c.do(ctx, method, path, body, &answer)
 	return answer, err
-}
-
-// keepMethod follows no redirect that turns a change into a GET, whose success would pass for the change's.
-func keepMethod(next *http.Request, via []*http.Request) error {
-	const maxRedirects = 10
-	if next.Method != via[0].Method || len(via) >= maxRedirects {
-		return http.ErrUseLastResponse
-	}
-	return nil
-}
-
-// limitCall ends a change after the timeout, and a read once nothing has been written to progress for as long.
-func limitCall(ctx context.Context, method string, timeout time.Duration) (_ context.Context, progress io.Writer, _ context.CancelFunc) {
-	if method != http.MethodGet {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		return ctx, io.Discard, cancel
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return ctx, watchdog{timer, timeout}, func() { timer.Stop(); cancel(nil) }
-}
-
-// watchdog puts its timer off at each write.
-type watchdog struct {
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func (w watchdog) Write(data []byte) (int, error) {
-	w.timer.Reset(w.timeout)
-	return len(data), nil
-}
-
-func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
-	client := *cmp.Or(c.HTTP, http.DefaultClient)
-	client.CheckRedirect = keepMethod
-	ctx, progress, cancel := limitCall(ctx, method, cmp.Or(client.Timeout, defaultCallTimeout))
-	defer cancel()
-	var payload bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&payload).Encode(body); err != nil {
-			return err
-		}
-	}
-	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, &payload)
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Authorization", "Bearer "+c.Key)
-	req.Header.Set("Content-Type", "application/json")
-	if method != http.MethodGet {
-		if err := c.setDeadline(req); err != nil {
-			return err
-		}
-	}
-	resp, err := client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	c.noteTime(resp)
-	data, err := io.ReadAll(io.TeeReader(resp.Body, progress))
-	if err != nil {
-		return &url.Error{Op: method, URL: req.URL.String(), Err: err}
-	}
-	if target, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
-		return fmt.Errorf("%s %s was redirected to %s and not carried out: use that address", method, req.URL, target)
-	}
-	// A proxy's own page may come with 200, and a call with no answer to decode would take it for a success.
-	if resp.StatusCode >= http.StatusMultipleChoices || answer == nil && resp.StatusCode != http.StatusNoContent {
-		failure := &Error{}
-		if json.Unmarshal(data, failure) != nil || failure.Code == "" {
-			return fmt.Errorf("%s %s: %s: %.200s", method, req.URL, resp.Status, bytes.TrimSpace(data))
-		}
-		return failure
-	}
-	if answer == nil {
-		return nil
-	}
-	return json.Unmarshal(data, answer)
 }

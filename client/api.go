@@ -1,0 +1,184 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/apiclient"
+	"github.com/brightbay/brightrelay/internal/room"
+)
+
+type (
+	// Room has the fields ID, Created, Members, Budget, Owner, Standby and Epoch.
+	Room = apiclient.Room
+	// RoomChange has Members, which unless nil is the whole list, and Budget, a BudgetChange.
+	RoomChange = apiclient.RoomChange
+	// Member has an ID, a Name and a Role, which is Student if it is empty.
+	Member = apiclient.Member
+	// Role is Tutor or Student.
+	Role = room.Role
+	// Budget has the limits on repair that are in force: Ratio, BurstBytes and MaxAgeMS.
+	Budget = apiclient.Budget
+	// BudgetChange has the same fields as pointers, and changes those that are not nil.
+	BudgetChange = apiclient.BudgetChange
+	// Token has all that a member needs to join: Token and URLs, and when it Expires.
+	Token = apiclient.Token
+	// LessonStats has the Room, its Relay, and its People.
+	LessonStats = apiclient.LessonStats
+	// PersonStats is a Member, whether they are Connected, and their Samples.
+	PersonStats = apiclient.PersonStats
+	// Sample is the state of one person's link at one Time.
+	Sample = apiclient.Sample
+	// Relay is one node and its load.
+	Relay = apiclient.Relay
+	// APIError is a refusal by the HTTP API. Its Code is text such as "not_found", and Field names what is "invalid".
+	APIError = apiclient.Error
+)
+
+// The roles.
+const (
+	Tutor   = room.Tutor
+	Student = room.Student
+)
+
+const (
+	defaultWait = 30 * time.Second
+	// tryTimeout is a little over the longest that a node takes to answer.
+	tryTimeout = 7 * time.Second
+	roomsPage  = 1000
+)
+
+// APIConfig says how to reach a cluster's HTTP API.
+type APIConfig struct {
+	// URLs are several nodes, such as https://relay1.example.com:7440.
+	URLs []string
+	// Key is one line of api.key.
+	Key string
+	// HTTP, unless nil, makes the requests. Set it to trust ca.crt.
+	HTTP *http.Client
+	// Wait is how long a call goes on being repeated: 30 s if it is zero. If it is negative, there is one try.
+	Wait time.Duration
+}
+
+// API manages rooms, for an application's server. Any goroutine may call it.
+//
+// Each method repeats its call at the next node while that is pending, unavailable or unanswered.
+// It returns only once no try of it can still take effect, unless its context ends first. A refusal is an *APIError.
+type API struct {
+	calls *apiclient.Client
+	wait  time.Duration
+}
+
+// NewAPI makes no call.
+func NewAPI(config APIConfig) (*API, error) {
+	key := strings.TrimSpace(strings.TrimPrefix(config.Key, "\uFEFF"))
+	if len(config.URLs) == 0 || key == "" || strings.ContainsFunc(key, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, errors.New("the API needs URLs, and one line of api.key as its Key")
+	}
+	if err := checkURLs(config.URLs); err != nil {
+		return nil, err
+	}
+	if config.HTTP == nil {
+		// The default transport keeps two connections for each node, so a busy server would shake hands for most calls.
+		const idleConnections = 256
+		config.HTTP = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute}}
+	}
+	return &API{
+		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout},
+		wait:  cmp.Or(config.Wait, defaultWait),
+	}, nil
+}
+
+func checkURLs(urls []string) error {
+	for _, base := range urls {
+		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return fmt.Errorf("%q is not an http or https URL", base)
+		}
+	}
+	return nil
+}
+
+func repeat[T any](ctx context.Context, a *API, call func() (T, error)) (answer T, err error) {
+	err = apiclient.Repeat(ctx, a.wait, func() (err error) {
+		answer, err = call()
+		return err
+	})
+	return answer, err
+}
+
+// PutRoom creates a room, or changes what is named of one.
+func (a *API) PutRoom(ctx context.Context, room string, change RoomChange) (Room, error) {
+	return repeat(ctx, a, func() (Room, error) { return a.calls.PutRoom(ctx, room, change) })
+}
+
+// Room returns one room.
+func (a *API) Room(ctx context.Context, room string) (Room, error) {
+	return repeat(ctx, a, func() (Room, error) { return a.calls.Room(ctx, room) })
+}
+
+// Rooms yields every room, in the order of their IDs. An error ends it.
+func (a *API) Rooms(ctx context.Context) iter.Seq2[Room, error] {
+	return func(yield func(Room, error) bool) {
+		for after, more := "", true; more; {
+			page, err := repeat(ctx, a, func() (apiclient.RoomPage, error) { return a.calls.Rooms(ctx, after, roomsPage) })
+			if err != nil {
+				yield(Room{}, err)
+				return
+			}
+			for _, room := range page.Rooms {
+				if !yield(room, nil) {
+					return
+				}
+			}
+			after, more = page.Next, page.Next != ""
+		}
+	}
+}
+
+// DeleteRoom ends a lesson. It succeeds if there is no such room.
+func (a *API) DeleteRoom(ctx context.Context, room string) error {
+	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.DeleteRoom(ctx, room) })
+}
+
+// PutMember adds a member, or replaces their name and role.
+func (a *API) PutMember(ctx context.Context, room string, member Member) (Member, error) {
+	return repeat(ctx, a, func() (Member, error) { return a.calls.PutMember(ctx, room, member) })
+}
+
+// RemoveMember ends a member's media, and voids their tokens.
+func (a *API) RemoveMember(ctx context.Context, room, member string) error {
+	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.RemoveMember(ctx, room, member) })
+}
+
+// Token makes what a member needs to join. With a ttl of zero it lasts 6 hours.
+func (a *API) Token(ctx context.Context, room, member string, ttl time.Duration) (Token, error) {
+	return repeat(ctx, a, func() (Token, error) { return a.calls.Token(ctx, room, member, ttl) })
+}
+
+// SetBudget changes a room's budget, and returns the values in force.
+func (a *API) SetBudget(ctx context.Context, room string, change BudgetChange) (Budget, error) {
+	return repeat(ctx, a, func() (Budget, error) { return a.calls.SetBudget(ctx, room, change) })
+}
+
+// Stats returns the recent state of each person's link.
+func (a *API) Stats(ctx context.Context, room string) (LessonStats, error) {
+	return repeat(ctx, a, func() (LessonStats, error) { return a.calls.Stats(ctx, room) })
+}
+
+// Relays lists the cluster's nodes.
+func (a *API) Relays(ctx context.Context) ([]Relay, error) {
+	return repeat(ctx, a, func() ([]Relay, error) { return a.calls.Relays(ctx) })
+}
+
+// Drain starts moving a relay's rooms away, or with false lets it take rooms again.
+func (a *API) Drain(ctx context.Context, relay string, drain bool) error {
+	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.Drain(ctx, relay, drain) })
+}

@@ -1,0 +1,11 @@
+package room
+
+// Origin is the store that a backup of rooms was made of.
+type Origin struct {
+	Store string `json:"store"`
+	// Revision tells one backup of a store from another.
+	Revision int64    `json:"revision,omitempty"`
+	Relays   []string `json:"relays"`
+	// URLs says, by name, where a relay that still runs may be found.
+	URLs map[string]string `json:"urls,omitempty"`
+}
