@@ -121,7 +121,12 @@ func (e *Endpoint) takeVideo(s *incoming, n int64, p *Packet) {
 
 func (e *Endpoint) deliverFrame(s *incoming) {
 	f := s.frames
-	f.next.Stream, f.next.SSRC, f.next.Captured = s.name, s.ssrc, e.captured(s, f.next.Timestamp)
+	// Publishers tie a packet of sound to the clock as they send it, when its last sample has been taken.
+	timestamp := f.next.Timestamp
+	if !s.video {
+		timestamp -= uint32(codec.OpusSamples(f.next.Data))
+	}
+	f.next.Stream, f.next.SSRC, f.next.Captured = s.name, s.ssrc, e.captured(s, timestamp)
 	f.deliver(&f.next)
 	f.next.Follows = true
 }

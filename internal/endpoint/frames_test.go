@@ -182,6 +182,9 @@ func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 		}
 		for _, f := range *got {
 			late, limit := f.Captured-taken[f.Stream.Track]-path, 10*ms
+			if f.Codec == track.Opus {
+				late += 20 * ms // its first sample is that much older than its packet
+			}
 			if n < 170 {
 				limit += slower + 30*ms
 			}

@@ -107,7 +107,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   await sleep(PHASE_MS);
   process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
   const relayDied = Date.now();
-  await sleep(PHASE_MS + 900); // the worst moment is just before a flush
+  await sleep(PHASE_MS + 1600); // the worst moment is just before a flush
   process.kill(first.announced, "SIGKILL");
   const recorderDied = Date.now();
   const second = await record("spool2");
