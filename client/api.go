@@ -17,9 +17,9 @@ import (
 )
 
 type (
-	// Room has the fields ID, Created, Members, Budget, Owner, Standby and Epoch.
+	// Room has the fields ID, Created, Members, Budget, Owner, Standby, Epoch and Region.
 	Room = apiclient.Room
-	// RoomChange has Members, which unless nil is the whole list, and Budget, a BudgetChange.
+	// RoomChange has Members, which unless nil is the whole list, a BudgetChange as its Budget, and a Region.
 	RoomChange = apiclient.RoomChange
 	// Member has an ID, a Name and a Role, which is Student if it is empty.
 	Member = apiclient.Member

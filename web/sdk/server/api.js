@@ -9,20 +9,21 @@
  */
 /** @typedef {{id: string, name: string, role: "tutor" | "student"}} Member */
 /** @typedef {{ratio: number, burst_bytes: number, max_age_ms: number}} Budget */
-/** @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number}} Room */
+/** @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number, region?: string}} Room */
 /** @typedef {{token: string, expires: string, urls: string[]}} Token */
 /**
- * @typedef {{name: string, zone: string, url: string, alive: boolean, draining: boolean, unfit?: string, started?: string, store_leader: boolean,
- *   rooms: number, standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number}} Relay
+ * @typedef {{name: string, zone: string, region?: string, url: string, alive: boolean, draining: boolean, unfit?: string, started?: string, store_leader: boolean,
+ *   rooms: number, standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, rooms_without_standby?: number}} Relay
  */
 /**
  * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number, resent_bps: number,
  *   loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number, pacer_delay_ms: number, token_bytes: number, resends: number,
  *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
  */
-/** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[]})[]}} LessonStats */
+/** @typedef {{time: string, from: string, cause: string}} Move */
+/** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
 /**
- * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "too_large" | "internal"
+ * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "relay_awaited" | "too_large" | "internal"
  *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
  */
 
@@ -99,7 +100,7 @@ export class API {
   /**
    * Creates a room, or changes what is named of one. `members` is the whole list.
    * @param {string} room
-   * @param {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>}} [change]
+   * @param {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string}} [change]
    * @returns {Promise<Room>}
    */
   async putRoom(room, change = {}) {
