@@ -6,7 +6,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/apiclient"
 )
 
-// What calls and answers carry is defined beside the client, which applications link without the store.
+//nolint:revive // apiclient documents these. They live there so that applications link no store.
 type (
 	BackupPage    = apiclient.BackupPage
 	Budget        = apiclient.Budget

@@ -96,8 +96,8 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 		}
 		err = read(req, resp, progress, answer)
 	}
-	// A token that is made late does no harm.
-	if unanswered(err) && connected.Load() && method != http.MethodGet && !(method == http.MethodPost && strings.HasSuffix(path, "/token")) {
+	harmless := method == http.MethodGet || method == http.MethodPost && strings.HasSuffix(path, "/token") // if it lands late
+	if unanswered(err) && connected.Load() && !harmless {
 		end, _ := ctx.Deadline()
 		return &unsettledError{err, end}
 	}

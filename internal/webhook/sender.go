@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// MaxBacklog and MaxBacklogBytes limit what one Sender holds. A full relay that turns over each hour makes about 130,000 events a day.
-	MaxBacklog      = 250_000
+	// MaxBacklog limits the events that one Sender holds. A full relay that turns over each hour makes about 130,000 events a day.
+	MaxBacklog = 250_000
+	// MaxBacklogBytes limits their bodies.
 	MaxBacklogBytes = 128 << 20
 	// GiveUpAfter counts from an event's Timestamp, so that it holds through failovers. It outlasts a weekend.
 	GiveUpAfter = 72 * time.Hour

@@ -24,6 +24,7 @@ var seconds = map[string]int{
 	"make cross":                      90,
 	"go tools/audit":                  80,
 	"node web/test/failover.test.js":  70,
+	"node web/test/recording.test.js": 70,
 	"go internal/lab/control":         60,
 	"node web/test/classroom.test.js": 55,
 }

@@ -80,6 +80,12 @@ test("the SDK from a git URL, with its syntax lowered, in Vue's ref", async (t) 
   const { members } = await cluster.room({ link: { name: "wifi8" } }, {});
   const tutor = await enter(members[0], true);
 
+  await t.test("its entry for servers calls the API", async () => {
+    const script = `import { API } from "@brightbay/brightrelay/server";
+      console.log((await new API({ urls: ["${cluster.info.api}"], key: "${cluster.info.api_key}" }).relays()).length);`;
+    assert.equal((await run(process.execPath, ["--input-type=module", "-e", script], { cwd: directory })).stdout, "3\n");
+  });
+
   await t.test("its worker covers a lossy picture", async () => {
     const student = await enter(members[1], false);
     await until("a covered picture", () => picture(student), (seen) => seen === "covered");
