@@ -41,6 +41,7 @@ These were only reasoned about:
 
 `strace -e inject=sendmmsg:delay_enter=150000:when=60+60` held every sixtieth call for 150 ms, just after the clock had been read. Eight pairs on `mobile15` played for 14 s across the rig's veth pair, with a witness, once for each build.
 9cdb8be sent **33 of 12,592** resends late. With the filter it was **0 of 15,052**, and the kernel had dropped 71 packets.
+`tools/rig/failover` then passed through its five faults, once on each path.
 
 ## The cost
 
