@@ -44,7 +44,6 @@ type connection struct {
 
 	local    transport.Answer
 	tracks   []track.Track
-	plain    bool // its offers are a plain client's, perhaps because the relay knows no others
 	relayICE transport.Credentials
 
 	flows                          []*Flow
@@ -83,8 +82,7 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 		return "", err
 	}
 	if c.local.Fingerprint == "" {
-		c.plain = len(offer.Publish) > 0 && len(message.Publish) == 0
-		c.chooseTracks()
+		c.chooseTracks(offer)
 		if err := c.connect(offer); err != nil {
 			return "", err
 		}
@@ -101,10 +99,10 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 }
 
 // chooseTracks gives SSRCs to those of the offer's m-lines that the client has something for.
-func (c *connection) chooseTracks() {
+func (c *connection) chooseTracks(offer *transport.Offer) {
 	mLines := c.client.published
-	if c.plain {
-		mLines = c.client.plainLayout()
+	if c.client.layout() == track.Plain && len(offer.Publish) > 0 {
+		mLines = track.Plain.Sources()
 	}
 	sent := slices.DeleteFunc(slices.Clone(mLines), func(source Source) bool { return c.client.encodings(source) == 0 })
 	// The relay refuses the rare clash, and the client tries again.

@@ -1,60 +1,12 @@
 package client
 
 import (
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/transport"
 )
-
-type nowhere struct{ offline }
-
-func (nowhere) Open(netip.AddrPort, *Flow) (Path, error) { return nowhere{}, nil }
-func (nowhere) Send([]byte)                              {}
-func (nowhere) Close()                                   {}
-
-func TestARelayThatKnowsNoTracksGetsTheMicrophoneAndOneVideo(t *testing.T) {
-	id, err := identity()
-	if err != nil {
-		t.Fatal(err)
-	}
-	offer := &transport.Offer{
-		ICE: transport.NewCredentials(), Fingerprint: id.Fingerprint, Publish: []track.Codec{track.Opus, track.VP8},
-		Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:9")},
-	}
-	for _, want := range []struct {
-		publish, sent []Source
-		state         TrackState // that it hears of a shared screen beside a muted camera
-	}{
-		{[]Source{Screen, Camera, Camera, Microphone}, []Source{Microphone, Camera}, TrackState{VideoMuted: true}},
-		{[]Source{Screen}, []Source{Screen}, TrackState{Screen: true}},
-	} {
-		c, err := New(Config{URLs: []string{"http://owner"}, Token: "token", Publish: want.publish}, nowhere{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		media := newConnection(c, "owner", "1")
-		if _, err := media.answer(protocol.StandbySDP{SDP: offer.Marshal()}); err != nil {
-			t.Fatal(err)
-		}
-		media.close()
-		var sent []Source
-		for _, each := range media.tracks {
-			sent = append(sent, each.Source)
-		}
-		video := media.tracks[len(sent)-1].Encodings
-		if !slices.Equal(sent, want.sent) || len(media.local.Sent) != 2 || !slices.Equal(video, media.local.Sent[1:]) {
-			t.Errorf("%v: publishes %v as %v", want.publish, media.tracks, media.local.Sent)
-		}
-		if state := c.plainState(TrackState{VideoMuted: true, Screen: true}); !media.plain || state != want.state {
-			t.Errorf("%v: says %+v", want.publish, state)
-		}
-	}
-}
 
 func TestAPauseNamesItsTrack(t *testing.T) {
 	for allTracks, want := range map[bool][]Source{true: {Screen}, false: {"any", Camera}} {

@@ -135,12 +135,9 @@ func (c *Client) answer(s *socket, offer protocol.Message) {
 
 // negotiate returns a connection's answer, or fails the connection and returns "".
 func (c *Client) negotiate(media *connection, offer protocol.StandbySDP) string {
-	wasPlain := media.plain
 	sdp, err := media.answer(offer)
 	if err != nil {
 		media.fail(fmt.Errorf("answer an offer: %w", err))
-	} else if s := c.socketWith(media.relay); s != nil && media.plain && !wasPlain && c.encodings(Screen) > 0 {
-		c.sendState(s) // that relay took the last one in another sense
 	}
 	return sdp
 }

@@ -92,25 +92,6 @@ func (c *Client) fullBitrate(video Source) int {
 	return 0
 }
 
-// plainLayout is what the client can publish in a plain offer: the microphone and one
-// video, which is the screen only if there is no camera.
-func (c *Client) plainLayout() []Source {
-	if c.encodings(Camera) == 0 && c.encodings(Screen) > 0 {
-		return []Source{Microphone, Screen}
-	}
-	return track.Plain.Sources()
-}
-
-// plainState is a state as a relay that does not know tracks must hear it.
-func (c *Client) plainState(state TrackState) TrackState {
-	if slices.Contains(c.plainLayout(), Screen) {
-		state.VideoMuted = !state.Screen
-	} else if c.encodings(Screen) > 0 {
-		state.Screen = false
-	}
-	return state
-}
-
 // offeredTrack is a track of another member's, as one connection carries it.
 type offeredTrack struct {
 	member string

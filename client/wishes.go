@@ -40,14 +40,9 @@ func (c *Client) sayWishes() {
 
 // sendState and sendViews give every socket the same, so that a change that is taken back leaves none behind.
 func (c *Client) sendState(s *socket) {
-	if c.said.state == nil || s.relay == "" {
-		return
+	if c.said.state != nil && s.relay != "" {
+		s.send(protocol.Message{Type: protocol.TypeState, State: new(*c.said.state)})
 	}
-	state := *c.said.state
-	if media := c.connectionWith(s.relay); media != nil && media.plain {
-		state = c.plainState(state)
-	}
-	s.send(protocol.Message{Type: protocol.TypeState, State: &state})
 }
 
 func (c *Client) sendViews(s *socket) {

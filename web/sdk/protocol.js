@@ -15,8 +15,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
-/** @typedef {{member: string, audio_mid?: string, video_mid?: string, audio_ssrc?: number, video_ssrc?: number}} Stream */
-/** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], streams?: Stream[]}} Description */
+/** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[]}} Description */
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
@@ -39,30 +38,6 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message
  */
-
-/**
- * The tracks in an offer. A relay that does not know tracks offers streams.
- * @param {Description} offer
- * @returns {OfferedTrack[]}
- */
-export function offeredTracks({ tracks, streams = [] }) {
-  return tracks ?? streams.flatMap(({ member, audio_mid, video_mid, audio_ssrc, video_ssrc }) => [
-    { member, id: "microphone", encodings: [{ mid: audio_mid, ssrc: audio_ssrc }] },
-    { member, id: "camera", encodings: [{ mid: video_mid, ssrc: video_ssrc }] },
-  ]);
-}
-
-/**
- * A person's tracks. A relay that does not know tracks gives only their state.
- * @param {RosterEntry} entry
- * @returns {RosterTrack[]}
- */
-export function rosterTracks({ tracks, state = {} }) {
-  return tracks ?? [
-    { id: "microphone", source: "microphone", sending: !state.audio_muted },
-    { id: "camera", source: state.screen ? "screen" : "camera", sending: !state.video_muted },
-  ];
-}
 
 /**
  * One spelling for each node, so that URLs can be compared.

@@ -12,7 +12,7 @@ import { Tab } from "./lib/tab.js";
 /**
  * Runs in a page, and joins. Its screen is square, which no camera is.
  * @param {{urls: string[], token: string, layout?: string}} options
- *   the layout takes the place of the SDK's, and with "" the relay seems to know no tracks
+ *   the layout takes the place of the SDK's, and with "" the relay takes the page for a plain client
  */
 async function join({ urls, token, layout }) {
   let offers = 0;
@@ -23,8 +23,22 @@ async function join({ urls, token, layout }) {
       this.addEventListener("message", ({ data }) => (offers += Number(JSON.parse(data).type === "offer")));
     }
   };
-  const { parse } = JSON;
-  if (layout === "") JSON.parse = (text) => parse(text, (key, value) => (key === "tracks" ? undefined : value));
+  if (layout === "") { // the SDK reads only tracks, so it is shown its offers and rosters as those
+    const { parse } = JSON;
+    const publish = [{ source: "microphone", encodings: [{ mid: "0" }] }, { source: "camera", encodings: [{ mid: "1" }] }];
+    const tracksOf = (/** @type {Record<string, unknown>} */ { member, audio_mid, video_mid, audio_ssrc, video_ssrc }) => [
+      { member, id: "microphone", encodings: [{ mid: audio_mid, ssrc: audio_ssrc }] },
+      { member, id: "camera", encodings: [{ mid: video_mid, ssrc: video_ssrc }] },
+    ];
+    const sentIn = (/** @type {Record<string, boolean>} */ state) => [
+      { id: "microphone", source: "microphone", sending: !state.audio_muted },
+      { id: "camera", source: state.screen ? "screen" : "camera", sending: !state.video_muted },
+    ];
+    JSON.parse = (text) => parse(text, (_, value) => {
+      if (value?.sdp) return { ...value, publish, tracks: value.streams?.flatMap(tracksOf) };
+      return value?.role ? { ...value, tracks: sentIn(value.state ?? {}) } : value;
+    });
+  }
 
   /** @type {Lesson} */
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
@@ -126,18 +140,6 @@ test("tracks", async (t) => {
     await tab.page.evaluate(join, { urls, token, layout });
     return tab;
   }
-
-  await t.test("with a relay that knows no tracks, a screen goes in the camera's place", async () => {
-    const { members } = await cluster.room({}, {});
-    const [plain, other] = [await enter(chrome, members[0], ""), await enter(chrome, members[1])];
-    await Promise.all([call(plain, "camera", false), call(plain, "share", true), call(other, "share", true)]);
-    await Promise.all([sees(plain, SCREEN), sees(other, SCREEN)]);
-    await call(other, "view", "screen", "off");
-    await receives(other, "video", 0);
-    await Promise.all([call(plain, "camera", true), call(plain, "share", false), call(other, "share", false)]);
-    await Promise.all([sees(plain, CAMERA), sees(other, CAMERA)]);
-    await closeWithoutErrors([plain, other]);
-  });
 
   await t.test("a computer's camera is AV1, through a takeover too, until someone joins who cannot play that", async () => {
     const { id, members } = await cluster.room({}, {}, {});

@@ -1,7 +1,6 @@
 import { PageTimes } from "../rendering/buffer.js";
 import { timeArrivals } from "../rendering/cover.js";
 import { EPOCH_CYCLE } from "./failover.js";
-import { offeredTracks } from "../protocol.js";
 import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
@@ -146,11 +145,6 @@ export class Connection {
     }
   }
 
-  /** @param {Devices} devices */
-  state(devices) {
-    return this.#publisher.state(devices);
-  }
-
   /** @returns {Promise<RTCStatsReport | undefined>} nothing if the connection is closed meanwhile */
   getStats() {
     return new Promise((resolve) => {
@@ -212,7 +206,7 @@ export class Connection {
     await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
-    this.#publisher.accept(offer.publish, (mid) => this.#transceiver(mid));
+    this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
     await this.#publisher.answered();
     this.#negotiated = true;
@@ -222,7 +216,7 @@ export class Connection {
     this.receivers = new Map();
     /** @type {Map<string | null | undefined, string>} by mid */
     const carried = new Map();
-    for (const { member, id, encodings } of offeredTracks(offer)) {
+    for (const { member, id, encodings } of offer.tracks ?? []) {
       for (const { mid, ssrc } of encodings) carried.set(mid, `${id} of ${member} under ${ssrc}`);
       const receivers = encodings.flatMap(({ mid }) => this.#transceiver(mid)?.receiver ?? []);
       this.receivers.set(member, { ...this.receivers.get(member), [id]: receivers });

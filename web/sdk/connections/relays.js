@@ -7,7 +7,7 @@ import { Failover } from "./failover.js";
 import { Network } from "./network.js";
 import { Paths } from "./paths.js";
 import { baseURL, SOURCES } from "../protocol.js";
-import { LAYOUT, NO_DEVICES, VIDEO_BPS } from "../devices/publisher.js";
+import { LAYOUT, NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
 import { Transport } from "./transport.js";
@@ -160,9 +160,8 @@ export class Relays {
   /** Brings every relay that has welcomed us up to date. */
   #tell() {
     for (const socket of this.#sockets.values()) {
-      const connection = this.#connections.get(socket.relay ?? "");
-      if (!connection) continue;
-      socket.tell({ type: "state", state: connection.state(this.#devices) });
+      if (!this.#connections.has(socket.relay ?? "")) continue;
+      socket.tell({ type: "state", state: stateOf(this.#devices) });
       socket.tell({ type: "view", views: this.#views });
     }
   }
@@ -419,7 +418,6 @@ export class Relays {
         ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
       ]);
       this.#setup = { ms: this.answeringMs, since: Infinity };
-      this.#tell(); // only its offer shows whether a relay knows tracks
       socket.busySince = Infinity;
       socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
       this.#hooks.changed();

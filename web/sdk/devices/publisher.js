@@ -25,8 +25,6 @@ import { IS_FIREFOX } from "../worker.js";
 
 /** Our publishing m-lines, in order. */
 export const LAYOUT = "microphone,camera,screen,camera";
-/** What a relay takes if it does not know tracks. @type {PublishedTrack[]} */
-const PLAIN = [{ source: "microphone", encodings: [{ mid: "0" }] }, { source: "camera", encodings: [{ mid: "1" }] }];
 
 const AV1 = "video/AV1";
 
@@ -68,8 +66,6 @@ export class Publisher {
   #lines = new Map();
   /** @type {Output | undefined} a standby's has none */
   #output;
-  /** The relay takes one video, so a screen goes in the camera's place. */
-  #plain = false;
   #opening = true;
   #thin = false;
   #resting = false;
@@ -85,12 +81,11 @@ export class Publisher {
 
   /**
    * Takes the publishing m-lines of an offer, before it is answered.
-   * @param {PublishedTrack[] | undefined} offered
+   * @param {PublishedTrack[]} offered
    * @param {(mid: string) => RTCRtpTransceiver | undefined} transceiverAt
    */
   accept(offered, transceiverAt) {
-    this.#plain = !offered;
-    for (const { source, encodings, on_demand: onDemand = false } of offered ?? PLAIN) {
+    for (const { source, encodings, on_demand: onDemand = false } of offered) {
       encodings.forEach(({ mid }, rank) => {
         const transceiver = transceiverAt(mid);
         if (!transceiver || this.#lines.has(mid)) return;
@@ -127,17 +122,6 @@ export class Publisher {
     this.#opening = true;
     this.#resting = true;
     return this.#apply();
-  }
-
-  /**
-   * What to tell this relay of the devices.
-   * @param {Devices} devices
-   * @returns {MediaState}
-   */
-  state(devices) {
-    const { camera } = this.#carried(devices);
-    const state = { audio_muted: !devices.microphone, video_muted: !camera, screen: Boolean(devices.screen) };
-    return linesOf(camera) <= SMALL.lines ? { ...state, small_camera: true } : state;
   }
 
   /** @param {{mid: string, bytesSent: number, pliCount?: number, timestamp: number, framesPerSecond?: number}[]} videos the statistics of the video senders */
@@ -217,9 +201,8 @@ export class Publisher {
     const sends = (/** @type {TrackSource} */ source, /** @type {number} */ rank) =>
       [...this.#lines.values()].some((other) => other.source === source && other.rank === rank && this.#sent(other));
     const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
-    const showsScreen = this.#plain && this.#output?.devices.screen;
     const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
-    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, (!showsScreen && this.#output?.cameraBps) || Infinity);
+    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, this.#output?.cameraBps || Infinity);
     const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     // Firefox repeats the last frame of a track that has been taken away, unless the encoding is inactive.
     const active = !this.#output || sends(source, rank);
@@ -230,13 +213,13 @@ export class Publisher {
     }
     const beside = small ? smallBps : 0;
     const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
-    const scaleResolutionDownBy = (this.#thin && source === "camera" && !showsScreen && linesOf(this.#output?.devices.camera) / THIN_UPLINK.lines) || 1;
+    const scaleResolutionDownBy = (this.#thin && source === "camera" && linesOf(this.#output?.devices.camera) / THIN_UPLINK.lines) || 1;
     return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, scaleResolutionDownBy: Math.max(1, scaleResolutionDownBy) };
   }
 
   /** @param {Line} line */
   #device({ source }) {
-    return this.#carried(this.#output?.devices ?? NO_DEVICES)[source];
+    return (this.#output?.devices ?? NO_DEVICES)[source];
   }
 
   /**
@@ -265,14 +248,16 @@ export class Publisher {
     this.#clone.track.enabled = track.enabled; // a page may blank its camera this way
     return this.#clone.track;
   }
+}
 
-  /**
-   * @param {Devices} devices
-   * @returns {Devices} what each source's m-line carries
-   */
-  #carried(devices) {
-    return this.#plain ? { ...devices, camera: devices.screen ?? devices.camera, screen: null } : devices;
-  }
+/**
+ * What to tell relays of the devices.
+ * @param {Devices} devices
+ * @returns {MediaState}
+ */
+export function stateOf({ microphone, camera, screen }) {
+  const state = { audio_muted: !microphone, video_muted: !camera, screen: Boolean(screen) };
+  return linesOf(camera) <= SMALL.lines ? { ...state, small_camera: true } : state;
 }
 
 /**

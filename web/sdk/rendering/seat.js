@@ -1,6 +1,6 @@
 import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
-import { rosterTracks, SIZES, SOURCES } from "../protocol.js";
+import { SIZES, SOURCES } from "../protocol.js";
 import { trackOf } from "./reuse.js";
 import { Tile } from "./tile.js";
 import { Voice } from "./voice.js";
@@ -108,7 +108,7 @@ export class Seat {
     this.#renamed = Boolean(this.entry) && name !== this.person.name;
     this.entry = entry;
     const audioMuted = audio_muted && !this.#voice.heardSince(rosterAt);
-    const listed = rosterTracks(entry).map((track) => (track.source === "microphone" ? { ...track, sending: !audioMuted } : track));
+    const listed = (entry.tracks ?? []).map((track) => (track.source === "microphone" ? { ...track, sending: !audioMuted } : track));
     this.#ids = new Map(listed.map((track) => [track.source, track.id]));
     const changes = SOURCES.map((source) => {
       const track = listed.find((track) => track.source === source);
