@@ -49,7 +49,7 @@ func TestABackupIsPrivateEvenInPlaceOfAPublicFile(t *testing.T) {
 
 func TestABadRoomInABackupCostsOnlyItself(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rooms.json")
-	rooms := []any{map[string]any{"v": 2, "id": "later"}, room.New("sound", time.Now()), room.New("a/b", time.Now())}
+	rooms := []any{map[string]any{"v": 99, "id": "later"}, room.New("sound", time.Now()), room.New("a/b", time.Now())}
 	if err := (recovery.File[any]{Version: recovery.Version, Rooms: rooms}).Write(path); err != nil {
 		t.Fatal(err)
 	}

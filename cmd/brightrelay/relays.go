@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -18,6 +20,8 @@ type relaysCommand struct {
 	Drain   relaysDrain   `cmd:"" help:"Start moving a relay's rooms to others."`
 	Undrain relaysUndrain `cmd:"" help:"Let a relay take rooms again."`
 	Forget  relaysForget  `cmd:"" help:"Declare a stopped relay gone for good."`
+
+	RaiseVersion relaysRaiseVersion `cmd:"" help:"Switch on new features after an upgrade. There is no roll back afterwards."`
 }
 
 type relayArg struct {
@@ -46,6 +50,16 @@ func (r relaysUndrain) Run(parent *relaysCommand) error {
 	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
 		return c.Drain(ctx, r.Relay, false)
 	}, r.Relay+" takes rooms")
+}
+
+type relaysRaiseVersion struct {
+	To int `arg:"" name:"version" help:"The cluster version, as relays list offers it."`
+}
+
+func (r relaysRaiseVersion) Run(parent *relaysCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {
+		return c.RaiseVersion(ctx, compat.Version(r.To))
+	}, fmt.Sprint("the cluster has version ", r.To))
 }
 
 type relaysForget struct {
@@ -106,7 +120,31 @@ func printRelays(w io.Writer, list api.RelayList) {
 	for _, wait := range list.Waits {
 		fmt.Fprintf(w, "every change is pending since a restore: %s\n", api.ForgetAdvice(wait, ""))
 	}
+	printVersion(w, list)
 	if list.Stale {
 		fmt.Fprintln(w, "the store has not confirmed this list, so it may be out of date: ask another node")
 	}
+}
+
+// printVersion also says how far an upgrade has come.
+func printVersion(w io.Writer, list api.RelayList) {
+	if list.Version == 0 {
+		return
+	}
+	newest, older := list.Version, []string{}
+	for _, r := range list.Relays {
+		newest = max(newest, r.NewestVersion)
+	}
+	for _, r := range list.Relays {
+		if r.NewestVersion < newest {
+			older = append(older, r.Name)
+		}
+	}
+	fmt.Fprint(w, "cluster version ", list.Version)
+	if len(older) > 0 {
+		fmt.Fprintf(w, "; still to upgrade to %d: %s", newest, strings.Join(older, ", "))
+	} else if newest > list.Version {
+		fmt.Fprintf(w, "; once you need no roll back, run: brightrelay relays raise-version %d", newest)
+	}
+	fmt.Fprintln(w)
 }

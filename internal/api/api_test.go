@@ -26,7 +26,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		errOf(r.Token(ctx, "a", "x", time.Hour)), r.RemoveMember(ctx, "a", "x"), errOf(r.Stats(ctx, "a")),
 		errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.2)})), errOf(r.Relays(ctx)),
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
-		r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
+		r.RaiseVersion(ctx, 1), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
 	} {
 		must(t, err)
 	}
@@ -388,6 +388,11 @@ func TestARoomsRegionStaysUntilItIsChangedAndIsRestored(t *testing.T) {
 			t.Errorf("got %q, %v, want %q", got.Region, err, want)
 		}
 	}
+	must(t, errOf(r.stores.Stores[0].UpdateRelay(ctx, "n0", func(entry *store.Relay) error { entry.Supports.Version = 2; return nil })))
+	if _, err := r.PutRoom(ctx, "a", RoomChange{Region: new("eu-west")}); CodeOf(err) != CodeVersion {
+		t.Errorf("before the version has risen: %v", err)
+	}
+	must(t, r.RaiseVersion(ctx, 2))
 	expect(RoomChange{Region: new("eu-west")}, "eu-west")
 	if _, err := r.PutRoom(ctx, "a", RoomChange{Region: new("eu west")}); CodeOf(err) != CodeInvalid || !strings.Contains(err.Error(), "region") {
 		t.Errorf("a bad name gets %v", err)

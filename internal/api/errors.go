@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -18,6 +19,7 @@ var statusOf = map[Code]int{
 	CodeRoomFull:     http.StatusConflict,
 	CodeRelayAlive:   http.StatusConflict,
 	CodeRelayAwaited: http.StatusConflict,
+	CodeVersion:      http.StatusConflict,
 	CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	CodeInternal:     http.StatusInternalServerError,
 	CodeBusy:         http.StatusTooManyRequests,
@@ -37,6 +39,8 @@ func asError(err error) *Error {
 	switch {
 	case errors.Is(err, store.ErrNotFound), errors.Is(err, room.ErrNoMember):
 		code = CodeNotFound
+	case errors.As(err, new(compat.Error)):
+		code = CodeVersion
 	case errors.Is(err, room.ErrFull):
 		code = CodeRoomFull
 	case errors.Is(err, store.ErrUnavailable):

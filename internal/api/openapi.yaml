@@ -145,6 +145,19 @@ paths:
       responses:
         "204": {description: The relay takes rooms.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/version:
+    put:
+      operationId: raiseVersion
+      summary: Raise the cluster's version, after every node has been upgraded
+      description: It cannot be undone. It is refused as `cluster_version` while any registered relay lacks that version.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [version], properties: {version: {type: integer, minimum: 1}}}
+      responses:
+        "204": {description: "Every node allows the version's features, and no older program can join."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: backup
@@ -284,12 +297,14 @@ components:
         reserved: {type: integer, description: The streams that its rooms would have with every member present.}
         limit: {type: integer, description: "It takes new rooms until `reserved` reaches this: `capacity`, less the slack."}
         rooms_without_standby: {type: integer, description: Running rooms that have had no standby that answers for 5 s. Absent if there are none.}
+        newest_version: {type: integer, description: The highest cluster version that its program has.}
     RelayList:
       type: object
       additionalProperties: false
       required: [relays]
       properties:
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        version: {type: integer, description: "The cluster's version, which says what features it allows."}
         stale: {type: boolean, description: "True if the store has not confirmed the list, which is then the last that this node knew. Absent otherwise."}
         store_majority_zone: {type: string, description: "A zone that holds most of the store's members, in a cluster of several zones. Absent otherwise."}
         waits: {type: array, items: {type: string}, description: The waits of restores. Each holds up every change until it is forgotten. Absent if there are none.}
@@ -385,7 +400,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, relay_awaited, too_large,
+          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, relay_awaited, cluster_version, too_large,
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}

@@ -358,7 +358,7 @@ func TestAnOvertakenDeletionLeavesAnUnreadableRoomAlone(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	key := []byte(layout.Rooms + "a")
-	must(t, errOf(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: key, Value: checksum.Add(key, []byte(`{"v":2}`))})))
+	must(t, errOf(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: key, Value: checksum.Add(key, []byte(`{"v":99}`))})))
 
 	paused.Start()
 	held.expect("the deletion", held.status(), http.StatusServiceUnavailable)

@@ -29,6 +29,7 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 	relays, err := s.Cluster.Relays(r.Context())
 	list, name := RelayList{Relays: append([]Relay{}, relays...), StoreMembersOut: <-out, Waits: namesOf(waits), Stale: !isCurrent}, <-leader
 	list.StoreMajorityZone = s.Cluster.ZoneWithTheStore()
+	list.Version = s.Store.Version()
 	for i := range list.Relays {
 		list.Relays[i].StoreLeader = list.Relays[i].Name == name
 	}

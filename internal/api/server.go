@@ -70,6 +70,7 @@ func (s *server) routes() map[string]handler {
 		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
 		"DELETE /v1/relays/{relay}/drain":              plainChange(s.drain),
+		"PUT /v1/version":                              change(maxBody, s.raiseVersion),
 		"GET /v1/backup":                               s.backup,
 		"POST /v1/restore":                             change(maxRestoreBody, s.restore),
 		"GET /v1/time":                                 s.getTime,

@@ -39,6 +39,7 @@ const (
 	CodeRoomFull     = apiclient.CodeRoomFull
 	CodeRelayAlive   = apiclient.CodeRelayAlive
 	CodeRelayAwaited = apiclient.CodeRelayAwaited
+	CodeVersion      = apiclient.CodeVersion
 	CodeTooLarge     = apiclient.CodeTooLarge
 	CodeInternal     = apiclient.CodeInternal
 	CodeBusy         = apiclient.CodeBusy

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/brightbay/brightrelay/internal/compat"
 )
 
 // PutRoom creates a room, or changes the one that exists.
@@ -88,6 +90,11 @@ func (c *Client) Drain(ctx context.Context, relay string, drain bool) error {
 		method = http.MethodDelete
 	}
 	return c.do(ctx, method, relayPath(relay)+"/drain", nil, nil)
+}
+
+// RaiseVersion switches on a version's features for good. No older program can join the cluster afterwards.
+func (c *Client) RaiseVersion(ctx context.Context, to compat.Version) error {
+	return c.do(ctx, http.MethodPut, "/v1/version", VersionChange{to}, nil)
 }
 
 // ForgetRelay takes a stopped relay that no room waits for off the list, or ends a restore's wait.

@@ -15,6 +15,7 @@ const (
 	CodeRoomFull     Code = "room_full"
 	CodeRelayAlive   Code = "relay_alive"
 	CodeRelayAwaited Code = "relay_awaited"
+	CodeVersion      Code = "cluster_version"
 	CodeTooLarge     Code = "too_large"
 	CodeInternal     Code = "internal"
 	CodeBusy         Code = "busy"

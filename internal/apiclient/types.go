@@ -3,6 +3,7 @@ package apiclient
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -93,11 +94,20 @@ type Relay struct {
 	Limit    int `json:"limit"`
 	// RoomsWithoutStandby are running, and have had no standby that answers for seconds.
 	RoomsWithoutStandby int `json:"rooms_without_standby,omitempty"`
+	// NewestVersion is the highest cluster version that its program has.
+	NewestVersion compat.Version `json:"newest_version,omitempty"`
+}
+
+// VersionChange raises the cluster's version.
+type VersionChange struct {
+	Version compat.Version `json:"version"`
 }
 
 // RelayList holds every relay, by name.
 type RelayList struct {
 	Relays []Relay `json:"relays"`
+	// Version is the cluster's. A node from before cluster versions leaves it out.
+	Version compat.Version `json:"version,omitempty"`
 	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
 	StoreMembersOut []string `json:"store_members_out,omitempty"`
 	// StoreMajorityZone, unless empty, holds most of the store's members. Its loss would stop every failover.

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/wait"
@@ -55,9 +56,13 @@ func (c *Cluster) checkURL(ctx context.Context) error {
 }
 
 func (c *Cluster) register(ctx context.Context) error {
-	_, err := c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
+	cluster, err := c.config.Store.VersionToJoin(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
 		earlier := *entry
-		*entry = c.config.Self
+		*entry = c.ownEntry(max(cluster, earlier.Version))
 		entry.Calls, entry.KeysInUse = earlier.Calls, earlier.KeysInUse
 		return nil
 	})
@@ -70,7 +75,7 @@ func (c *Cluster) register(ctx context.Context) error {
 // followRegistry registers this node, and then keeps the ring up to date.
 func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func(error)) {
 	for err := c.enter(ctx); err != nil; err = c.enter(ctx) {
-		if errors.Is(err, errSharedURL) {
+		if errors.Is(err, errSharedURL) || errors.As(err, new(compat.Error)) {
 			fail(err)
 			return
 		}
@@ -80,6 +85,7 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 	}
 	entries := map[string]store.Relay{}
 	c.config.Store.WatchRelays(ctx, func(batch store.Batch[store.Relay]) {
+		c.enforceVersion(ctx, batch.Put)
 		if batch.Reset {
 			clear(entries)
 		}

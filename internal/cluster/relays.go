@@ -38,7 +38,7 @@ func (c *Cluster) Ready(ctx context.Context) error {
 func (c *Cluster) Load() api.Relay {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return describe(c.config.Self, c.planner.Report(c.now()), true)
+	return describe(c.ownEntry(c.config.Store.Version()), c.planner.Report(c.now()), true)
 }
 
 func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
@@ -47,6 +47,7 @@ func describe(entry store.Relay, r detect.Report, isAlive bool) api.Relay {
 		Alive: isAlive, Draining: entry.Draining || r.Draining, Unfit: r.Unfit,
 		Rooms: r.Rooms, StandbyRooms: r.StandbyRooms, People: r.People, Streams: r.Streams,
 		Reserved: r.Reserved, Limit: r.Limit, RoomsWithoutStandby: r.Exposed,
+		NewestVersion: entry.NewestVersion(),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster"
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/connlimit"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/shard"
@@ -161,6 +162,8 @@ func (s sink) store(stats store.Stats) {
 	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
 	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
 	s.counter("store_unreadable_records_total", "Records that a list or a watch passed over, because they are damaged or of a later version.", stats.Unreadable)
+	s.gauge("cluster_version", "The cluster's version, which says what features it allows.", float64(stats.ClusterVersion))
+	s.gauge("newest_version", "The highest cluster version that this program has.", float64(compat.Newest))
 	if !stats.Embedded {
 		return
 	}

@@ -20,7 +20,7 @@ import (
 func (s *site) registerElder(url string) (process string) {
 	const key = "brightrelay/relays/elder"
 	process = api.ProcessName(time.Now())
-	s.put(key, string(checksum.Add([]byte(key), fmt.Appendf(nil, `{"v":1,"name":"elder","url":%q,"started":%q}`, url, process))))
+	s.put(key, string(checksum.Add([]byte(key), fmt.Appendf(nil, `{"v":2,"name":"elder","url":%q,"started":%q}`, url, process))))
 	return process
 }
 

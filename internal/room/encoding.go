@@ -8,13 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/unknown"
 )
-
-// Version is that of the stored form. It rises only with a change that an older node
-// would misread. A new field needs none, since every node writes back those that it does not know.
-const Version = 1
 
 // retiredField was written by the last release, and is dropped. Its name must not be used again.
 const retiredField = "reserved"
@@ -23,7 +20,7 @@ const retiredField = "reserved"
 type fields Room
 
 type stored struct {
-	Version int `json:"v"`
+	Version compat.Version `json:"v"`
 	fields
 	Ratio      float64 `json:"ratio"`
 	BurstBytes int     `json:"burst_bytes"`
@@ -58,7 +55,7 @@ type identified interface{ identity() string }
 
 // MarshalJSON gives the form kept in the store and in backups. It omits Revision.
 func (r Room) MarshalJSON() ([]byte, error) {
-	known := stored{Version, fields(r), r.Budget.Ratio, r.Budget.BurstBytes, r.Budget.MaxAge.Milliseconds(), nil}
+	known := stored{r.Needs().Since, fields(r), r.Budget.Ratio, r.Budget.BurstBytes, r.Budget.MaxAge.Milliseconds(), nil}
 	if r.unknown == nil {
 		return json.Marshal(known)
 	}
@@ -71,7 +68,7 @@ func (r Room) MarshalJSON() ([]byte, error) {
 	return object, errors.Join(membersErr, formerErr, err)
 }
 
-// UnmarshalJSON refuses a record of any other Version.
+// UnmarshalJSON refuses a record of a later version.
 func (r *Room) UnmarshalJSON(data []byte) error {
 	var s stored
 	strict := json.NewDecoder(bytes.NewReader(data)) // nearly every record passes, and is then read only once
@@ -81,8 +78,8 @@ func (r *Room) UnmarshalJSON(data []byte) error {
 			return err
 		}
 	}
-	if s.Version != Version {
-		return fmt.Errorf("room record has version %d, and this program reads version %d", s.Version, Version)
+	if s.Version < compat.Oldest || s.Version > newestRecord() {
+		return fmt.Errorf("room record has version %d, and this program reads version %d", s.Version, newestRecord())
 	}
 	*r = Room(s.fields)
 	r.Budget = media.Budget{Ratio: s.Ratio, BurstBytes: s.BurstBytes, MaxAge: time.Duration(s.MaxAgeMS) * time.Millisecond}

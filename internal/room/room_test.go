@@ -90,7 +90,7 @@ func TestARestoredRoomVoidsTokensAndOutrunsEveryEpoch(t *testing.T) {
 }
 
 func TestARecordOfAnotherVersionIsRefused(t *testing.T) {
-	for _, text := range []string{`{"id":"r"}`, `{"v":2,"id":"r"}`} {
+	for _, text := range []string{`{"id":"r"}`, `{"v":99,"id":"r"}`} {
 		if err := json.Unmarshal([]byte(text), &Room{}); err == nil || !strings.Contains(err.Error(), "version") {
 			t.Errorf("%s: %v", text, err)
 		}

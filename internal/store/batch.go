@@ -165,7 +165,7 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 	var planned []Result
 	var guessed []batchRoom
 	b.rooms = slices.DeleteFunc(b.rooms, func(r batchRoom) bool {
-		changed, writes, err := e.plan(r.id, r.current)
+		changed, writes, err := s.planEdit(ctx, e, r.id, r.current)
 		switch {
 		case err == nil && len(writes) > maxOps-batchRooms:
 			results = append(results, Result{ID: r.id, Err: errTooManyWrites})

@@ -87,7 +87,7 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	var changed room.Room
 	var refusal error
 	revision, err := swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
-		if changed, writes, refusal = e.plan(id, storedRoomOf(current)); len(writes) > maxOps {
+		if changed, writes, refusal = s.planEdit(ctx, e, id, storedRoomOf(current)); len(writes) > maxOps {
 			return nil, errTooManyWrites
 		}
 		return writes, nil
@@ -125,8 +125,8 @@ type edit struct {
 	promotes bool
 }
 
-// plan returns the changed room and the writes that store it.
-func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, error) {
+// planEdit returns the changed room and the writes that store it.
+func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRoom) (room.Room, []*pb.RequestOp, error) {
 	current := stored.record
 	if current == nil && !e.upsert {
 		return room.Room{}, nil, ErrNotFound
@@ -156,6 +156,11 @@ func (e edit) plan(id string, stored storedRoom) (room.Room, []*pb.RequestOp, er
 	}
 	if err := after.Validate(); err != nil {
 		return before, nil, err
+	}
+	if needs := after.Needs(); needs.Since > before.Needs().Since {
+		if err := s.Require(ctx, needs); err != nil {
+			return before, nil, err
+		}
 	}
 	value, err := json.Marshal(after)
 	if err != nil {

@@ -43,3 +43,6 @@ func (s *Store) PreferEndpoint(i int32) { s.preferred.Store(i) }
 
 // Membership is the known list of an external etcd's members.
 func (s *Store) Membership() []uint64 { return *s.membership.Load() }
+
+// ForgetVersion lets a test raise the version of one store many times.
+func (s *Store) ForgetVersion() { s.version.Store(0) }

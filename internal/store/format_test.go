@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -65,6 +66,9 @@ func testOpensWhole(t *testing.T, dir string) {
 	}
 	if relays, err := s.Relays(t.Context()); err != nil || len(relays) != 1 || relays[0].URL != "http://127.0.0.1:15440" {
 		t.Errorf("the registry holds %v, %v", relays, err)
+	}
+	if v, err := s.VersionToJoin(t.Context()); v != compat.Oldest || err != nil {
+		t.Errorf("an upgraded node would register in version %d, %v", v, err)
 	}
 	put(t, s, "maths", "n0", "")
 
@@ -127,10 +131,10 @@ func TestAnUnreadableRecordCostsOnlyItself(t *testing.T) {
 	first, second := put(t, s, "c", "r", ""), put(t, s, "g", "r", "")
 	_, err := s.UpdateRelay(t.Context(), "r", func(*store.Relay) error { return nil })
 	must(t, err)
-	raw.put("relays/q", `{"v":2}`)
+	raw.put("relays/q", `{"v":99}`)
 	var bad []string
 	for i, id := range []string{"a", "b", "d", "e", "f", "h"} {
-		object := []string{`{"v":2}`, `{"v":1,"members":7}`}[i%2]
+		object := []string{`{"v":99}`, `{"v":1,"members":7}`}[i%2]
 		raw.put("rooms/"+id, object)
 		raw.put("assigned/r/"+id, object)
 		bad = append(bad, "brightrelay/rooms/"+id)
@@ -166,9 +170,9 @@ func TestDeletingAnUnreadableRoomWaitsForTheRelaysThatHoldSoundCopies(t *testing
 	s, raw := startRaw(t)
 	m := watchRelay(t, s, "standby")
 	neighbour, before := put(t, s, "a", "first", "standby"), put(t, s, "b", "owner", "standby")
-	raw.put("rooms/b", `{"v":2}`)
-	raw.put("assigned/owner/b", `{"v":2}`)
-	raw.put("assigned/stray/b", `{"v":2}`)
+	raw.put("rooms/b", `{"v":99}`)
+	raw.put("assigned/owner/b", `{"v":99}`)
+	raw.put("assigned/stray/b", `{"v":99}`)
 	for _, id := range []string{"a", "b", "missing"} {
 		closeUnreadable(t, s, id)
 	}
@@ -192,7 +196,7 @@ func TestDeletingARoomWithNoSoundCopyWaitsForEveryRelayThatHoldsOne(t *testing.T
 	s, raw := startRaw(t)
 	put(t, s, "a", "owner", "standby")
 	for _, key := range []string{"rooms/a", "assigned/owner/a", "assigned/standby/a"} {
-		raw.put(key, `{"v":2}`)
+		raw.put(key, `{"v":99}`)
 	}
 	closeUnreadable(t, s, "a")
 	closed := get(t, s, "a")

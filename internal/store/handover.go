@@ -18,7 +18,7 @@ import (
 // and deletes the handover. Until the next one, Get, List and the watches show the room as it was before.
 
 // TakeOver is UpdateKnown for a change that promotes a standby, and does nothing else. A room's
-// first result may be followed by a second. Every node must be of a release that reads handovers.
+// first result may be followed by a second.
 func (s *Store) TakeOver(ctx context.Context, known []room.Room, promote Change, done func([]Result)) {
 	s.changeMany(ctx, known, edit{change: promote, promotes: true}, done)
 }

@@ -139,7 +139,7 @@ func TestDeletingAnUnreadableRoomWaitsForAnHeirThatNoCopyShowsYet(t *testing.T) 
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("brightrelay/" + key), Value: []byte(value)}}}
 	}
 	// Here the damage is a write, so the record no longer has its handover's revision.
-	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":2}`)}})
+	_, err := raw.kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{write("rooms/a", `{"v":99}`)}})
 	must(t, err)
 
 	patiently(t, func() (bool, error) { return true, direct.CloseUnreadable(t.Context(), "a", admitAny) })

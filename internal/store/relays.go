@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -18,19 +19,20 @@ import (
 // Relay is a node's entry in the registry. Every node watches every entry, so
 // it must not be rewritten often.
 type Relay struct {
-	Name     string `json:"name"`
-	Zone     string `json:"zone,omitempty"`
-	Region   string `json:"region,omitempty"`
-	URL      string `json:"url"`       // where clients reach it
-	PeerAddr string `json:"peer_addr"` // where other nodes reach it
-	Capacity int    `json:"capacity"`  // a bound on its outgoing video streams, or zero
-	Draining bool   `json:"draining,omitempty"`
-	// TwoStandbys says that the node keeps a room's second standby. Released nodes that do not may be running during an upgrade.
+	Name     string    `json:"name"`
+	Zone     string    `json:"zone,omitempty"`
+	Region   string    `json:"region,omitempty"`
+	URL      string    `json:"url"`       // where clients reach it
+	PeerAddr string    `json:"peer_addr"` // where other nodes reach it
+	Capacity int       `json:"capacity"`  // a bound on its outgoing video streams, or zero
+	Draining bool      `json:"draining,omitempty"`
+	Started  time.Time `json:"started"`
+	// Version is the cluster's, and Supports says how far that may rise.
+	Version  compat.Version `json:"v"`
+	Supports Support        `json:"supports,omitzero"`
+	// TwoStandbys, and StoreOnly equal to Started, tell a node of version 1 that this one is no older. Later versions store neither.
 	TwoStandbys bool      `json:"two_standbys,omitempty"`
-	Started     time.Time `json:"started"`
-	// StoreOnly equals Started if the process hands rooms over only through the store. It is no
-	// plain flag, since an older program that is started in its place would write that back.
-	StoreOnly time.Time `json:"store_only,omitzero"`
+	StoreOnly   time.Time `json:"store_only,omitzero"`
 	// Forgetting identifies a forget that is under way. Any node that hears the relay clears it, and the forget then fails.
 	Forgetting string `json:"forgetting,omitempty"`
 	// Leaving equals Started once the process has asked to stop its member of the store.
@@ -58,13 +60,6 @@ func (r Relay) Site() string {
 // IsLeaving reports whether the process has asked to stop its member of the store.
 func (r Relay) IsLeaving() bool { return !r.Leaving.IsZero() && r.Leaving.Equal(r.Started) }
 
-const relayVersion = 1
-
-type storedRelay struct {
-	Version int `json:"v"`
-	Relay
-}
-
 // UpdateRelay changes a relay's entry. If there is none, change gets one with only Name set.
 // Like Upsert, it always writes.
 func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay) error) (Relay, error) {
@@ -75,19 +70,15 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 	key := layout.Relays + name
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) (_ []*pb.RequestOp, err error) {
 		relay = Relay{Name: name}
-		var rest unknown.Fields
 		if current[0] != nil {
-			if relay, err = decodeRelay(current[0]); err != nil {
-				return nil, err
-			}
-			if rest, err = unknown.In[storedRelay](checksum.Remove(current[0].Value)); err != nil {
+			if relay, err = s.noteRelay(current[0]); err != nil {
 				return nil, err
 			}
 		}
 		if err := change(&relay); err != nil {
 			return nil, err
 		}
-		value, err := rest.Marshal(storedRelay{relayVersion, relay})
+		value, err := encodeRelay(relay, current[0])
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +97,7 @@ func (s *Store) DeleteRelayIf(ctx context.Context, name string, check func(Relay
 	key := layout.Relays + name
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] != nil {
-			if entry, err := decodeRelay(current[0]); err == nil {
+			if entry, err := s.noteRelay(current[0]); err == nil {
 				if err := check(entry); err != nil {
 					return nil, err
 				}
@@ -119,22 +110,37 @@ func (s *Store) DeleteRelayIf(ctx context.Context, name string, check func(Relay
 
 // Relays returns the registry, by name.
 func (s *Store) Relays(ctx context.Context) ([]Relay, error) {
-	return readAll(ctx, s, layout.Relays, decodeRelay)
+	return readAll(ctx, s, layout.Relays, s.noteRelay)
 }
 
 // WatchRelays is WatchAssigned for the registry.
 func (s *Store) WatchRelays(ctx context.Context, apply func(Batch[Relay])) {
-	watch(ctx, s, layout.Relays, decodeRelay, apply)
+	watch(ctx, s, layout.Relays, s.noteRelay, apply)
 }
 
-func decodeRelay(kv *mvccpb.KeyValue) (Relay, error) {
-	var stored storedRelay
-	if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &stored) }); err != nil {
+func decodeRelay(kv *mvccpb.KeyValue) (entry Relay, _ error) {
+	if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &entry) }); err != nil {
 		return Relay{}, err
 	}
-	if stored.Version != relayVersion {
-		return Relay{}, fmt.Errorf("store: %s has version %d, and this program reads version %d",
-			kv.Key, stored.Version, relayVersion)
+	switch {
+	case entry.Version < compat.Oldest:
+		return Relay{}, fmt.Errorf("%w: %s has no version", ErrUnreadable, kv.Key)
+	case entry.Version > compat.Newest:
+		return Relay{}, compat.Error(fmt.Sprintf("%s has cluster version %d, and this program has only %d: upgrade it", kv.Key, entry.Version, compat.Newest))
 	}
-	return stored.Relay, nil
+	return entry, nil
+}
+
+// encodeRelay keeps the unknown fields of the stored entry, which may be nil.
+func encodeRelay(entry Relay, stored *mvccpb.KeyValue) (_ []byte, err error) {
+	if entry.Version = max(entry.Version, compat.Oldest); entry.Version > compat.Oldest {
+		entry.TwoStandbys, entry.StoreOnly = false, time.Time{}
+	}
+	var rest unknown.Fields
+	if stored != nil {
+		if rest, err = unknown.In[Relay](checksum.Remove(stored.Value)); err != nil {
+			return nil, err
+		}
+	}
+	return rest.Marshal(entry)
 }

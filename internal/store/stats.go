@@ -1,6 +1,10 @@
 package store
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/brightbay/brightrelay/internal/compat"
+)
 
 type counters struct {
 	hedges, conflicts, unavailable, resets, unreadable atomic.Uint64
@@ -13,6 +17,8 @@ type Stats struct {
 	Unavailable uint64 // calls that gave up
 	WatchResets uint64 // full reads made by watches
 	Unreadable  uint64 // records that a list or a watch passed over
+
+	ClusterVersion compat.Version
 
 	Embedded          bool
 	CaughtUp, Leading bool
@@ -30,6 +36,8 @@ func (s *Store) Stats() Stats {
 		Unavailable: s.counters.unavailable.Load(),
 		WatchResets: s.counters.resets.Load(),
 		Unreadable:  s.counters.unreadable.Load(),
+
+		ClusterVersion: s.Version(),
 	}
 	if s.member != nil {
 		state := s.member.State()

@@ -158,14 +158,6 @@ func TestOneNodeFillsTheWholeCluster(t *testing.T) {
 	}
 }
 
-func TestRoomsHaveOneStandbyWhileAnyNodeWouldDropASecond(t *testing.T) {
-	f := newFixture(3)
-	f.SetRelays([]store.Relay{{Name: "n0", TwoStandbys: true}, {Name: "n1", TwoStandbys: true}, {Name: "n2"}})
-	if r, _ := f.admit(room.Room{ID: "r"}); len(r.Standbys()) != 1 {
-		t.Errorf("standbys = %v", r.Standbys())
-	}
-}
-
 func TestAnOperatorsBoundIsAlsoARelaysShare(t *testing.T) {
 	p := New(time.Hour, store.Relay{Name: "n0", Capacity: 1000})
 	p.Tick(time.Hour, Health{Capacity: 4000, Cores: 8})

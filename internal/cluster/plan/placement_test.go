@@ -14,7 +14,7 @@ import (
 func ringOf(relays int, zones ...string) *ring {
 	var entries []store.Relay
 	for i := range relays {
-		entries = append(entries, store.Relay{Name: fmt.Sprint("n", i), URL: fmt.Sprint("https://n", i), Zone: zones[i%len(zones)], TwoStandbys: true})
+		entries = append(entries, store.Relay{Name: fmt.Sprint("n", i), URL: fmt.Sprint("https://n", i), Zone: zones[i%len(zones)]})
 	}
 	return newRing(entries)
 }

@@ -166,7 +166,7 @@ func (l *lineup) withTrial(h *held, tried *standby, cold []string) []*standby {
 		return []*standby{tried}
 	}
 	first := others[0]
-	if l.p.ring.maxStandbys < room.MaxStandbys || first.verdict != detect.Alive || first.draining || first.useless || slices.Contains(cold, first.name) {
+	if first.verdict != detect.Alive || first.draining || first.useless || slices.Contains(cold, first.name) {
 		return nil
 	}
 	return []*standby{first, tried}

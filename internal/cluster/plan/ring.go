@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -21,8 +20,6 @@ type ring struct {
 	neighbours map[string]neighbours // a cache
 	inRegions  bool                  // not all relays have the same
 	absent     map[string]bool       // those that have long been silent
-	// maxStandbys is one while any node would drop a second from a record that it rewrites.
-	maxStandbys int
 }
 
 // neighbours are the relays that may stand by for one relay's rooms.
@@ -36,13 +33,11 @@ func (n neighbours) tiers() [][]string { return [][]string{n.otherZone, n.sameZo
 func (n neighbours) all() []string { return slices.Concat(n.tiers()...) }
 
 func newRing(relays []store.Relay) *ring {
-	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}, maxStandbys: room.MaxStandbys}
+	r := &ring{index: map[string]int{}, neighbours: map[string]neighbours{}}
 	r.relays = interleave(relays)
 	r.inRegions = slices.ContainsFunc(relays, func(relay store.Relay) bool { return relay.Region != relays[0].Region })
 	for i, relay := range r.relays {
-		if r.index[relay.Name] = i; !relay.TwoStandbys {
-			r.maxStandbys = 1
-		}
+		r.index[relay.Name] = i
 	}
 	return r
 }

@@ -149,18 +149,6 @@ func TestAStandbyThatCannotServeIsReplacedInAnEmptyRoomToo(t *testing.T) {
 	}
 }
 
-func TestADrainGoesRoundAFullStandbyAmongNodesThatKeepOnlyOne(t *testing.T) {
-	f := newFixture(3)
-	f.ring.maxStandbys = 1
-	f.write(running("r", 2, "n0", "n1"))
-	f.report("n1", func(r *detect.Report) { r.Reserved = r.Capacity })
-	f.Stop(f.now)
-	f.run(time.Second)
-	if f.upkeep(); !slices.Equal(f.room("r").Standbys(), []string{"n2"}) {
-		t.Errorf("standbys = %v", f.room("r").Standbys())
-	}
-}
-
 func TestNoStandbyMovesUpBeforeClientsAreConnectedToIt(t *testing.T) {
 	f, presence := newFixture(3), map[string]room.Presence{}
 	for i := range 10 {

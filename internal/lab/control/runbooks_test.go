@@ -28,6 +28,7 @@ var previous = flag.String("previous", "", "the absolute path of an earlier prog
 type shell struct {
 	t *testing.T
 	*target
+	installed string // the link by which the nodes start, if it can be replaced
 }
 
 func needsOwnCluster(t *testing.T) {
@@ -39,7 +40,7 @@ func needsOwnCluster(t *testing.T) {
 
 func startShell(t *testing.T, nodes int) shell {
 	needsOwnCluster(t)
-	return shell{t, startTarget(t, nodes)}
+	return shell{t: t, target: startTarget(t, nodes)}
 }
 
 // try returns standard output, or an error that holds standard error. Like an operator, it asks a node that runs, if any does.
@@ -180,7 +181,7 @@ func startPrevious(t *testing.T) (s shell, replaceBinary func()) {
 	local, err := harness.Start(t.Context(), harness.Config{Binary: installed, Nodes: 3})
 	must(t, err)
 	t.Cleanup(local.Close)
-	return shell{t, newTarget(t, local.URLs(), local.Keys, local)}, func() {
+	return shell{t: t, target: newTarget(t, local.URLs(), local.Keys, local), installed: installed}, func() {
 		must(t, errors.Join(os.Remove(installed), os.Symlink(harnesstest.Binary(t), installed)))
 	}
 }

@@ -66,7 +66,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	local, err := harness.Start(t.Context(), harness.Config{Binary: harnesstest.Binary(t), Nodes: len(disks), Dir: dir})
 	must(t, err)
 	t.Cleanup(local.Close)
-	s := shell{t, newTarget(t, local.URLs(), local.Keys, local)}
+	s := shell{t: t, target: newTarget(t, local.URLs(), local.Keys, local)}
 	lesson := s.call("lesson")
 
 	for _, setFull := range disks {

@@ -13,7 +13,7 @@
 /** @typedef {{token: string, expires: string, urls: string[]}} Token */
 /**
  * @typedef {{name: string, zone: string, region?: string, url: string, alive: boolean, draining: boolean, unfit?: string, started?: string, store_leader: boolean,
- *   rooms: number, standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, rooms_without_standby?: number}} Relay
+ *   rooms: number, standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, rooms_without_standby?: number, newest_version?: number}} Relay
  */
 /**
  * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number, resent_bps: number,
@@ -23,7 +23,7 @@
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
 /**
- * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "relay_awaited" | "too_large" | "internal"
+ * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
  *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
  */
 

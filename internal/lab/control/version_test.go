@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+)
+
+func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testing.T) {
+	if *previous == "" {
+		t.Skip("needs -previous")
+	}
+	s, _ := startPrevious(t)
+	lesson, nodes, present := s.call("lesson"), s.local.Nodes, harnesstest.Binary(t)
+	restart := func(node *harness.Node, program string) {
+		must(t, node.Terminate(t.Context()))
+		must(t, os.Remove(s.installed))
+		must(t, os.Symlink(program, s.installed))
+		must(t, node.Restart(harness.KeptDisk))
+	}
+	replace := func(node *harness.Node, program string) {
+		restart(node, program)
+		s.awaitReady()
+		must(t, lesson.awaitAudio(t.Context()))
+	}
+	refused := func(line, why string) {
+		t.Helper()
+		if _, err := s.try(line); err == nil || !strings.Contains(err.Error(), why) {
+			t.Fatalf("%s: got %v, want %q", line, err, why)
+		}
+	}
+	for _, node := range nodes {
+		replace(node, present)
+	}
+	s.expect("relays list", "cluster version 1; once you need no roll back")
+	last := nodes[2]
+	replace(last, *previous)
+	s.expect("relays list", "still to upgrade to 2: "+last.Name)
+	refused("relays raise-version 2", last.Name)
+	replace(last, present)
+
+	heal := last.Isolate()
+	s.expect("relays raise-version 2", "has version 2")
+	heal()
+	s.awaitReady()
+	s.expect("relays list --url "+last.URL, "cluster version 2\n")
+	backup := filepath.Join(t.TempDir(), "backup.json")
+	if _, err := s.tryWith(*previous, "backup "+backup); err != nil {
+		t.Error("rooms that use no new feature should stay readable: ", err)
+	}
+
+	restart(last, *previous)
+	brief, cancel := context.WithTimeout(t.Context(), 15*time.Second) // longer than a node waits before it starts alone
+	defer cancel()
+	if last.AwaitReady(brief) == nil || !strings.Contains(last.LogTail(), "has version 2, and this program reads version 1") {
+		t.Errorf("the previous program is ready, or does not say why not:\n%s", last.LogTail())
+	}
+	s.call("after").end()
+	must(t, lesson.awaitAudio(t.Context()))
+
+	args := last.Args()
+	limited, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	said, _ := exec.CommandContext(limited, *previous, "serve", "--name", "stranger", "--url", "http://"+freeAddress(t), "--keys", s.local.Keys.Dir,
+		"--peer-listen", freeAddress(t), "--media-port", "0", "--store-members", args[slices.Index(args, "--store-members")+1]).CombinedOutput()
+	if !strings.Contains(string(said), "too old for; upgrade it") || strings.Contains(string(said), "joined the cluster") {
+		t.Errorf("under a new name, the previous program said:\n%s", said)
+	}
+	replace(last, present)
+}
