@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/compat"
+	"github.com/brightbay/brightrelay/internal/quality"
 	"github.com/brightbay/brightrelay/internal/room"
 )
 
@@ -141,30 +142,8 @@ type Move struct {
 	Cause string    `json:"cause"`
 }
 
-// Sample is the state of one person's link. Rates and counts cover DurationMS: the
-// time since the sample before, less any in which the person was not connected.
-// Fields without "uplink" are of the relay-to-person direction.
-type Sample struct {
-	Time              time.Time `json:"time"`
-	DurationMS        int       `json:"duration_ms"`
-	EstimateBps       int       `json:"estimate_bps"`
-	UplinkEstimateBps int       `json:"uplink_estimate_bps"`
-	MediaBps          int       `json:"media_bps"`
-	ResentBps         int       `json:"resent_bps"`
-	Loss              float64   `json:"loss"`
-	UplinkLoss        float64   `json:"uplink_loss"`
-	RTTMS             int       `json:"rtt_ms"`
-	QueueDelayMS      int       `json:"queue_delay_ms"`
-	PacerDelayMS      int       `json:"pacer_delay_ms"`
-	TokenBytes        int       `json:"token_bytes"`
-	Resends           int       `json:"resends"`
-	Refusals          int       `json:"refusals"`
-	KeyframeRequests  int       `json:"keyframe_requests"`
-	PausedStreams     int       `json:"paused_streams"`
-	// SilentMS is the time in which nothing came from them, though something should have.
-	SilentMS   int  `json:"silent_ms"`
-	SendsVideo bool `json:"sends_video"`
-}
+// Sample is the state of one person's link.
+type Sample = quality.Sample
 
 // BackupPage is part of a backup, in the stored form. All pages of one backup are
 // read at the same instant.

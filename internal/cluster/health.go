@@ -6,7 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/lesson/reach"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	isolatedAfter = 2 * probeStoreEvery
 	warnEvery     = 500 * time.Millisecond
 	// tellWithin drops a report of lost touch that is too old to be compared with the standby's probes.
-	tellWithin = 3 * signal.UnheardEvery
+	tellWithin = 3 * reach.UnheardEvery
 )
 
 func (c *Cluster) health() plan.Health {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/lesson"
 )
 
 // This file carries the negotiation of standby connections between a room's relays.
@@ -18,7 +18,7 @@ var errNoStandby = errors.New("that relay cannot stand by for this room now")
 type mirrorRequest struct {
 	addressee
 	Record record        `json:"record"`
-	Mirror signal.Mirror `json:"mirror"`
+	Mirror lesson.Mirror `json:"mirror"`
 }
 
 type remirrorRequest struct {
@@ -27,7 +27,7 @@ type remirrorRequest struct {
 }
 
 // Mirror implements signal.Directory.
-func (c *Cluster) Mirror(ctx context.Context, standby string, m signal.Mirror) (signal.Hosted, error) {
+func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (lesson.Hosted, error) {
 	asked, usable := mirrorRequest{addressee: addressee{standby}, Mirror: m}, false
 	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
 	c.with(func(p *plan.Planner, now time.Duration) {
@@ -37,14 +37,14 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m signal.Mirror) (
 	})
 	unlock()
 	if !usable {
-		return signal.Hosted{}, errNoStandby
+		return lesson.Hosted{}, errNoStandby
 	}
-	return call[signal.Hosted](ctx, c, mirrorPath, asked)
+	return call[lesson.Hosted](ctx, c, mirrorPath, asked)
 }
 
-func (c *Cluster) onMirror(asked mirrorRequest) (signal.Hosted, error) {
+func (c *Cluster) onMirror(asked mirrorRequest) (lesson.Hosted, error) {
 	if !c.hasJoined() {
-		return signal.Hosted{}, errStarting
+		return lesson.Hosted{}, errStarting
 	}
 	return c.config.Hub.Host(asked.Mirror, func() { c.apply(asked.Record.room()) })
 }

@@ -6,7 +6,8 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/lesson"
+	"github.com/brightbay/brightrelay/internal/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -14,7 +15,7 @@ import (
 type reachRequest struct {
 	addressee
 	From  string                      `json:"from"`
-	Rooms map[string]signal.Unreached `json:"rooms"`
+	Rooms map[string]lesson.Unreached `json:"rooms"`
 }
 
 func (c *Cluster) onReach(asked reachRequest) ([]string, error) {
@@ -38,7 +39,7 @@ func (c *Cluster) checkReach(ctx context.Context) {
 }
 
 func (c *Cluster) askReach(ctx context.Context, asked reachRequest) {
-	ctx, cancel := context.WithTimeout(ctx, 2*signal.UnreachedEvery)
+	ctx, cancel := context.WithTimeout(ctx, 2*reach.UnreachedEvery)
 	defer cancel()
 	proven, _ := call[[]string](ctx, c, reachPath, asked) // it is asked again
 	for _, id := range proven {
@@ -56,7 +57,7 @@ func (c *Cluster) askReach(ctx context.Context, asked reachRequest) {
 
 // missSignalling notes a room's miss, unless other clients do signal with this relay.
 func (c *Cluster) missSignalling(id string) {
-	if c.config.Hub.SinceSignalled() < signal.ProofTakes {
+	if c.config.Hub.SinceSignalled() < reach.ProofTakes {
 		return
 	}
 	if ask(c, func(p *plan.Planner, now time.Duration) bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/signal"
@@ -32,7 +33,7 @@ func TestNoRecordFromAPeerBringsBackADeletedRoom(t *testing.T) {
 			return len(c.heldRooms(func(*room.Room) bool { return true })) > 0
 		},
 		"mirror": func(c *Cluster, r room.Room) bool {
-			_, err := c.onMirror(mirrorRequest{Record: record{r, r.Revision}, Mirror: signal.Mirror{Room: r.ID, Epoch: r.Epoch}})
+			_, err := c.onMirror(mirrorRequest{Record: record{r, r.Revision}, Mirror: lesson.Mirror{Room: r.ID, Epoch: r.Epoch}})
 			return err == nil
 		},
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/room"
-	"github.com/brightbay/brightrelay/internal/signal"
 )
 
 // An owner that answers heartbeats looks alive, so its word on unheard clients must arrive whenever they do.
@@ -47,10 +47,10 @@ func (c *Cluster) reportUnheard(context.Context) {
 }
 
 // faint holds counts of probes, by room and member.
-type faint = map[string]map[string]signal.Count
+type faint = map[string]map[string]reach.Count
 
 func (c *Cluster) reportFaint(counts faint) {
-	shares := room.ByRelay[map[string]signal.Count]{}
+	shares := room.ByRelay[map[string]reach.Count]{}
 	c.with(func(p *plan.Planner, now time.Duration) {
 		for id, members := range counts {
 			if standby := p.Faint(now, id); standby != "" {

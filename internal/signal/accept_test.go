@@ -9,8 +9,8 @@ import (
 )
 
 func TestNoTokenIsJudgedBeforeThePeersHaveVotedOnTheTime(t *testing.T) {
-	h := &Hub{config: Config{Clock: wallclock.New(time.Now)}}
-	if _, refusal := h.admit(&socket{}); refusal == nil || refusal.Code != protocol.CodeUnavailable {
+	config := &Config{Clock: wallclock.New(time.Now)}
+	if _, refusal := config.verify(""); refusal == nil || refusal.Code != protocol.CodeUnavailable {
 		t.Errorf("refused with %v, which a client does not try again", refusal)
 	}
 }

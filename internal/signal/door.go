@@ -1,16 +1,13 @@
 package signal
 
 import (
-	"cmp"
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/brightbay/brightrelay/internal/connlimit"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
@@ -20,7 +17,7 @@ type pacer interface {
 	Charge(time.Duration)
 }
 
-// door holds dials back until media leaves time for them. They wait before the WebSocket's
+// door holds dials back until media leaves time for them. They wait before the carrier's
 // handshake, so one that gives up has cost next to nothing.
 type door struct {
 	newLessons, running, leaving pacer
@@ -37,7 +34,7 @@ type dialler struct{ room, member, incarnation string }
 func (d *door) enter(who dialler) (leave func(), ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.dials[who] >= joinBurst {
+	if d.dials[who] >= lesson.JoinBurst {
 		return nil, false
 	}
 	if d.dials == nil {
@@ -89,34 +86,3 @@ func (d *door) awaitParty(ctx context.Context, roomID string) bool {
 
 // leave returns once there is time to see someone out. Lessons end on the hour, as they begin.
 func (d *door) leave() { _ = d.leaving.Wait(context.Background()) }
-
-// ServeHTTP serves protocol.Path.
-func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	join, refusal := protocol.ParseJoin(r)
-	conn, admitted := connlimit.Conn(r.Context()), false
-	var roomID string // all who will be refused share a place
-	if claims, err := h.config.Tokens.Verify(join.Token, h.config.Clock.Now()); err == nil {
-		if leave, ok := h.door.enter(dialler{claims.Room, claims.Member, claims.Incarnation}); ok {
-			defer leave()
-			roomID = claims.Room
-			connlimit.Keep(conn)
-		} else {
-			refusal = cmp.Or(refusal, protocol.NewError(protocol.CodeUnavailable, "this member has too many joins under way"))
-		}
-	}
-	h.mu.Lock()
-	isHere := h.lessons[roomID] != nil
-	h.mu.Unlock()
-	if roomID != "" && r.Header.Get("Upgrade") != "" { // a proxy may pass requests, and no WebSockets
-		h.noteDial(roomID)
-		defer h.noteDial(roomID)
-	}
-	if !h.door.pass(r.Context(), roomID, isHere, func() { admitted = h.accept(w, r, join, refusal) }) {
-		h.count("gave_up_waiting")
-	}
-	if admitted {
-		connlimit.Keep(conn) // its token may have been judged by a clock that has since settled
-	} else {
-		connlimit.Release(conn)
-	}
-}

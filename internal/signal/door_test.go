@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/shard"
 )
 
@@ -68,7 +69,7 @@ func TestOneMembersDialsCannotFillTheDoor(t *testing.T) {
 	var d door
 	ann := dialler{"maths", "ann", "1"}
 	var leave func()
-	for range joinBurst {
+	for range lesson.JoinBurst {
 		leave, _ = d.enter(ann)
 	}
 	_, more := d.enter(ann)

@@ -1,24 +1,32 @@
-// Package signal serves participants' WebSockets. For each room that this relay
-// owns or stands by for, it keeps the roster, negotiates the sessions, and makes
-// the packet path follow the room's stored record.
+// Package signal runs this relay's lessons. It gives package lesson what that lacks: the clock, timers, a lock for each
+// room, the packet path and the clients' channels. It also holds the limits on how fast clients may join and speak.
 package signal
 
 import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/shard"
 	"github.com/brightbay/brightrelay/internal/token"
 	"github.com/brightbay/brightrelay/internal/wallclock"
+)
+
+const (
+	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left
+	// it. It is the only timer that an acknowledgement rests on, and that relay's socket enforces it.
+	MediaLifetime = longestUplink + shard.PacketLifetime
+	// longestUplink is a full queue on the publisher's link.
+	longestUplink = time.Second
 )
 
 // Config is what a Hub needs.
@@ -48,10 +56,10 @@ type Directory interface {
 	Complained(roomID string)
 	// Searched says that it has a member who is searching.
 	Searched(roomID string)
-	// Left has a client's word stored, once the delay has passed. It does not wait.
+	// Left has a client's departure stored, once the delay has passed. It does not wait.
 	Left(d room.Departure, delay time.Duration)
 	// Mirror passes a Mirror to a standby's Hub.Host.
-	Mirror(ctx context.Context, standby string, m Mirror) (Hosted, error)
+	Mirror(ctx context.Context, standby string, m lesson.Mirror) (lesson.Hosted, error)
 	// AskOwner has the room's owner call Hub.Remirror. It does not wait.
 	AskOwner(roomID string)
 }
@@ -65,31 +73,32 @@ type Hub struct {
 	door   door
 	turns  turns
 
-	connections atomic.Int64 // open WebSockets that have not been refused
-	sessions    atomic.Int64
-	mirrors     atomic.Uint64 // sent so far
+	connections atomic.Int64 // open channels that have not been refused
 	closed      atomic.Bool
 	signalled   moment
-	run         uint64 // tells this process from earlier ones
 
-	// mu is never held while a lesson's lock is taken.
+	// mu is never held while a runner's lock is taken.
 	mu       sync.Mutex
-	lessons  map[string]*lesson
-	active   map[*session]struct{} // those that carry media
+	runners  map[string]*runner // by room
+	active   map[*peer]struct{} // those that carry media
+	standbys int                // sessions
 	counters map[string]uint64
 }
 
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	counters := map[string]uint64{"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "sockets_stalled": 0, "mirrors_failed": 0, "guests_failed": 0, "owner_unsignalled": 0, "unsignalled_stays": 0}
+	counters := map[string]uint64{"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0}
+	for _, name := range lesson.Counts {
+		counters[string(name)] = 0
+	}
 	for _, code := range protocol.Codes {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
 	h := &Hub{
-		config: config, run: rand.Uint64(), turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
+		config: config, turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
 		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
-		lessons: map[string]*lesson{}, active: map[*session]struct{}{}, counters: counters,
+		runners: map[string]*runner{}, active: map[*peer]struct{}{}, counters: counters,
 	}
 	h.signalled.mark()
 	return h
@@ -98,25 +107,61 @@ func NewHub(config Config) *Hub {
 // Apply makes a room's sessions and media follow its record, unless a later one
 // has been applied. On return, no packet leaves that the record forbids.
 func (h *Hub) Apply(record room.Room, route protocol.Route) {
-	h.with(record.ID, func(l *lesson) { l.apply(record, route) })
+	h.with(record.ID, func(l *lesson.Lesson) { l.Apply(record, route) })
 }
 
 // Drop ends a room's sessions, because it no longer named this relay at the revision.
 func (h *Hub) Drop(roomID string, revision int64) {
-	h.with(roomID, func(l *lesson) { l.drop(revision) })
+	h.with(roomID, func(l *lesson.Lesson) { l.Drop(revision) })
 }
 
 // Presence returns who is, or was, connected to a room on this relay.
 func (h *Hub) Presence(roomID string) (p room.Presence) {
-	h.with(roomID, func(l *lesson) { p = l.presence() })
+	h.with(roomID, func(l *lesson.Lesson) { p = l.Presence() })
 	return p
 }
 
-// Sessions counts the sessions, and those of them that carry media.
+// Prove has a standby probe a room's clients. Their replies show in its Presence.
+func (h *Hub) Prove(roomID string) { h.with(roomID, (*lesson.Lesson).Prove) }
+
+// Remirror tells a room's standbys of its clients again, if this relay owns it.
+func (h *Hub) Remirror(roomID string) { h.with(roomID, (*lesson.Lesson).Remirror) }
+
+// Host keeps sessions for an owner's clients. First it calls apply, which must pass the room to Apply.
+func (h *Hub) Host(m lesson.Mirror, apply func()) (hosted lesson.Hosted, err error) {
+	r := h.open(m.Room, (*lesson.Lesson).Expect)
+	apply()
+	r.step(func(l *lesson.Lesson) { hosted, err = l.Host(m) })
+	return hosted, err
+}
+
+// HoldsDepartures reports whether a client's departure that matters is neither stored nor with the Directory.
+func (h *Hub) HoldsDepartures() (holds bool) {
+	h.each(func(l *lesson.Lesson) { holds = holds || l.HoldsDepartures() })
+	return holds
+}
+
+// LeavesToCopy returns, once, each "leave" that a crash of this relay would lose, and that a room waits for.
+func (h *Hub) LeavesToCopy() (leaves []room.Departure) {
+	h.each(func(l *lesson.Lesson) { leaves = append(leaves, l.LeavesToCopy()...) })
+	return leaves
+}
+
+// Stats returns the recent samples of a room's members.
+func (h *Hub) Stats(roomID string) (people []api.PersonStats) {
+	h.with(roomID, func(l *lesson.Lesson) {
+		for _, link := range l.Links() {
+			people = append(people, api.PersonStats{Member: api.Member{ID: link.Member}, Connected: link.Connected, Samples: link.Samples})
+		}
+	})
+	return people
+}
+
+// Sessions counts the sessions that a drain must wait for, and those of them that carry media.
 func (h *Hub) Sessions() (all, people int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return int(h.sessions.Load()), len(h.active)
+	return h.standbys + len(h.active), len(h.active)
 }
 
 // Counters returns counts since the start, under a fixed set of names.
@@ -128,26 +173,8 @@ func (h *Hub) Counters() map[string]uint64 {
 
 // Close ends every session.
 func (h *Hub) Close() {
-	h.closed.Store(true) // the standbys must keep their sessions
-	for _, id := range h.lessonIDs() {
-		h.with(id, func(l *lesson) { l.endAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
-	}
-}
-
-func (h *Hub) lessonIDs() []string {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.Collect(maps.Keys(h.lessons))
-}
-
-func (h *Hub) setActive(s *session, active bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if active {
-		h.active[s] = struct{}{}
-	} else {
-		delete(h.active, s)
-	}
+	h.closed.Store(true)
+	h.each(func(l *lesson.Lesson) { l.EndAll(protocol.NewError(protocol.CodeUnavailable, "the relay is stopping")) })
 }
 
 func (h *Hub) count(name string) {
@@ -156,40 +183,75 @@ func (h *Hub) count(name string) {
 	h.counters[name]++
 }
 
-// with runs do on a room's locked lesson, if there is one.
-func (h *Hub) with(roomID string, do func(*lesson)) {
-	h.mu.Lock()
-	l := h.lessons[roomID]
-	h.mu.Unlock()
-	if l != nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		do(l)
-	}
-}
-
-// open returns a room's lesson, locked, and makes it if need be.
-func (h *Hub) open(roomID string) *lesson {
-	for {
-		h.mu.Lock()
-		l := h.lessons[roomID]
-		if l == nil {
-			l = newLesson(h, roomID)
-			h.lessons[roomID] = l
-		}
-		h.mu.Unlock()
-		l.mu.Lock()
-		if !l.forgotten {
-			return l
-		}
-		l.mu.Unlock()
-	}
-}
-
-// forget removes a locked lesson that has nothing left to do.
-func (h *Hub) forget(l *lesson) {
-	l.forgotten = true
+// tally keeps the counts of sessions.
+func (h *Hub) tally(change lesson.RoleChanged) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	delete(h.lessons, l.id)
+	switch change.From {
+	case lesson.NoRole:
+		h.counters["sessions_opened"]++
+	case lesson.Standby:
+		h.standbys--
+	case lesson.Active:
+		if delete(h.active, change.Peer.(*peer)); change.To != lesson.NoRole {
+			h.counters["sessions_kept"]++
+		}
+	}
+	switch change.To {
+	case lesson.Standby:
+		h.standbys++
+	case lesson.Active:
+		h.active[change.Peer.(*peer)] = struct{}{}
+	}
+	if change.Reason != nil {
+		h.counters["ended_"+string(change.Reason.Code)]++
+	}
+}
+
+// find returns nil if a room has no lesson here.
+func (h *Hub) find(roomID string) *runner {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.runners[roomID]
+}
+
+func (h *Hub) all() []*runner {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.runners))
+}
+
+// with gives an event to a room's lesson, if there is one.
+func (h *Hub) with(roomID string, event func(*lesson.Lesson)) {
+	if r := h.find(roomID); r != nil {
+		r.step(event)
+	}
+}
+
+func (h *Hub) each(event func(*lesson.Lesson)) {
+	for _, r := range h.all() {
+		r.step(event)
+	}
+}
+
+// open is with, but makes the lesson if need be.
+func (h *Hub) open(roomID string, event func(*lesson.Lesson)) *runner {
+	for {
+		h.mu.Lock()
+		r := h.runners[roomID]
+		if r == nil {
+			r = newRunner(h, roomID)
+			h.runners[roomID] = r
+		}
+		h.mu.Unlock()
+		forgotten := false
+		r.step(func(l *lesson.Lesson) {
+			if forgotten = r.forgotten; !forgotten {
+				event(l)
+			}
+		})
+		if !forgotten {
+			return r
+		}
+	}
 }

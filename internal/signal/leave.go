@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/token"
@@ -28,12 +29,7 @@ func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
 	}
 	h.door.leave()
 	client := room.ClientKey(claims.Member, id)
-	h.with(claims.Room, func(l *lesson) {
-		if s := l.sessionOf(claims.Member); s != nil && s.client == client {
-			l.releaseDevice(s)
-			l.end(s, nil)
-		}
-	})
+	h.with(claims.Room, func(l *lesson.Lesson) { l.Leave(claims.Member, client) })
 	h.left(claims, client)
 	w.WriteHeader(http.StatusNoContent)
 }

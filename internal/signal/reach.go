@@ -1,143 +1,120 @@
 package signal
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lesson"
+	"github.com/brightbay/brightrelay/internal/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/udp"
 )
 
-// A client that has never reached a relay's media makes no silence there, and its dials succeed. So that relay asks the room's
-// others about it. If the client goes on answering one of them without TURN, its own link is not at fault.
+// This file gathers and hands out, for all lessons at once, what relays tell each other about how well clients reach them.
 
-const (
-	// UnreachedEvery is how often Unreached must be called, and its result passed on.
-	UnreachedEvery = 250 * time.Millisecond
-	// unreachedAfter spares an ordinary join the question.
-	unreachedAfter = 500 * time.Millisecond
-	// provingQuestions outlast a client's first connection, so that two must fail, each through several repeats.
-	provingQuestions = 10
-	// questionsLast spans the pause between those connections.
-	questionsLast = 3 * time.Second
-)
+// moment is when something last happened. It needs no lock.
+type moment struct{ at atomic.Int64 }
 
-// Unreached is a relay's question about one room.
-type Unreached struct {
-	// Members have answered its offer, and have no path to it. Reached are connected to it.
-	Members []string `json:"members"`
-	Reached []string `json:"reached,omitempty"`
-	Shard   int      `json:"-"`
-	// Unsignalled, in place of Members, have its media while nobody has a socket with it. No client at all has signalled there for Quiet.
-	// Reached are then only those who must not be moved to a relay that they have not tried.
-	Unsignalled []string      `json:"unsignalled,omitempty"`
-	Quiet       time.Duration `json:"quiet,omitempty"`
-}
+func (m *moment) mark()                { m.at.Store(int64(udp.Now())) }
+func (m *moment) since() time.Duration { return udp.Now() - time.Duration(m.at.Load()) }
 
-// reach is a relay's view of a run of such questions about one client.
-type reach struct {
-	askedAt  time.Time
-	answered int // questions at which the client had just been heard
-}
+// SinceSignalled is the time since any client dialled this relay, or said anything on a channel.
+func (h *Hub) SinceSignalled() time.Duration { return h.signalled.since() }
 
-func (r *reach) proves(now time.Time, sinceHeard time.Duration) bool {
-	gap := now.Sub(r.askedAt)
-	if gap > questionsLast {
-		r.answered = 0
+// noteDial takes the start or the end of a member's dial. It has reached this relay, even if it waits at the door or is refused.
+func (h *Hub) noteDial(roomID string) {
+	h.signalled.mark()
+	if r := h.find(roomID); r != nil {
+		r.dialled.mark()
 	}
-	if gap >= UnreachedEvery/2 { // or it is another relay's, or a late one
-		if r.askedAt = now; sinceHeard < UnreachedEvery {
-			r.answered++
+}
+
+func (h *Hub) activePeers() []*peer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.active))
+}
+
+// Unheard probes the quiet clients whose media this relay carries, and lists by room the members with whom it has lost touch, and the
+// counts of those who answer few probes. One goroutine must call it every reach.UnheardEvery. It waits for no lesson and no shard.
+func (h *Hub) Unheard(keepsUp bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
+	unheard, lossy = map[string][]string{}, map[string]map[string]reach.Count{}
+	now := time.Now()
+	for _, p := range h.activePeers() {
+		switch turn, id := p.watch(now, keepsUp), p.runner.room; {
+		case turn.Unheard:
+			unheard[id] = append(unheard[id], p.ID())
+		case turn.Lossy && lossy[id] == nil:
+			lossy[id] = map[string]reach.Count{p.ID(): turn.Count}
+		case turn.Lossy:
+			lossy[id][p.ID()] = turn.Count
 		}
 	}
-	return r.answered >= provingQuestions
+	return unheard, lossy
 }
 
-// Unreached returns the questions to ask, by relay and room. An owner asks its standbys, and a standby its owner:
-// about media only if asStandby is set.
-func (h *Hub) Unreached(asStandby bool) room.ByRelay[Unreached] {
-	questions := room.ByRelay[Unreached]{}
-	for _, id := range h.lessonIDs() {
-		h.with(id, func(l *lesson) {
-			question := Unreached{Unsignalled: l.unsignalled(), Reached: l.broughtBack(), Quiet: h.SinceSignalled()}
-			if len(question.Unsignalled) == 0 && (l.owned() || asStandby) {
-				question = l.unreached()
-			}
-			if len(question.Members)+len(question.Unsignalled) == 0 {
-				return
-			}
-			asked := []string{l.record.Owner}
-			if l.owned() {
-				asked = l.record.Standbys()
-			}
-			questions.Add(id, question, asked...)
+// watch gives a peer's monitor its turn, and sends the probe that it asks for.
+func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
+	contact, carried := p.Contact()
+	if !carried {
+		return reach.Turn{}
+	}
+	if d := p.delivery.Swap(nil); d != nil {
+		p.monitor.Delivered(*d)
+	}
+	turn := p.monitor.Turn(now, contact, keepsUp)
+	if turn.Sample {
+		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
+	}
+	if turn.Spread {
+		time.AfterFunc(rand.N(reach.ProbeSpread), p.Probe)
+	} else if turn.Probe {
+		p.Probe()
+	}
+	return turn
+}
+
+// TellUnheard takes an owner's first result of Unheard, for rooms that this relay stands by for.
+func (h *Hub) TellUnheard(owner string, unheard map[string][]string, keepsUp bool) {
+	for id, members := range unheard {
+		h.with(id, func(l *lesson.Lesson) { l.TellUnheard(owner, members, keepsUp) })
+	}
+}
+
+// TellFaint takes its second.
+func (h *Hub) TellFaint(owner string, lossy map[string]map[string]reach.Count) {
+	for id, counts := range lossy {
+		h.with(id, func(l *lesson.Lesson) { l.TellLossy(owner, counts) })
+	}
+}
+
+// Unreached returns the lessons' questions, by relay and room: see lesson.Ask.
+func (h *Hub) Unreached(asStandby bool) room.ByRelay[lesson.Unreached] {
+	questions := room.ByRelay[lesson.Unreached]{}
+	for _, r := range h.all() {
+		r.step(func(l *lesson.Lesson) {
+			question, relays := l.Ask(asStandby, lesson.Quiet{Room: r.dialled.since(), Relay: h.SinceSignalled()})
+			questions.Add(r.room, question, relays...)
 		})
 	}
 	return questions
 }
 
-func (l *lesson) unreached() (question Unreached) {
-	if !slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.connected }) {
-		return question
-	}
-	for _, s := range l.sessions {
-		switch {
-		case !s.mirrored: // it has no connection with the others
-		case s.connected:
-			question.Reached = append(question.Reached, s.claims.Member)
-		case s.media.Unreached(unreachedAfter):
-			question.Members = append(question.Members, s.claims.Member)
-		}
-	}
-	question.Shard = l.media.Shard()
-	return question
-}
-
 // TellUnreached takes another relay's questions. It returns the rooms in which one of those members has proved to reach this relay.
-func (h *Hub) TellUnreached(from string, questions map[string]Unreached) (proven []string) {
+func (h *Hub) TellUnreached(from string, questions map[string]lesson.Unreached) (proven []string) {
 	for id, question := range questions {
-		h.with(id, func(l *lesson) {
-			if from != l.record.Owner && !l.owned() {
-				return
-			}
-			strands := !l.owned() && l.wouldStrand(question.Unsignalled)
-			members := append(l.reachedBy(question.Members), l.signalledBy(question)...)
-			if len(members) == 0 {
-				return
-			}
-			proven = append(proven, id)
-			switch complained := !strands && l.weighReach(members, question.Reached); {
-			case len(question.Unsignalled) == 0 || l.owned():
-			case complained:
-				h.count("owner_unsignalled")
-			default:
-				h.count("unsignalled_stays")
+		h.with(id, func(l *lesson.Lesson) {
+			if l.TellUnreached(from, question) {
+				proven = append(proven, id)
 			}
 		})
 	}
 	return proven
 }
 
-// reachedBy probes some members, and returns those with a proof. TURN proves nothing of a media port.
-func (l *lesson) reachedBy(members []string) (proven []string) {
-	for _, s := range l.sessions {
-		contact, _ := s.media.Contact()
-		if !s.connected || contact.Tunnelled || !slices.Contains(members, s.claims.Member) {
-			continue
-		}
-		if s.probe(); s.doubt.reach.proves(time.Now(), contact.SinceAny) {
-			proven = append(proven, s.claims.Member)
-		}
-	}
-	return proven
-}
-
-// weighReach makes a complaint of such proofs, if a move would leave out none of those whom the owner carries. So no room goes to and fro
-// between members who reach different relays. The complaint is one member's alone, since two who agree could move a room without end.
-func (l *lesson) weighReach(proven, onOwner []string) (complained bool) {
-	if slices.ContainsFunc(onOwner, func(member string) bool { s := l.sessionOf(member); return s == nil || !s.ready() }) {
-		return false
-	}
-	heededAt := l.record.Complained
-	l.complain(slices.MinFunc(proven, func(a, b string) int { return heededAt[a].Compare(heededAt[b]) }), l.record.Epoch)
-	return true
-}
+// TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
+func (h *Hub) TellIsolated() { h.each((*lesson.Lesson).Isolated) }

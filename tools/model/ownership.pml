@@ -214,7 +214,7 @@ end:
   fi; d_step { judge() } } od
 }
 
-/* ---- A relay's steps: internal/cluster and internal/signal ---- */
+/* ---- A relay's steps: internal/cluster and internal/lesson ---- */
 
 inline forgetWords(forgetter) { for (j : 0 .. CLIENTS - 1) { LEFT(forgetter, j) = 0 } }
 

@@ -1,0 +1,16 @@
+// Package reach decides whether a client reaches another relay better than its room's owner. It is pure: times and
+// counts go in, and probes and verdicts come out. Each file has the rule for one kind of fault.
+package reach
+
+import "time"
+
+// Contact says when a session's path last worked both ways. It has the fields of shard.Contact.
+type Contact struct {
+	// SinceFeedback is the time since the client's last report. SinceAny also counts the replies to probes.
+	SinceFeedback, SinceAny time.Duration
+	// SinceMove is the time since its address last changed.
+	SinceMove time.Duration
+	Replies   uint64
+	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
+	Tunnelled bool
+}

@@ -1,0 +1,96 @@
+// Package quality keeps the history of a person's link. It is pure.
+package quality
+
+import (
+	"slices"
+	"time"
+)
+
+// SampleEvery is the time between two samples.
+const SampleEvery = 2 * time.Second
+
+// maxSamples costs about 12 KB for each person.
+const maxSamples = 90
+
+// Sample is the state of one person's link. Rates and counts cover DurationMS: the
+// time since the sample before, less any in which the person was not connected.
+// Fields without "uplink" are of the relay-to-person direction.
+type Sample struct {
+	Time              time.Time `json:"time"`
+	DurationMS        int       `json:"duration_ms"`
+	EstimateBps       int       `json:"estimate_bps"`
+	UplinkEstimateBps int       `json:"uplink_estimate_bps"`
+	MediaBps          int       `json:"media_bps"`
+	ResentBps         int       `json:"resent_bps"`
+	Loss              float64   `json:"loss"`
+	UplinkLoss        float64   `json:"uplink_loss"`
+	RTTMS             int       `json:"rtt_ms"`
+	QueueDelayMS      int       `json:"queue_delay_ms"`
+	PacerDelayMS      int       `json:"pacer_delay_ms"`
+	TokenBytes        int       `json:"token_bytes"`
+	Resends           int       `json:"resends"`
+	Refusals          int       `json:"refusals"`
+	KeyframeRequests  int       `json:"keyframe_requests"`
+	PausedStreams     int       `json:"paused_streams"`
+	// SilentMS is the time in which nothing came from them, though something should have.
+	SilentMS   int  `json:"silent_ms"`
+	SendsVideo bool `json:"sends_video"`
+}
+
+// History holds a whole lesson in bounded memory: the last minute sample by
+// sample, and what came before in ever longer steps.
+type History struct{ samples []Sample }
+
+// Samples returns a copy, the oldest first.
+func (h *History) Samples() []Sample { return slices.Clone(h.samples) }
+
+// Add takes the latest sample.
+func (h *History) Add(sample Sample) {
+	const keptWhole = int(time.Minute / SampleEvery)
+	if len(h.samples) == maxSamples {
+		// A sample covers the time since the one before, so merging i and i+1
+		// makes one that spans from i-1 to i+1. Make the shortest.
+		span := func(i int) time.Duration { return h.samples[i+1].Time.Sub(h.samples[i-1].Time) }
+		best := 1
+		for i := 2; i+1 < maxSamples-keptWhole; i++ {
+			if span(i) < span(best) {
+				best = i
+			}
+		}
+		h.samples[best+1] = merge(h.samples[best], h.samples[best+1])
+		h.samples = slices.Delete(h.samples, best, best+1)
+	}
+	h.samples = append(h.samples, sample)
+}
+
+// merge keeps the worse of each level, so that an old freeze can still be found.
+func merge(a, b Sample) Sample {
+	duration := a.DurationMS + b.DurationMS
+	mean := func(ofA, ofB int) int { return (ofA*a.DurationMS + ofB*b.DurationMS) / max(duration, 1) }
+	uplinkBps := min(a.UplinkEstimateBps, b.UplinkEstimateBps)
+	if a.SendsVideo && !b.SendsVideo { // A low estimate harms nobody while the camera is off.
+		uplinkBps = a.UplinkEstimateBps
+	} else if b.SendsVideo && !a.SendsVideo {
+		uplinkBps = b.UplinkEstimateBps
+	}
+	return Sample{
+		Time:              b.Time,
+		DurationMS:        duration,
+		EstimateBps:       min(a.EstimateBps, b.EstimateBps),
+		UplinkEstimateBps: uplinkBps,
+		MediaBps:          mean(a.MediaBps, b.MediaBps),
+		ResentBps:         mean(a.ResentBps, b.ResentBps),
+		Loss:              max(a.Loss, b.Loss),
+		UplinkLoss:        max(a.UplinkLoss, b.UplinkLoss),
+		RTTMS:             max(a.RTTMS, b.RTTMS),
+		QueueDelayMS:      max(a.QueueDelayMS, b.QueueDelayMS),
+		PacerDelayMS:      max(a.PacerDelayMS, b.PacerDelayMS),
+		TokenBytes:        min(a.TokenBytes, b.TokenBytes),
+		Resends:           a.Resends + b.Resends,
+		Refusals:          a.Refusals + b.Refusals,
+		KeyframeRequests:  a.KeyframeRequests + b.KeyframeRequests,
+		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
+		SilentMS:          a.SilentMS + b.SilentMS,
+		SendsVideo:        a.SendsVideo || b.SendsVideo,
+	}
+}
