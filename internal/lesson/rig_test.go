@@ -127,6 +127,7 @@ type fakePeer struct {
 	closed    bool
 	announced uint64
 	downlink  media.Downlink
+	stats     media.PeerStats
 }
 
 func (*fakePeer) Transport() transport.Offer {
@@ -148,4 +149,4 @@ func (*fakePeer) Contact() (reach.Contact, bool)                        { return
 func (*fakePeer) Silence() time.Duration                                { return 0 }
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
 func (*fakePeer) Narrow() bool                                          { return false }
-func (*fakePeer) Stats() (media.PeerStats, bool)                        { return media.PeerStats{}, false }
+func (p *fakePeer) Stats() (media.PeerStats, bool)                      { return p.stats, true }

@@ -49,6 +49,7 @@ func (l *Lesson) sample(s *Session) {
 	}
 	now, last := l.now, s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
+	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
 	member := s.member()
 	if l.histories[member] == nil {
 		l.histories[member] = &quality.History{}
@@ -57,7 +58,7 @@ func (l *Lesson) sample(s *Session) {
 		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
-		Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
+		Loss: s.recent.Down, UplinkLoss: s.recent.Up,
 		RTTMS:            int(stats.RTT.Milliseconds()),
 		QueueDelayMS:     int(stats.QueueDelay.Milliseconds()),
 		PacerDelayMS:     int(stats.PacerDelay.Milliseconds()),
@@ -70,7 +71,6 @@ func (l *Lesson) sample(s *Session) {
 		SendsVideo:       stats.SendsVideo,
 	})
 	s.sampled, s.sampledAt = stats, now
-	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
 }
 
 // sendQuality tells a client of its link's last sample, and of the others'.
