@@ -34,8 +34,6 @@ A session's booleans became three enumerations (stage, role and mode), and an of
 **It is longer.** The four packages have about 4,640 lines, where `signal` had 3,750 just before. The hope had been to save lines. The interfaces, the actions and the code that carries them out are
 about 550 lines, and the comments on what is now exported are most of the rest. The savings that were hoped for lie in merging the detectors and in the simulator's copies.
 
-@FIGURES@
-
 ## What differs, slightly
 
 - Time stands still within an event. A sample's rates use the time at which the room's upkeep began, a few ticks of the shard before their counters are read.

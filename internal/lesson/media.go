@@ -45,6 +45,7 @@ type Peer interface {
 
 	Contact() (contact reach.Contact, carriedMedia bool)
 	Silence() time.Duration
+	SinceMedia() time.Duration
 	Unreached(age time.Duration) bool
 	Narrow() bool
 	Stats() (media.PeerStats, bool)

@@ -149,4 +149,5 @@ func (*fakePeer) Contact() (reach.Contact, bool)                        { return
 func (*fakePeer) Silence() time.Duration                                { return 0 }
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
 func (*fakePeer) Narrow() bool                                          { return false }
+func (*fakePeer) SinceMedia() time.Duration                             { return 0 }
 func (p *fakePeer) Stats() (media.PeerStats, bool)                      { return p.stats, true }
