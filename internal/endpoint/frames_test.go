@@ -195,3 +195,27 @@ func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 		r.delivered, r.rtcp = nil, nil
 	}
 }
+
+// One publisher's nonsense must not end a program that is in many lessons.
+func FuzzFrames(f *testing.F) {
+	f.Add([]byte("\x06\xe2\x01\x00\x18\x32\x01\x05\x3f\x01\x00\x6f\xf8"))
+	f.Add([]byte("\x0f\xe2\x01\x00\x08\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x01"))
+	f.Fuzz(func(t *testing.T, script []byte) {
+		r, got := assembling(t)
+		for len(script) > 4 {
+			size := min(max(4, int(script[0])), len(script))
+			h := wire.RTP{Marker: script[1] > 127, PayloadType: script[1] & 127, Seq: uint16(script[2]), Timestamp: uint32(script[3]) * 960, SSRC: other.Video}
+			if codec.Opus.Carries(h.PayloadType) {
+				h.SSRC = other.Audio
+			}
+			r.forward(append(wire.AppendRTPHeader(nil, h), script[4:size]...))
+			r.wait(200 * ms)
+			script = script[size:]
+		}
+		for _, frame := range *got {
+			if !frame.Follows && !frame.Keyframe {
+				t.Errorf("%+v cannot be decoded", frame)
+			}
+		}
+	})
+}

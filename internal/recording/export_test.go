@@ -131,3 +131,22 @@ func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
 		fails(e, "x.mp4", name+" is damaged")
 	}
 }
+
+// BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
+func BenchmarkExport(b *testing.B) {
+	const lengthMS, runMS = 300_000, 10_000
+	a := must(archive.Open(b.TempDir()))
+	video, sound := encodeVideo(b, track.VP8, "testsrc2=s=1280x720:r=30:d=10", "-b:v 1500k"), encodeSound(b, "sine=d=10")
+	s := newScript(b, a, 0, ann, sending("bob", track.Microphone, track.Camera))
+	for from := int64(0); from < lengthMS; from += runMS {
+		for _, member := range []string{"ann", "bob"} {
+			s.send(member, track.Camera, track.VP8, from, pictureMS, false, video)
+			s.send(member, track.Microphone, track.Opus, from, 20, true, sound[:runMS/20])
+		}
+	}
+	s.finish(lengthMS)
+	for b.Loop() {
+		e := Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { b.Error(err) }}
+		check(b, e.Export(b.Context(), recordings(a)[0], filepath.Join(b.TempDir(), "lesson.mp4")))
+	}
+}

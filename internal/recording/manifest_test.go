@@ -2,6 +2,7 @@ package recording
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -145,6 +146,21 @@ func TestAVideoOfOnlyKeyframesOrOfNonsenseMakesFewFiles(t *testing.T) {
 	tracks := recordings(a)[0].Tracks
 	if wantGaps(t, tracks[1], "loss 0.0-4.0"); len(tracks[0].Segments) != 2 || s.unusable != 100 {
 		t.Errorf("got %+v, and %d unusable", tracks, s.unusable)
+	}
+}
+
+// Archives outlive releases, so these names and notes must always be read.
+func TestTheStoredFormIsRead(t *testing.T) {
+	a := newArchive(t)
+	const session = "rooms/maths.41%3Aa/recordings/20300101T120000.000Z-K7RQ2MXA/"
+	const file = session + "ann%40school/camera/000000_1893499200213_1980ms_av1_640x360_k1f0.webm"
+	check(t, a.Create(t.Context(), file, nil))
+	check(t, a.Create(t.Context(), session+"000001.json",
+		[]byte(`{"version":1,"states":[{"at_ms":1893499200000,"connected":true,"people":[{"member":"ann@school","name":"Ann","sending":[]}]}]}`)))
+	want := `[{"start":"2030-01-01T12:00:00Z","length_ms":2193,"tracks":[{"member":"ann@school","name":"Ann","source":"camera","segments":[{"file":"` + file +
+		`","from_ms":213,"until_ms":2193,"codec":"av1","width":640,"height":360,"key":true,"follows":false}],"gaps":[{"from_ms":0,"until_ms":213,"cause":"muted"}]}]}]`
+	if got := string(must(json.Marshal(recordings(a)))); got != want {
+		t.Errorf("got %s", got)
 	}
 }
 

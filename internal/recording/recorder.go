@@ -61,7 +61,8 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}}
-	r.session = session{folder: newSessionFolder(config.Room, time.Now()), cutters: map[trackID]*cutter{}, store: r.store}
+	r.session = newSession(config.Room, time.Now())
+	r.session.store = r.store
 	sockets := &network{}
 	lesson, err := client.New(client.Config{
 		URLs: config.URLs, Token: config.Token, TLS: config.TLS,

@@ -47,7 +47,7 @@ func check(t testing.TB, err error) {
 // script plays a session by hand. Its times are milliseconds from noon.
 type script struct {
 	session
-	t       *testing.T
+	t       testing.TB
 	archive archive.Archive
 	now     int64
 	// refuse, unless nil, says which files neither the archive nor the spool takes.
@@ -65,9 +65,9 @@ func newArchive(t *testing.T) archive.Archive { return must(archive.Open(t.TempD
 
 func at(ms int64) time.Time { return noon.Add(time.Duration(ms) * time.Millisecond) }
 
-func newScript(t *testing.T, a archive.Archive, from int64, people ...person) *script {
+func newScript(t testing.TB, a archive.Archive, from int64, people ...person) *script {
 	s := &script{t: t, archive: a, now: from}
-	s.session = session{folder: newSessionFolder(roomID, at(from)), cutters: map[trackID]*cutter{}}
+	s.session = newSession(roomID, at(from))
 	s.askForKeyframe = func(trackID) { s.asked = append(s.asked, s.now) }
 	s.store = func(f file) {
 		if s.refuse != nil && s.refuse(f.name) {

@@ -29,6 +29,7 @@ const (
 // session cuts frames into segments. It has no clock, lock or goroutine.
 type session struct {
 	folder string
+	began  time.Time
 	// store and askForKeyframe must not call back.
 	store          func(file)
 	askForKeyframe func(trackID)
@@ -61,6 +62,13 @@ type cutter struct {
 	keyframeAt, askedAt int64
 }
 
+func newSession(room string, began time.Time) session {
+	return session{folder: newSessionFolder(room, began), began: began, cutters: map[trackID]*cutter{}}
+}
+
+// millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
+func (s *session) millis(t time.Time) int64 { return s.began.Add(t.Sub(s.began)).UnixMilli() }
+
 // note takes a change of who is there, or of the connection.
 func (s *session) note(now time.Time, change func(*state)) {
 	next := s.state
@@ -74,19 +82,19 @@ func (s *session) note(now time.Time, change func(*state)) {
 	}
 	told := map[string]int64{}
 	for _, p := range next.People {
-		told[p.Member] = cmp.Or(s.told[p.Member], now.UnixMilli())
+		told[p.Member] = cmp.Or(s.told[p.Member], s.millis(now))
 	}
 	s.state, s.told = next, told
 	s.mark(now)
 }
 
 func (s *session) mark(now time.Time) {
-	s.state.At = now.UnixMilli()
+	s.state.At = s.millis(now)
 	s.unsaved = append(s.unsaved, s.state)
 }
 
 func (s *session) add(f *client.Frame) {
-	id, at := trackID{f.Member, f.Stream.Track}, f.Captured.UnixMilli()
+	id, at := trackID{f.Member, f.Stream.Track}, s.millis(f.Captured)
 	c := s.cutters[id]
 	if c == nil {
 		c = &cutter{broken: true}
@@ -122,7 +130,7 @@ func (s *session) add(f *client.Frame) {
 
 // admitPicture reports whether a frame could be decoded from what has been stored. It reads a keyframe's header.
 func (s *session) admitPicture(id trackID, c *cutter, f *client.Frame, h *header) bool {
-	at := f.Captured.UnixMilli()
+	at := s.millis(f.Captured)
 	if f.Keyframe {
 		var err error
 		if *h, err = headerOf(f.Codec, f.Data); err == nil {
@@ -172,7 +180,7 @@ func (s *session) flush(now time.Time) {
 	for id, c := range s.cutters {
 		s.cut(id, c)
 	}
-	if s.joined() && now.UnixMilli()-s.state.At >= aliveEveryMS {
+	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
 	if states := s.unsaved; len(states) > 0 {
