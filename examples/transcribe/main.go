@@ -39,7 +39,11 @@ func main() {
 			if speakers[f.Member] == nil {
 				sound := make(chan client.Frame, 3000) // a minute
 				speakers[f.Member] = sound
-				transcribers.Go(func() { log.Println("a transcriber ended:", transcribe(sound)) })
+				transcribers.Go(func() {
+					if err := transcribe(sound); err != nil {
+						log.Println("a transcriber failed:", err)
+					}
+				})
 			}
 			kept := *f
 			kept.Data = bytes.Clone(f.Data)
