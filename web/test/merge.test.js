@@ -159,3 +159,13 @@ test("a large encoding that returns behind a queue is placed by its transits fro
   assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), []);
   assert.deepEqual([shown.some(({ rank }) => rank === SMALL), shown.at(-1)?.rank], [true, LARGE]);
 });
+
+test("small frames that a full uplink has held up do not follow a large one that overtook them, though the offset says so", () => {
+  const large = { transit: (/** @type {number} */ captured) => (captured < 1000 ? 40 : captured === 2080 ? 400 : Infinity), bufferMs: 20 };
+  const small = { transit: (/** @type {number} */ captured) => (captured < 1000 ? 40 : captured < 1600 ? 340 : 1000), bufferMs: 20 };
+  for (const errorMs of [400, 700]) {
+    const shown = change(LARGE, [large, small], OFFSET - 90 * errorMs);
+    assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], `with the offset ${errorMs} ms out`);
+    assert.equal(shown.at(-1)?.rank, SMALL);
+  }
+});

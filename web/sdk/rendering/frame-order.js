@@ -11,8 +11,6 @@ const SAME_MS = 8;
 const SLOWER_MS = 30;
 /** A timestamp or an offset that is so far out is from a sender who has connected again, whose clocks start at random. */
 const NEW_CLOCK_MS = 10_000;
-/** The most that a hiccup of the sender puts the relay's offset out. Any more of a difference in transits is a queue. */
-const SKEW_MS = 450;
 /** How many frames' transits are looked at. The quickest of even a few has met no loss, and that of all no queue. */
 const TRANSITS = { few: 3, some: 15, many: 90, all: 900 };
 /** An encoding starts with a backlog behind its keyframe. That has gone once so many frames, by rank, have come no quicker. */
@@ -60,16 +58,17 @@ export class Timeline {
  * How much later a small frame was captured than a large one, at least and at most, in milliseconds.
  *
  * There are two witnesses. Twin frames are sent together, so they are received together but for loss and queues.
- * The relay's offset knows no queues, but it comes late, and after a hiccup the clocks part before it can say so.
+ * The relay's offset knows no queue on the way down. But it comes late, and a hiccup or a queue at the sender puts it out.
  * @param {Frame} small
  * @param {Frame} large
  * @param {number} [offset] the small encoding's RTP timestamp less the large one's
  */
-export function lead(small, large, offset = NaN) {
-  const [least, most] = [small.quickest.some - large.quickest.some, small.quickest.few - large.quickest.many];
-  const told = Number.isNaN(offset) ? NaN : ticksToMs(small.rtp - offset - large.rtp);
+export function lead(small, large, offset) {
+  // Either one's recent transits may all have met a queue, which makes its frames seem later than they are.
+  const least = Math.min(small.quickest.some - large.quickest.some, small.quickest.many - large.quickest.many);
+  const told = offset === undefined ? NaN : ticksToMs(small.rtp - offset - large.rtp);
   if (!(Math.abs(told - least) < NEW_CLOCK_MS)) return { least, most: small.quickest.some - large.quickest.all, told: false };
-  return { least: clamp(least, told - SKEW_MS, told), most: clamp(most, told, told + SKEW_MS), told: true };
+  return { least: Math.min(told, least), most: Math.max(told, small.quickest.few - large.quickest.many), told: true };
 }
 
 /**
@@ -87,5 +86,3 @@ export function follows(frame, other, offset) {
 
 /** @param {number} ticks a difference of RTP timestamps, which may have wrapped */
 const ticksToMs = (ticks) => (ticks | 0) / TICKS_PER_MS;
-/** @type {(value: number, low: number, high: number) => number} */
-const clamp = (value, low, high) => Math.min(high, Math.max(low, value));
