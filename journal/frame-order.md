@@ -32,7 +32,7 @@ Each version was played in Chromium. The first is in the history as "Order a cam
 
 | Version | Steps back | Why |
 | --- | --- | --- |
-| The cover learns transits only from when it is made, and trusts them once one frame is no quicker than the last. | 4 of 6 runs of `school2`, by three frames | A large encoding came back behind TCP's queue. Its transit rose once by jitter while it was still 130 ms over its floor, and that passed for steady. |
+| The cover learns transits only from when it is made, and trusts them once one frame is no quicker than the last. | 4 of 6 runs of `school2`, by three frames | A large encoding came back behind TCP's queue. Its transit rose once by jitter while it was still about 100 ms over its floor, and that passed for steady. |
 | The same, in the tutor's view of `swing8` | None, but 13.6% frozen in three runs, against 10.3% | Cause 2. With no arrivals it took the time of decoding, so the cover began a buffer's length late. |
 | Each receiver keeps 900 transits from its first frame on, and a new large encoding must be steady for four frames. The offset is taken to be out by 450 ms at most. | None in 4 of `school2`. One in 5 of `swing8`, by four frames | That run had no trace. Our reading, which a test in virtual time reproduces: a full uplink held the small frames up. That put the relay's offset out, since it follows arrivals, and made all 15 recent small transits slow. |
 | **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | See below | |
@@ -60,7 +60,7 @@ When only the small encoding comes, its frames are now due at their quickest tra
 
 ## What is left
 
-- With no offset and no earlier large frame, a large encoding behind a queue that stands still is placed too late. A change to it can then step back.
+- With no offset and no earlier large frame, a large encoding behind a queue that stands still is placed too late. [A change to it can then step back](bugs/first-large-frame-behind-a-queue.md).
 - A browser with no cover applies the rule to what it polls ten times a second.
 - If the worker starts after a connection has, it sees no arrivals, and that connection's cover begins later by the large encoding's buffer.
 - Firefox's covers pass the browser tests, but its steps back were not counted.

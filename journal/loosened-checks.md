@@ -84,7 +84,7 @@ Models that wrote none of these changes read them, and did not run them. Changes
 
 | Test | How it differs |
 | --- | --- |
-| `web/test/cover.test.js` | It [reads its clock by a majority of five rows](bugs/cover-test-misreads.md), so two wrong rows go unseen. It ignores frames while the element is paused. It is stricter on times that were never drawn, on page errors and on a tile that grows. |
+| `web/test/cover.test.js` | It [reads its clock by a majority of five rows](bugs/cover-test-misreads.md), so two wrong rows go unseen. It ignored frames while the element was paused, until [no change of encoding paused it](frame-order.md). It is stricter on times that were never drawn, on page errors and on a tile that grows. |
 | `web/test/moves.test.js`, against 899ec60 | Its cameras are small. Its limit of 400 ms on listeners' buffers is gone, since it failed on busy cores before any reuse. That limit measured [a delay that was real](bugs/reuse-brings-back-delay.md). `delay.test.js` has the 400 ms for the buffer with which sound starts, and is expected to fail while that bug is open. What the buffer grows to afterwards is the machine's doing, and has no limit. That repair is described by its author. |
 | `TestAFaultThatAllNodesShareMakesNoneUnfit` | It no longer has four different keys. That behaviour changed, and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` has it. |
 | `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons` | It must now pass. Its lessons start only once the relay is unfit. |

@@ -19,7 +19,7 @@ Only the last was built.
 The price is a generated file of 9 KB in the repository, so that `go build` needs no Node.js. `npm run check` fails when it is out of date.
 
 An error in the worker now reaches the page's `error` event. A sound's frame then goes on unchanged, and a camera goes back to its receivers' own tracks.
-`web/test/package.test.js` plays both a lowered bundle and a broken worker. Vite and webpack themselves are not in the tests.
+`web/test/package.test.js` plays both a lowered bundle and a broken worker. The same test passed once with Vite 8.4 at `es2017`, and once with webpack 5.114, in place of esbuild.
 
 ## The package
 

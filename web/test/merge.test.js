@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { LARGE, SMALL, Timeline } from "../sdk/rendering/frame-order.js";
 import { Merger } from "../sdk/rendering/merge.js";
+import { certainBug } from "./lib/known-bug.js";
 
 /** @import { Frame } from "../sdk/rendering/frame-order.js" */
 
@@ -169,3 +170,10 @@ test("small frames that a full uplink has held up do not follow a large one that
     assert.equal(shown.at(-1)?.rank, SMALL);
   }
 });
+
+test("a first large encoding behind a standing queue does not take the picture back", certainBug("first-large-frame-behind-a-queue", () => {
+  const large = { transit: (/** @type {number} */ captured) => (captured < 1000 ? Infinity : 340), bufferMs: 20 };
+  const small = { transit: (/** @type {number} */ captured) => (captured < 1600 ? 40 : Infinity), bufferMs: 20 };
+  const shown = change(SMALL, [large, small], undefined);
+  assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), []);
+}));
