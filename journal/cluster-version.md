@@ -30,6 +30,14 @@ The version has no key of its own. It is the highest `v` in the registry, which 
 - **It rises on command.** etcd rises by itself once all members are upgraded, which ends the roll back at the moment when the new release first carries everything.
 - **An evicted entry stays at version 1.** The first plan was to raise it afterwards, to end a loop of restarts. But a paused process would then miss its eviction, and run on unlisted.
 
+## How it was checked
+
+A room's region is the first feature behind it: an older node would place such a room anywhere, and drop the region in a restore.
+
+- Real processes of 9cdb8be, with a lesson running: an upgrade, a roll back of one node, a refused rise, a rise with one relay cut off, and then the old program under its own name and under a new one. This is `-run Previous` in `internal/lab/control`.
+- The disks and the backup of each of the four releases open in a cluster of three.
+- A test fails for each safeguard that was taken out: the comparison over `relays/` (5 runs of 5), the read before a refusal, the process in `supports`, and the eviction.
+
 ## What is left
 
 With an external etcd or a store of one, an older program under a new name needs no peer to start. Until it is evicted it can serve rooms that use no new feature, and it serves those correctly.

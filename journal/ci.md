@@ -1,0 +1,51 @@
+# CI in lanes
+
+**Problem.** `.ci/run` took 22 minutes on 32 cores. It ran about 80 Go packages one at a time, then the simulations, then 25 files of
+JavaScript tests one at a time. They had been serialised because a cluster or an encoder fails in real time when a neighbour starves it.
+
+**How we knew.** Each package and file was timed once on four cores of its own, eight at a time, with the race detector. Each built its own programs.
+
+| Job | Seconds | CPU seconds |
+| --- | --- | --- |
+| `internal/node` (stopped at 108 of its 121 tests) | 375 | 343 |
+| `internal/lab/bench` | 146 | 227 |
+| `internal/store` | 126 | 340 |
+| `cover.test.js` | 104 | 70 |
+| `tools/audit` | 79 | 95 |
+| `failover.test.js` | 73 | 63 |
+| Over 50 others, each | under 2 | under 2 |
+
+Most jobs use about one of their four cores, and none failed beside the others. So isolation was what they needed, and not an empty machine.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `go test -p 8` and node's own concurrency | Not run again. Sharing cores is what caused the serialisation, and ten of `node`'s tests at once failed on one core. |
+| Fixed groups: browsers on 16 cores, Go on 10, the rest on 6 | Not built. It needs retuning as tests are added, and another plan for each size of machine. |
+| Equal lanes of four cores, one queue, whole packages | The timing run above: 430 s with the build and without Go's linter, and not finished, since `node` alone outlasted all else by three minutes. |
+| The same, with slow packages split by test and the programs built once | Chosen. The figures are below. |
+| Lanes of several widths | Not built. The small jobs waste their other three cores, but for about 15 s of the whole run. |
+
+Four cores is the least with which `failover.test.js` enforces its 3 s. Building once took 2 to 8 s off most browser files.
+
+The last part of a split package runs with `-skip` for the names that the others have. So a test that the search for names misses still runs.
+
+## Runs
+
+Each is `.ci/run` in a fresh clone, with an empty build cache. Modules and Debian's packages were already on the machine, and other work ran on it at idle priority.
+
+| Run | Cores | Build and installs | Lanes | In all |
+| --- | --- | --- | --- | --- |
+| The tests of the last release, 108 jobs | 32 | 63 s | 216 to 248 s | 312 s, passed |
+
+## Wrong guesses
+
+- The review expected `standin.test.js` to need the machine to itself. It passes on its own four cores.
+- The browsers were expected to be the long pole. It was `internal/node`, whose 107 finished tests added up to 647 s, two at a time.
+- No test was rewritten to wait less. Once the waits overlap, the longest job is about 100 s.
+
+## Known bugs
+
+`knownbug.Expect` skipped its test whether it passed or not, so a fixed bug kept its mark and had no guard. It now fails a test that passes.
+Eight uses depend on real time, and became `Tolerate`. In JavaScript only the test in virtual time is certain: `av1-wrong-blocks` passed in the timing run.
