@@ -24,6 +24,14 @@ the last place would cost 2 s once the four relays are gone. A member does come 
 I considered learning the delay from the checks of `/readyz` that a node receives. But a node cannot know how many failures its balancer needs, and a kubelet's probe would hold it up for nothing.
 So it is a setting, whose default follows `cluster-url`: 15 s with it, which is three checks 5 s apart, and none without. It runs beside the drain, so the longest stop is no longer than before.
 
+Behind HAProxy, with the example configuration, four of eight ready relays were stopped at once under a stream of changes, one run each. With no delay 25 of 175 calls failed, and with the default none of 946.
+Two Chromium pages then joined with tokens whose four relays were all gone, and played through a kill and a stop of their owner.
+
+## Leaving the list
+
+A process knows when it has sent its last packet, so its own word can end every wait for it, and nobody has to forget it. Scripts written for the earlier manual stop a relay and then forget it, and would now get `not_found`.
+A mark in the store would need sweeping, since an autoscaler never uses a name twice. Every node already remembers who has left in the last 10 minutes, for the slack, so a forget of those simply succeeds.
+
 ## The gauge
 
 The obvious formula, reserved streams over the mean limit, oscillates, because the limit depends on the number of relays. Lessons that fill 1.2 relays ask for 3 when there are 2 (each admits a half),

@@ -67,7 +67,7 @@ type relaysForget struct {
 	Started string `placeholder:"TIME" help:"The process that has ended, as a pending change or the list of relays names it. It is needed if a room waits for the relay."`
 }
 
-// Run makes one try, since the repeat of one that has succeeded would say that there is no such relay.
+// Run makes one try, since the repeat of one that has succeeded may say that there is no such relay.
 func (r relaysForget) Run(parent *relaysCommand) error {
 	parent.Admin.Wait = 0
 	return order(&parent.Admin, func(ctx context.Context, c *api.Client) error {

@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/recovery"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func (c *Cluster) forgetter() recovery.Forgetter {
@@ -18,11 +21,24 @@ func (c *Cluster) Forget(ctx context.Context, relay string, started *time.Time) 
 	if !c.hasJoined() {
 		return errStarting
 	}
-	return c.forgetter().Forget(ctx, relay, started)
+	err := c.forgetter().Forget(ctx, relay, started)
+	if errors.Is(err, api.ErrNoRelay) && ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.KnewOf(relay) }) {
+		return nil // it has taken itself off the list, and whoever stopped it cannot know that
+	}
+	return err
 }
 
-// ForgetSelf takes this process out of its rooms and off the registry. It must send no more media, and not register again.
-func (c *Cluster) ForgetSelf(ctx context.Context) error {
+// Deregister takes this process out of its rooms and off the registry. It must send no more media, and Run must have ended.
+// A member of the store stays listed: the store still counts on it, and tokens name it.
+func (c *Cluster) Deregister(ctx context.Context) error {
+	if slices.Contains(c.config.StoreMembers, c.name) {
+		return nil
+	}
+	if ask(c, (*plan.Planner).Storeless) > writeWithin || !c.hasJoined() {
+		return store.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
 	return c.forgetter().ForgetOwn(ctx, c.config.Self)
 }
 

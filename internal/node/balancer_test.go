@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -28,6 +29,26 @@ func TestAStoppingNodeServesOnUntilABalancerHasNoticed(t *testing.T) {
 	}
 	if <-n.done; time.Since(began) < delay {
 		t.Errorf("it stopped after %v", time.Since(began))
+	}
+}
+
+func TestARelayThatStopsCleanlyLeavesTheListAndNoChangeWaitsForIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first, n := s.start("first"), s.start("second", "--drain-timeout", "0s")
+	eventually(t, "drain", func(ctx context.Context) error {
+		return errors.Join(first.api.Drain(ctx, "first", true), expectStatus(s.http, first.url+"/readyz", http.StatusServiceUnavailable))
+	})
+	enter(t, n.url, joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])) // who never says that they have left it
+	n.stop()
+	if err := first.api.RemoveMember(t.Context(), "maths", "ann"); err != nil {
+		t.Errorf("a removal gets %v", err)
+	}
+	if relays, err := first.api.Relays(t.Context()); err != nil || len(relays) != 1 {
+		t.Errorf("the list is %+v, %v", relays, err)
+	}
+	if err := first.api.ForgetRelay(t.Context(), "second"); err != nil {
+		t.Errorf("a script that stops and then forgets it gets %v", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
@@ -42,6 +43,9 @@ type node struct {
 
 	failed   chan error
 	cleanups []func() // run last to first
+	// left says that it has drained, and closeMedia may be called before its turn.
+	left       bool
+	closeMedia func()
 }
 
 // Run serves until ctx ends, then drains and stops. It returns early with an
@@ -91,6 +95,18 @@ func (n *node) leave(ctx context.Context) {
 	n.cluster.AwaitSpared(spared)
 	left, _ := n.hub.Sessions()
 	n.log.Info("stopping", "sessions_left", left)
+	n.left = true
+}
+
+// deregister ends every wait for this process, so it must come after its last packet.
+func (n *node) deregister() {
+	if !n.left {
+		return
+	}
+	n.closeMedia()
+	if err := n.cluster.Deregister(context.Background()); err != nil {
+		n.log.Warn("this relay stays on the list until it returns or is forgotten", "reason", err)
+	}
 }
 
 func newLogger(s Settings) *slog.Logger {
@@ -121,7 +137,13 @@ func (n *node) start() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("--media-listen and --media-port: %w", err)
 	}
-	n.atEnd(n.engine.Close)
+	n.closeMedia = sync.OnceFunc(func() {
+		if n.turn != nil {
+			_ = n.turn.Close()
+		}
+		n.engine.Close()
+	})
+	n.atEnd(n.closeMedia)
 	n.guard(sockets)
 	if err := n.startTURN(sockets); err != nil {
 		return err
@@ -129,6 +151,7 @@ func (n *node) start() (err error) {
 	if err := n.openStore(sockets.store); err != nil {
 		return err
 	}
+	n.atEnd(n.deregister)
 	n.hub = signal.NewHub(signal.Config{
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
 		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },

@@ -34,7 +34,6 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 	if n.turn, err = turn.Start(config); err != nil {
 		return wrong("turn-listen", "%w", err)
 	}
-	n.atEnd(func() { _ = n.turn.Close() })
 	return nil
 }
 

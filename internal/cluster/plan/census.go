@@ -55,6 +55,13 @@ func (p *Planner) noteDepartures(earlier *ring) {
 	maps.DeleteFunc(p.census.departed, func(name string, _ departure) bool { _, back := p.ring.relay(name); return back })
 }
 
+// KnewOf reports whether a relay has been in the registry within the last minutes.
+func (p *Planner) KnewOf(name string) bool {
+	_, registered := p.ring.relay(name)
+	_, departed := p.census.departed[name]
+	return registered || departed
+}
+
 func (p *Planner) takeCensus(now time.Duration) {
 	c := &p.census
 	for _, name := range append(p.Peers.Watched(), p.self.Name) {
