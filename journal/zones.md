@@ -49,6 +49,9 @@ A room whose clients have no connection with the standby cannot speak, and moves
 Two races needed rules of their own. When the cut heals, the first pong may come from the owner's neighbour, so the zone counts as silent for 300 ms longer. And the owner's TCP connection to the store backs off to 3 s after a cut of 2,
 which looks like an owner without a store, so that clock starts again at the heal.
 
+Eight times the usual seeds found a third. Owners replaced their silent standbys after 1.5 s, named them again at the heal, and such a standby, with no clients connected and a stale verdict, took the room.
+Standbys are now kept through a blip, and one that has just been named waits for two pings.
+
 The takeover itself is unchanged. These rules only put it off, and the model of ownership lets any step be put off for ever.
 
 ## A lossy zone

@@ -57,13 +57,17 @@ func (p *Planner) sinceZoneSilent(now time.Duration, peer string) time.Duration 
 	return now - p.zones.silentAt[relay.Site()]
 }
 
+// mayBeBlip reports whether a silent peer's zone is silent too, and not for long. When a cut heals, the first pong may be another's.
+func (p *Planner) mayBeBlip(now time.Duration, peer string) bool {
+	return p.sinceZoneSilent(now, peer) < detect.DeadAfter && p.Peers.Silence(now, peer) < blipLasts
+}
+
 // blips returns the dead owners of these rooms that may only be cut from this zone. Heartbeats cannot tell that from the loss
 // of their zone, but clients can: they search for a room after a second without its media.
 func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]room.Presence) map[string]bool {
 	lead := map[string]int{} // of the rooms that search, over the share that it takes
 	for _, h := range rooms {
-		// When a cut heals, the first pong from the zone may not be the owner's.
-		if p.sinceZoneSilent(now, h.Owner) >= detect.DeadAfter || p.Peers.Silence(now, h.Owner) >= blipLasts {
+		if !p.mayBeBlip(now, h.Owner) {
 			continue
 		}
 		n, present := lead[h.Owner], presence[h.ID]
@@ -82,9 +86,9 @@ func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]ro
 }
 
 // sitsOutBlip reports whether a room's clients would say so if they had lost it, and have not. Those of a room that
-// has just begun have no connection to say it by, and so lose no time.
+// has just begun have no connection to say it by, and so lose no time. But a room that has only now come to name this relay may show that the cut has healed.
 func (p *Planner) sitsOutBlip(now time.Duration, h *held, present room.Presence) bool {
-	return !isSearched(present) && (len(present.Ready) > 0 || !p.isNext(now, h))
+	return !isSearched(present) && (len(present.Ready) > 0 || !p.isNext(now, h) || now-h.namedAt < 2*detect.PingEvery)
 }
 
 // isNext reports whether no live standby is ahead of this one.

@@ -266,7 +266,7 @@ func TestNoRoomMovesAsABlipHeals(t *testing.T) {
 	}
 }
 
-// Each member of three or five takes steps in any order: it reads the registry, and then claims, withdraws or stops.
+// Each member of three or five takes steps in any order: it reads the registry and who is out, and later claims, withdraws or stops.
 func TestMembersThatStopAtOnceKeepAQuorumAndTheSpareOnesGo(t *testing.T) {
 	for seed := range uint64(2000) {
 		random, members := rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c", "d", "e"}[:3+seed%2*2]
@@ -275,13 +275,14 @@ func TestMembersThatStopAtOnceKeepAQuorumAndTheSpareOnesGo(t *testing.T) {
 			registry[i] = store.Relay{Name: name, Started: noon}
 		}
 		var out []string
+		seenOut := map[int][]string{}
 		for range 300 {
 			i := random.IntN(len(members))
 			if read[i] == nil || slices.Contains(out, members[i]) {
-				read[i] = slices.Clone(registry)
+				read[i], seenOut[i] = slices.Clone(registry), out
 				continue
 			}
-			claims, mayStop := TurnToStop(members[i], members, read[i], out)
+			claims, mayStop := TurnToStop(members[i], members, read[i], seenOut[i])
 			if registry[i].Leaving, read[i] = (time.Time{}), nil; claims || mayStop {
 				registry[i].Leaving = noon
 			}

@@ -104,7 +104,7 @@ func TestALossyZoneTakesNoNewLessonsUntilItIsMended(t *testing.T) {
 				n.loss = loss
 			}
 			w.run(after)
-			earlier := len(w.lessons)
+			earlier, drained := len(w.lessons), w.moves[plan.Draining]
 			w.fill(0.15, 3*time.Second)
 			w.run(6 * time.Second)
 			for _, l := range w.lessons[earlier:] {
@@ -112,7 +112,7 @@ func TestALossyZoneTakesNoNewLessonsUntilItIsMended(t *testing.T) {
 					rooms++
 				}
 			}
-			return rooms
+			return rooms + w.moves[plan.Draining] - drained
 		}
 		w.run(3 * time.Second)
 		if lossy, mended := startedThere(0.3, 3*time.Second), startedThere(0, 20*time.Second); lossy > 0 || mended == 0 {
