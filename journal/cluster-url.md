@@ -32,6 +32,8 @@ Two Chromium pages then joined with tokens whose four relays were all gone, and 
 A process knows when it has sent its last packet, so its own word can end every wait for it, and nobody has to forget it. Scripts written for the earlier manual stop a relay and then forget it, and would now get `not_found`.
 A mark in the store would need sweeping, since an autoscaler never uses a name twice. Every node already remembers who has left in the last 10 minutes, for the slack, so a forget of those simply succeeds.
 
+An existing test then failed, and rightly. A relay that is restarted without `store-members` founds a store of its own, and learns better only from a neighbour's ping. Off the list, it got none. So neighbours go on pinging it for those 10 minutes.
+
 ## The gauge
 
 The obvious formula, reserved streams over the mean limit, oscillates, because the limit depends on the number of relays. Lessons that fill 1.2 relays ask for 3 when there are 2 (each admits a half),

@@ -60,7 +60,7 @@ A relay counts pongs against pings for each peer. It judges itself, and reports 
 It is lossy if most peers in every other zone lose a fifth of the round trips. A mean over all peers would also condemn the healthy zones, half of whose peers are the lossy ones. One pong makes up for four pings at most, so an outage is not taken for loss.
 
 At first its running lessons stayed. The outside test then passed, but narrowly: the longest gap was 2.56 s of an allowed 3, and after 50 s, 50 of its people were still there, leaving one room at a time by complaint or for lack of the store.
-So a relay that stays lossy for 3 s is drained.
+So a relay that stays lossy is drained. With a wait of 3 s the zone was empty after 5 s, but one viewer had a gap of 3.1 s before that. The wait is 1 s, since one outage cannot raise the reading that far anyway.
 
 ## Members that stop together
 

@@ -22,7 +22,7 @@ func (c *Cluster) Forget(ctx context.Context, relay string, started *time.Time) 
 		return errStarting
 	}
 	err := c.forgetter().Forget(ctx, relay, started)
-	if errors.Is(err, api.ErrNoRelay) && ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.KnewOf(relay) }) {
+	if errors.Is(err, api.ErrNoRelay) && ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Expects(relay) }) {
 		return nil // it has taken itself off the list, and whoever stopped it cannot know that
 	}
 	return err

@@ -117,7 +117,7 @@ func (c *Cluster) setRelays(entries map[string]store.Relay, changed []store.Rela
 	var rerouted []room.Room
 	c.with(func(p *plan.Planner, _ time.Duration) {
 		p.SetRelays(slices.Collect(maps.Values(entries)))
-		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok })
+		maps.DeleteFunc(c.addrs, func(name string, _ netip.AddrPort) bool { _, ok := entries[name]; return !ok && !p.Expects(name) })
 		for _, id := range p.Rooms(func(r *room.Room) bool {
 			return slices.ContainsFunc(changed, func(entry store.Relay) bool { return entry.Name != c.name && r.Serves(entry.Name) })
 		}) {

@@ -35,6 +35,7 @@ func TestAStoppingNodeServesOnUntilABalancerHasNoticed(t *testing.T) {
 func TestARelayThatStopsCleanlyLeavesTheListAndNoChangeWaitsForIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.deregisters = true
 	first, n := s.start("first"), s.start("second", "--drain-timeout", "0s")
 	eventually(t, "drain", func(ctx context.Context) error {
 		return errors.Join(first.api.Drain(ctx, "first", true), expectStatus(s.http, first.url+"/readyz", http.StatusServiceUnavailable))

@@ -100,7 +100,7 @@ func (n *node) leave(ctx context.Context) {
 
 // deregister ends every wait for this process, so it must come after its last packet.
 func (n *node) deregister() {
-	if !n.left {
+	if !n.left || n.staysListed {
 		return
 	}
 	n.closeMedia()

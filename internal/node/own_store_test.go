@@ -11,6 +11,7 @@ import (
 func TestANodeWithItsOwnStoreInARelaysPlaceStops(t *testing.T) {
 	t.Parallel()
 	s, peer := newSite(t), freeAddress(t)
+	s.deregisters = true
 	first := s.start("first")
 	s.start("second", "--peer-listen", peer).stop()
 	makeRoom(t, first.api, "maths", "ann")

@@ -93,6 +93,8 @@ type site struct {
 	http   *http.Client
 	clock  func() time.Time // of the next node
 	lookUp resolver         // likewise
+	// deregisters has a node leave the list when it stops, as a real one does. Otherwise a stop stands for a crash.
+	deregisters bool
 }
 
 func newSite(t *testing.T) *site {
@@ -106,6 +108,7 @@ func (s *site) launch(name string, args ...string) *local {
 		"--name", name, "--url", "http://" + freeAddress(s.t), "--keys", s.keys.Dir, "--data-dir", s.t.TempDir(),
 		"--peer-listen", freeAddress(s.t), "--store-members", s.store, "--media-port", "0", "--shards", "1", "--log-level", "error",
 	}, args...)...))
+	settings.staysListed = !s.deregisters
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &local{url: settings.URL, done: make(chan struct{})}
 	n.api = &api.Client{URL: n.url, Key: s.keys.APIKeys[0], HTTP: s.http}

@@ -69,4 +69,7 @@ type Settings struct {
 
 	LogLevel  slog.Level `env:"LOG_LEVEL" group:"Logs" default:"info" help:"debug, info, warn or error."`
 	LogFormat string     `env:"LOG_FORMAT" group:"Logs" default:"json" enum:"json,text" help:"json or text."`
+
+	// staysListed lets a test's node, which cannot be killed, end as if it were.
+	staysListed bool
 }

@@ -72,6 +72,27 @@ func TestAClassThatGathersOnAnOverbookedRelayGetsSoundAndOnlyTheVideoThatFits(t 
 	r.until("the video to resume", func() bool { return len(student.events) > 0 && (<-student.events).Kind == VideoResumed })
 }
 
+func TestARelayPastItsNetworkPausesVideoKeepsAudioAndIsNotSaturated(t *testing.T) {
+	for _, network := range []capacity.Network{{Streams: 1}, {BitsPerSecond: 100}} {
+		r := newRig(t, 1)
+		a, b := r.pair(r.room(false))
+		awaitUnder := func(network capacity.Network, kind EventKind) {
+			r.engine.estimating.Lock()
+			r.engine.valve.Network = network
+			r.engine.estimating.Unlock()
+			r.until("a video to pause or resume", func() bool {
+				a.speak()
+				r.engine.Load()
+				return len(b.events) > 0 && (<-b.events).Kind == kind || len(a.events) > 0 && (<-a.events).Kind == kind
+			})
+		}
+		awaitUnder(network, VideoPaused)
+		r.until("the network to be the only cause", func() bool { load := r.engine.Load(); return load.Overloaded && !load.Saturated })
+		r.hears(b, a)
+		awaitUnder(capacity.Network{}, VideoResumed)
+	}
+}
+
 func TestAShardPastItsLimitRestsBetweenTicks(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))

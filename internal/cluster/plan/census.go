@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/room"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -37,7 +38,8 @@ type counted struct {
 
 type departure struct {
 	store.Relay
-	at time.Duration
+	at        time.Duration
+	neighbour bool
 }
 
 func newCensus() census {
@@ -48,25 +50,40 @@ func newCensus() census {
 func (p *Planner) noteDepartures(earlier *ring) {
 	for _, was := range earlier.relays {
 		if _, registered := p.ring.relay(was.Name); !registered {
-			p.census.departed[was.Name] = departure{was, p.chosenAt}
+			p.census.departed[was.Name] = departure{was, p.chosenAt, slices.Contains(p.neighbours, was.Name)}
 			delete(p.census.peers, was.Name)
 		}
 	}
 	maps.DeleteFunc(p.census.departed, func(name string, _ departure) bool { _, back := p.ring.relay(name); return back })
 }
 
-// KnewOf reports whether a relay has been in the registry within the last minutes.
-func (p *Planner) KnewOf(name string) bool {
-	_, registered := p.ring.relay(name)
-	_, departed := p.census.departed[name]
-	return registered || departed
+// Expects reports whether a relay is in the registry, or has left it within the last minutes, and no operator has forgotten it.
+func (p *Planner) Expects(name string) bool {
+	entry, registered := p.ring.relay(name)
+	if d, departed := p.census.departed[name]; departed {
+		entry, registered = d.Relay, true
+	}
+	return registered && entry.Forgetting == ""
+}
+
+// callsToDeparted goes on pinging the neighbours that have left. One that comes back without its
+// list of the store's members would found a store of its own, and only a call tells it otherwise.
+func (p *Planner) callsToDeparted() (pings []Ping) {
+	for _, name := range slices.Sorted(maps.Keys(p.census.departed)) {
+		if p.census.departed[name].neighbour && p.Expects(name) {
+			pings = append(pings, Ping{Ping: detect.Ping{To: name}})
+		}
+	}
+	return pings
 }
 
 func (p *Planner) takeCensus(now time.Duration) {
 	c := &p.census
 	for _, name := range append(p.Peers.Watched(), p.self.Name) {
 		if r, isAlive := p.reportOf(now, name); isAlive {
-			c.peers[name] = counted{cores: r.Cores, fill: r.Fill, draining: r.Draining, lossy: r.Lossy}
+			// Members who have not come yet are booked against the whole capacity.
+			fill := max(r.Fill, float64(r.Reserved)/float64(max(r.Capacity, 1)))
+			c.peers[name] = counted{cores: r.Cores, fill: fill, draining: r.Draining, lossy: r.Lossy}
 		}
 	}
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return now-d.at > expectedBackFor })

@@ -46,7 +46,7 @@ func (p *Planner) noteNextRegions(now time.Duration) {
 		if relay.Region == p.self.Region || !p.accepts(now, name) {
 			continue
 		}
-		p.regions.next[relay.Region] = p.Peers.LastReport(name).NextRegion
+		p.regions.next[relay.Region] = cmp.Or(p.Peers.LastReport(name).NextRegion, p.regions.next[relay.Region])
 		distance := float64(p.regions.roundTrips[relay.Region])
 		if relay.Region == p.regions.next[p.self.Region] {
 			distance *= nearerFrom

@@ -21,7 +21,7 @@ const (
 	// lossLull is the longest break in a loss that counts as lasting.
 	lossLull = time.Second
 	// drainLossyAfter is when a relay's running lessons go too. Their changes and failovers stall, and their media often shares the link.
-	drainLossyAfter = 3 * time.Second
+	drainLossyAfter = time.Second
 )
 
 // zoneWatch is what heartbeats show of the links between zones.

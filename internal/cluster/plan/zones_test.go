@@ -127,6 +127,16 @@ func TestTheRelaysNeededDoNotDependOnHowManyThereAre(t *testing.T) {
 	}
 }
 
+func TestRelaysAreNeededForClassesThatHaveNotComeYet(t *testing.T) {
+	f := newFixture(9)
+	for name := range f.reports {
+		f.reports[name] = detect.Report{Cores: 8, Reserved: 2250, Capacity: 4500}
+	}
+	if f.run(time.Second); f.RelaysNeeded() != 6 {
+		t.Errorf("%d are needed for bookings that fill four", f.RelaysNeeded())
+	}
+}
+
 func TestARelayReportsHowFullItIs(t *testing.T) {
 	f := newFixture(3)
 	f.health.Margin = 4400
