@@ -3,6 +3,7 @@ package endpoint
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -13,6 +14,8 @@ const (
 	arrivalMemory = 2 * time.Second
 	// A report that puts a frame further than plausibleLag before its arrival is of another clock.
 	plausibleLag = time.Second
+	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
+	encodingLag = 30 * time.Millisecond
 )
 
 // captureClock dates one stream's frames on the Endpoint's clock.
@@ -59,39 +62,67 @@ func fromNTP(ntp uint64) time.Duration {
 
 // captured never goes back.
 func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
-	c := &s.frames.clock
-	at := c.transit.value() + c.elapsed + c.since(timestamp, c.timestamp)
-	if c.offset.known() {
-		offset := c.offset.value()
+	c, lag := &s.frames.clock, e.lag(s)
+	if s.name.Track == track.Camera {
+		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
+		// believed only as far as its arrivals allow, beside those of the sound.
+		var sound time.Duration
 		for _, other := range e.streams {
-			if f := other.frames; f != nil && f.publisher == s.frames.publisher && f.clock.offset.known() && c.offset.began-f.clock.offset.began < reportMemory {
-				offset = min(offset, f.clock.offset.value())
+			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory {
+				sound = e.lag(other)
 			}
 		}
-		if reported := fromNTP(c.report.NTP) + offset + c.since(timestamp, c.report.Timestamp); (at - reported).Abs() < plausibleLag {
-			at = reported
-		}
+		lag = min(max(lag, sound), sound+encodingLag)
 	}
-	c.last = max(c.last, at)
+	c.last = max(c.last, c.arrival(timestamp)-lag)
 	return c.last
 }
 
-// least is the least sample of the last one or two periods.
+// arrival is when a frame would have come, had it been as quick as the quickest of late.
+func (c *captureClock) arrival(timestamp uint32) time.Duration {
+	return c.transit.value() + c.elapsed + c.since(timestamp, c.timestamp)
+}
+
+func sharesClock(s, other *incoming) bool {
+	return other.frames != nil && other.frames.publisher == s.frames.publisher
+}
+
+// lag is how much earlier than their arrival a stream's reports put its frames, or zero if that is not known.
+func (e *Endpoint) lag(s *incoming) time.Duration {
+	c := &s.frames.clock
+	if !c.offset.known || c.rate == 0 {
+		return 0
+	}
+	offset := c.offset.value()
+	for _, other := range e.streams {
+		if sharesClock(s, other) {
+			if theirs := other.frames.clock.offset; theirs.known && c.offset.began-theirs.began <= reportMemory {
+				offset = min(offset, theirs.value())
+			}
+		}
+	}
+	if lag := c.arrival(c.report.Timestamp) - fromNTP(c.report.NTP) - offset; lag.Abs() < plausibleLag {
+		return lag
+	}
+	return 0
+}
+
+// least is the least sample of the last one or two periods. All streams' periods begin together, so that a queue shows in them at once.
 type least struct {
+	known             bool
 	began             time.Duration
 	present, previous time.Duration
 }
 
 func (l *least) add(now, sample, period time.Duration) {
-	switch age := now - l.began; {
-	case !l.known() || age >= 2*period:
-		*l = least{now, sample, sample}
-	case age >= period:
-		*l = least{now, sample, l.present}
+	switch began := now - now%period; {
+	case !l.known || began >= l.began+2*period:
+		*l = least{true, began, sample, sample}
+	case began > l.began:
+		*l = least{true, began, sample, l.present}
 	default:
 		l.present = min(l.present, sample)
 	}
 }
 
-func (l *least) known() bool          { return l.began != 0 }
 func (l *least) value() time.Duration { return min(l.present, l.previous) }

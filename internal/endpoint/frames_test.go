@@ -154,45 +154,53 @@ func TestSoundIsFilledFromCopiesAndResendsAndEachLossIsTold(t *testing.T) {
 	}
 }
 
-// The publisher's clock is years out and drifts, each stream's timestamps start anywhere and wrap,
-// and pictures take 150 ms longer than sound.
+// The publisher's clock is years out and drifts, and each stream's timestamps start anywhere and wrap.
+// Pictures take 25 ms longer than sound, and both stand in a queue for a while.
 func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
-	const path, slower, drift = 30 * ms, 150 * ms, 1.0002
+	const path, slower, drift = 30 * ms, 25 * ms, 1.0002
 	const years = 127 * 365 * 24 * time.Hour
-	r, got := assembling(t)
-	began := r.now
-	theirs := func(at time.Duration) time.Duration { return time.Duration(float64(at-began) * drift) }
-	stamp := func(at time.Duration, rate int64) uint32 { return wire.Ticks(theirs(at), rate) - 5_000_000 }
-	for n := range 30_000 {
-		*got = nil
-		r.wait(20 * ms)
-		taken := map[track.Source]time.Duration{track.Microphone: r.now - path, track.Camera: r.now - path - slower}
-		if n%50 == 0 && n > 0 {
-			sent := r.now - path - time.Duration(n%3)*90*ms // some wait in a queue
-			for ssrc, rate := range map[uint32]int64{other.Audio: 48_000, other.Video: 90_000} {
-				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: ssrc, NTP: wire.NTP(years + theirs(sent)), Timestamp: stamp(sent, rate)}))
+	// After a hiccup Chromium may stamp a camera early for good, and its reports agree.
+	for early, within := range map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms} {
+		r, got := assembling(t)
+		began, queue := r.now, time.Duration(0)
+		theirs := func(at time.Duration) time.Duration { return time.Duration(float64(at-began) * drift) }
+		stamp := func(at time.Duration, rate int64) uint32 { return wire.Ticks(theirs(at), rate) - 5_000_000 }
+		for n := range 30_000 {
+			*got = nil
+			r.wait(20 * ms)
+			if n >= 10_000 && n < 10_030 {
+				queue += 10 * ms
+			} else if n >= 10_500 && n < 10_530 {
+				queue -= 10 * ms
 			}
+			taken := map[track.Source]time.Duration{track.Microphone: r.now - path - queue, track.Camera: r.now - path - queue - slower}
+			if n%50 == 0 && n > 0 {
+				sent := r.now - path - queue - time.Duration(n%3)*90*ms // some are held up
+				for ssrc, rate := range map[uint32]int64{other.Audio: 48_000, other.Video: 90_000} {
+					r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: ssrc, NTP: wire.NTP(years + theirs(sent)), Timestamp: stamp(sent, rate)}))
+				}
+			}
+			h := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: stamp(taken[track.Microphone], 48_000)}
+			r.forward(append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
+			h = wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: stamp(taken[track.Camera]-early, 90_000), Marker: true}
+			r.forward(append(wire.AppendRTPHeader(nil, h), keyStart...))
+			if len(*got) != 2 {
+				t.Fatalf("%d frames at step %d", len(*got), n)
+			}
+			for _, f := range *got {
+				late, limit := f.Captured-taken[f.Stream.Track]-path, within
+				if f.Codec == track.Opus {
+					late += 20 * ms // its first sample is that much older than its packet
+				}
+				if n < 170 { // no report has come straight through
+					limit += 180 * ms
+				}
+				if late.Abs() > limit {
+					t.Fatalf("with a camera stamped %v early, after %v the %s is %v out", early, r.now-began, f.Stream.Track, late)
+				}
+			}
+			r.delivered, r.rtcp = nil, nil
 		}
-		h := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: stamp(taken[track.Microphone], 48_000)}
-		r.forward(append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
-		h = wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: stamp(taken[track.Camera], 90_000), Marker: true}
-		r.forward(append(wire.AppendRTPHeader(nil, h), keyStart...))
-		if len(*got) != 2 {
-			t.Fatalf("%d frames at step %d", len(*got), n)
-		}
-		for _, f := range *got {
-			late, limit := f.Captured-taken[f.Stream.Track]-path, 10*ms
-			if f.Codec == track.Opus {
-				late += 20 * ms // its first sample is that much older than its packet
-			}
-			if n < 170 {
-				limit += slower + 30*ms
-			}
-			if late.Abs() > limit {
-				t.Fatalf("after %v the %s is %v out", r.now-began, f.Stream.Track, late)
-			}
-		}
-		r.delivered, r.rtcp = nil, nil
 	}
 }
 

@@ -183,7 +183,9 @@ var silence = []byte{0xf8, 0xff, 0xfe}
 const (
 	silenceMS = 20
 	// slackMS is how far sound may run from its capture times, which waver, before a packet is added or left out.
-	slackMS = 30
+	slackMS = 20
+	// lookAheadMS is how late an Opus encoder's output is.
+	lookAheadMS = 6
 )
 
 // saveSound writes a microphone as one unbroken stream, since a mixer goes by its count of samples and not by its times.
@@ -211,6 +213,7 @@ func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path 
 	}
 	err = cmp.Or(opusHeader.write(w, lengthMS), e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
 		for i, f := range frames {
+			f.at -= lookAheadMS
 			behind := f.at - samples/48
 			if behind > slackMS || i == 0 && !s.Follows {
 				fill(f.at)

@@ -171,18 +171,24 @@ func BenchmarkLessonsOfTwo(b *testing.B) {
 		b.ReportMetric(100*(child.ProcessState.UserTime()+child.ProcessState.SystemTime()).Seconds()/recordFor.Seconds(), "%core")
 		b.ReportMetric(float64(child.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "MB")
 	}
-	var recordedMS, holesMS int64
+	var recordedMS int64
+	gaps := map[Cause]int64{}
 	for _, config := range work.Lessons {
 		for _, each := range must(ReadManifest(b.Context(), must(archive.Open(work.Archive)), config.Room)).Recordings[0].Tracks {
-			for i, s := range each.Segments {
-				if recordedMS += s.Until - s.From; i > 0 && !s.Follows {
-					holesMS += s.From - each.Segments[i-1].Until
+			for _, s := range each.Segments {
+				recordedMS += s.Until - s.From
+			}
+			for _, gap := range each.Gaps {
+				if gap.From > 0 && gap.Until < each.Segments[len(each.Segments)-1].From {
+					gaps[gap.Cause] += gap.Until - gap.From
 				}
 			}
 		}
 	}
 	b.ReportMetric(100*float64(recordedMS)/float64(4*int64(*lessons)*recordFor.Milliseconds()), "%recorded")
-	b.ReportMetric(float64(holesMS), "holes-ms")
+	for cause, ms := range gaps {
+		b.ReportMetric(float64(ms), "gap-ms/"+string(cause))
+	}
 }
 
 func recordAll() {
