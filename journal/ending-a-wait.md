@@ -45,6 +45,22 @@ The last release guessed that word, and each guess left a case in which a remove
 One flag for each rebuild, and a time pasted into a forget. A backup with no mark, restored into its own live store without the flag, makes every change pending until one more command.
 A forget makes one more write, and every node pings that relay for a second.
 
+The last release's command sends its pages of rooms without an origin, so at a newer node each page begins a wait. A run on a mixed cluster showed that. One shared wait for such pages would be kinder, but is `ONE_WAIT` again, so the changelog says to upgrade the command.
+
+## Results
+
+On real nodes in network namespaces, three runs each, and one run of each control:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A store from a snapshot, a later backup, and an old relay that the new nodes hear | 204, and 250 packets in the next 5 s | `pending` |
+| A forget at a deaf node, of a relay that two others hear | Forgotten | `relay_alive` |
+| The same where the relay has lost the store | Forgotten | `relay_alive` |
+
+With a snapshot that is newer than the backup, the removed member still got 250 packets (one run). That store has the mark, and is the copy that the promise assumes away.
+
+The change removed 1,043 lines of source and added 755. About 350 fewer had been expected. Announcing a forget, the commands in refusals and the list of waits took the difference.
+
 ## What is left
 
 [The assumptions](assumptions.md). And `--started none`, for a relay that rooms name and the registry does not, names no process. A late repeat of it could meet a later process only if that had itself been
