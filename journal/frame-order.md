@@ -35,7 +35,7 @@ Each version was played in Chromium. The first is in the history as "Order a cam
 | The cover learns transits only from when it is made, and trusts them once one frame is no quicker than the last. | 4 of 6 runs of `school2`, by three frames | A large encoding came back behind TCP's queue. Its transit rose once by jitter while it was still about 100 ms over its floor, and that passed for steady. |
 | The same, in the tutor's view of `swing8` | None, but 13.6% frozen in three runs, against 10.3% | Cause 2. With no arrivals it took the time of decoding, so the cover began a buffer's length late. |
 | Each receiver keeps 900 transits from its first frame on, and a new large encoding must be steady for four frames. The offset is taken to be out by 450 ms at most. | None in 4 of `school2`. One in 5 of `swing8`, by four frames | That run had no trace. Our reading, which a test in virtual time reproduces: a full uplink held the small frames up. That put the relay's offset out, since it follows arrivals, and made all 15 recent small transits slow. |
-| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | See below | |
+| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | Not yet played on eight cores | It has the tests in virtual time and in the browser, and the replays below. |
 
 A trace of the worker's inputs can be replayed through any merger. On the two traces with a step back, the longer memory alone removed both. On five traces, the last change altered no count of frames and no frozen time.
 On two traces of `swing8` the release's merger froze 9.2 and 10.5%, and this one 9.6 and 9.5%. So the freezes there are the link's, and not the rule's.
@@ -56,11 +56,16 @@ Means, two runs at a time on eight cores. The later builds also have other chang
 PSNR and delay follow how long the relay sent only the small encoding, which ranged from 41 to 95% of a run of `swing8`. The student's 1.2 dB may be that noise: the replays show 1 to 2% more small frames.
 The student's browser took 106 to 115% of a core in the release, and 121 to 140% now, the judging of frames included. We did not separate the cover's share from the machine's other load.
 
+Cells `a` and `b` were not played on eight cores. One run each of `b` on two cores, with both browsers starved and encoding 20 frames a second, gave 15 and 13% frozen for the last version, against 23 and 23% for the release.
+**Both stepped back there:** the release once, and the last version three times, of which we inspected two. Those were by two frames, at a return to the large encoding.
+Both witnesses assume that a large frame takes at most 30 ms longer to encode than its twin, and we suppose that a starved encoder breaks that. No trace was taken.
+
 When only the small encoding comes, its frames are now due at their quickest transit plus the sound's buffer. They were due 200 ms after decoding, which delayed them and absorbed no jitter.
 
 ## What is left
 
 - With no offset and no earlier large frame, a large encoding behind a queue that stands still is placed too late. [A change to it can then step back](bugs/first-large-frame-behind-a-queue.md).
+- A sender that is short of CPU can still cause a step back of a frame or two. An offset that the publisher pairs from its own encoded frames would close this case and the last.
 - A browser with no cover applies the rule to what it polls ten times a second.
 - If the worker starts after a connection has, it sees no arrivals, and that connection's cover begins later by the large encoding's buffer.
 - Firefox's covers pass the browser tests, but its steps back were not counted.
