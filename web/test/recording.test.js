@@ -3,11 +3,12 @@
 
 import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { build, run, scratch, sleep, start } from "./lib/support.js";
+import { build, ENOUGH_CORES, run, scratch, sleep, start } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @typedef {{from_ms: number, until_ms: number}} Span */
@@ -144,7 +145,6 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       .map((flash) => Math.round(nearest(heard, flash) - flash));
   });
   t.diagnostic(JSON.stringify({ lost, soundLateMs: people }));
-  if (process.env.KEEP) await run("cp", ["-r", archive, file, process.env.KEEP]);
 
   for (const [cause, each] of Object.entries(lost)) {
     assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
@@ -153,7 +153,10 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const at = recorderDied - Date.parse(began);
     assert.ok(gaps.some((gap) => gap.cause === "recorder" && gap.from_ms <= at && at <= gap.until_ms), `no gap holds ${at}: ${JSON.stringify(gaps)}`);
   }
-  for (const late of people) {
-    assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
-  }
+  // On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together.
+  await t.test("within 80 ms", { skip: availableParallelism() < ENOUGH_CORES && `it needs ${ENOUGH_CORES} cores` }, () => {
+    for (const late of people) {
+      assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
+    }
+  });
 });
