@@ -24,6 +24,8 @@ Another region must be a fifth nearer to replace it, so that two at the same dis
 
 The last is built. Its cost is in the choice of standbys: a relay becomes a first standby only by way of the second place, so a guard must give that place up for a moment whenever the first standbys are uneven, as after a relay's return.
 
+With this, none of the 263 people used another region's relay.
+
 ## Not built
 
 A room that names no region should go near its lossiest member. Nobody knows a member's loss, or their distance to other regions, before they have connected. It would take standbys in several regions, a comparison of the

@@ -45,6 +45,7 @@ To heartbeats, a cut between zones and a zone's death are the same. Only clients
 
 The wait applies only when at least two relays of a zone fell silent together and none answers, so three nodes in three zones lose no time. A quarter of an owner's rooms speak for the rest, which covers a client whose message is held up by TCP.
 A room whose clients have no connection with the standby cannot speak, and moves at once as before. The cost is real: a lost zone's median resume is 1.3 s, where it was 0.5.
+In Chromium on a clean link, pictures were back after 1.3 to 1.7 s in three losses of a zone, and after 0.9 to 1.1 s in two deaths of one relay, on a busy machine.
 
 Two races needed rules of their own. When the cut heals, the first pong may come from the owner's neighbour, so the zone counts as silent for 300 ms longer. And the owner's TCP connection to the store backs off to 3 s after a cut of 2,
 which looks like an owner without a store, so that clock starts again at the heal.

@@ -72,6 +72,16 @@ func TestOnlyANodeBehindABalancerDelaysItsStop(t *testing.T) {
 	}
 }
 
+func TestBandwidthAndCapacityEachBoundWhatARelayAdmits(t *testing.T) {
+	for file, want := range map[string]int{"": 0, "bandwidth: 5000": 2500, "bandwidth: 5000\ncapacity: 100": 100, "bandwidth: 100\ncapacity: 100": 50, "bandwidth: 3": -1} {
+		settings := must(parse("--config", fileWith(t, "name: n\nurl: https://127.0.0.1\nkeys: k\ndata-dir: d\nstop-delay: 3s\n"+file)))
+		p, err := newPlan(t.Context(), settings, net.DefaultResolver.LookupNetIP)
+		if (err != nil) != (want < 0) || err == nil && (p.mostStreams() != want || p.stopDelay != 3*time.Second) {
+			t.Errorf("%q: got %+v, %v", file, p, err)
+		}
+	}
+}
+
 func TestPeersAreToldTheAddressOnTheStoresNetwork(t *testing.T) {
 	for _, test := range []struct{ name, host, member, source, want string }{
 		{"member", "relay.example.com", "10.0.0.1", "10.0.0.1", "10.0.0.1"},

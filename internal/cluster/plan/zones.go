@@ -101,11 +101,15 @@ func isSearched(present room.Presence) bool {
 }
 
 // noteLoss finds whether the bad links are this relay's own, or its zone's: most of its peers are lossy, in every other zone.
+// A relay that is short of CPU drops heartbeats too, and that is met in place.
 func (p *Planner) noteLoss(now time.Duration) {
+	if p.shortage.saturated(now) || p.shortage.starved(now) {
+		return
+	}
 	lead := map[string]int{} // of the lossy peers, over the others
 	for _, name := range p.Peers.Watched() {
 		relay, _ := p.ring.relay(name)
-		if loss, known := p.Peers.Loss(now, name); known && loss >= lossyFrom {
+		if loss, known := p.Peers.Loss(now, name); known && loss >= lossyFrom && !p.Peers.LastReport(name).Saturated {
 			lead[relay.Site()]++
 		} else if known {
 			lead[relay.Site()]--

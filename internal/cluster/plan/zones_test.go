@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -273,6 +274,34 @@ func TestNoRoomMovesAsABlipHeals(t *testing.T) {
 	}
 	if _, rooms := f.firstTaken(2*time.Second, f.ready()); rooms != 8 {
 		t.Errorf("an owner that stays without the store loses %d rooms", rooms)
+	}
+}
+
+func TestARelayIsLossyOnlyTowardsEveryOtherZoneAndNotForLackOfCPU(t *testing.T) {
+	for _, test := range []struct {
+		layout        string
+		lossy         []int
+		saturated, is bool
+	}{
+		{layout: "abcabc", lossy: []int{1, 2, 4, 5}, is: true},
+		{layout: "abcabc", lossy: []int{1, 2, 4, 5}, saturated: true},
+		{layout: "abcabc", lossy: []int{1, 4}},
+		{layout: "abbbbc", lossy: []int{1, 2, 3, 4}},
+		{layout: "---", lossy: []int{1, 2}, is: true},
+		{layout: "---", lossy: []int{1}},
+	} {
+		f := inZones(test.layout)
+		f.health.Saturated = test.saturated
+		well := maps.Clone(f.reports)
+		for range 15 {
+			f.silence(test.lossy...)
+			f.run(2 * detect.PingEvery)
+			f.reports = maps.Clone(well)
+			f.run(detect.PingEvery)
+		}
+		if r := f.Report(f.now); r.Lossy != test.is || r.StaysLossy != test.is {
+			t.Errorf("%+v: it reports %v, %v", test, r.Lossy, r.StaysLossy)
+		}
 	}
 }
 
