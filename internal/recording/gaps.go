@@ -70,6 +70,9 @@ func (h history) explain(span Span) (gaps []Gap) {
 	}
 	var merged []Gap
 	for i, gap := range gaps {
+		if gap.Cause == Loss && gap.Until-gap.From <= NoRelay.reachMS() && h.reconnected(gap.Span) {
+			gap.Cause = NoRelay
+		}
 		for _, beside := range gaps[max(0, i-1):min(len(gaps), i+2)] {
 			if gap.Cause == Loss && gap.Until-gap.From <= beside.Cause.reachMS() {
 				gap.Cause = beside.Cause
@@ -78,6 +81,19 @@ func (h history) explain(span Span) (gaps []Gap) {
 		merged = appendGap(merged, gap)
 	}
 	return merged
+}
+
+// reconnected reports a failover in or just beside a gap. With a warm standby, the recorder's own part takes no time.
+func (h history) reconnected(gap Span) bool {
+	const besideMS = 200
+	for _, s := range h.sessions {
+		for i := 1; i < len(s.states); i++ {
+			if now := s.states[i]; s.states[i-1].Connected && !now.Connected && now.At >= gap.From-besideMS && now.At <= gap.Until+besideMS {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func appendGap(gaps []Gap, next Gap) []Gap {

@@ -54,6 +54,17 @@ func TestTheManifestListsEveryGapWithItsCause(t *testing.T) {
 	}
 }
 
+func TestAFailoverThatTakesTheRecorderNoTimeIsStillTheCause(t *testing.T) {
+	a := newArchive(t)
+	s := newScript(t, a, 0, ann)
+	s.sound("ann", 0, 3000, false)
+	s.connected(3420, false)
+	s.connected(3420, true)
+	s.sound("ann", 3400, 6000, false)
+	s.finish(6000)
+	wantGaps(t, recordings(a)[0].Tracks[0], "relay 3.0-3.4")
+}
+
 func TestAFileThatIsNotKeptIsAGapAndItsVideoGoesOnAtAKeyframe(t *testing.T) {
 	a := newArchive(t)
 	s := newScript(t, a, 0, ann)

@@ -149,9 +149,11 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   for (const [cause, each] of Object.entries(lost)) {
     assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
   }
-  for (const { gaps } of tracks) {
-    const at = recorderDied - Date.parse(began);
-    assert.ok(gaps.some((gap) => gap.cause === "recorder" && gap.from_ms <= at && at <= gap.until_ms), `no gap holds ${at}: ${JSON.stringify(gaps)}`);
+  for (const [cause, died] of Object.entries({ relay: relayDied, recorder: recorderDied })) {
+    const at = died - Date.parse(began);
+    for (const { gaps } of tracks) {
+      assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
+    }
   }
   // On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together.
   await t.test("within 80 ms", { skip: availableParallelism() < ENOUGH_CORES && `it needs ${ENOUGH_CORES} cores` }, () => {
