@@ -159,7 +159,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				s.counters.unavailable.Add(1)
 				return none, errOverloaded
 			}
-		case <-time.After(time.Until(plan.when())):
+		case <-at(plan.when()):
 			s.counters.hedges.Add(1)
 			send()
 		case <-ctx.Done():
@@ -174,6 +174,16 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		}
 	}
 	return none, ErrUnavailable
+}
+
+// at needs no timer for a time that has come. Under synctest, Go's race detector crashes if several threads run such timers at once.
+func at(due time.Time) <-chan time.Time {
+	if wait := time.Until(due); wait > 0 {
+		return time.After(wait)
+	}
+	now := make(chan time.Time)
+	close(now)
+	return now
 }
 
 // final returns the error to give up with, or nil if another try may succeed.
