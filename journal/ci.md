@@ -38,6 +38,9 @@ Each is `.ci/run` in a fresh clone, with an empty build cache. Modules and Debia
 | Run | Cores | Build and installs | Lanes | In all |
 | --- | --- | --- | --- | --- |
 | The tests of the last release, 108 jobs | 32 | 63 s | 216 to 248 s | 312 s, passed |
+| With this release's tests, 126 jobs, beside a drill on the other eight cores | 24 | 75 s | 353 to 379 s | 465 s. One job crashed at its start. |
+
+The crash was in the race detector. Under `synctest` a bubble's timers share one context, and several threads ran timers that were already due. `hedged` now makes no such timer, and the test passed 40 times in a row.
 
 ## Wrong guesses
 
