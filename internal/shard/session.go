@@ -186,6 +186,7 @@ func (s *Session) join() {
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
 	})
+	peer.SetOrdered(s.leg != nil)
 	peer.SetOff(udp.Now(), s.off)
 	if s.peer = peer; s.sender == nil {
 		s.sender = srtp.NewSender(s.keys.Send) // once for the key, whatever the epochs

@@ -54,6 +54,9 @@ func (s *Session) noteAddress() {
 		}
 	}
 	s.tunnelled.Store(s.leg != nil)
+	if s.peer != nil {
+		s.peer.SetOrdered(s.leg != nil)
+	}
 }
 
 // dropClosedLeg withdraws the address of an allocation that has ended, since its port may go to anybody.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/brightbay/brightrelay/internal/trial"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
@@ -19,6 +20,13 @@ func (c *connection) control(do func(fd int)) {
 
 func (c *connection) configure() {
 	c.control(func(fd int) {
+		if trial.On("bbr") {
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+		if trial.On("rto") {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, 50_000)
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		}
 		// The socket then counts as writable only when it has sent everything.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelGivesUp.Milliseconds()))

@@ -15,6 +15,8 @@ const (
 	// queueSpan is how long every packet must have waited before it counts as a
 	// queue: longer than jitter and than the burst of one frame.
 	queueSpan = 25 * ms
+	// orderedSpan takes its place on TCP, and outlasts the repair of a loss.
+	orderedSpan = 300 * ms
 	// busyAbove is the wait that shows a packet to have queued behind the one before.
 	busyAbove = 12 * ms
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
@@ -45,6 +47,8 @@ type delayMeter struct {
 
 	// deep keeps a queue that outlasts baseSpan from passing for the link's own delay.
 	deep bool
+	// ordered says that packets also wait behind a lost one, as on TCP.
+	ordered bool
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -65,7 +69,11 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.base.raise((sent - m.lastSent) / baseCreep)
 	}
 	waited := delay - m.base.add(sent, delay, baseSpan)
-	least := m.recent.add(sent, waited, queueSpan)
+	span := queueSpan
+	if m.ordered {
+		span = orderedSpan
+	}
+	least := m.recent.add(sent, waited, span)
 	m.least, m.last = least, waited
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples

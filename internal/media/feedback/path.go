@@ -73,6 +73,8 @@ type Path struct {
 	meter.Link
 	// Overflows says that what is lost now is the sender's own doing, and so no part of the link's loss.
 	Overflows bool
+	// Ordered says that the path is a TCP connection. It loses nothing, and reports that are late are only waiting their turn.
+	Ordered bool
 	// FirstNumber is the transport-wide number of the first send.
 	FirstNumber uint16
 	sends       window.Window[Send] // by transport-wide number

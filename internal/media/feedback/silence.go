@@ -93,7 +93,7 @@ func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 		s.chance = meter.Plausible(max(s.usualLoss, p.Feedback.Share()/reportLossMargin))
 	}
 	s.overdue = 0
-	if p.Reports() {
+	if p.Reports() && !p.Ordered {
 		s.overdue = p.overdue(now)
 	}
 	if !p.Dark() || !wasDark {
