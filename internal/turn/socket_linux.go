@@ -29,6 +29,15 @@ func (c *connection) configure() {
 		}
 		// The socket then counts as writable only when it has sent everything.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
+		if trial.On("deep") {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
+		}
+		if trial.On("4k") {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 4<<10)
+		}
+		if trial.On("deeper") {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10)
+		}
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelGivesUp.Milliseconds()))
 	})
 }
@@ -102,7 +111,7 @@ func (c *connection) sendsAtOnce(size int) (room bool) {
 	held := c.unacknowledged()
 	c.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		room = err == nil && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
+		room = err == nil && info.Notsent_bytes == 0 && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
 			held+uint64(size+framing) <= uint64(info.Snd_wnd)
 	})
 	return room
