@@ -1,9 +1,6 @@
 package media
 
-import (
-	"github.com/brightbay/brightrelay/internal/trial"
-	"time"
-)
+import "time"
 
 // ReceiveHeldRTP is ReceiveRTP for a packet that the relay's kernel may have held for so long before its arrival,
 // as TCP does behind a lost segment. That time counts towards the age limit of resends, and towards nothing else.
@@ -24,7 +21,7 @@ func (p *Peer) ReceiveHeldRTP(arrival, held time.Duration, packet []byte) {
 
 // SetOrdered says whether the peer is reached over TCP, which repairs its own losses and stalls meanwhile.
 func (p *Peer) SetOrdered(ordered bool) {
-	p.down.path.Ordered = ordered && trial.On("down")
-	p.down.estimator.SetOrdered(ordered && trial.On("down"))
-	p.up.estimator.SetOrdered(ordered && (trial.On("up") || trial.On("halve")))
+	p.down.path.Ordered = ordered
+	p.down.estimator.SetOrdered(ordered)
+	p.up.estimator.SetOrdered(ordered)
 }

@@ -21,6 +21,9 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 		}
 		return nil
 	}
+	if err := turn.CheckKernel(); err != nil {
+		n.log.Warn("video by TURN will freeze on lossy links: load the kernel's tcp_bbr, and allow it in net.ipv4.tcp_allowed_congestion_control", "error", err)
+	}
 	config := turn.Config{
 		TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, SharedURL: n.sharedTURN,
 		Tunnels: n.engine.Tunnels(), Media: n.mediaPorts(),

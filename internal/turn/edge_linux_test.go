@@ -217,3 +217,21 @@ func TestBytesThatComeDuringAPauseAreDatedFromItsStart(t *testing.T) {
 		})
 	})
 }
+
+func TestConnectionsUseBBRWhereTheKernelAllowsIt(t *testing.T) {
+	if err := CheckKernel(); err != nil {
+		t.Skip(err)
+	}
+	tcp := listenTCP(t)
+	raw := must(tcp.(*net.TCPListener).SyscallConn())
+	_ = raw.Control(func(fd uintptr) {
+		must(0, unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+	})
+	closeAtEnd(t, must(net.Dial("tcp", tcp.Addr().String())))
+	conn := closeAtEnd(t, must(newConnections(patience, 0).watch(tcp).Accept())).(*connection)
+	conn.control(func(fd int) {
+		if name := must(unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
+			t.Errorf("it uses %s", name)
+		}
+	})
+}

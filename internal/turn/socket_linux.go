@@ -6,12 +6,28 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/trial"
 	"github.com/brightbay/brightrelay/internal/udp"
 )
 
-// framing is more than TURN and TLS add to a packet.
-const framing = 128
+const (
+	// framing is more than TURN and TLS add to a packet.
+	framing = 128
+	// congestionControl goes by rate and delay. The usual CUBIC takes a radio's loss for congestion, and carries no video at 8%.
+	congestionControl = "bbr"
+	// leastTimeout, beyond the round trip, is a quarter of Linux's, and still more than its delayed acknowledgement.
+	// longestTimeout is the least that Linux allows.
+	leastTimeout, longestTimeout = 50 * time.Millisecond, time.Second
+)
+
+// CheckKernel says why connections cannot have the congestion control that suits media, if they cannot.
+func CheckKernel() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+}
 
 // control does nothing on a closed connection.
 func (c *connection) control(do func(fd int)) {
@@ -20,24 +36,13 @@ func (c *connection) control(do func(fd int)) {
 
 func (c *connection) configure() {
 	c.control(func(fd int) {
-		if trial.On("bbr") {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
-		if trial.On("rto") {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, 50_000)
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-		}
+		// A kernel that refuses one of these four is only slower. The timeouts need Linux 6.15. See journal/tcp-media.md.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastTimeout.Microseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		// The socket then counts as writable only when it has sent everything.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
-		if trial.On("deep") {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
-		}
-		if trial.On("4k") {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 4<<10)
-		}
-		if trial.On("deeper") {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10)
-		}
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelGivesUp.Milliseconds()))
 	})
 }
@@ -111,7 +116,7 @@ func (c *connection) sendsAtOnce(size int) (room bool) {
 	held := c.unacknowledged()
 	c.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		room = err == nil && info.Notsent_bytes == 0 && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
+		room = err == nil && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
 			held+uint64(size+framing) <= uint64(info.Snd_wnd)
 	})
 	return room

@@ -21,3 +21,6 @@ func (c *connection) readDated(b []byte) (int, error) {
 	c.arrival.At = c.emptyAt
 	return n, err
 }
+
+// CheckKernel has nothing to ask of a system that only runs `dev`.
+func CheckKernel() error { return nil }

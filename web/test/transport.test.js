@@ -17,6 +17,8 @@ class School {
   flowMs = Infinity;
   linkIsUp = true;
   turnIsOpen = true;
+  /** Connections by TURN from before then have been reset. */
+  resetAt = 0;
   /** @type {RTCIceServer[]} */
   iceServers = [{ urls: ["turn:a"] }];
   /** What the relay reports of a connection by UDP. */
@@ -88,7 +90,7 @@ class School {
     const { now } = this.world;
     const viaTurn = Boolean(connection.config.iceServers);
     const cut = now - (this.#since.get(connection) ?? now) > this.flowMs;
-    const passes = this.linkIsUp && (viaTurn ? this.turnIsOpen : this.udp === "open" && !cut);
+    const passes = this.linkIsUp && (viaTurn ? this.turnIsOpen && (this.#since.get(connection) ?? now) >= this.resetAt : this.udp === "open" && !cut);
     connection.silent = !passes || (viaTurn && this.turnStalls && now % 5000 < 500);
     if (this.#since.has(connection)) return;
     if (passes) {
@@ -134,6 +136,14 @@ for (const seconds of [1, 2, 3, 3.8, 5, 30]) {
     assert.deepEqual([school.transports, school.world.relays.flowing], ["udp", true]);
   });
 }
+
+test("a connection to TURN that is reset is replaced within 3 s", async (t) => {
+  const school = await new School(t, { udp: "blocked" }).run(10);
+  await school.run(1, { resetAt: school.world.now });
+  assert.equal(school.world.relays.flowing, false);
+  await school.run(1.8);
+  assert.deepEqual([school.transports, school.world.relays.flowing], ["turn", true]);
+});
 
 test("one dead flow is replaced by another of UDP", async (t) => {
   const school = await new School(t).run(10);

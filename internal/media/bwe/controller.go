@@ -91,6 +91,3 @@ func (c *controller) regrowth(now time.Duration) unit.Rate {
 	ripe := min(1, float64(now-c.limitedAt)/float64(growthRamp))
 	return c.estimate.Times(ripe*ripe*ripe*ripe) + evenGrowth
 }
-
-// SetOrdered says whether the link is a TCP connection, where a loss shows as a stall. Only a wait that outlasts it is then a queue.
-func (c *controller) SetOrdered(ordered bool) { c.delay.ordered = ordered }

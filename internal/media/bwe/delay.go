@@ -15,8 +15,6 @@ const (
 	// queueSpan is how long every packet must have waited before it counts as a
 	// queue: longer than jitter and than the burst of one frame.
 	queueSpan = 25 * ms
-	// orderedSpan takes its place on TCP, and outlasts the repair of a loss.
-	orderedSpan = 300 * ms
 	// busyAbove is the wait that shows a packet to have queued behind the one before.
 	busyAbove = 12 * ms
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/trial"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
@@ -51,13 +50,13 @@ type Uplink struct {
 	lead     time.Duration // roughly, of the publisher's clock
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
+	ceiling  ceiling
 	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
 	received meter.Rate
 	beside   meter.Rate // audio and feedback
 
-	stalledAt time.Duration
-	untimed   int           // bytes since the last packet with a send time
-	timedAt   time.Duration // its arrival
+	untimed int           // bytes since the last packet with a send time
+	timedAt time.Duration // its arrival
 }
 
 // NewUplink returns one that has found no limit.
@@ -138,9 +137,6 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	u.delay.add(sent, now, carried, true)
 	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
 	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
-	if u.delay.last > 300*ms {
-		u.stalledAt = now
-	}
 	if u.delay.last > uplinkQueue {
 		u.fullAt = now
 	}
@@ -154,13 +150,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
-	if u.delay.ordered && trial.On("halve") {
-		u.followStalls(now)
-		return
-	}
-	if u.link = u.trains.rate(now); u.delay.ordered {
-		u.link = 0 // TCP sends what has waited in a burst, whatever it can keep up
-	}
+	u.link = u.trains.rate(now)
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
@@ -169,6 +159,9 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 		u.limit(now, u.link)
 	case u.clear():
 		u.estimate = min(u.grown(now, elapsed), ample)
+	}
+	if now-u.timedAt <= queueHolds {
+		u.estimate = u.ceiling.lower(now, u.delay.last, u.estimate, u.received.Rate())
 	}
 }
 
@@ -181,14 +174,4 @@ func (u *Uplink) grown(now, elapsed time.Duration) unit.Rate {
 		return min(u.estimate+u.link.Times(float64(elapsed)/float64(returnTime)), u.link)
 	}
 	return u.estimate.Times(1 + creep*elapsed.Seconds())
-}
-
-func (u *Uplink) followStalls(now time.Duration) {
-	const usual, least, growth = 1700 * unit.Kbps, 350 * unit.Kbps, 25 * unit.Kbps
-	elapsed := min(now-u.updatedAt, time.Second)
-	if u.stalledAt > u.updatedAt && now-u.limitedAt > time.Second {
-		u.limit(now, max(min(u.estimate, usual)/2, least))
-	}
-	u.estimate = min(u.estimate+growth.Times(elapsed.Seconds()), ample)
-	u.link, u.congested, u.updatedAt = 0, false, now
 }

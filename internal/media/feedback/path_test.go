@@ -99,3 +99,14 @@ func TestAStreamThatTakesAFreedIDHearsNothingOfEarlierSends(t *testing.T) {
 		t.Errorf("suspected: %v, %v and %v", gone.suspected, next.suspected, stays.suspected)
 	}
 }
+
+func TestASilenceOnTCPIsNoOutage(t *testing.T) {
+	for _, ordered := range []bool{false, true} {
+		p, now := reportedPath(0)
+		p.Ordered = ordered
+		p.Enter(Send{At: now})
+		if p.WatchSilence(now+time.Second, true); p.Outage() == ordered || p.Dark() == ordered {
+			t.Errorf("ordered is %v, outage %v and dark %v", ordered, p.Outage(), p.Dark())
+		}
+	}
+}

@@ -34,6 +34,8 @@ const [TEST_EVERY_MS, EAGER_FOR_MS, TEST_LATER_EVERY_MS, PATH_TEST_MS] = [4000, 
 const FIRST_TEST_MS = 1000;
 /** So many failed tests in a row are no bad luck. */
 const FAILURES_TO_BLOCK = 2;
+/** A relay resets a connection to TURN that has stalled for about this long, and so may a proxy at any time. */
+const RESET_AFTER_MS = 2000;
 /** TURN delivers badly if TCP has stalled so long, so often, in so much time. */
 const [STALL_MS, STALLS, STALLS_WITHIN_MS] = [300, 3, 30_000];
 
@@ -63,6 +65,7 @@ export class Transport {
   #test;
   #testAt = 0;
   #failedTests = 0;
+  #pingedAt = -Infinity;
   /** @type {number[]} when TCP's last stalls began */
   #stalls = [];
 
@@ -90,6 +93,7 @@ export class Transport {
    */
   tick(owner, socket, all) {
     if (owner !== this.#watched) this.#watch(owner);
+    if (owner?.viaTurn) this.#replaceIfReset(owner, socket);
     if (!owner || this.#forced) return;
     if (owner.viaTurn) this.#judgeTurn(owner);
     else this.#judgeUDP(owner, socket, all);
@@ -189,6 +193,18 @@ export class Transport {
   #abandonTurn() {
     this.fault = undefined;
     this.#turnHeldUntil = performance.now() + hold(this.#departures + FIRST_BLIND_HOLD);
+  }
+
+  /**
+   * A browser does not say that its connection to TURN has been reset, and makes no other.
+   * @param {Connection} owner
+   * @param {Socket | undefined} socket
+   */
+  #replaceIfReset({ silentMs, heardAt }, socket) {
+    if (silentMs < RESET_AFTER_MS || !socket) return;
+    if (socket.pongAt > heardAt + RESET_AFTER_MS) return this.#reconnect();
+    if (this.#pingedAt < heardAt) socket.ping();
+    this.#pingedAt = performance.now();
   }
 
   /** @param {Connection} owner */
