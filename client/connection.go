@@ -45,6 +45,7 @@ type connection struct {
 	local    transport.Answer
 	tracks   []track.Track
 	relayICE transport.Credentials
+	servers  []protocol.ICEServer
 
 	flows                          []*Flow
 	hadChoice                      bool // of several flows

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/transport"
+	"github.com/brightbay/brightrelay/internal/turn/turnclient"
 )
 
 const (
@@ -79,7 +81,7 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 	failures := errors.New("no way to any of the relay's media addresses")
 	for _, candidate := range candidates {
 		flow := &Flow{connection: c}
-		path, err := c.client.network.Open(candidate, flow)
+		path, err := c.openPath(candidate, flow)
 		if err != nil {
 			failures = fmt.Errorf("%w; %w", failures, err)
 			continue
@@ -95,6 +97,33 @@ func (c *connection) openFlows(candidates []netip.AddrPort) error {
 	}
 	c.hadChoice = len(c.flows) > 1
 	return nil
+}
+
+func (c *connection) openPath(relay netip.AddrPort, flow *Flow) (Path, error) {
+	client := c.client
+	if tunneller, ok := client.network.(clienthooks.Tunneller); ok {
+		tunneller.OfferedTURN(c.servers)
+	}
+	if !client.config.ForceTURN {
+		return client.network.Open(relay, flow)
+	}
+	return turnclient.Open(turnclient.Config{
+		Servers: c.servers, Peer: relay, Dial: client.network.DialContext, TLS: client.config.TLS,
+		Receive: func(datagram []byte) { client.post(flow, datagram) },
+		Failed: func(err error) {
+			client.mail.Post(func() {
+				if len(c.flows) == 1 && c.flows[0] == flow { // or another address may still work
+					c.fail(err)
+				}
+			})
+		},
+	})
+}
+
+// post hands a datagram that has just arrived to the goroutine that calls Poll.
+func (c *Client) post(flow *Flow, datagram []byte) {
+	arrival, kept := Now(), bytes.Clone(datagram)
+	c.mail.Post(func() { flow.Receive(arrival, kept) })
 }
 
 // choose keeps the first flow that works, and nominates it. Until then, the relay may have taken another.

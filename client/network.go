@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -56,8 +55,7 @@ func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 		for {
 			// Other errors are ICMP's, and say nothing of the next datagram.
 			if size, from, err := conn.ReadFromUDPAddrPort(buffer); err == nil && from == relay {
-				arrival, datagram := Now(), bytes.Clone(buffer[:size])
-				n.client.mail.Post(func() { flow.Receive(arrival, datagram) })
+				n.client.post(flow, buffer[:size])
 			} else if errors.Is(err, net.ErrClosed) {
 				return
 			}

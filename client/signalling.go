@@ -60,6 +60,9 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 	case protocol.TypeWelcome:
 		s.relay = m.Relay
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
+		if media := c.connectionWith(m.Relay); media != nil {
+			media.servers = m.ICEServers
+		}
 		c.sendState(s)
 		if len(c.said.views) > 0 {
 			c.sendViews(s)
@@ -125,6 +128,7 @@ func (c *Client) answer(s *socket, offer protocol.Message) {
 	for _, standby := range offer.Standbys {
 		c.step(failover.Event{Kind: failover.Offered, Relay: standby.Relay, Connection: standby.Connection})
 		if media := c.connectionWith(standby.Relay); media != nil && media.id == standby.Connection {
+			media.servers = standby.ICEServers
 			if sdp := c.negotiate(media, standby); sdp != "" {
 				answer.Standbys = append(answer.Standbys, protocol.StandbySDP{Relay: standby.Relay, SDP: sdp})
 			}

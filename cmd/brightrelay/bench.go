@@ -22,6 +22,8 @@ type benchCommand struct {
 	Threads int `placeholder:"N" help:"Play the people on N threads. Default: by the load."`
 	// Cold saves the standbys' connections, but misses the 3 s on lossy links. It is for measuring that: journal/warm-and-cold.md.
 	Cold bool `help:"Keep no standby sessions, to measure the cold path."`
+	// TURN checks the promises on that way too, but costs a socket and two goroutines a leg: journal/tcp-media.md.
+	TURN bool `name:"turn" help:"Take all media through TURN over TCP."`
 
 	RelayCores coreList `group:"Own relays" placeholder:"0-3,8" help:"Hold the relays to these cores."`
 	RelayArg   []string `group:"Own relays" placeholder:"--FLAG=VALUE" sep:"none" help:"Pass a flag to every relay."`
@@ -81,7 +83,7 @@ func (c *benchCommand) play(s *scenario.Scenario) (*bench.Result, error) {
 	debug.SetGCPercent(300)
 	return bench.Run(untilSignal(), s, bench.Options{
 		Cluster: harness.Config{Binary: self, Dir: c.Keep, Cores: c.RelayCores, Args: c.RelayArg}, Attach: attach,
-		Threads: c.Threads, Progress: os.Stderr, Plot: c.HTML != "", ProfileDir: c.Profile, Cold: c.Cold,
+		Threads: c.Threads, Progress: os.Stderr, Plot: c.HTML != "", ProfileDir: c.Profile, Cold: c.Cold, TURN: c.TURN,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
@@ -34,6 +35,9 @@ type Conduct struct {
 
 // Director is a Network that sets its client's Conduct.
 type Director interface{ Conduct() Conduct }
+
+// Tunneller is a Network that takes its Paths through TURN by itself. It is told a relay's servers just before it opens Paths to it.
+type Tunneller interface{ OfferedTURN([]protocol.ICEServer) }
 
 // Inspector is a Path that reads the traffic which it carries.
 type Inspector interface {

@@ -50,6 +50,8 @@ type Options struct {
 	ProfileDir string
 	// Cold keeps no standby sessions, so that every failover takes the cold path.
 	Cold bool
+	// TURN takes all media through the nodes' TURN services.
+	TURN bool
 }
 
 // run is one playing of a scenario.

@@ -20,15 +20,16 @@ import (
 // leg is one media connection of a person: from their client, over their link,
 // past the tap, to a socket. It is the client's Path.
 type leg struct {
-	person *person
-	tag    uint64 // its place in person.legs
-	flow   *client.Flow
-	relay  netip.AddrPort
-	node   *harness.Node // nil if the cluster is not this run's own
-	socket *socket
-	tap    tap
-	tracks []track.Track // that the person publishes on it
-	closed bool
+	person  *person
+	tag     uint64 // its place in person.legs
+	flow    *client.Flow
+	relay   netip.AddrPort
+	node    *harness.Node // nil if the cluster is not this run's own
+	socket  *socket
+	gateway *gateway // nil unless the run goes through TURN
+	tap     tap
+	tracks  []track.Track // that the person publishes on it
+	closed  bool
 	// receiveOpened is nil until the client has its keys.
 	receiveOpened clienthooks.ReceiveOpened
 }
@@ -49,6 +50,14 @@ func (p *person) Open(relay netip.AddrPort, flow *client.Flow) (client.Path, err
 	w := p.lesson.worker
 	l := &leg{person: p, tag: uint64(len(p.legs)), flow: flow, relay: relay, node: w.run.relays.named(flow.Relay())}
 	l.tap = tap{person: p, relay: relay.Addr(), opened: w.sockets.opened}
+	if w.run.options.TURN {
+		var err error
+		if l.gateway, err = openGateway(relay, p.turnServers, w.run.options.Attach); err != nil {
+			w.run.log.trouble(err)
+			return nil, err
+		}
+		l.relay = l.gateway.addr()
+	}
 	if err := w.sockets.bind(l); err != nil {
 		w.run.log.trouble(fmt.Errorf("the load generator has no socket: %w", err))
 		return nil, err
@@ -81,7 +90,9 @@ func (l *leg) Send(datagram []byte) {
 }
 
 func (l *leg) Close() {
-	l.closed = true
+	if l.closed = true; l.gateway != nil {
+		l.gateway.close()
+	}
 	w := l.person.lesson.worker
 	w.sockets.retire(w.now, binding{l.socket, l.relay})
 }

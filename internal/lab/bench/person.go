@@ -14,11 +14,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // person joins a stand-in to a client, and the client to an emulated link.
 type person struct {
+	turnServers []protocol.ICEServer // of the relay whose leg is being opened
+
 	lesson  *lesson
 	seat    int
 	member  string

@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/turn/turnclient"
+	"github.com/brightbay/brightrelay/internal/udp"
+)
+
+// gateway stands in for a media port, and carries one leg's datagrams to the real one through TURN.
+// The link loses packets beyond the end of TCP, so resends cross TURN too. The tap sees them a little later than they left the node.
+type gateway struct {
+	conn *net.UDPConn
+	path *turnclient.Path
+}
+
+func openGateway(relay netip.AddrPort, servers []protocol.ICEServer, attach *Attach) (*gateway, error) {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, err
+	}
+	var leg atomic.Pointer[netip.AddrPort]
+	path, err := turnclient.Open(turnclient.Config{
+		Servers: servers, Peer: relay, Dial: new(net.Dialer).DialContext, TLS: attach.tls(),
+		Receive: func(datagram []byte) { _, _ = conn.WriteToUDPAddrPort(datagram, *leg.Load()) },
+		Failed:  func(error) {}, // to the client it is a silent relay, as it is to a browser
+	})
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	go func() {
+		buffer := make([]byte, udp.MaxDatagram)
+		for {
+			size, from, err := conn.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			leg.Store(&from)
+			path.Send(buffer[:size])
+		}
+	}()
+	return &gateway{conn, path}, nil
+}
+
+func (g *gateway) addr() netip.AddrPort { return g.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+func (g *gateway) close() {
+	g.path.Close()
+	_ = g.conn.Close()
+}
+
+// OfferedTURN makes the person a clienthooks.Tunneller.
+func (p *person) OfferedTURN(servers []protocol.ICEServer) { p.turnServers = servers }

@@ -1,0 +1,201 @@
+package school
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+)
+
+const (
+	students = 30
+	// linkBps is a third of what their tutors would send, behind a queue of queueTime.
+	linkBps   = 16_000_000
+	queueTime = 100 * time.Millisecond
+
+	settleTime, measuredTime = 12 * time.Second, 15 * time.Second
+	lateAfter                = 400 * time.Millisecond
+
+	framesPerSecond, audioPerSecond = 25, 50
+	insideVariable                  = "BRIGHTRELAY_TEST_INSIDE"
+)
+
+func TestMain(m *testing.M) { harnesstest.Main(m) }
+
+// TCP hides loss from the relay and repeats what a full queue drops, so a crowd on it could keep a link swamped.
+func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
+	if os.Getenv(insideVariable) == "" {
+		runIsolated(t)
+		return
+	}
+	run(t, "ip link set lo up mtu 1500 gso_max_segs 1")
+	node := harnesstest.Start(t, 1, "--shards=1").Nodes[0]
+	address, _ := url.Parse(node.URL)
+	// The students alone get their media from this port. All else passes the queue by.
+	run(t, "tc qdisc add dev lo root handle 1: htb")
+	run(t, fmt.Sprintf("tc class add dev lo parent 1: classid 1:1 htb rate %d quantum 1514", linkBps))
+	run(t, fmt.Sprintf("tc qdisc add dev lo parent 1:1 handle 2: bfifo limit %.0f", linkBps/8*queueTime.Seconds()))
+	run(t, "tc filter add dev lo parent 1: protocol ip u32 match ip sport "+address.Port()+" 0xffff flowid 1:1")
+
+	lessons := make([]*lesson, students)
+	for i := range lessons {
+		lessons[i] = startLesson(t, node, fmt.Sprint("room", i))
+	}
+	time.Sleep(settleTime)
+	before, began := readQueue(t), time.Now()
+	for _, l := range lessons {
+		l.begin()
+	}
+	var waits []time.Duration
+	for time.Since(began) < measuredTime {
+		time.Sleep(50 * time.Millisecond)
+		waits = append(waits, time.Duration(readQueue(t).Backlog)*8*time.Second/linkBps)
+	}
+	after, seconds := readQueue(t), time.Since(began).Seconds()
+
+	var timely, frames, seeing float64
+	for _, l := range lessons {
+		timely += float64(l.timelyAudio.Load()) / (students * audioPerSecond * seconds)
+		frames += float64(l.frames.Load()) / (students * framesPerSecond * seconds)
+		if l.frames.Load() > 0 {
+			seeing++
+		}
+	}
+	slices.Sort(waits)
+	dropped := float64(after.Drops-before.Drops) / float64(after.Drops-before.Drops+after.Packets-before.Packets)
+	used := float64(after.Bytes-before.Bytes) * 8 / seconds / linkBps
+	t.Logf("%.0f%% of the link is used, it drops %.2f%%, and its median queue is %v. %.1f%% of the sound is in time, %.0f%% of the frames come, and %v students see some",
+		100*used, 100*dropped, waits[len(waits)/2], 100*timely, 100*frames, seeing)
+	if dropped > 0.02 || waits[len(waits)/2] > queueTime/2 {
+		t.Error("the link is swamped")
+	}
+	if timely < 0.98 {
+		t.Error("the sound is late")
+	}
+	if used < 0.5 {
+		t.Error("the link is not used")
+	}
+}
+
+func runIsolated(t *testing.T) {
+	command := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), insideVariable+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	output, err := command.CombinedOutput()
+	if command.ProcessState == nil {
+		t.Skip("the kernel refuses a network namespace:", err)
+	}
+	if t.Logf("%s", output); err != nil {
+		t.Fail()
+	}
+}
+
+func run(t *testing.T, line string) []byte {
+	words := strings.Fields(line)
+	output, err := exec.Command(words[0], words[1:]...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v: %s", line, err, output)
+	}
+	return output
+}
+
+type queue struct{ Bytes, Packets, Drops, Backlog int64 }
+
+func readQueue(t *testing.T) queue {
+	var all []queue
+	if err := json.Unmarshal(run(t, "tc -s -j qdisc show dev lo parent 1:1"), &all); err != nil || len(all) != 1 {
+		t.Fatal("tc shows no queue:", err)
+	}
+	return all[0]
+}
+
+// lesson is a tutor on an ample link, whose camera follows the relay's limit, and a student who watches through TURN.
+type lesson struct {
+	bitrate             atomic.Int64
+	keyframeDue         atomic.Bool
+	timelyAudio, frames atomic.Int64
+}
+
+func (l *lesson) begin() {
+	l.timelyAudio.Store(0)
+	l.frames.Store(0)
+}
+
+func startLesson(t *testing.T, node *harness.Node, room string) *lesson {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must := func(call func() error) {
+		if err := api.Retry(ctx, call); err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(func() error {
+		_, err := node.API().PutRoom(ctx, room, api.RoomChange{Members: []api.Member{{ID: "tutor", Role: "tutor"}, {ID: "student"}}})
+		return err
+	})
+	join := func(member string, config client.Config) (joined *client.Client) {
+		must(func() error {
+			token, err := node.API().Token(ctx, room, member, 0)
+			if config.URLs, config.Token = token.URLs, token.Token; err == nil {
+				joined, err = client.Join(ctx, config)
+			}
+			return err
+		})
+		t.Cleanup(joined.Close)
+		return joined
+	}
+	l := &lesson{}
+	l.bitrate.Store(client.DefaultVideoBitrate)
+	l.keyframeDue.Store(true)
+	tutor := join("tutor", client.Config{
+		Audio: true, Video: true, OnBitrate: func(bps int) { l.bitrate.Store(int64(bps)) }, OnKeyframeNeeded: func() { l.keyframeDue.Store(true) },
+	})
+	join("student", client.Config{ForceTURN: true, OnPacket: l.take})
+	var publishing sync.WaitGroup
+	publishing.Go(func() { l.publish(t.Context(), tutor) })
+	t.Cleanup(publishing.Wait)
+	return l
+}
+
+func (l *lesson) publish(ctx context.Context, tutor *client.Client) {
+	const voiceBytes, keyframeTimes = 160, 4
+	ticker := time.NewTicker(time.Second / audioPerSecond)
+	defer ticker.Stop()
+	for n := uint32(0); ctx.Err() == nil; n++ {
+		<-ticker.C
+		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(client.Now()))
+		_ = tutor.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
+		if n%(audioPerSecond/framesPerSecond) != 0 {
+			continue
+		}
+		size, header := int(l.bitrate.Load())/8/framesPerSecond, []byte{0x11}
+		if l.keyframeDue.Swap(false) {
+			size, header = size*keyframeTimes, []byte{0x10, 0x20, 0, 0x9d, 0x01, 0x2a}
+		}
+		tutor.WriteVideo(n*90_000/audioPerSecond, append(header, make([]byte, size)...))
+	}
+}
+
+func (l *lesson) take(p *client.Packet) {
+	switch {
+	case !p.Video && p.Arrival-time.Duration(binary.BigEndian.Uint64(p.Payload[1:])) <= lateAfter:
+		l.timelyAudio.Add(1)
+	case p.Video && p.Marker:
+		l.frames.Add(1)
+	}
+}
