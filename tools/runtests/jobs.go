@@ -26,6 +26,7 @@ var seconds = map[string]int{
 	"node web/test/failover.test.js":  70,
 	"node web/test/recording.test.js": 70,
 	"go internal/lab/control":         60,
+	"go internal/lab/school":          50,
 	"node web/test/classroom.test.js": 55,
 }
 
@@ -36,7 +37,7 @@ const (
 )
 
 // simulations run without the race detector: it makes them ten times as slow, and sim's own tests cover their threads.
-var simulations = []string{"internal/channel", "internal/cluster/sim", "internal/lab/edgecases", "scenarios"}
+var simulations = []string{"internal/channel", "internal/cluster/sim", "internal/lab/edgecases", "internal/lab/school", "scenarios"}
 
 // Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
 var goTest = []string{"go", "test", "-count=1", "-vet=off"}

@@ -150,6 +150,26 @@ events:
 	}
 }
 
+func TestThePromisesHoldOnTURN(t *testing.T) {
+	t.Parallel()
+	result := play(t, parse(t, thinMedia+`
+name: turn
+relays: 3
+warmup: 1s
+duration: 9s
+rooms:
+  - {name: trios, count: 3, people: [{count: 2, link: clean}, {count: 1, link: wifi2}]}
+events:
+  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
+  - {at: 0s, remove_member: trios, share: 0.1}
+  - {at: 200ms, kill: busiest}
+`), Options{TURN: true})
+	wantRightAnswers(t, result)
+	if p := result.Report.Promises; p.Resume.Checked == 0 || p.Durable.Checked == 0 || p.Budget.Checked == 0 {
+		t.Error("a promise went unchecked")
+	}
+}
+
 func TestPeopleComeGoMoveAndConnectTwice(t *testing.T) {
 	t.Parallel()
 	result := play(t, parse(t, thinMedia+`

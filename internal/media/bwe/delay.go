@@ -47,6 +47,7 @@ type delayMeter struct {
 	deep bool
 	// ordered says that packets also wait behind a lost one, as on TCP.
 	ordered bool
+	median  median
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -77,6 +78,9 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
 	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
+	if m.ordered {
+		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
+	}
 	m.watchDetour(sent, waited)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:

@@ -10,6 +10,9 @@ import (
 const (
 	// orderedSpan takes the place of queueSpan, and outlasts the repair of a loss.
 	orderedSpan = 300 * ms
+	// A full link with a shallow buffer makes stall after stall, with a moment between them. So what most packets
+	// wait beyond usualMedian is a queue too. That median moves by one part in medianSlope of the time.
+	usualMedian, medianSlope = 30 * ms, 10
 
 	// longBacklog is a wait in a publisher's TCP that its sound cannot hide.
 	longBacklog = 300 * ms
@@ -26,6 +29,15 @@ func (e *Estimator) SetOrdered(ordered bool) { e.delay.ordered = ordered }
 
 // SetOrdered says whether the link is a TCP connection.
 func (u *Uplink) SetOrdered(ordered bool) { u.ceiling = ceiling{applies: ordered} }
+
+// median follows the wait that is exceeded half of the time.
+type median struct{ wait time.Duration }
+
+func (m *median) add(elapsed, wait time.Duration) time.Duration {
+	step := max(0, elapsed) / medianSlope
+	m.wait += min(max(wait-m.wait, -step), step)
+	return m.wait
+}
 
 // ceiling keeps a publisher under what its own TCP carries through loss. That is far below the link's
 // rate, which each burst shows, and its sound waits in the same stream behind whatever is too much.
