@@ -72,3 +72,17 @@ A member waits only while some relay is not stopping, so a whole cluster still s
 
 `capacity` and `bandwidth` use the same ladder as a shortage of CPU, but do not make the relay report itself saturated, which would slow the detection of its death.
 For bandwidth the relay divides what it sent by what it carried, and allows as many streams as that price fits. The band from 85 to 95% keeps the allowance still: in a model with 10% noise and up to five times too much traffic, no video changed in a minute after it had settled.
+
+## Results on real nodes
+
+Nine or twelve nodes in three zones on one machine, with Go clients.
+
+| Trial | Runs | Result |
+| --- | --- | --- |
+| A blip of 2 s | 2 | No room moved. The longest gap was 1.63 s while standbys were still replaced, and 0.10 s once they were kept. |
+| A full cluster on limited cards loses a zone | 2 | 600 kbit/s of 600, no freeze over 3 s, and the slowest resumes in 2.1 and 2.3 s. It admits 120 streams, where the earlier rule admitted 192. |
+| A zone loses 30% of its packets | 1 | The longest gap was 1.72 s, and the slowest join 2.2 s. |
+| Two members in one batch of a deploy | 1 | The slowest join took 0.11 s. |
+| The leader's zone loses power in a rush, with half of the people at 15% loss | 1 each | Resumes took 1.15 s at the median and 1.62 s at most, against 0.50 and 0.96 before. No join failed in either. |
+
+Clients could say that they are searching after 0.6 s in place of 1, which would win back 0.4 s of that. It is untried, and the rule for stranded rooms reads the same message.
