@@ -43,6 +43,7 @@ TURN's own layer, which dates arrivals and watches what the kernel holds, must l
 - **Firefox had never worked through TURN** on a node that listens on every address. A check through TURN reaches the shard from 127.0.0.1, the reply said so, and Firefox discards a reply that maps to loopback. Only Chromium had been tested. The reply now names the relayed address.
 - **The end of an outage looked like a dead flow.** After 3.8 s of outage the path test passed a tick before the media came back, and two such outages moved the client. The test in virtual time found it. A silence must now outlast the test's success by a second.
 - **The last report's loss was too jumpy.** Behind a policer of 400 kbit/s the estimate fell, the loss swung between 0 and 36%, and three bad reports never came in a row. The mean counts too, and so does a low estimate with 10% loss.
+- **A low estimate passed for a trickle.** The estimate follows the media, so a tutor whose student had no camera moved to TURN after 10 s, on a clean link. Every firewall case had two cameras. It showed as stray reconnects in a test that passed. The relay now says when the estimate is a limit.
 - **Two faults were the test network's.** Chromium looks a TURN server up with a dot after its name, which missed `/etc/hosts` and waited 8 s for a name server. A real network whose name server drops queries will delay TURN as long. And nftables on a veth sees a batch of datagrams as one large one.
 
 ## Left open

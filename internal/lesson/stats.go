@@ -83,7 +83,7 @@ func (l *Lesson) sendQuality(s *Session) {
 		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
-		NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
+		LimitBps: stats.LimitBps, NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
 	}
 	if s.features.Adaptive {
 		report.Recent, report.Others = s.recent, l.otherLinks(s)

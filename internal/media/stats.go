@@ -26,6 +26,8 @@ type PeerStats struct {
 	SendsVideo bool
 	// Short says that the link is too small for what the peer views. Otherwise its estimate may be far below its capacity.
 	Short bool
+	// LimitBps is the estimate while the link itself, and not a small tile or the relay's CPU, holds the media down. Else it is zero.
+	LimitBps int
 	// SmallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one instant.
 	SmallOffset      uint32
 	KnowsSmallOffset bool
@@ -43,6 +45,9 @@ func (p *Peer) Stats() PeerStats {
 	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
 	stats.PausedStreams = d.allocator.Count(allocate.Paused)
 	stats.Short = d.allocator.Short() || stats.PausedStreams+d.allocator.Count(allocate.Low) > 0
+	if stats.Short && d.estimator.EverLimited() {
+		stats.LimitBps = stats.EstimateBps
+	}
 	stats.Silent, stats.SendsVideo = p.hearing.silent, p.up.sendsVideo()
 	return stats
 }

@@ -160,6 +160,8 @@ type Quality struct {
 	RTTMillis         int64   `json:"rtt_ms"`
 	Resends           uint64  `json:"resends"`
 	Refusals          uint64  `json:"refusals"`
+	// LimitBps is the estimate while the link is too small for what the client views. Otherwise the estimate only follows the media.
+	LimitBps int `json:"limit_bps,omitempty"`
 	// NarrowPath says that the path drops packets of a video's size, and that TURN may do better.
 	NarrowPath bool `json:"narrow_path,omitempty"`
 	// UnheardMillis is the time since the client's last SRTP or SRTCP arrived, in whole seconds.

@@ -22,7 +22,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean, small_offset?: number}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
- *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, narrow_path?: boolean, unheard_ms?: number,
+ *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
 /** @typedef {{type: "welcome", relay: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */

@@ -174,8 +174,8 @@ test("UDP that comes and goes is trusted ever less", async (t) => {
 
 for (const [name, quality] of Object.entries({
   "too narrow for video": { narrow_path: true }, "policed downwards": { recent: { down: 0.5 } },
-  "policed upwards": { recent: { up: 0.5 } }, "shaped to a trickle": { estimate_bps: 150_000 },
-  "held down by a policer": { loss: 0.15, estimate_bps: 500_000 },
+  "policed upwards": { recent: { up: 0.5 } }, "shaped to a trickle": { limit_bps: 150_000 },
+  "held down by a policer": { loss: 0.15, limit_bps: 500_000 },
 })) {
   test(`UDP that is ${name} gives way to TURN`, async (t) => {
     assert.equal((await new School(t, { quality }).run(15)).transports, "udp turn");
@@ -192,8 +192,13 @@ test("a radio that loses TCP's packets too keeps UDP, and is not loaded with a s
   assert.deepEqual([school.transports, school.speedTests], ["udp", 0]);
 });
 
+test("the low estimate of someone who is sent only sound is no trickle", async (t) => {
+  const school = await new School(t, { quality: { estimate_bps: 150_000, loss: 0.15 } }).run(60);
+  assert.deepEqual([school.transports, school.speedTests], ["udp", 0]);
+});
+
 test("a link that is thin for TCP too keeps UDP, and is seldom tested", async (t) => {
-  const school = await new School(t, { quality: { estimate_bps: 150_000 }, tcpIsFast: false }).run(900);
+  const school = await new School(t, { quality: { limit_bps: 150_000 }, tcpIsFast: false }).run(900);
   assert.deepEqual([school.transports, school.speedTests], ["udp", 3]);
 });
 

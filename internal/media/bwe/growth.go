@@ -62,3 +62,6 @@ func (e *Estimator) growth(now time.Duration, demand unit.Rate) unit.Rate {
 	}
 	return e.regrowth(now)
 }
+
+// EverLimited reports whether the link has shown a limit at all. Until then, the estimate only follows the media.
+func (e *Estimator) EverLimited() bool { return e.limitedAt != 0 }

@@ -13,6 +13,7 @@
  * @property {number} [moves] of the room, at most, beyond one for each death. To a standby, a cut flow looks like the owner's fault
  * @property {string} [fails] the error's reason or code, in place of a lesson
  * @property {string[]} [settings] the nodes'
+ * @property {boolean} [tutorUnseen] the tutor has no camera
  * @property {boolean} [ipv6Only]
  * @property {boolean} [proxied]
  * @property {"address" | "name"} [publicPage] the page is a public site's, is denied the local network, and knows the relay by this
@@ -48,6 +49,9 @@ export const CASES = {
   "cut-down": { then: [[5, { down: [`${UDP} drop`] }]], transports: "udp turn", gapS: 3.5, seconds: 20 },
   "stun-then-open": { rules: { both: [notSTUN] }, then: [[5, {}]], transports: "turn udp", gapS: 1.5, seconds: 20 },
   outages: { then: [[3, { both: ["drop"] }], [5, {}], [9, { both: ["drop"] }], [12, {}], [16, { both: ["drop"] }], [24, {}]], transports: "udp", seconds: 35 },
+  "only-sound": { tutorUnseen: true, transports: "udp", gapS: 1, seconds: 20 },
+  lossy: { rules: { both: ["numgen random mod 100 < 15 drop"] }, transports: "udp", seconds: 30 },
+  "turn-is-reset": { rules: only443, then: [[3, { up: ["meta l4proto tcp meta length > 900 reject with tcp reset", ...only443.up] }], [3.3, only443]], transports: "turn", gapS: 3, seconds: 12 },
   "outage-on-turn": { rules: only443, then: [[3, { both: ["drop"] }], [6, only443]], transports: "turn", gapS: 6, seconds: 20 },
   "relay-dies-on-turn": { rules: only443, then: [[3, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
   "relay-dies-after-cut": { then: [[3, noUDP], [8, "kill"]], transports: "udp turn", gapS: 3.5, seconds: 20 },

@@ -73,6 +73,7 @@ async function run(stage, wanted, path) {
   const grant = (/** @type {string} */ id) => network.api("POST", `/members/${id}/token`, {});
   await student.call(page.trace);
   await Promise.all([tutor, student].map(({ call }) => call(page.prepare, "https://relay1.test")));
+  if (wanted.tutorUnseen) await tutor.call(() => Reflect.get(globalThis, "lesson").setCamera(false));
   await tutor.call(page.join, grant("tutor"));
   const { epoch } = network.api("GET", "");
 
@@ -99,9 +100,10 @@ async function run(stage, wanted, path) {
     wrong: [
       joined.ms > 1000 * (wanted.joinS ?? Infinity) && "a slow join",
       down.transports !== wanted.transports && `not by ${wanted.transports}`,
+      up.transports !== "udp" && "the tutor left UDP",
       Math.max(down.gapS, up.gapS) > (wanted.gapS ?? Infinity) && "a long gap",
       Math.min(down.sound, up.sound) < LEAST_SOUND && `${down.sound} and ${up.sound} packets of sound a second`,
-      Math.min(down.frames, up.frames) < LEAST_FRAMES && "few frames",
+      Math.min(wanted.tutorUnseen ? Infinity : down.frames, up.frames) < LEAST_FRAMES && "few frames",
       moves > (wanted.moves ?? 0) + (wanted.then ?? []).filter(([, step]) => step === "kill").length && `the room moved ${moves} times`,
     ],
   };

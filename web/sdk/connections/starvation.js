@@ -43,12 +43,12 @@ export class Starvation {
    * @param {{received: number, sent: number}} bytes the connection's
    * @param {LinkReport} report
    */
-  measure({ received, sent }, { recent: { down = 0, up = 0 } = {}, loss = 0, uplink_loss = 0, estimate_bps, uplink_estimate_bps }) {
+  measure({ received, sent }, { recent: { down = 0, up = 0 } = {}, loss = 0, uplink_loss = 0, limit_bps, uplink_estimate_bps }) {
     const [last, at] = [this.#last, performance.now()];
     this.#last = { at, received, sent };
     if (!last) return false;
     const [receivedBps, sentBps] = [received - last.received, sent - last.sent].map((bytes) => (8000 * bytes) / (at - last.at));
-    this.#note("down", Math.max(down, loss), estimate_bps, receivedBps);
+    this.#note("down", Math.max(down, loss), limit_bps, receivedBps);
     this.#note("up", Math.max(up, uplink_loss), uplink_estimate_bps, sentBps * (1 - up));
     return sentBps > SENDING_BPS;
   }
@@ -75,11 +75,11 @@ export class Starvation {
   /**
    * @param {Direction} direction
    * @param {number} loss
-   * @param {number | undefined} estimateBps
+   * @param {number | undefined} limitBps the estimate, if the link has shown that it is a limit
    * @param {number} deliveredBps
    */
-  #note(direction, loss, estimateBps, deliveredBps) {
-    const starved = loss >= POLICED_LOSS || (estimateBps || Infinity) < (loss >= FOUND.loss ? FOUND.bps : TRICKLE_BPS);
+  #note(direction, loss, limitBps, deliveredBps) {
+    const starved = loss >= POLICED_LOSS || (limitBps || Infinity) < (loss >= FOUND.loss ? FOUND.bps : TRICKLE_BPS);
     this.#spells[direction] = { reports: starved ? this.#spells[direction].reports + 1 : 0, bps: deliveredBps };
   }
 }
