@@ -35,7 +35,8 @@ The student's computer runs this TCP, usually CUBIC with a timeout of 200 ms or 
 | Before | 44 | 1,925 | 576; 1,269 |
 | Ignore the bursts, and take only a wait of 300 ms or more for a queue | 45 | 2,129 | 540; 1,464 |
 | Halve at each packet that waited 300 ms | 22 | 767 | 245; 962 |
-| **A ceiling, cut to 0.6 when a backlog is seen at an upkeep** | 20, 22 | 852, 1,047 | 245; not run |
+| A ceiling, cut to 0.6 when a backlog is seen at an upkeep | 19, 20, 22 | 777, 852, 1,047 | 245; 1,091 |
+| **The same, only if another backlog came within 10 s** | 20 | 1,084 | 260; 1,340 |
 
 The ceiling ignores a stall that is flushed at once, which no lower rate would have prevented, and it leaves the usual estimator in force for an uplink that is really thin.
 **This is a trade:** the tutor sees a softer picture, and hears the student in half the time or less. We chose the conversation.
@@ -47,11 +48,14 @@ The viewer's `school8`, seed 4101, one run each. The last three also had the dee
 | Build | The student's view | The tutor's view |
 | --- | --- | --- |
 | Before | 76; 3.5; 27.7; 810 | 7.5; 7.0; 36.4; 1,480 |
+| BBR alone | 10; 2.5; 36.3; 530 | 6.4; 4.1; 41.1; 1,275 |
 | All three rules for the way down | 0; 0; 42.9; 440 | 7.7; 2.6; 36.4; 1,460 |
 | And ignoring bursts on the way up | 1.1; 1.2; 42.9; 500 | 12; 5.5; 38.1; 1,970 |
 | And halving in its place | 0; 0.2; 42.9; 425 | 0.7; 1.3; 31.9; 735 |
 
-[Performance](../docs/performance.md#behind-a-schools-firewall) has the figures of what was kept.
+On `school2`, the build before gave 1.1; 0.3; 28.7; 245 and 0; 0.7; 42.9; 205. With all rules it was 0; 0.1; 42.9; 230 and 0.7; 1.0; 41.3; 210.
+So a ceiling that cut at every backlog cost the tutor 1.6 dB there for nothing, which is why it now waits for a second one. That last change has been measured only with Go clients.
+[Performance](../docs/performance.md#behind-a-schools-firewall) has the other runs.
 
 ## A link that is really full
 

@@ -18,6 +18,8 @@ const (
 	longBacklog = 300 * ms
 	// backlogCut applies at most once in backlogCutEvery, since the backlog that is there must drain first.
 	backlogCut, backlogCutEvery = 0.6, time.Second
+	// recursWithin spares a link that only now and then loses several segments in a row.
+	recursWithin = 10 * time.Second
 	// leastUnderLoss leaves a picture. With less, TCP's own timeouts make most of the delay.
 	leastUnderLoss = 350 * unit.Kbps
 	// The ceiling rises by ceilingGrowth a second, and is lifted after ceilingLasts without a backlog.
@@ -45,6 +47,7 @@ type ceiling struct {
 	applies bool
 	cutTo   unit.Rate // zero before the first cut
 	cutAt   time.Duration
+	seenAt  time.Duration // the last backlog
 }
 
 // lower returns the estimate under the ceiling. wait is the newest packet's, and received the recent rate.
@@ -53,7 +56,11 @@ func (c *ceiling) lower(now, wait time.Duration, estimate, received unit.Rate) u
 	if c.cutTo > 0 && since < ceilingLasts {
 		estimate = min(estimate, c.cutTo+ceilingGrowth.Times(since.Seconds()))
 	}
-	if c.applies && wait > longBacklog && since >= backlogCutEvery {
+	if !c.applies || wait <= longBacklog || now-c.seenAt < backlogCutEvery {
+		return estimate
+	}
+	recurs := now-c.seenAt < recursWithin
+	if c.seenAt = now; recurs {
 		c.cutTo, c.cutAt = max(min(estimate, received/uplinkFill).Times(backlogCut), leastUnderLoss), now
 		return min(estimate, c.cutTo)
 	}

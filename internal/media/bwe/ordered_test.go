@@ -35,7 +35,7 @@ func TestOnTCPAStallIsNoQueueButABacklogIs(t *testing.T) {
 	}
 }
 
-func TestAPublisherOnTCPStaysLowAfterABacklogAndThenReturns(t *testing.T) {
+func TestAPublisherOnTCPStaysLowAfterTwoBacklogsAndThenReturns(t *testing.T) {
 	u, now := NewUplink(), time.Minute
 	u.SetOrdered(true)
 	send := func(span, wait time.Duration) { // 1.6 Mbit/s, in trains that show a link of 8
@@ -51,8 +51,12 @@ func TestAPublisherOnTCPStaysLowAfterABacklogAndThenReturns(t *testing.T) {
 		t.Fatalf("with no backlog the limit is %v", u.Estimate())
 	}
 	send(200*ms, 400*ms)
+	if send(5*time.Second, 0); u.Estimate() < 2*unit.Mbps {
+		t.Errorf("5 s after one backlog the limit is %v", u.Estimate())
+	}
+	send(200*ms, 400*ms)
 	if send(5*time.Second, 0); u.Estimate() > 1200*unit.Kbps {
-		t.Errorf("5 s after a backlog the limit is %v", u.Estimate())
+		t.Errorf("5 s after the second the limit is %v", u.Estimate())
 	}
 	if send(ceilingLasts, 0); u.Estimate() < 2*unit.Mbps {
 		t.Errorf("long after it the limit is %v", u.Estimate())
