@@ -12,6 +12,8 @@ const (
 	reportMemory = 20 * time.Second
 	// arrivalMemory outlasts a keyframe's queue, and is soon over if a publisher's timestamps leap.
 	arrivalMemory = 2 * time.Second
+	// slipMemory is ten packets of sound, so that one has met no loss.
+	slipMemory = 200 * time.Millisecond
 	// A report that puts a frame further than plausibleLag before its arrival is of another clock.
 	plausibleLag = time.Second
 	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
@@ -31,6 +33,7 @@ type captureClock struct {
 	elapsed   time.Duration // from the first packet's timestamp to that one
 	ticks     int64
 	transit   least // arrival less elapsed
+	lately    least // the same, over slipMemory
 
 	report wire.SenderReport
 	offset least // arrival less the report's time
@@ -49,7 +52,11 @@ func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64)
 	c.rate, c.timestamp = rate, timestamp
 	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
 	c.transit.add(now, now-c.elapsed, arrivalMemory)
+	c.lately.add(now, now-c.elapsed, slipMemory)
 }
+
+// rise is how much later the last few packets are than the quickest of the last seconds.
+func (c *captureClock) rise() time.Duration { return c.lately.value() - c.transit.value() }
 
 func (c *captureClock) onReport(now time.Duration, report wire.SenderReport) {
 	c.report = report
@@ -66,13 +73,14 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	if s.name.Track == track.Camera {
 		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
 		// believed only as far as its arrivals allow, beside those of the sound.
-		var sound time.Duration
+		var sound, slip time.Duration
 		for _, other := range e.streams {
 			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory {
-				sound = e.lag(other)
+				// A queue delays pictures at least as much. Sound that is later by itself has lost samples in a stall.
+				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
 			}
 		}
-		lag = min(max(lag, sound), sound+encodingLag)
+		lag = max(min(lag, sound+encodingLag), sound, sound+slip)
 	}
 	c.last = max(c.last, c.arrival(timestamp)-lag)
 	return c.last

@@ -204,6 +204,29 @@ func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 	}
 }
 
+// A publisher that stalls loses samples, and its sound's timestamps fall behind. Its next report may be 7 s away.
+func TestACameraFollowsSoundThatSlipsWithinHalfASecond(t *testing.T) {
+	r, got := assembling(t)
+	slip := time.Duration(0)
+	for n := range 500 {
+		*got = nil
+		if r.wait(20 * ms); n == 310 {
+			slip = 100 * ms
+			r.wait(slip)
+		}
+		sound, picture := wire.Ticks(r.now-slip, 48_000), wire.Ticks(r.now, 90_000)
+		if n == 10 {
+			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: sound}))
+			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Video, NTP: wire.NTP(r.now), Timestamp: picture}))
+		}
+		r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: sound}), opusFrame(n)...))
+		r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: picture, Marker: true}), keyStart...))
+		if apart := (*got)[1].Captured - (*got)[0].Captured - 20*ms; apart.Abs() > ms && (n < 310 || n > 335) {
+			t.Fatalf("at step %d they are %v apart", n, apart)
+		}
+	}
+}
+
 // One publisher's nonsense must not end a program that is in many lessons.
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte("\x06\xe2\x01\x00\x18\x32\x01\x05\x3f\x01\x00\x6f\xf8"))

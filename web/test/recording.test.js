@@ -17,6 +17,8 @@ import { Tab } from "./lib/tab.js";
 const PHASE_MS = 9000;
 const TONES = [500, 1300, 2900];
 const FPS = 30;
+/** A flash fades by a grey level in so long. An encoder at loss skips frames, and the first that it sends still tells when the flash began. */
+const MS_PER_LEVEL = 2;
 
 /** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
 function clapperboard() {
@@ -33,13 +35,18 @@ function clapperboard() {
     tone.start();
     const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
     const paint = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    const stalls = Object.assign(window, { stalls: /** @type {number[]} */ ([]) }).stalls;
+    let [last, onSince] = [Date.now(), 0];
     setInterval(() => {
+      if (Date.now() - last > 2.5 * 33) stalls.push(Date.now());
+      last = Date.now();
       const on = Date.now() % 1000 < 300;
-      paint.fillStyle = on ? "#ddd" : "#333";
+      onSince = on ? onSince || last : 0;
+      paint.fillStyle = `rgb(${Array(3).fill(on ? 235 - (last - onSince) / 2 : 20)})`; // by MS_PER_LEVEL
       paint.fillRect(0, 0, canvas.width, canvas.height);
       for (let i = 0; i < 60; i++) { // enough for several packets a frame
         paint.fillStyle = `hsl(${Math.random() * 360} 80% 50%)`;
-        paint.fillRect(Math.random() * canvas.width, Math.random() * canvas.height, 7, 7);
+        paint.fillRect(Math.random() * canvas.width, Math.random() * canvas.height * 0.4, 7, 7);
       }
       gain.gain.value = on ? 0.25 : 0;
     }, 33);
@@ -114,6 +121,8 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const second = await record("spool2");
   await sleep(PHASE_MS);
   await second.stop();
+  /** @type {number[][]} */
+  const stalls = await Promise.all(tabs.map((tab) => tab.page.evaluate(() => Reflect.get(window, "stalls"))));
   await closeWithoutErrors(tabs);
 
   const command = async (/** @type {string[]} */ ...args) => (await run(await build("../cmd/brightrelay"), ["recordings", ...args, "--archive", archive])).stdout;
@@ -133,18 +142,23 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   };
   const lost = { relay: tracks.map((track) => lostAround(track, relayDied)), recorder: tracks.map((track) => lostAround(track, recorderDied)) };
 
-  const [tiles, sound] = await Promise.all([decode(file, "-vf scale=2:2:flags=area -pix_fmt gray -f rawvideo"), decode(file, "-ac 1 -ar 8000 -f s16le")]);
+  const [tiles, sound] = await Promise.all([decode(file, "-vf scale=2:4:flags=area -pix_fmt gray -f rawvideo"), decode(file, "-ac 1 -ar 8000 -f s16le")]);
   const people = TONES.map((tone, i) => {
     const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id);
-    const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
-    const flashes = onsets(Array.from({ length: tiles.length / 4 }, (_, n) => tiles[4 * n + i] > 128), 1000 / FPS);
+    // A page that has stalled skips frames and samples, so it does not itself flash and beep together.
+    const stalled = stalls[i].map((at) => ({ from_ms: at - Date.parse(began), until_ms: at - Date.parse(began) + 200 }));
+    const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps, ...stalled].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
+    const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
+    const seen = onsets(levels.map((level) => level > 55), 1000 / FPS).map((at) => ({ at, level: levels[Math.round((at * FPS) / 1000)] }));
+    const full = seen.map(({ level }) => level).sort((a, b) => a - b)[Math.floor(seen.length * 0.75)];
+    const flashes = seen.map(({ at, level }) => at - (full - level) * MS_PER_LEVEL);
     const heard = beeps(sound, tone);
     const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
     // Every beep and flash outside the listed gaps has its twin, so the manifest hides no gap either.
     return [...new Set([...flashes.filter(isWhole), ...heard.filter((at) => at < length_ms - 300 && isWhole(at)).map((at) => nearest(flashes, at))])]
       .map((flash) => Math.round(nearest(heard, flash) - flash));
   });
-  t.diagnostic(JSON.stringify({ lost, soundLateMs: people }));
+  t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter((at) => at > Date.parse(began)).length), soundLateMs: people }));
 
   for (const [cause, each] of Object.entries(lost)) {
     assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
