@@ -30,6 +30,8 @@ All were reasoned through; only the last was built.
   goes with whichever write comes next. Only a change of device forces one, as before. `TestOnlyAChangeOfDeviceCostsAWrite` counts them.
 - **Only the store raises a client's revision.** An owner sends its route before it asks the store, so that a slow store does not look like an owner out of reach. A former owner that is cut off would so give
   a new client an old `seen`, and have it refused everywhere else. That early route now carries no higher revision than the client's `seen`, and so 0 for a new client. Leaving it out for new clients was tried first, and failed `TestAnOwnerThatWaitsForTheStoreShowsThatItCanBeReached`.
+- **So revisions count only from cluster version 2.** An owner of 9cdb8be still sends its stale revision. That was overlooked, and a model-run outside test found it: in a rolling upgrade with that owner cut off,
+  12 of 12 members' only devices were refused for good. Until the version is raised, a device is stored with no revision, and keeps out only the one that it names.
 - **Only the owner judges a listed client.** Otherwise one of two racing devices could lose at the owner by age, and the other at another node by a late dial.
 - **A client with no route counts as new.** No relay can tell it from a reloaded page. So the SDK's limit on `join` counts sleep, and the Go client ends if it sleeps 20 s before its first route.
 - **Earlier records open.** Their marks in `absent` are read as the name of the device before, and the list is not written back.

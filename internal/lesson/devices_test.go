@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/protocol"
 	"github.com/brightbay/brightrelay/internal/room"
 )
@@ -63,5 +64,20 @@ func TestTheNextOwnerStoresADeviceThatTheLastDidNot(t *testing.T) {
 	p.write(func(r *room.Room) { r.Promote("b", 2) })
 	if device := p.b.Presence().Devices["ann"]; !device.Confirmed || device.Client != c.Client() || len(p.a.Presence().Devices) > 0 {
 		t.Errorf("the new owner has %+v, and the former %+v", device, p.a.Presence().Devices)
+	}
+}
+
+func TestAStaleRevisionKeepsNobodyOutWhileAnOlderRelayMayHaveSentIt(t *testing.T) {
+	for version, replaced := range map[compat.Version]bool{compat.Oldest: false, compat.Newest: true} {
+		p := newPair(t)
+		p.a.version = version
+		p.connect()
+		phone := p.join("phone", 0)
+		p.a.Pong(phone, emitted[Ping](p.a)[0].ID, true)
+		p.stored.SetDevices(p.a.Presence().Devices)
+		p.stored.Clients = nil
+		if p.stored.IsReplaced("ann/reloaded", 1) != replaced || !p.stored.IsReplaced("ann/laptop", 1) {
+			t.Errorf("at version %d, the record has %+v", version, p.stored.Devices)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/negotiate"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -32,6 +33,8 @@ type Config struct {
 	OpenMedia   func(MediaConfig) Media
 	Credentials Credentials
 	Random      *rand.Rand
+	// Version returns the cluster's.
+	Version func() compat.Version
 	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left it.
 	MediaLifetime time.Duration
 }

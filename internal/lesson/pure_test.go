@@ -12,7 +12,7 @@ import (
 
 // A simulator can run a lesson only while this holds.
 func TestALessonHasNoSocketClockLockOrGoroutine(t *testing.T) {
-	imports := regexp.MustCompile(`^(cmp|errors|fmt|maps|math|math/rand/v2|slices|strings|time|.*/internal/(lesson/\w+|media|negotiate|protocol|quality|room|token|track|transport))$`)
+	imports := regexp.MustCompile(`^(cmp|errors|fmt|maps|math|math/rand/v2|slices|strings|time|.*/internal/(lesson/\w+|compat|media|negotiate|protocol|quality|room|token|track|transport))$`)
 	calls := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.\w+|protocol\.NewOutbox|transport\.New\w+|room\.New)$`)
 	checked := 0
 	for _, pattern := range []string{"*.go", "*/*.go", "../quality/*.go"} {

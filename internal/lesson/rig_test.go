@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/negotiate"
@@ -25,13 +26,15 @@ var dawn = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
 type rig struct {
 	*Lesson
 	actions []Action
+	version compat.Version
 	ids     int
 }
 
 func newRig(relay string, record room.Room) *rig {
-	r := &rig{}
+	r := &rig{version: compat.Newest}
 	r.Lesson = New(Config{
 		Room: "maths", Relay: relay, Credentials: r, Random: rand.New(rand.NewPCG(1, 1)), MediaLifetime: mediaLifetime,
+		Version:   func() compat.Version { return r.version },
 		Emit:      func(a Action) { r.actions = append(r.actions, a) },
 		OpenMedia: func(config MediaConfig) Media { return &fakeMedia{active: !config.Standby} },
 	}, dawn)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/compat"
 	"github.com/brightbay/brightrelay/internal/lesson"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/protocol"
@@ -36,7 +37,9 @@ type Config struct {
 	Tokens *token.Keyring
 	// JudgesTokens, unless nil, reports whether those keys are the cluster's.
 	JudgesTokens func() bool
-	Clock        *wallclock.Clock
+	// Version returns the cluster's.
+	Version func() compat.Version
+	Clock   *wallclock.Clock
 	// ICEServers, unless nil, returns the TURN servers for one session. RevokeTURN is then called at its end, and must not wait.
 	ICEServers func(session string) []protocol.ICEServer
 	RevokeTURN func(session string)
