@@ -53,6 +53,16 @@ the second timer went.
 An earlier bug showed only in a distribution: a quarter of openings took 250 ms more than the rest. A queued value made the lane due at once while the association could not carry it, so twelve
 INITs left in one instant, and the lane fell silent. The worst of 100 openings went from 909 ms to 330.
 
+## What a model tester found
+
+It passed 1.8 million values through loss, copies, reordering and wrapped numbers with none lost or out of order, and 70,000 replays were refused. It found these, which are fixed:
+
+- **A busy key starved.** Its new value went to the end of the line, so with 48 KiB waiting and ten changes a second none arrived in a minute. It now takes the place of the one that it replaces. A full lane also refused a value that needed no more space.
+- **A member who called everything lost drew 131 times what it sent.** A fragment is now urgent eight times at most, and then waits its turn among the repeats.
+- In the SDK, a wrong type of value switched the backlog's limit off, and one exception from the browser stopped the timer.
+
+The figures below are from before these fixes.
+
 ## Figures
 
 `CHANNELS=18 node --test test/channel.test.js` in `web/`, with Chromium 156 and Firefox 153 on `mobile15`, whose round trip is about 80 ms. The other end is the package in a test program that ticks every 5 ms, and not a shard.
@@ -76,4 +86,5 @@ fuzz targets, for datagrams, SCTP packets and frames, ran for 40 s and found not
 - The offer needs an application m-line, and the shard must count each `Drop` and poll `Messages` under the pacer.
 - An idle channel sends nothing, so it shows no liveness. ICE's checks do that.
 - A hidden tab's timers tick once a second. Anything that the relay sends also drives the page's repeats, so it may need a beat there.
+- The page's end does not yet say when a value is confirmed, or when the channel has closed.
 - `SetOverTCP` is tested only in virtual time. Safari has not been tried.

@@ -99,7 +99,8 @@ func (c *Channel) SetOverTCP(overTCP bool) {
 // Send queues a value, which the peer gets once and in order. The Channel keeps the slice, so do not change it.
 func (c *Channel) Send(lane Lane, value []byte) error { return c.Set(lane, "", value) }
 
-// Set is Send for state. The peer gets the latest value of a key, in order, and may never get those before it.
+// Set is Send for state. The peer gets the latest value of a key, and may never get those before it. A key never goes
+// back, but its value may overtake others, since it takes the place in line of the one that it replaces.
 func (c *Channel) Set(lane Lane, key string, value []byte) error {
 	if c.err != nil {
 		return c.err

@@ -77,9 +77,45 @@ func TestStateEndsAtItsLatestVersionAndNeverGoesBack(t *testing.T) {
 			got = append(got, numberOf(t, a.value))
 		}
 		stale := slices.DeleteFunc(slices.Clone(got), func(n int) bool { return n <= 1010 || n >= 2990 })
-		if !slices.IsSorted(got) || len(got) < 100 || !slices.Equal(got[len(got)-2:], []int{versions - 2, versions - 1}) || len(stale) > 2 {
-			t.Errorf("size %d: %d versions arrived, %d of them from the outage; the last is %d", size, len(got), len(stale), got[len(got)-1])
+		for key := range 2 {
+			own := slices.DeleteFunc(slices.Clone(got), func(n int) bool { return n%2 != key })
+			if last := own[len(own)-1]; !slices.IsSorted(own) || len(own) < 50 || last != versions-2+key || len(stale) > 2 {
+				t.Errorf("size %d: %d versions arrived, %d of them from the outage; the last is %d", size, len(own), len(stale), last)
+			}
 		}
+	}
+}
+
+func TestABusyKeyArrivesThroughABusyLane(t *testing.T) {
+	p := newPair(t, link.Config{Delay: 40 * ms}, 1)
+	for n := range 100 {
+		for p.client.lanes[Control].out.backlog < 48<<10 {
+			check(t, p.client.Send(Control, numbered(0, 2000)))
+		}
+		check(t, p.client.Set(Control, "key", numbered(n, 10)))
+		p.run(100 * ms)
+	}
+	if versions := slices.DeleteFunc(p.relay.got[Control], func(a arrival) bool { return len(a.value) != 10 }); len(versions) < 5 {
+		t.Errorf("%d versions arrived", len(versions))
+	}
+}
+
+func TestAPeerThatCallsEverythingLostDrawsLittle(t *testing.T) {
+	p := openPair(t)
+	check(t, p.relay.Send(Control, numbered(1, 8000)))
+	drawn := 0
+	for range 1000 {
+		lie := bare(0)
+		be.PutUint16(lie[3:], uint16(p.relay.lanes[Control].out.offset))
+		p.relay.Receive(framed(p.client.Channel, lie), ignore)
+		for _, datagram := range pollAll(t, p.relay.Channel, p.now) {
+			if len(datagram) > len(lie)+64 { // more than an acknowledgement of the lie
+				drawn += len(datagram)
+			}
+		}
+	}
+	if drawn < 2*8000 || drawn > (maxUrgentSends+1)*8000 {
+		t.Errorf("%d bytes left at once", drawn)
 	}
 }
 
@@ -167,11 +203,12 @@ func TestARefusedValueChangesNothing(t *testing.T) {
 	count := 1
 	for ; p.relay.Send(Control, nil) == nil; count++ {
 	}
-	if err := p.relay.Set(Control, "key", numbered(1, 10)); !errors.Is(err, ErrBacklog) || count > maxBacklog/fragmentCost {
+	check(t, p.relay.Set(Control, "key", numbered(7, 10))) // it takes no more space than it frees
+	if err := p.relay.Set(Control, "key", numbered(1, 100)); !errors.Is(err, ErrBacklog) || count > maxBacklog/fragmentCost {
 		t.Errorf("after %d values: %v", count, err)
 	}
 	p.run(time.Second)
-	if got := p.client.got[Control]; len(got) != count || numberOf(t, got[0].value) != 0 {
+	if got := p.client.got[Control]; len(got) != count || numberOf(t, got[0].value) != 7 {
 		t.Errorf("%d of %d values arrived", len(got), count)
 	}
 }

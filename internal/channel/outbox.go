@@ -10,6 +10,9 @@ const (
 	maxBacklog = 256 << 10
 	// fragmentCost is about a fragment's own memory, so that empty values are bounded too.
 	fragmentCost = 64
+
+	// After so many sends a fragment waits its turn among the repeats, so a peer that calls everything lost draws little.
+	maxUrgentSends = 8
 )
 
 // A fragment's flags.
@@ -29,6 +32,7 @@ type fragment struct {
 	key       string
 	size      int // as it was queued, since the peer may hold that copy
 	offset    int // the outbox's, when it last left
+	sends     int
 	begins    bool
 	confirmed bool
 }
@@ -49,45 +53,45 @@ func (o *outbox) add(key string, value []byte) error {
 	if len(value) > MaxValue {
 		return ErrTooLarge
 	}
-	// Checked first, so that a refusal withdraws nothing.
+	from, to := o.unsent(key)
 	count := max(1, (len(value)+maxFragment-1)/maxFragment)
-	cost := len(value) + count*fragmentCost
-	if o.backlog+cost > maxBacklog {
+	backlog := o.backlog + len(value) + count*fragmentCost
+	for _, f := range o.queue[from:to] {
+		backlog -= f.size + fragmentCost
+	}
+	if backlog > maxBacklog {
 		return ErrBacklog
 	}
-	if key != "" {
-		o.withdraw(key)
-	}
-	o.backlog += cost
+	o.withdraw(key)
+	// A value takes the place of the one that it replaces. At the end of the line, a busy key might never leave.
+	o.queue, o.backlog = slices.Delete(o.queue, from, to), backlog
 	for i := range count {
 		f := fragment{key: key, begins: i == 0, size: min(len(value), maxFragment)}
 		if f.data, value = value[:f.size], value[f.size:]; i < count-1 {
 			f.flags = continues
 		}
-		o.queue = append(o.queue, f)
+		o.queue = slices.Insert(o.queue, from+i, f)
 	}
 	return nil
 }
 
-// withdraw drops a key's earlier values. One of several fragments that has begun to leave is finished,
-// or a key that changes often might never arrive.
+// unsent finds the key's value that has not begun to leave, or else the end of the queue.
+func (o *outbox) unsent(key string) (from, to int) {
+	for from = o.sent; key != "" && from < len(o.queue); from++ {
+		if f := &o.queue[from]; f.key == key && f.begins {
+			return from, from + 1 + slices.IndexFunc(o.queue[from:], func(f fragment) bool { return f.flags&continues == 0 })
+		}
+	}
+	return len(o.queue), len(o.queue)
+}
+
+// withdraw empties a key's values that have left. One of several fragments is finished, or a busy key might never arrive.
 func (o *outbox) withdraw(key string) {
 	for i := range o.sent {
-		if f := &o.queue[i]; f.key == key && f.begins && f.flags == 0 {
+		if f := &o.queue[i]; key != "" && f.key == key && f.begins && f.flags == 0 {
 			f.piece = piece{flags: withdrawn}
 		}
 	}
-	dropping := false
-	unsent := slices.DeleteFunc(o.queue[o.sent:], func(f fragment) bool {
-		if f.begins {
-			dropping = f.key == key
-		}
-		if dropping {
-			o.backlog -= f.size + fragmentCost
-		}
-		return dropping
-	})
-	o.queue = o.queue[:o.sent+len(unsent)]
 }
 
 func (o *outbox) hasNew() bool {
@@ -98,7 +102,9 @@ func (o *outbox) hasNew() bool {
 func (o *outbox) flight() int { return o.offset - o.echoed }
 
 // isLost reports whether the peer has seen a later frame, and still lacks a fragment that has left.
-func (o *outbox) isLost(f fragment) bool { return !f.confirmed && f.offset <= o.echoed }
+func (o *outbox) isLost(f fragment) bool {
+	return !f.confirmed && f.offset <= o.echoed && f.sends < maxUrgentSends
+}
 
 func (o *outbox) hasUrgent() bool {
 	return o.hasNew() || slices.ContainsFunc(o.queue[:o.sent], o.isLost)
@@ -115,7 +121,7 @@ func (o *outbox) appendFragments(dst []byte, limit int, repeats bool) []byte {
 		}
 		dst = be.AppendUint16(be.AppendUint16(append(dst, f.flags), o.first+uint16(i)), uint16(len(f.data)))
 		dst, o.offset = append(dst, f.data...), o.offset+size
-		f.offset = o.offset
+		f.offset, f.sends = o.offset, f.sends+1
 		return true
 	}
 	for i, f := range o.queue[:o.sent] {

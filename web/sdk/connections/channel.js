@@ -49,10 +49,12 @@ export class ControlChannel {
     clearTimeout(this.#timer);
     if (this.#channel.readyState !== "open") return;
     const now = performance.now();
+    const frames = [];
     for (const lane of this.#lanes) {
-      for (let frame; (frame = lane.poll(now)); ) this.#channel.send(frame);
+      for (let frame; (frame = lane.poll(now)); ) frames.push(frame);
     }
     const due = Math.min(...this.#lanes.map((lane) => lane.due));
     if (due < Infinity) this.#timer = setTimeout(() => this.#flush(), Math.ceil(due - now));
+    for (const frame of frames) this.#channel.send(frame); // last, so that one which throws is only a loss
   }
 }

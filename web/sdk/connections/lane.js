@@ -8,11 +8,11 @@ const [FRAME_HEADER, FRAGMENT_HEADER, MAX_FRAME] = [8, 5, 1024];
 const [WINDOW_FRAGMENTS, WINDOW_BYTES] = [256, 64 << 10];
 const MAX_FRAGMENT = MAX_FRAME - FRAME_HEADER - WINDOW_FRAGMENTS / 8 - FRAGMENT_HEADER;
 const [MAX_VALUE, MAX_BACKLOG, FRAGMENT_COST] = [64 << 10, 256 << 10, 64];
-const [MAX_UNANSWERED, MAX_FLIGHT] = [12, 7000];
+const [MAX_UNANSWERED, MAX_FLIGHT, MAX_URGENT_SENDS] = [12, 7000, 8];
 const [REPEAT_OVER_UDP_MS, REPEAT_OVER_TCP_MS, PROBE_MS] = [40, 500, 250];
 
 /** @typedef {{flags: number, data: Uint8Array}} Piece */
-/** @typedef {Piece & {key: string, size: number, offset: number, begins: boolean, confirmed: boolean}} Fragment */
+/** @typedef {Piece & {key: string, size: number, offset: number, sends: number, begins: boolean, confirmed: boolean}} Fragment */
 
 /** How far one 16-bit number is ahead of another. */
 const ahead = (/** @type {number} */ number, /** @type {number} */ of) => ((number - of) << 16) >> 16;
@@ -59,30 +59,31 @@ class Outbox {
    * @param {Uint8Array} value
    */
   add(key, value) {
+    if (!(value instanceof Uint8Array)) throw new TypeError("the control channel takes a Uint8Array");
     if (value.length > MAX_VALUE) throw new RangeError("a value on the control channel has at most 64 KiB");
     const count = Math.max(1, Math.ceil(value.length / MAX_FRAGMENT));
-    const cost = value.length + count * FRAGMENT_COST;
-    if (this.#backlog + cost > MAX_BACKLOG) throw new RangeError("256 KiB wait on the control channel");
-    if (key) this.#withdraw(key);
-    this.#backlog += cost;
-    for (let i = 0; i < count; i++) {
-      const data = value.slice(i * MAX_FRAGMENT, (i + 1) * MAX_FRAGMENT);
-      this.queue.push({ key, data, flags: i < count - 1 ? CONTINUES : 0, size: data.length, offset: 0, begins: i === 0, confirmed: false });
+    const [from, to] = this.#unsent(key);
+    const freed = this.queue.slice(from, to).reduce((sum, { size }) => sum + size + FRAGMENT_COST, 0);
+    const backlog = this.#backlog + value.length + count * FRAGMENT_COST - freed;
+    if (backlog > MAX_BACKLOG) throw new RangeError("256 KiB wait on the control channel");
+    this.#backlog = backlog;
+    for (const earlier of this.queue.slice(0, this.sent)) {
+      if (key && earlier.key === key && earlier.begins && !earlier.flags) Object.assign(earlier, { flags: WITHDRAWN, data: new Uint8Array() });
     }
+    this.queue.splice(from, to - from, ...Array.from({ length: count }, (_, i) => {
+      const data = new Uint8Array(value.subarray(i * MAX_FRAGMENT, (i + 1) * MAX_FRAGMENT));
+      return { key, data, flags: i < count - 1 ? CONTINUES : 0, size: data.length, offset: 0, sends: 0, begins: i === 0, confirmed: false };
+    }));
   }
 
-  /** @param {string} key */
-  #withdraw(key) {
-    let dropping = false;
-    this.queue = this.queue.filter((fragment, i) => {
-      if (i < this.sent) {
-        if (fragment.key === key && fragment.begins && !fragment.flags) Object.assign(fragment, { flags: WITHDRAWN, data: new Uint8Array() });
-        return true;
-      }
-      if (fragment.begins) dropping = fragment.key === key;
-      if (dropping) this.#backlog -= fragment.size + FRAGMENT_COST;
-      return !dropping;
-    });
+  /**
+   * Finds the key's value that has not begun to leave, or else the end of the queue.
+   * @param {string} key
+   */
+  #unsent(key) {
+    const from = key ? this.queue.findIndex((fragment, i) => i >= this.sent && fragment.key === key && fragment.begins) : -1;
+    if (from < 0) return [this.queue.length, this.queue.length];
+    return [from, 1 + this.queue.findIndex(({ flags }, i) => i >= from && !(flags & CONTINUES))];
   }
 
   get hasNew() {
@@ -94,7 +95,7 @@ class Outbox {
   }
 
   /** @param {Fragment} fragment */
-  #isLost = ({ confirmed, offset }) => !confirmed && offset <= this.#echoed;
+  #isLost = ({ confirmed, offset, sends }) => !confirmed && offset <= this.#echoed && sends < MAX_URGENT_SENDS;
 
   get hasUrgent() {
     return this.hasNew || this.queue.slice(0, this.sent).some(this.#isLost);
@@ -108,9 +109,11 @@ class Outbox {
   appendFragments(frame, repeats) {
     const before = this.offset;
     const put = (/** @type {number} */ i) => {
-      const fits = frame.appendFragment(this.#first + i, this.queue[i]);
-      if (fits) this.queue[i].offset = this.offset += FRAGMENT_HEADER + this.queue[i].data.length;
-      return fits;
+      const fragment = this.queue[i];
+      if (!frame.appendFragment(this.#first + i, fragment)) return false;
+      fragment.offset = this.offset += FRAGMENT_HEADER + fragment.data.length;
+      fragment.sends++;
+      return true;
     };
     for (let i = 0; i < this.sent; i++) {
       if (this.#isLost(this.queue[i]) && !put(i)) return;
@@ -167,7 +170,7 @@ class Inbox {
    * @param {Uint8Array[]} values takes those that are now whole
    */
   add(number, arrived, values) {
-    if (ahead(number, this.#next) >= 0) this.#early.set(number, arrived);
+    if (ahead(number, this.#next) >= 0 && !this.#early.has(number)) this.#early.set(number, arrived);
     for (let piece; (piece = this.#early.get(this.#next)); this.#next = (this.#next + 1) & 0xffff) {
       this.#early.delete(this.#next);
       if (piece.flags & WITHDRAWN) continue;
