@@ -30,7 +30,10 @@ func TestTheListOfRelaysShowsMembersThatAreOutOfTheStore(t *testing.T) {
 
 // A list that the command fetched could show a process that started after the operator had checked.
 func TestAForgetNamesOnlyTheProcessThatItWasGiven(t *testing.T) {
-	for started, want := range map[string]string{"": "/v1/relays/n4", "none": "/v1/relays/n4?started=none"} {
+	for started, want := range map[string]string{
+		"": "/v1/relays/n4", "none": "/v1/relays/n4?started=none",
+		"2030-01-02T03:04:05.000000006Z": "/v1/relays/n4?started=2030-01-02T03%3A04%3A05.000000006Z",
+	} {
 		var calls []string
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Brightrelay-Time", time.Now().Format(time.RFC3339Nano))

@@ -64,7 +64,8 @@ func (f Forgetter) expectNoEarlierRelay(ctx context.Context, urls map[string]str
 		return err
 	}
 	earlier := signs{}
-	for relay, url := range urls {
+	for key, url := range urls {
+		relay, _, _ := strings.Cut(key, "/")
 		earlier[relay+" of an earlier store answers at "+url] = func(ctx context.Context) bool {
 			answer := askHealth(ctx, url)
 			return answer.Get(RelayHeader) == relay && !slices.ContainsFunc(entries, func(entry store.Relay) bool {

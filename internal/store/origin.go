@@ -15,13 +15,26 @@ type Origin = room.Origin
 // Origin describes this store for a backup of a revision.
 func (s *Store) Origin(ctx context.Context, revision int64) (Origin, error) {
 	relays, err := s.Relays(ctx)
-	return originOf(s.Identity(), revision, relays), err
+	if err != nil {
+		return Origin{}, err
+	}
+	waits, err := s.Waits(ctx)
+	return originOf(s.Identity(), revision, relays, waits), err
 }
 
-func originOf(identity string, revision int64, relays []Relay) Origin {
+func originOf(identity string, revision int64, relays []Relay, waits []Wait) Origin {
 	origin := Origin{Store: identity, Revision: revision, Relays: []string{}, URLs: map[string]string{}}
 	for _, entry := range relays {
 		origin.Relays, origin.URLs[entry.Name] = append(origin.Relays, entry.Name), entry.URL
+	}
+	// The relays that this store still awaits may outlive it too.
+	for _, wait := range waits {
+		for name, url := range wait.URLs {
+			if known, taken := origin.URLs[name]; taken && known != url {
+				name += "/" + digestOf(url)
+			}
+			origin.URLs[name] = url
+		}
 	}
 	return origin
 }

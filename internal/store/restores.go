@@ -100,7 +100,7 @@ func (s *Store) EndWait(ctx context.Context, name string) error {
 }
 
 // Waits lists those that are open, by name. It is no older than this node's last call.
-func (s *Store) Waits(ctx context.Context) (open []Wait, _ error) {
+func (s *Store) Waits(ctx context.Context) ([]Wait, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	found, _, err := readKeys(ctx, []string{layout.LeftOut}, s.readOneMember)
@@ -109,30 +109,34 @@ func (s *Store) Waits(ctx context.Context) (open []Wait, _ error) {
 			return nil, err
 		}
 	}
-	record := s.decodeWaits(found[0])
-	for i, key := range record.Awaited {
-		record.Awaited[i] = waitOf(key)
+	return decodeWaits(found[0], s.noteUnreadable).open(), nil
+}
+
+func (w waits) open() (open []Wait) {
+	var names []string
+	for _, key := range w.Awaited {
+		names = append(names, waitOf(key))
 	}
-	for _, name := range sortedSet(record.Awaited) {
+	for _, name := range sortedSet(names) {
 		urls := map[string]string{}
-		for key, url := range record.URLs {
+		for key, url := range w.URLs {
 			if waitOf(key) == name {
 				urls[strings.TrimPrefix(key, name+"/")] = url
 			}
 		}
 		open = append(open, Wait{name, urls})
 	}
-	return open, nil
+	return open
 }
 
 // decodeWaits takes a missing record for an empty one, and one that cannot be read for an open wait.
-func (s *Store) decodeWaits(kv *mvccpb.KeyValue) waits {
+func decodeWaits(kv *mvccpb.KeyValue, unreadable func(error)) waits {
 	record := waits{URLs: map[string]string{}}
 	if kv == nil {
 		return record
 	}
 	if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
-		s.noteUnreadable(err)
+		unreadable(err)
 		return waits{Awaited: []string{UnknownRelays}, URLs: map[string]string{}}
 	}
 	return record
@@ -140,7 +144,7 @@ func (s *Store) decodeWaits(kv *mvccpb.KeyValue) waits {
 
 func (s *Store) editWaits(ctx context.Context, edit func(*waits) (changed bool)) error {
 	_, err := s.swap(ctx, []string{layout.LeftOut}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		record := s.decodeWaits(current[0])
+		record := decodeWaits(current[0], s.noteUnreadable)
 		if !edit(&record) {
 			return nil, nil
 		}

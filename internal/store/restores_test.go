@@ -96,6 +96,7 @@ func TestALiveBackupAndOneFromTheDiskNameTheStoreAndItsRelays(t *testing.T) {
 	s, ctx := c.Stores[0], t.Context()
 	_, err := s.UpdateRelay(ctx, "a", func(r *store.Relay) error { r.URL = "https://a"; return nil })
 	must(t, err)
+	beginRestore(t, s, store.Origin{Store: "earlier", URLs: map[string]string{"a": "https://earlier-a", "b": "https://b"}}, "")
 	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
 	c.Stop(0)
 	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
@@ -104,5 +105,26 @@ func TestALiveBackupAndOneFromTheDiskNameTheStoreAndItsRelays(t *testing.T) {
 		if origin.Store != s.Identity() || origin.Revision == 0 || !slices.Equal(origin.Relays, []string{"a"}) || origin.URLs["a"] != "https://a" {
 			t.Errorf("a backup has %+v", origin)
 		}
+		if urls := slices.Sorted(maps.Values(origin.URLs)); !slices.Equal(urls, []string{"https://a", "https://b", "https://earlier-a"}) {
+			t.Errorf("a backup lacks the relays that its store awaits: %v", origin.URLs)
+		}
+	}
+}
+
+func TestABackupIsMadeBesideUnreadableRecordsOfRelays(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	s, ctx := c.Stores[0], t.Context()
+	_, err := s.UpdateRelay(ctx, "a", func(r *store.Relay) error { r.URL = "https://a"; return nil })
+	must(t, err)
+	for _, key := range []string{layout.LeftOut, layout.Relays + "b"} {
+		putRaw(t, c, key, checksum.Add([]byte(key), []byte(`{"v":99,"awaited":7}`)))
+	}
+	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
+	c.Stop(0)
+	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
+	must(t, err)
+	if live.URLs["a"] != "https://a" || salvaged.Origin.URLs["a"] != "https://a" {
+		t.Errorf("the backups have %+v and %+v", live, salvaged.Origin)
 	}
 }

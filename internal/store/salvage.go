@@ -21,7 +21,7 @@ type Backup struct {
 // They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
 func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ error) {
 	found, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.TxnRequest{Success: []*pb.RequestOp{
-		prefixOp(layout.Rooms), prefixOp(layout.Relays), getOp(layout.Label),
+		prefixOp(layout.Rooms), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
 	}})
 	if err != nil {
 		return Backup{}, nil, err
@@ -29,8 +29,12 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	ignore := func(error) {} // badKeys has them
 	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
 	relays, _ := decodeAll(found.Responses[1].GetResponseRange().Kvs, decodeRelay, ignore)
+	var waits []Wait
+	for _, kv := range found.Responses[2].GetResponseRange().Kvs {
+		waits = decodeWaits(kv, ignore).open()
+	}
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, relays)),
+		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, relays, waits)),
 	}, sortedSet(badKeys, unreadable), nil
 }
