@@ -86,6 +86,7 @@ func (c *Cluster) ping(pings []plan.Ping) {
 func (c *Cluster) tick(context.Context) {
 	health := c.health()
 	c.ping(ask(c, func(p *plan.Planner, now time.Duration) []plan.Ping { return p.Tick(now, health) }))
+	c.config.Engine.SetCutOff(ask(c, (*plan.Planner).AwaitedAsBlip))
 	c.wakeTakeovers()
 }
 

@@ -5,10 +5,26 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/udp"
 )
+
+// unheardAfter is twice the silence at which a client is sent checks, which it would have answered.
+const unheardAfter = 500 * time.Millisecond
+
+// SetCutOff says whether the other zones are out of reach. They take a room only when its clients miss it, so a client
+// that the relay cannot hear either is then sent no signs of life.
+func (e *Engine) SetCutOff(cutOff bool) { e.cutOff.Store(cutOff) }
+
+func (s *Session) isOutOfReach() bool {
+	return s.shard.engine.cutOff.Load() && s.peer != nil && udp.Now()-max(s.mediaAt, time.Duration(s.replied.Load())) >= unheardAfter
+}
 
 // send is for all but RTP, which has limits.
 func (s *Session) send(datagram []byte) {
+	if s.isOutOfReach() {
+		s.shard.count(SendsWhileCutOff)
+		return
+	}
 	if s.dropClosedLeg(); s.leg != nil {
 		datagram = s.leg.Address(datagram)
 	}

@@ -62,6 +62,20 @@ func (p *Planner) mayBeBlip(now time.Duration, peer string) bool {
 	return p.sinceZoneSilent(now, peer) < detect.DeadAfter && p.Peers.Silence(now, peer) < blipLasts
 }
 
+// AwaitedAsBlip reports whether no other zone has answered for a moment, so that the standbys there may be waiting for this relay's clients to search.
+func (p *Planner) AwaitedAsBlip(now time.Duration) bool {
+	if !p.Peers.DoubtsSeveral(now) {
+		return false
+	}
+	shortest := blipLasts
+	for _, name := range p.Peers.Watched() {
+		if relay, _ := p.ring.relay(name); relay.Site() != p.self.Site() && p.Peers.HeardSince(0, name) {
+			shortest = min(shortest, p.Peers.Silence(now, name))
+		}
+	}
+	return shortest >= detect.DeadAfter && shortest < blipLasts
+}
+
 // blips returns the dead owners of these rooms that may only be cut from this zone. Heartbeats cannot tell that from the loss
 // of their zone, but clients can: they search for a room after a second without its media.
 func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]room.Presence) map[string]bool {

@@ -365,3 +365,19 @@ func TestOneNodesRefusalHoldsAtTheOthers(t *testing.T) {
 		t.Errorf("later it gets %v", err)
 	}
 }
+
+func TestARelayKnowsWhenTheOtherZonesMayBeWaitingForItsClients(t *testing.T) {
+	for _, test := range []struct {
+		layout string
+		silent []int
+		want   bool
+	}{{"abcabc", []int{1, 2, 4, 5}, true}, {"abcabc", []int{1, 4}, false}, {"------", []int{1, 2, 3, 4, 5}, false}} {
+		f := standingByForZoneB(test.layout)
+		f.silence(test.silent...)
+		f.run(time.Second)
+		during := f.AwaitedAsBlip(f.now)
+		if f.run(blipLasts); during != test.want || f.AwaitedAsBlip(f.now) {
+			t.Errorf("%s with %v silent: %v after a second, and %v once the wait is over", test.layout, test.silent, during, f.AwaitedAsBlip(f.now))
+		}
+	}
+}
