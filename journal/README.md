@@ -1,1 +1,146 @@
 # Journal
+
+Each entry records one design decision: the problem, every option that was tried with its numbers, and the wrong guesses. Entries describe the code as it was then.
+[The manual](../docs/README.md) describes it as it is. [bugs/](bugs) has the cause, the test and the cost of each bug.
+
+## Where it began
+
+- [The decisions made before any code](starting-design.md)
+- [The first working version](first-working.md)
+- [The first four releases, fix by fix](releases.md)
+- [Reading the code against the specifications](specifications.md)
+- [Switches that are off by default](switches.md)
+
+## Repair and the two limits
+
+- [Which packet to send next](repair-policy.md)
+- [The roofline of late frames](repair-roofline.md)
+- [What each mechanism of the media core is worth](mechanisms.md)
+- [An outage that 600 subscribers share](outages.md)
+- [Reordering is not loss](reordering.md)
+- [Reports on request](reports-on-request.md)
+- [Steering and repairing the publisher's link](uplink.md)
+- [The first keyframe on an empty bucket](first-keyframe.md)
+- [Why chains break, and what a break costs](broken-chains.md)
+- [One budget on two relays](budget-across-a-move.md)
+- [Streams that send nothing, and numbers that jump](muted-streams.md)
+- [Keeping SRTP in step without renumbering](srtp-rollover.md)
+- [The deadline filter](deadline-filter.md)
+
+## Bandwidth, and what each viewer gets
+
+- [The bandwidth estimator](estimator.md)
+- [One ladder for every shortage](ladder.md)
+- [The track as the unit](tracks.md)
+- [Sending only what someone shows](tiles-and-needs.md)
+- [Letting a frame's packets leave together](gathering.md)
+- [Slides](slides.md)
+- [Cameras in AV1](av1-cameras.md)
+- [Screens in AV1](av1-screens.md)
+
+## In the browser
+
+- [The browser SDK](browser-sdk.md)
+- [Distant copies of the sound](audio-copies.md)
+- [The small encoding as a cover](cover.md)
+- [What the relay does for a viewer who has a cover](cover-rules.md)
+- [One rule for the order of a camera's frames](frame-order.md)
+- [Pictures that must not be shown](withdrawn-pictures.md)
+- [How the SDK's worker reaches a page](worker-as-a-string.md)
+
+## Joining and connections
+
+- [A lesson as a pure state machine](pure-lesson.md)
+- [A thin control channel](control-channel.md)
+- [DTLS: the relay as client, and nothing kept](dtls.md)
+- [A crowd of joins](join-crowds.md)
+- [A join that was given up](abandoned-joins.md)
+- [The store orders a member's devices](device-order.md)
+- [Presets: naming streams before they exist](presets.md)
+- [Following a client's address without following a replay](address-changes.md)
+- [Three faults that left a connected student without video](lost-paths.md)
+- [TURN](turn.md)
+- [Choosing between UDP and TURN](choosing-a-transport.md)
+- [TCP as a way for media](tcp-media.md)
+
+## Failover
+
+- [Deciding that a relay has failed](failure-detection.md)
+- [One failover machine for both clients](failover-machine.md)
+- [Standby connections, negotiated through the owner](standby-connections.md)
+- [A warm standby session against a cold reconnect](warm-and-cold.md)
+- [Telling clients of a takeover](takeover-notice.md)
+- [Rooms that moved with no fault](needless-moves.md)
+- [An election as soon as the leader's node is found dead](early-election.md)
+- [One busy room in a takeover](hot-room.md)
+- [Waiting for a quorum](waiting-for-a-quorum.md)
+
+## Acknowledged changes
+
+- [When a removal may be acknowledged](acknowledgement.md)
+- [Claims against the store](claims.md)
+- [A room's identity, and deletions that wait](room-identity.md)
+- [Changes that land late](late-writes.md)
+- [Only the operator ends the wait for a relay that may still run](ending-a-wait.md)
+- [What the promise assumes, and why no design can do without it](assumptions.md)
+- [No room expires by default](room-expiry.md)
+- [Whose clock a starting node believes](clocks.md)
+
+## The store
+
+- [The store: etcd, and a guard that trusts no disk](store.md)
+- [The store's member in a process of its own](store-process.md)
+- [A store's identity](store-identity.md)
+- [Why a store member stayed behind after a cut](store-rejoin.md)
+- [Writes that take effect once](store-writes.md)
+- [Ten times the control load: what broke, in order](store-load.md)
+
+## Capacity, zones and upgrades
+
+- [Learning a relay's capacity](capacity.md)
+- [Knowing that a lesson has begun](begun-lessons.md)
+- [Meeting a shortage of CPU in place](shedding-in-place.md)
+- [Why a survivor collapsed, and the cheaper harms before a pause](short-of-cpu.md)
+- [Forty relays and 74,000 people](forty-relays.md)
+- [A zone as the unit of failure](zones.md)
+- [Regions](regions.md)
+- [Relays that come and go](cluster-url.md)
+- [One cluster version](cluster-version.md)
+
+## What a stream costs
+
+- [Measuring cost: the rig, and earlier figures](cost-figures.md)
+- [The cost of a stream on plain sockets: 1.35 times was not reached](cost-on-sockets.md)
+- [A dense core: the plan](dense-core.md)
+- [Cache misses: three attacks, none kept](cache-misses.md)
+- [Room order and prefetching: 4% more streams a core](room-order.md)
+- [Freeing packets once they are confirmed](early-release.md)
+- [Huge pages for the heap: landed, and taken out](huge-pages.md)
+- [Looking for a way around the kernel](kernel-cost.md)
+- [A path past the kernel's IP stack](fast-path.md)
+- [Shards and Go's runtime](shards-and-the-runtime.md)
+- [How late a shard's ticks start](shard-lateness.md)
+- [Splitting the media core](media-packages.md)
+
+## Around a lesson
+
+- [API clients](api-clients.md)
+- [The sender of webhooks](webhooks.md)
+- [Frames, AV1 and audio copies in the Go client](go-frames.md)
+- [What the operator is shown](operator-figures.md)
+
+## Testing and measuring
+
+- [CI in lanes](ci.md)
+- [The simulator](simulator.md)
+- [Simulating the cluster's decisions](cluster-simulator.md)
+- [The link emulator](link-emulator.md)
+- [How closely the stand-ins follow Chromium](stand-ins.md)
+- [Real Chromium against the stand-ins](chromium-against-stand-ins.md)
+- [Making the lab play real lessons](real-lessons.md)
+- [The load generator](load-generator.md)
+- [The promise checker](promise-checker.md)
+- [The outside audit](audit.md)
+- [Generated faults](generated-faults.md)
+- [Checks that had been loosened](loosened-checks.md)
+- [Measuring against mediasoup and LiveKit](peers.md)
