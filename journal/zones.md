@@ -54,7 +54,7 @@ Eight times the usual seeds found a third. Owners replaced their silent standbys
 Standbys are now kept through a blip, and one that has just been named waits for two pings.
 
 A model tester found a fourth. A zone that is cut from the others and also hears no client still sends them reports and checks, so none searches, and the standbys sat out the whole wait: up to 3.24 s at 15% loss.
-Shortening the wait would give 0.2 s at most, and a new rule in clients would miss the released ones. So a relay that hears no other zone stops its signs of life to each client that it has not heard for 0.5 s.
+Shortening the wait would give 0.2 s at most, and a new rule in clients would miss the released ones. So a relay that hears no other zone stops its signs of life to each client that it has not heard for 0.5 s. The worst of three such cuts then took 1.89 s.
 
 The takeover itself is unchanged. These rules only put it off, and the model of ownership lets any step be put off for ever.
 
