@@ -103,15 +103,15 @@ func (c *listRecordings) listRooms() error {
 		return err
 	}
 	rooms, err := recording.Rooms(untilSignal(), a)
-	if err != nil {
+	if err != nil && len(rooms) == 0 {
 		return err
 	}
-	return show(&admin{JSON: c.JSON}, rooms, func(w io.Writer, rooms []recording.Room) {
+	return errors.Join(err, show(&admin{JSON: c.JSON}, rooms, func(w io.Writer, rooms []recording.Room) {
 		fmt.Fprintln(w, "ROOM\tFIRST\tLAST")
 		for _, r := range rooms {
 			fmt.Fprintf(w, "%s\t%s\t%s\n", r.ID, r.First.Format(time.RFC3339), r.Last.Format(time.RFC3339))
 		}
-	})
+	}))
 }
 
 type showManifest struct {
@@ -181,6 +181,10 @@ func (c *eraseRecordings) Run() error {
 	files, err := archive.Erase(untilSignal(), a, c.Room)
 	if err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
+	}
+	if files == 0 {
+		fmt.Printf("Nothing was erased: %s has no files of the room %s.\n", c.Archive, c.Room)
+		return nil
 	}
 	fmt.Printf("Erased %d files of the room %s.\n", files, c.Room)
 	return nil

@@ -98,6 +98,22 @@ func behaves(t *testing.T, a Archive) {
 
 func TestADirectory(t *testing.T) { behaves(t, must(Open(t.TempDir()))) }
 
+func TestALinkInADirectoryCostsNoOtherRoomAndPassesForNoErasure(t *testing.T) {
+	dir, disk, elsewhere, ctx := t.TempDir(), t.TempDir(), t.TempDir(), t.Context()
+	check(t, errors.Join(os.Symlink(disk, filepath.Join(dir, "rooms")), os.Symlink(elsewhere, filepath.Join(disk, "moved"))))
+	a := must(Open(dir))
+	for _, room := range []string{"erased", "kept", "moved"} {
+		check(t, a.Create(ctx, RoomFolder(room)+"x/1", nil))
+	}
+	must(Erase(ctx, a, "erased"))
+	if _, err := Erase(ctx, a, "moved"); err == nil || !strings.Contains(err.Error(), "is a link") {
+		t.Errorf("erasing a link got %v", err)
+	}
+	if left := must(a.Folders(ctx, Rooms)); !slices.Equal(left, []string{"rooms/kept/", "rooms/moved/"}) {
+		t.Errorf("%q are left", left)
+	}
+}
+
 func TestABucket(t *testing.T) {
 	server, ctx := archivetest.Start(t, "plain", "versioned"), t.Context()
 	t.Run("with a prefix", func(t *testing.T) { behaves(t, must(Open("s3://plain/school one/"))) })

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/brightbay/brightrelay/internal/durable"
 )
@@ -94,31 +95,39 @@ func (d directory) Folders(_ context.Context, folder string) (folders []string, 
 	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		if entry.IsDir() {
+		if entry.IsDir() || entry.Type() == fs.ModeSymlink {
 			folders = append(folders, folder+entry.Name()+"/")
 		}
 	}
 	return folders, unlessMissing(err)
 }
 
-func (d directory) Remove(ctx context.Context, name string) (int, error) {
-	files, err := d.Files(ctx, name)
-	if err != nil {
-		return 0, err
-	}
+// Remove refuses a link, since taking that away would leave the files, and hide them.
+func (d directory) Remove(_ context.Context, name string) (files int, err error) {
 	path, err := d.path(name)
 	if err != nil {
 		return 0, err
 	}
-	if err := os.RemoveAll(path); err != nil {
+	err = filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			return fmt.Errorf("%s is a link: remove it, and what it leads to, by hand", path)
+		} else if err == nil && !entry.IsDir() {
+			files++
+		}
+		return unlessMissing(err)
+	})
+	if err == nil {
+		err = os.RemoveAll(path)
+	}
+	if err != nil {
 		return 0, err
 	}
-	return len(files), unlessMissing(durable.SyncDirs(d.prune(path)))
+	return files, unlessMissing(durable.SyncDirs(d.prune(path)))
 }
 
 // prune removes the empty folders above a path, as a bucket has none either. It returns the first that stays.
 func (d directory) prune(path string) string {
-	for path = filepath.Dir(path); path != filepath.Clean(string(d)) && unlessMissing(os.Remove(path)) == nil; {
+	for path = filepath.Dir(path); path != filepath.Clean(string(d)) && unlessMissing(syscall.Rmdir(path)) == nil; { // os.Remove would take a link
 		path = filepath.Dir(path)
 	}
 	return path

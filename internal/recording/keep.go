@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,14 +21,14 @@ type Room struct {
 	sessions []string // their folders, the oldest first
 }
 
-// Rooms lists them by their folders alone.
+// Rooms lists them by their folders alone. With an error, it still lists those that it could read.
 func Rooms(ctx context.Context, a archive.Archive) ([]Room, error) {
 	folders, err := a.Folders(ctx, archive.Rooms)
 	if err != nil {
 		return nil, err
 	}
 	rooms := make([]Room, len(folders))
-	lists, ctx := errgroup.WithContext(ctx)
+	var lists errgroup.Group
 	lists.SetLimit(readers)
 	for i, folder := range folders {
 		lists.Go(func() error {
@@ -50,10 +51,7 @@ func Rooms(ctx context.Context, a archive.Archive) ([]Room, error) {
 
 // Expire removes all that was recorded by recorders that began before a time, and counts the files.
 func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int, err error) {
-	rooms, err := Rooms(ctx, a)
-	if err != nil {
-		return 0, err
-	}
+	rooms, unlisted := Rooms(ctx, a)
 	var removed atomic.Int64
 	var removals errgroup.Group // one that fails stops no other
 	removals.SetLimit(readers)
@@ -68,6 +66,6 @@ func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int
 			}
 		}
 	}
-	err = removals.Wait()
+	err = errors.Join(unlisted, removals.Wait())
 	return int(removed.Load()), err
 }

@@ -2,7 +2,10 @@ package recording
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -145,6 +148,29 @@ func TestTwoRecordersAtOnceLeaveNoGapAndALaterLessonIsAnotherRecording(t *testin
 	must(Expire(t.Context(), a, at(2*week)))
 	if left := must(a.Folders(t.Context(), archive.Rooms)); left != nil {
 		t.Errorf("expiry left %q", left)
+	}
+}
+
+// unreadable is an archive in which one folder cannot be listed.
+type unreadable struct {
+	archive.Archive
+	folder string
+}
+
+func (u unreadable) Folders(ctx context.Context, folder string) ([]string, error) {
+	if folder == u.folder {
+		return nil, fs.ErrPermission
+	}
+	return u.Archive.Folders(ctx, folder)
+}
+
+func TestAnUnreadableRoomKeepsNoOtherFromExpiring(t *testing.T) {
+	a := newArchive(t)
+	for _, room := range []string{"a", "b", "c"} {
+		check(t, a.Create(t.Context(), newSessionFolder(room, noon)+"000001.json", nil))
+	}
+	if files, err := Expire(t.Context(), unreadable{a, recordingsFolder("a")}, at(1)); files != 2 || !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("it removed %d files, and said %v", files, err)
 	}
 }
 
