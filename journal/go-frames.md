@@ -37,13 +37,15 @@ copies are placed in the gaps by timestamp. In 200 seeded runs at 50% loss, ever
 | Option | Fault |
 | --- | --- |
 | The publisher's clock, from its sender reports | A child's machine may be minutes out, and a Go publisher's reports count from its start. |
-| Arrival alone | Pictures wait in an encoder and a pacer, and sound does not. The test has them 150 ms apart. |
+| Arrival alone | Pictures wait in an encoder and a pacer, and sound does not. |
 | Reports, moved by the least offset lately seen over all of a publisher's streams | Chosen. The relay moves each report forward to when it sends it, so the offset is the clocks' plus the path's delay. |
 
 Arrival stands in until the first report, since Chromium sends one for audio only about every 5 s. The least is over 20 to 40 s: an all-time
 least would keep a clock that is 200 ppm slow 0.7 s out after an hour.
 
+Exports of real browsers then showed that a camera's reports can be wrong, and that sound's can go out of date. [Recording](recording.md#lip-sync) has those runs, and the limits that arrivals now set.
+
 ## Against Chromium
 
 `web/test/go-client.test.js` has both ends on `mobile15`, so 28% of packets are lost on one link or the other. In its first run of 8 s the client delivered 221
-pictures and 399 Opus packets, all of which the browser's own decoders took. 0.5% of the sound was missing. The browser went on sending AV1 and RED.
+pictures and 399 Opus packets, all of which the browser's own decoders took. 0.5% of the sound was missing, and 2.3% in a second run. The browser went on sending AV1 and RED.

@@ -25,7 +25,7 @@ const (
 // Sender reports tie each stream to its publisher's clock, which may be wrong by any amount. The quickest
 // recent report of any of that publisher's streams gives its offset from ours. So their streams are in
 // step, and all late by the path's least delay. Until the first report, which a browser's audio may
-// take seconds to send, the quickest packet's arrival stands in. See journal/go-frames.md.
+// take seconds to send, the quickest packet's arrival stands in. See journal/go-frames.md and journal/recording.md.
 type captureClock struct {
 	rate int64
 

@@ -135,6 +135,7 @@ var (
 	lessons = flag.Int("lessons", 100, "for BenchmarkLessonsOfTwo")
 	core    = flag.String("core", "0", "the processor that its recorder gets")
 	toS3    = flag.Bool("s3", false, "it records to a bucket, and not a directory")
+	hang    = flag.Duration("hang", 0, "that bucket hangs for so long, from a third of the way on")
 )
 
 const recordFor = 30 * time.Second
@@ -153,8 +154,9 @@ type load struct {
 // Run it with -benchtime 1x, under a taskset that leaves that core out.
 func BenchmarkLessonsOfTwo(b *testing.B) {
 	work := load{Archive: b.TempDir(), Spool: b.TempDir()}
+	var server *archivetest.Server
 	if *toS3 {
-		archivetest.Start(b, "lessons")
+		server = archivetest.Start(b, "lessons")
 		work.Archive = "s3://lessons"
 	}
 	cluster := harnesstest.Start(b, 3, "--shards=1", "--capacity=5000")
@@ -167,6 +169,10 @@ func BenchmarkLessonsOfTwo(b *testing.B) {
 	for b.Loop() {
 		child := exec.Command("taskset", "-c", *core, os.Args[0])
 		child.Env, child.Stdin, child.Stderr = append(os.Environ(), "RECORDING_TEST_CHILD=1"), bytes.NewReader(must(json.Marshal(work))), os.Stderr
+		if server != nil && *hang > 0 {
+			time.AfterFunc(recordFor/3, func() { _ = server.Process.Signal(syscall.SIGSTOP) })
+			time.AfterFunc(recordFor/3+*hang, func() { _ = server.Process.Signal(syscall.SIGCONT) })
+		}
 		check(b, child.Run())
 		b.ReportMetric(100*(child.ProcessState.UserTime()+child.ProcessState.SystemTime()).Seconds()/recordFor.Seconds(), "%core")
 		b.ReportMetric(float64(child.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "MB")
