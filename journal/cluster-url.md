@@ -49,3 +49,8 @@ but only within one private range: behind a container's bridge that address woul
 Four nodes with that port closed on their public addresses were all ready within 12 s. With the earlier default none was.
 
 A node that hears no peer stays ready, since a fault that all nodes share must not close the cluster. It says so in its log, in `relays list`, and through three gauges with alerts.
+
+## A leave that came during the delay
+
+A model tester stopped two nodes together, and had a lesson's relay die 13 s into their delay of 15. Its clients said `leave` at one of them, which copied that to the other, and both stopped before either could store it.
+The room's changes then stayed `pending`. The wait for such messages had come before the delay. It is now the last wait, and a copy goes to a peer that is staying.

@@ -64,7 +64,7 @@ func (ds *departures) toCopy() (words []room.Departure) {
 
 // copyLeaves has a peer hold them too, since none can be stored before signal.MediaLifetime has passed.
 func (c *Cluster) copyLeaves(leaves []room.Departure) {
-	for _, peer := range ask(c, (*plan.Planner).LivePeers) {
+	for _, peer := range ask(c, (*plan.Planner).StayersFirst) {
 		ctx, cancel := context.WithTimeout(context.Background(), tellWithin)
 		_, err := c.tell(ctx, tell{addressee: addressee{peer}, Leaves: leaves})
 		if cancel(); err == nil {
@@ -154,8 +154,8 @@ func (c *Cluster) releaseIfOrphaned(ctx context.Context, orphan room.Room) {
 	}
 }
 
-// awaitDepartures keeps a relay that is stopping from taking a client's word with it.
-func (c *Cluster) awaitDepartures(ctx context.Context) {
+// AwaitDepartures keeps a relay that is stopping from taking a client's word with it. It must be the last wait, since the relay hears clients in all the others.
+func (c *Cluster) AwaitDepartures(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, departuresWithin)
 	defer cancel()
 	until(ctx, func() bool {

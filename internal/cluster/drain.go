@@ -30,5 +30,4 @@ func (c *Cluster) Leave(ctx context.Context) {
 		sessions, _ := c.config.Hub.Sessions()
 		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Drained(now, sessions) })
 	})
-	c.awaitDepartures(ctx)
 }

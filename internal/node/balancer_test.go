@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/signal"
 )
 
 func TestAStoppingNodeServesOnUntilABalancerHasNoticed(t *testing.T) {
@@ -98,5 +100,23 @@ func TestPeersAreToldTheAddressOnTheStoresNetwork(t *testing.T) {
 		if got != test.want {
 			t.Errorf("%+v: got %s", test, got)
 		}
+	}
+}
+
+func TestAStoppingNodeKeepsALeaveThatItHearsDuringItsDelay(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	first, n := s.start("first"), s.start("second", "--stop-delay", "3s")
+	join := joinAs(makeRoom(t, first.api, "maths", "ann")["ann"])
+	go n.stop()
+	eventually(t, "unready", func(context.Context) error {
+		return expectStatus(s.http, n.url+"/readyz", http.StatusServiceUnavailable)
+	})
+	time.Sleep(500 * time.Millisecond) // its drain is over
+	said := time.Now()
+	answer := must(s.http.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, n.url+"/v1/signal?client="+join.Client, strings.NewReader(join.Token)))))
+	answer.Body.Close()
+	if <-n.done; answer.StatusCode != http.StatusNoContent || time.Since(said) < signal.MediaLifetime {
+		t.Errorf("it answered %d, and stopped %v later, before it could store the leave", answer.StatusCode, time.Since(said))
 	}
 }

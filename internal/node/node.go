@@ -93,6 +93,7 @@ func (n *node) leave(ctx context.Context) {
 	spared, cancel := context.WithTimeout(ctx, max(time.Until(deadline), store.CallTimeout))
 	defer cancel()
 	n.cluster.AwaitSpared(spared)
+	n.cluster.AwaitDepartures(spared)
 	left, _ := n.hub.Sessions()
 	n.log.Info("stopping", "sessions_left", left)
 	n.left = true

@@ -54,6 +54,13 @@ func (p *Planner) LivePeers(now time.Duration) []string {
 	return keep(p.Peers.Watched(), func(name string) bool { _, isAlive := p.Peers.ReportOf(now, name); return isAlive })
 }
 
+// StayersFirst is LivePeers with those that are stopping last.
+func (p *Planner) StayersFirst(now time.Duration) []string {
+	live := p.LivePeers(now)
+	stops := func(name string) bool { r, _ := p.Peers.ReportOf(now, name); return r.Stopping }
+	return slices.Concat(slices.DeleteFunc(slices.Clone(live), stops), keep(live, stops))
+}
+
 // CheckTokenKeys compares this relay's keys with its peers'. While it hears none, its verdict stands until the signer is forgotten.
 func (p *Planner) CheckTokenKeys(now time.Duration) {
 	f, live := &p.fitness, p.LivePeers(now)
