@@ -59,9 +59,9 @@ they differed by 124 to 155 ms for good, in two of eight connections. Chromium t
 | The relay compares arrivals, and ignores the reports | An encoder that is slow would look like an error of the same size. |
 | The relay corrects only a small encoding that seems late | Our first try. We expected the encoding that starts later to be the wrong one, but it was as often the large one, and the cover still stepped back on its way in. |
 | The viewer forgets the offset while the small encoding is off | The element fell back to the plain tracks, whose switch stepped back by 83 ms. |
-| **The relay believes the reports as far as the arrivals allow** | Chosen. It takes the lower quartile of 15 pairs, and allows a large frame 30 ms to encode. With the held-up frame, the offset settled within 25 ms in every connection. |
+| The relay believes the reports as far as the arrivals allow | Chosen then, and [since removed](frame-order.md#a-sender-that-is-short-of-cpu): only frames that a page makes, as this test's, are stamped so. It takes the lower quartile of 15 pairs, and allows a large frame 30 ms to encode. With the held-up frame, the offset settled within 25 ms in every connection. |
 
-What is left is the time until the next report. After a stall of the sender, we saw the error go from 388 to 18 ms within a second, while the viewer still had the old offset.
+What was left was the time until the next report. After a stall of the sender, we saw the error go from 388 to 18 ms within a second, while the viewer still had the old offset.
 The viewer bridges that time [by the frames' own transits](bugs/cover-steps-back.md).
 
 ## Firefox

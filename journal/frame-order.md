@@ -24,7 +24,7 @@ The witnesses are the relay's offset, and the frames' own transits. `web/sdk/ren
 | Every camera goes through a cover from its first frame | The simplest. But every clean lesson would pay for it, which is 0.36 of a core in Firefox, and a failover's first picture would wait for one more step. Not built. |
 | **A cover is made at the first sign of a second encoding, and is told the frame on screen** | Chosen. A small tile leaves it again, once it shows the small encoding. |
 | The `abs-capture-time` extension | We expect it to carry the same translated clock that parts after a hiccup. Not built. |
-| The relay tells an offset from sender reports alone | It would still come up to 2 s late. In the traced case the change was over 3 s before the offset came. Not built. |
+| The relay tells an offset from sender reports alone | It still comes late: in the traced case the change was over 3 s before the offset came. So it cannot replace the transits. [Built later](#a-sender-that-is-short-of-cpu), for another reason. |
 
 ## What failed on the way
 
@@ -35,7 +35,7 @@ Each version was played in Chromium. The first is in the history as "Order a cam
 | The cover learns transits only from when it is made, and trusts them once one frame is no quicker than the last. | 4 of 6 runs of `school2`, by three frames | A large encoding came back behind TCP's queue. Its transit rose once by jitter while it was still about 100 ms over its floor, and that passed for steady. |
 | The same, in the tutor's view of `swing8` | None, but 13.6% frozen in three runs, against 10.3% | Cause 2. With no arrivals it took the time of decoding, so the cover began a buffer's length late. |
 | Each receiver keeps 900 transits from its first frame on, and a new large encoding must be steady for four frames. The offset is taken to be out by 450 ms at most. | None in 4 of `school2`. One in 5 of `swing8`, by four frames | That run had no trace. Our reading, which a test in virtual time reproduces: a full uplink held the small frames up. That put the relay's offset out, since it follows arrivals, and made all 15 recent small transits slow. |
-| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | Not yet played on eight cores | It has the tests in virtual time and in the browser, and the replays below. |
+| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | One in 4 of `swing8`. None in 2 of `school2`, and one each of `a` and `b` | A sender short of CPU still stepped back: see below. |
 
 A trace of the worker's inputs can be replayed through any merger. On the two traces with a step back, the longer memory alone removed both. On five traces, the last change altered no count of frames and no frozen time.
 On two traces of `swing8` the release's merger froze 9.2 and 10.5%, and this one 9.6 and 9.5%. So the freezes there are the link's, and not the rule's.
@@ -54,18 +54,81 @@ Means, two runs at a time on eight cores. The later builds also have other chang
 | | Third version | 5 | 10.6 | 30.2 | 237 | 1 |
 
 PSNR and delay follow how long the relay sent only the small encoding, which ranged from 41 to 95% of a run of `swing8`. The student's 1.2 dB may be that noise: the replays show 1 to 2% more small frames.
-The student's browser took 106 to 115% of a core in the release, and 121 to 140% now, the judging of frames included. We did not separate the cover's share from the machine's other load.
-
-Cells `a` and `b` were not played on eight cores. One run each of `b` on two cores, with both browsers starved and encoding 20 frames a second, gave 15 and 13% frozen for the last version, against 23 and 23% for the release.
+One run each of `b` on two cores, with both browsers starved and encoding 20 frames a second, gave 15 and 13% frozen for the last version, against 23 and 23% for the release.
 **Both stepped back there:** the release once, and the last version three times, of which we inspected two. Those were by two frames, at a return to the large encoding.
-Both witnesses assume that a large frame takes at most 30 ms longer to encode than its twin, and we suppose that a starved encoder breaks that. No trace was taken.
 
 When only the small encoding comes, its frames are now due at their quickest transit plus the sound's buffer. They were due 200 ms after decoding, which delayed them and absorbed no jitter.
 
+## A sender that is short of CPU
+
+We traced cell `b` on two cores, in VP8. Each publisher noted its encoded frames, and each viewer read the number in every decoded frame of both encodings.
+That pairs about 500 twins in a view, which gives the true offset. Four views also logged the relay's figures.
+
+| Against the truth | Finding |
+| --- | --- |
+| A large frame leaves the encoder after its twin by | About 10 ms at rest. While starved, medians of 80 to 500 ms, for 20 s and more, until the encoder lowers its resolution. |
+| The offset by the sender reports alone | Right to 1.5 ms for 2,175 of 2,182 twins. The other seven were single frames, up to 67 ms off. |
+| The offset that the relay told | Up to 318 ms out, for as long as the encoder was starved. |
+
+So the relay spoiled an exact figure. It [corrected the reports by the frames' arrivals](cover.md#timestamps-that-disagree), and took the encoder's queue for an error of the clock.
+The viewer's second witness is arrivals too, so the two were wrong together. The step back on a full uplink, in the third version above, had the same cause.
+
+The correction had been made for a test whose camera is a canvas. Chromium's source stamps a frame by its `capture_begin_time` if it has one, as a capture device's frames do, and then both senders agree.
+Only frames without it pass through the running mean that can part the clocks. We saw the agreement with Chromium's fake device, and had no real camera.
+
+| Option | Verdict |
+| --- | --- |
+| The publisher pairs its own encoded frames | The idea that we set out to build. In Chromium 156 a sender's encoded frame has neither `timestamp` nor `captureTime`. The page would have only the time at which a frame left the encoder, which is behind the very queue. |
+| Match the pattern of the two encodings' timestamps | Twins agree to 1 ms, so it would work with the fake device's jitter. A steady camera would match at every whole frame. Not built. |
+| Correct only a small encoding that seems late, which no slow encoder causes | A full uplink causes that. Not built. |
+| **The relay tells the reports' offset as it is** | Chosen. A queue misleads only the transits, and a parted clock only the offset. It needs no new message, nor both encodings at once, and the relay no longer looks at each frame for it. |
+
+Four runs each, on the same four seeds, with both views:
+
+| The relay's offset | Steps back out of the cover, by run | Of those, presented | Frozen % |
+| --- | --- | --- | --- |
+| Corrected by arrivals | 4, 26, 18, 14 | 3, 11, 3, 3 | 36 |
+| **From the reports alone** | 0, 0, 0, 0 | 0, 0, 0, 0 | 24 |
+
+Builds shared the two cores with parts of the first row's runs, so its frozen time says nothing. Two earlier runs of that rule, with a lighter trace, froze 20% and presented one step back.
+The second row's encoders were starved too: in the run that we inspected, large frames lagged by medians of 200 to 330 ms for over 20 s.
+
+The price is paid by a page that makes its own frames, once its clocks have parted. The witnesses then disagree for good, and not only until the next report.
+In virtual time, an offset that is 140 ms out lengthens the longest gap at a stall from 170 ms to 187 or 210, by its sign.
+
+## Against the release, on eight cores
+
+Runs were played two at a time, most with the release beside ours. Our first run of each cell had the corrected offset, and the rest the reports' own. The view is the student's.
+
+| Cell | Build | Runs | Frozen % | PSNR, dB | Delay, ms | The browser's CPU, % | Steps back in either view |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `a` | The release | 3 | 0.2 | 41.7 | 270 | 151 | 0 |
+| | Now | 3 | 0.5 | 41.8 | 273 | 150 | 0 |
+| `b` | The release | 1 | 0 | 40.9 | 354 | 156 | 0 |
+| | Now | 3 | 0.6 | 41.0 | 352 | 155 | 0 |
+| `school2` | The release | 1 | 3.3 | 37.8 | 178 | 122 | 1 |
+| | Now | 2 | 0.2 | 42.9 | 232 | 131 | 0 |
+
+Single runs of `a` and `b` ranged from 0 to 1.5% frozen, so these few show no difference, and could hide half a point.
+The browser's CPU had seemed to rise from about 110 to 130%, between runs at different times. Side by side it differed by 4 points at most, either way. So the rise was not the rule's: the figure moves with the cell, and probably with the machine's load.
+
+`swing8` compares the two offsets. Entries are frozen %; PSNR in dB; % of the time on the small picture.
+
+| The relay's offset | Runs | The student | The tutor | Steps back |
+| --- | --- | --- | --- | --- |
+| Corrected by arrivals | 4 | 10.9; 31.8; 62 | 11.5; 30.0; 41 | 1 |
+| From the reports alone | 5 | 5.7; 30.4; 71 | 11.1; 30.0; 44 | 0 |
+
+The student freezes half as much, and has 1.4 dB less. A freeze on a sharp frame costs no PSNR, and single runs ranged from 28.9 to 33.1 dB, so we did not establish a cause for either.
+
+The release's SDK played one starved run of `b` against a relay with the reports' offset, with no step back.
+
+One run of `school15` counted two steps back of 10 s. Its delay had passed the clip's loop of 10 s, and the frames' numbers went forward.
+
 ## What is left
 
-- With no offset and no earlier large frame, a large encoding behind a queue that stands still is placed too late. [A change to it can then step back](bugs/first-large-frame-behind-a-queue.md).
-- A sender that is short of CPU can still cause a step back of a frame or two. An offset that the publisher pairs from its own encoded frames would close this case and the last.
+- While the offset is missing, or a page's own frames have put it out, [a large encoding behind a standing queue can step back](bugs/first-large-frame-behind-a-queue.md).
 - A browser with no cover applies the rule to what it polls ten times a second.
 - If the worker starts after a connection has, it sees no arrivals, and that connection's cover begins later by the large encoding's buffer.
-- Firefox's covers pass the browser tests, but its steps back were not counted.
+- Firefox's covers pass the browser tests, but its steps back were not counted. Nor were the sender reports of Firefox or Safari compared with the truth.
+- A cover that never shows leaves the element on the encoding that it had. Nothing bounds that wait if the relay then stops that encoding. We know of no cause for it.

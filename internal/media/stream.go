@@ -126,9 +126,6 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	s.staleRun, s.skipped = 0, max(0, s.skipped-skipsPerPacket)
 	grew := false
 	if seq == s.packets.End()-1 {
-		if s.id == track.Camera && !s.midFrame {
-			s.up.clocks.onFrame(s, frameStart{now, h.Timestamp})
-		}
 		grew = s.run.add(seq, len(bytes), h.Marker) && s.video
 		s.midFrame = !h.Marker
 	}

@@ -29,7 +29,6 @@ type uplink struct {
 	rateLimit meter.Allowance
 	needs     track.Needs
 	needsTold bool
-	clocks    cameraClocks
 
 	advancedAt time.Duration // when the newest packet of any stream came
 }

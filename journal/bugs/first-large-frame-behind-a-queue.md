@@ -1,17 +1,20 @@
-# A first change to the large encoding can step back behind a standing queue
+# A large encoding behind a standing queue can step back, while the offset is missing or wrong
 
 **State:** open
 
-**Found by:** Reading the [rule for the order of frames](../frame-order.md). In a browser, only the case of a starved sender has shown.
+**Found by:** Reading the [rule for the order of frames](../frame-order.md). What is left of it has not shown in a browser.
 
-**How it showed:** In virtual time, the picture goes back by as long as the large frames wait in a queue that the small ones skip.
+**How it showed:** In virtual time. With no offset, the picture goes back by as long as the large frames wait in a queue that the small ones skip. With a wrong one, it goes back by its error at most.
 
-**Cause:** The viewer has had only the small encoding, and the relay has told no offset, since the two were never sent together for a second. The transits are then the only witness, and a queue that neither grows nor shrinks looks like part of the way. An encoder that is short of CPU is probably such a queue too, and one that also misleads the relay's offset.
+**Cause:** A queue that neither grows nor shrinks looks like part of the way, so the relay's offset is the only witness. It fails in two cases.
 
-**Fix:** None. The publisher could tell the exact offset from its own encoded frames, before anyone needs it.
+- It is not told yet. Each encoding's first sender report takes about a second, and the next `quality` message up to two more. That starts again on a new relay.
+- The sender's page makes its own frames, one of which came late, and Chromium has [stamped the small encoding early](../cover.md#timestamps-that-disagree) since.
 
-**Test:** `web/test/merge.test.js`: "behind a standing queue", expected to fail.
+**Fix:** None for those two. A sender short of CPU, and encodings that were never sent together, are [fixed](../frame-order.md#a-sender-that-is-short-of-cpu). The relay could shorten the first case by telling the offset as soon as it has it.
+
+**Test:** `web/test/merge.test.js`: the two tests after "behind a standing queue", expected to fail.
 
 **Cost:** None.
 
-**What failed:** Nothing was tried.
+**What failed:** The publisher cannot pair its own encoded frames, since Chromium gives them no time of capture.

@@ -97,6 +97,19 @@ test("the small encoding covers a stall in step with the sound, and the picture 
   }
 });
 
+test("a cover whose worker saw no frames arrive begins later by the large encoding's buffer at most, and goes forward", () => {
+  for (const error of [0, -20, 20]) {
+    for (const stallMs of [200, 330, 700, 1500]) {
+      for (const late of [2250 + stallMs, Infinity]) {
+        const shown = merge((captured) => (captured > 2000 && captured < 2000 + stallMs ? late : captured + 250), error, 0, 0);
+        const what = `a stall of ${stallMs} ms until ${late}, with the offset ${error} ms out`;
+        assert.ok(shown.slice(1).every(({ at, captured }, i) => at - shown[i].at < 200 + 210 && captured > shown[i].captured), what);
+        assert.deepEqual([stallMs < 700 || shown.some(({ small }) => small), shown.at(-1)?.small], [true, false], what);
+      }
+    }
+  }
+});
+
 /**
  * Plays a change of encoding at 1 s, to a merger that is made only once the new one has had a frame.
  * @param {number} from the rank that the element plays by itself
@@ -171,9 +184,15 @@ test("small frames that a full uplink has held up do not follow a large one that
   }
 });
 
-test("a first large encoding behind a standing queue does not take the picture back", certainBug("first-large-frame-behind-a-queue", () => {
+/** @param {number | undefined} offset */
+function goesForwardBehindAQueue(offset) {
   const large = { transit: (/** @type {number} */ captured) => (captured < 1000 ? Infinity : 340), bufferMs: 20 };
   const small = { transit: (/** @type {number} */ captured) => (captured < 1600 ? 40 : Infinity), bufferMs: 20 };
-  const shown = change(SMALL, [large, small], undefined);
+  const shown = change(SMALL, [large, small], offset);
   assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), []);
-}));
+  assert.equal(shown.at(-1)?.rank, LARGE);
+}
+
+test("a first large encoding behind a standing queue does not take the picture back", () => goesForwardBehindAQueue(OFFSET));
+test("nor before the offset is told", certainBug("first-large-frame-behind-a-queue", () => goesForwardBehindAQueue(undefined)));
+test("nor if a page's own frames have parted the two clocks", certainBug("first-large-frame-behind-a-queue", () => goesForwardBehindAQueue(OFFSET + 90 * 140)));

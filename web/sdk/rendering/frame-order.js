@@ -58,7 +58,7 @@ export class Timeline {
  * How much later a small frame was captured than a large one, at least and at most, in milliseconds.
  *
  * There are two witnesses. Twin frames are sent together, so they are received together but for loss and queues.
- * The relay's offset knows no queue on the way down. But it comes late, and a hiccup or a queue at the sender puts it out.
+ * The relay's offset is from the sender's reports, and knows no queue. But it comes late, and a hiccup puts it out if the sender's page makes its own frames.
  * @param {Frame} small
  * @param {Frame} large
  * @param {number} [offset] the small encoding's RTP timestamp less the large one's
