@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { buffer, bufferFor, PageTimes } from "../sdk/rendering/buffer.js";
+import { CanvasCover } from "../sdk/rendering/canvas-cover.js";
 import { SOUNDS } from "../sdk/devices/copies.js";
 import { Demand } from "../sdk/devices/demand.js";
 import { Encodings } from "../sdk/rendering/encodings.js";
@@ -132,8 +133,28 @@ test("with no cover, the encoding that the relay sends is played, whichever was 
     return receivers.indexOf(encodings.receiver);
   };
   const steps = [played(), played(undefined, [100, 60]), played([210, 170], [110, 70]), played([300, 260], [320, 280]), played([330, 290], [440, 400])];
-  assert.deepEqual(steps, [0, 1, 0, 0, 1]);
+  assert.deepEqual([...steps, played([330, 290], [540, 500])], [0, 1, 0, 0, 1, 1]);
   assert.deepEqual([played([800, 380], [640, 600]), played([900, 590], [640, 600]), played([1000, 900], [640, 600])], [1, 1, 0], "a large one that comes late");
+});
+
+test("a picture goes on with the small encoding, though the cover never shows", (t) => {
+  t.mock.getter(CanvasCover, "usable", () => true);
+  const configure = t.mock.method(CanvasCover.prototype, "configure");
+  /** A page in which every call works, and no frame is ever shown. @type {any} */
+  const inert = new Proxy(function () {}, { get: (_, key) => (key === Symbol.toPrimitive ? () => 0 : inert), apply: () => inert, construct: () => inert });
+  Object.assign(globalThis, { document: inert, MediaStream: inert });
+  t.after(() => ["document", "MediaStream"].forEach((name) => Reflect.deleteProperty(globalThis, name)));
+  const [clock, encodings, latest] = [virtualClock(t), new Encodings("camera"), [0, 0]];
+  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({
+    track: Object.assign(new EventTarget(), { kind: "video" }),
+    getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: 90 * latest[rank] }] : []),
+  })));
+  for (clock.now = 100; clock.now < 10_000; clock.now += 100) {
+    latest.splice(0, 2, clock.now < 1000 ? 0 : clock.now, clock.now);
+    encodings.update(receivers, "large", { loss: 0.1 }, () => true);
+    assert.deepEqual([receivers.indexOf(encodings.receiver), encodings.covered], [1, undefined], `at ${clock.now} ms`);
+  }
+  assert.ok(configure.mock.callCount() > 0, "no cover was made");
 });
 
 test("the first picture to come is not withdrawn for being of the other encoding, and a later one is", () => {

@@ -66,7 +66,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       super.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
     }
 
-    /** The SDK is told an offset that is out by `skewMs`, as it is for a while after the sender's clocks have parted. @param {any[]} args */
+    /** The SDK is told an offset that is out by `skewMs`, as it is once the sender's clocks have parted. @param {any[]} args */
     addEventListener(...[type, listener, options]) {
       const skew = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" ? (skewed = skewMs, value + 90 * skewMs) : value);
       const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, skew)) } : event);
@@ -176,7 +176,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       opusBps: () => senders().find(({ track }) => track?.kind === "audio")?.getParameters().encodings[0].maxBitrate,
       /** The limit of each video encoding that is being sent, in kbit/s, and any on its frame rate. */
       sending: () => senders().flatMap((sender) => (sender.track?.kind === "video" ? sender.getParameters().encodings : []))
-        .flatMap(({ active, maxBitrate = 0, maxFramerate = 60 }) => (active ? `${maxBitrate / 1000}${maxFramerate < 60 ? ` at ${maxFramerate}` : ""}` : [])).join(),
+        .flatMap(({ active, maxBitrate = 0, maxFramerate = 60 }) => (active ? `${maxBitrate / 1000}${maxFramerate !== 60 ? ` at ${maxFramerate}` : ""}` : [])).join(),
       /** The lines of the picture, if it moves. */
       moving: () => new Promise((resolve) => {
         video().requestVideoFrameCallback(() => video().requestVideoFrameCallback(() => resolve(video().videoHeight)));

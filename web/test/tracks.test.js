@@ -141,6 +141,16 @@ test("tracks", async (t) => {
     return tab;
   }
 
+  await t.test("a plain client gets a screen in the camera's place, and then the camera again", async () => {
+    const { members } = await cluster.room({}, {});
+    const [plain, other] = [await enter(chrome, members[0], ""), await enter(chrome, members[1])];
+    await call(other, "share", true);
+    await sees(plain, SCREEN);
+    await call(other, "share", false);
+    await Promise.all([sees(plain, CAMERA), sees(other, CAMERA)]);
+    await closeWithoutErrors([plain, other]);
+  });
+
   await t.test("a computer's camera is AV1, through a takeover too, until someone joins who cannot play that", async () => {
     const { id, members } = await cluster.room({}, {}, {});
     const [tutor, student] = [await enter(chrome, members[0], undefined, 8), await enter(chrome, members[1], undefined, 2)];
