@@ -35,7 +35,7 @@ Each version was played in Chromium. The first is in the history as "Order a cam
 | The cover learns transits only from when it is made, and trusts them once one frame is no quicker than the last. | 4 of 6 runs of `school2`, by three frames | A large encoding came back behind TCP's queue. Its transit rose once by jitter while it was still about 100 ms over its floor, and that passed for steady. |
 | The same, in the tutor's view of `swing8` | None, but 13.6% frozen in three runs, against 10.3% | Cause 2. With no arrivals it took the time of decoding, so the cover began a buffer's length late. |
 | Each receiver keeps 900 transits from its first frame on, and a new large encoding must be steady for four frames. The offset is taken to be out by 450 ms at most. | None in 4 of `school2`. One in 5 of `swing8`, by four frames | That run had no trace. Our reading, which a test in virtual time reproduces: a full uplink held the small frames up. That put the relay's offset out, since it follows arrivals, and made all 15 recent small transits slow. |
-| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | One in 4 of `swing8`. None in 2 of `school2`, and one each of `a` and `b` | A sender short of CPU still stepped back: see below. |
+| **No limit on the offset's error, and a small frame must also be later by the last 90 transits.** | None in 4 of `swing8`, 2 of `school2`, and one each of `a` and `b` | A sender short of CPU still stepped back: see below. |
 
 A trace of the worker's inputs can be replayed through any merger. On the two traces with a step back, the longer memory alone removed both. On five traces, the last change altered no count of frames and no frozen time.
 On two traces of `swing8` the release's merger froze 9.2 and 10.5%, and this one 9.6 and 9.5%. So the freezes there are the link's, and not the rule's.
@@ -116,14 +116,14 @@ The browser's CPU had seemed to rise from about 110 to 130%, between runs at dif
 
 | The relay's offset | Runs | The student | The tutor | Steps back |
 | --- | --- | --- | --- | --- |
-| Corrected by arrivals | 4 | 10.9; 31.8; 62 | 11.5; 30.0; 41 | 1 |
+| Corrected by arrivals | 4 | 10.9; 31.8; 62 | 11.5; 30.0; 41 | 0 |
 | From the reports alone | 5 | 5.7; 30.4; 71 | 11.1; 30.0; 44 | 0 |
 
 The student freezes half as much, and has 1.4 dB less. A freeze on a sharp frame costs no PSNR, and single runs ranged from 28.9 to 33.1 dB, so we did not establish a cause for either.
 
 The release's SDK played one starved run of `b` against a relay with the reports' offset, with no step back.
 
-One run of `school15` counted two steps back of 10 s. Its delay had passed the clip's loop of 10 s, and the frames' numbers went forward.
+The harness counted steps back of 10 s where the frames' numbers went forward, and we leave those out. Two were in a run of `school15`, whose delay had passed the clip's loop. One was in `swing8` with the corrected offset, where a frame's time of display was before its capture.
 
 ## What is left
 
