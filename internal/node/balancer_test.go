@@ -62,6 +62,7 @@ func TestOnlyANodeBehindABalancerDelaysItsStop(t *testing.T) {
 		"--stop-delay 1m":                   time.Minute,
 		"--cluster-url https://all.example --stop-delay 0s": time.Duration(0),
 		"--cluster-url all.example":                         "--cluster-url",
+		"--cluster-url https://a.example,https://b.example": "is not like",
 		"--cluster-url http://all.example":                  "https",
 		"--cluster-url https://127.0.0.1:7440/":             "also --url",
 		"--stop-delay=-1s":                                  "--stop-delay",

@@ -155,7 +155,7 @@ func (p *plan) planHTTP() error {
 func (p *plan) planBalancer() error {
 	if p.ClusterURL != "" {
 		u, err := url.Parse(p.ClusterURL)
-		if err != nil || !isBaseURL(u) {
+		if err != nil || !isBaseURL(u) || strings.ContainsAny(p.ClusterURL, ", ") {
 			return wrong("cluster-url", "%q is not like https://lessons.example.com", p.ClusterURL)
 		}
 		p.ClusterURL, p.stopDelay = strings.TrimSuffix(u.String(), "/"), defaultStopDelay
