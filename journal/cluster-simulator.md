@@ -1,6 +1,6 @@
 # Simulating the cluster's decisions
 
-`internal/cluster/sim` runs the real `plan.Planner` and `detect.Detector` of 3, 5, 40 and 400 relays in
+`internal/cluster/sim` runs the real `plan.Planner`, `detect.Detector`, `lesson.Lesson` and `failover.Machine` of 3, 5, 40 and 400 relays in
 virtual time. The same seed gives the same trace, and a test checks that.
 
 ```sh
@@ -18,13 +18,12 @@ themselves, apart from the test of determinism, and `make test` runs the package
 - **The network.** Hops of 1 to 3 ms, up to 1% loss, TCP's 200 ms timeout, cuts in one or both directions, and partitions.
 - **The store.** Compare-and-swap, writes that land after their sender has died, watches that lag by up to 2 s,
   elections that begin after 0.8 to 1.6 s, or after 0.3 to 0.5 s if the leader's node is silent, disks that take up to 450 ms a write, no quorum, and an external store.
-- **The hub and the clients.** Sessions, mirroring, lost touch and complaints, with the real periods. A handshake takes 100 to
-  400 ms, and one in twenty up to a second more. Lessons have 2 to 8 members, who rush, leave, vanish and lose their own links.
+- **The clients' links and the packet path.** A WebSocket with TCP's back-off, 5 to 40 ms each way, probes and their replies. After the real offer and answer, a handshake takes 50 to
+  250 ms, and one in twenty up to a second more. Lessons have 2 to 8 members, who rush, leave, vanish and lose their own links.
 - **Faults.** Crash, pause, a stuck shard, starvation, drain, stop, and cuts from everyone, the cluster, one peer, the store or the clients.
 
-It does not model media, SDP, clients' lossy links, CPU time, clock steps, nodes of the released version, or a registry that
-grows. The clients are a coarse copy of `internal/failover`, which look around every 50 ms. The shell and the hub are copied too, so a fault
-in `internal/cluster/*.go` or `internal/signal` is not seen here. To keep that copy thin, the yield after a restart, the end of a drain, the release of
+It does not model media, clients' lossy links, CPU time, clock steps, nodes of the released version, or a registry that
+grows. What joins the pure parts is still copied, so a fault in `internal/cluster/*.go` or `internal/signal` is not seen here. To keep that copy thin, the yield after a restart, the end of a drain, the release of
 an orphan and the list of takeovers being written moved into `plan`.
 
 Relays carry 300 or 600 streams and not 4,500, which keeps runs short and makes lessons lumpier than they really are. From
@@ -129,3 +128,37 @@ The periods of the loops, and the two bounds on memory (`rememberGoneFor`, and t
 | One standby, and default cores, beside released nodes | An upgrade loses standbys, or divides by zero. |
 | Releasing empty rooms: its wait, its pace and its last resort | Rooms are placed twice, or load a busy store, or are kept for good. |
 | Remembering rooms that have gone; handing a record on; the ends of a stop | A late record revives a room, nobody serves one, or a stop hangs. |
+
+## The real lesson and the real client
+
+Until [the lesson was pure](pure-lesson.md), the simulator had a copy of the hub and a coarse one of the client, about 680 lines, which had fallen behind: they had no kept connections,
+no waiting socket, no proof before a drain, and one of the five detectors. Now each relay runs `lesson.Lesson` and each client `failover.Machine`, with real SDP for one track.
+What is left to model is a socket, a connection and the carrying out of actions. That is a fourth longer than the copies were, but has no rules in it.
+
+No scenario, seed or limit was changed. One check was: a relay counts as carrying a room only while a client publishes to it, since kept connections stay up with a former owner.
+The random draws differ, so each seed is a new run. Two scenarios failed at once, and both showed faults of the planner.
+
+- **A relay that came back from a cut released healthy rooms** (`TestABlipBetweenZonesMovesNoRoom`, 4 of 4 seeds, 1 to 6 rooms each). A client's dial to its standby waits there for the store. The owner
+  replaces that standby. When the cut heals, the store answers before any pong does, and the room's three relays all still count as dead. Now their silence must outlast the store's answer by two pings.
+  That adds up to 200 ms when all of a room's relays have really died. Trusting the verdicts unless the store had been missed was tried on paper first, but a cut shorter than a probe's timeout leaves no trace.
+- **A room went to the next region while its own had space** (`TestARegionHoldsItsRoomsWhileItHasSpace`, 1 of 2 seeds). A placement counts twice from when its owner reports it until it expires. A join now waits for the
+  reports while a nearer relay may have space, as it did already when there was no other.
+
+**It costs about eight times the CPU:** 806 s for the package on an AMD EPYC, from about 100. A third is the clients' ticks, and the rest is spread thinly. The copies let a calm lesson sleep.
+That would save the third, but every fault would have to wake the right lessons, and it was not built.
+
+Twelve safeguards were then taken out of the real code, one at a time, and the scenarios of pending changes, overlapping faults, a partition and single faults on three relays were run.
+
+| Taken out | What fails |
+| --- | --- |
+| Storing a client before it is let in | durable |
+| Listing the former owner | pending |
+| A change's wait for the owner, or for former owners (two) | durable |
+| Each client's own departure: one counts for all, or none is needed (two) | pending, durable |
+| Stopping a former owner's media, or a standby's (two) | epoch |
+| A former owner is no standby | Nothing |
+| A kept connection is used only once its epoch is announced | Nothing |
+| The lesson ignores an older record | Nothing: the planner passes none on. `TestARecordThatComesLateChangesNothing` fails. |
+| A takeover ends the sessions of unlisted clients | Nothing. `TestATakeoverEndsTheSessionOfAClientThatIsNotListed` fails. |
+
+The first two that survive need a relay that wakes with an old record after two takeovers, which no scenario aims at yet. `tools/model` covers them. The wait for packets that a relay holds cannot fail here, since no packet is held.

@@ -189,3 +189,24 @@ func TestAMembersJoinsAreLimited(t *testing.T) {
 		t.Errorf("%d at once, and %d a second", burst, then)
 	}
 }
+
+func TestARecordThatComesLateChangesNothing(t *testing.T) {
+	p := newPair(t)
+	p.connect()
+	old, route := p.stored.Clone(), p.route()
+	p.write(func(r *room.Room) { r.Promote("b", 2) })
+	p.a.Apply(old, route)
+	if !slices.Equal(roles(p.a), []Role{Active, Spare}) {
+		t.Errorf("the former owner's session was %v", roles(p.a))
+	}
+}
+
+// No change would wait for such a client, since no former owner's list has it.
+func TestATakeoverEndsTheSessionOfAClientThatIsNotListed(t *testing.T) {
+	p := newPair(t)
+	p.connect()
+	p.write(func(r *room.Room) { r.Clients = nil; r.Promote("b", 2) })
+	if !slices.Equal(roles(p.b), []Role{Standby, NoRole}) {
+		t.Errorf("its session was %v", roles(p.b))
+	}
+}

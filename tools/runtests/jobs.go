@@ -17,6 +17,7 @@ import (
 // seconds is about what the slow jobs take on one lane. It only orders and splits them, so a wrong figure costs only time.
 var seconds = map[string]int{
 	"go internal/node":                450,
+	"go internal/cluster/sim":         300,
 	"go internal/lab/bench":           150,
 	"go internal/store":               130,
 	"make lint-go":                    150,

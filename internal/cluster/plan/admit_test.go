@@ -184,12 +184,13 @@ func TestAllNodesSendARoomsMembersToTheSameLiveRelay(t *testing.T) {
 func TestARoomIsOrphanedOnlyWhenAllItsRelaysAreDead(t *testing.T) {
 	f, r := newFixture(4), running("r", 2, "n1", "n2")
 	orphaned := func() bool {
+		readAt := f.now
 		for range 10 {
 			f.Peers.Judge(f.now, "n1")
 			f.Peers.Judge(f.now, "n2")
 			f.run(detect.PingEvery)
 		}
-		is, known := f.Orphaned(f.now, r)
+		is, known := f.Orphaned(f.now, readAt, r)
 		return is && known
 	}
 	if delete(f.reports, "n1"); orphaned() {
@@ -197,6 +198,9 @@ func TestARoomIsOrphanedOnlyWhenAllItsRelaysAreDead(t *testing.T) {
 	}
 	if delete(f.reports, "n2"); !orphaned() {
 		t.Error("not orphaned")
+	}
+	if _, known := f.Orphaned(f.now, f.now, r); known {
+		t.Error("orphaned by a silence that may have ended just as the store answered")
 	}
 	moved := running("r", 2, "n1", "n3")
 	if ReleaseOrphan(&moved, r); moved.Owner == "" {

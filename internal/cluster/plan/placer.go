@@ -2,6 +2,8 @@ package plan
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/capacity"
@@ -58,6 +60,17 @@ func (c candidate) rank() int {
 		return c.distance + pastAnyDistance
 	}
 	return c.distance
+}
+
+// nearestWithSpace leaves out the candidates that are farther than one whose report has space for a room.
+func nearestWithSpace(candidates []candidate, cost int) []candidate {
+	nearest := math.MaxInt
+	for _, c := range candidates {
+		if !c.shunned && c.reserved+cost <= c.limit {
+			nearest = min(nearest, c.distance)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.distance > nearest })
 }
 
 // placer chooses owners. It remembers its recent choices, which reports do not show yet.

@@ -54,18 +54,7 @@ var (
 	}
 )
 
-func (n *node) kill() {
-	n.wakeLessons()
-	n.process = nil
-}
-
-func (n *node) wakeLessons() {
-	for _, l := range n.w.lessons {
-		if n.process != nil && n.process.lessons[l.id] != nil {
-			l.wake()
-		}
-	}
-}
+func (n *node) kill() { n.process = nil }
 
 // inflict begins a fault, and returns what ends it.
 func (w *world) inflict(f fault, n *node) (end func()) {
@@ -74,11 +63,9 @@ func (w *world) inflict(f fault, n *node) (end func()) {
 		n.faults++
 	}
 	undo := f.begin(n)
-	n.wakeLessons()
 	return func() {
 		w.log("HEALED %s: %s", n.name, f.name)
 		undo()
-		n.wakeLessons()
 		if !f.harmless {
 			n.faults, n.faultEnded = n.faults-1, w.now
 		}

@@ -28,7 +28,7 @@ func simulateRegions(t *testing.T, zones int, scenario func(w *world)) {
 	}
 }
 
-func (w *world) pairsIn(region string, count int) (lessons []*lesson) {
+func (w *world) pairsIn(region string, count int) (lessons []*class) {
 	for range count {
 		l := w.newLesson(2, time.Second)
 		r := w.store.rooms[l.id]
@@ -40,7 +40,7 @@ func (w *world) pairsIn(region string, count int) (lessons []*lesson) {
 }
 
 // expectRegions checks those of each lesson's owner and standbys, as far as they are given.
-func (w *world) expectRegions(lessons []*lesson, want ...string) {
+func (w *world) expectRegions(lessons []*class, want ...string) {
 	for _, l := range lessons {
 		var got []string
 		r := w.store.rooms[l.id]

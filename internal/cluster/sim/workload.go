@@ -42,7 +42,7 @@ func (w *world) churn(period time.Duration) (stop func()) {
 	return func() { stopped = true }
 }
 
-func (w *world) disturb(l *lesson) {
+func (w *world) disturb(l *class) {
 	c := pick(w, l.clients)
 	switch draw := w.random.IntN(100); {
 	case l.over:
@@ -57,7 +57,6 @@ func (w *world) disturb(l *lesson) {
 	case draw < 97 && !c.offline: // an outage of its own access link
 		w.log("%s of %s is offline", c.key, l.id)
 		c.offline = true
-		l.wake()
 		w.after(w.between(300*ms, 900*ms), func() { c.offline = c.gone })
 	default:
 		w.log("%s of %s vanishes", c.key, l.id)

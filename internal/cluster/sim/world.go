@@ -1,5 +1,5 @@
-// Package sim runs a cluster's decisions in virtual time, from a seed. Each relay has the real
-// plan.Planner and its own clocks. The network, the store, the signalling hub and the clients are models.
+// Package sim runs a cluster's decisions in virtual time, from a seed. Each relay has the real plan.Planner, the real lessons and
+// its own clocks, and each client the real failover.Machine. The network, the store and the packet path are models.
 //
 // Nothing here may depend on the order of a map, or the same seed would not give the same trace.
 package sim
@@ -25,8 +25,10 @@ type world struct {
 	nodes   []*node
 	byName  map[string]*node
 	store   *storeModel
-	lessons []*lesson
-	byID    map[string]*lesson
+	lessons []*class
+	byID    map[string]*class
+	peers   map[string]*peer // by session
+	serial  uint32           // of sessions and SSRCs
 	// loss is the share of datagrams that are lost between nodes.
 	loss float64
 
@@ -43,7 +45,7 @@ func newWorld(seed uint64, relays, zones, capacity int) *world {
 func newWorldOf(seed uint64, relays, capacity int, placeOf func(relay int) place) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, uint64(relays))), events: map[time.Duration]*[]event{},
-		byName: map[string]*node{}, byID: map[string]*lesson{}, checks: newChecks(),
+		byName: map[string]*node{}, byID: map[string]*class{}, peers: map[string]*peer{}, checks: newChecks(),
 	}
 	for i := range relays {
 		n := w.newNode(fmt.Sprintf("n%d-%d", i, seed), placeOf(i), capacity)

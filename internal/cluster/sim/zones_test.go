@@ -172,7 +172,6 @@ func TestAMemberWhoseLinkDropsWhileTheStoreIsDownComesBack(t *testing.T) {
 		l := w.newLesson(2, time.Second)
 		w.run(4 * time.Second)
 		w.store.down, l.clients[0].offline = true, true
-		l.wake()
 		w.run(6 * time.Second)
 		l.clients[0].offline = false
 		if w.run(5 * time.Second); !l.clients[0].playing {
