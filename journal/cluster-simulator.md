@@ -144,7 +144,7 @@ The random draws differ, so each seed is a new run. Two scenarios failed at once
 - **A room went to the next region while its own had space** (`TestARegionHoldsItsRoomsWhileItHasSpace`, 1 of 2 seeds). A placement counts twice from when its owner reports it until it expires. A join now waits for the
   reports while a nearer relay may have space, as it did already when there was no other.
 
-**It costs about eight times the CPU:** 806 s for the package on an AMD EPYC, from about 100. A third is the clients' ticks, and the rest is spread thinly. The copies let a calm lesson sleep.
+**It costs about nine times the CPU:** 806 s for the package on an AMD EPYC, from 89, in one run each. A third is the clients' ticks, and the rest is spread thinly. The copies let a calm lesson sleep.
 That would save the third, but every fault would have to wake the right lessons, and it was not built.
 
 Twelve safeguards were then taken out of the real code, one at a time, and the scenarios of pending changes, overlapping faults, a partition and single faults on three relays were run.

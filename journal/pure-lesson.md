@@ -34,6 +34,15 @@ A session's booleans became three enumerations (stage, role and mode), and an of
 **It is longer.** The four packages have about 4,640 lines, where `signal` had 3,750 just before. The hope had been to save lines. The interfaces, the actions and the code that carries them out are
 about 550 lines, and the comments on what is now exported are most of the rest. The savings that were hoped for lie in merging the detectors and in the simulator's copies.
 
+**A join costs the same.** `bench` had 200 pairs and 15 classes of eight join three relays within 6 s, with thin media. The relays had four cores of a shared AMD EPYC. Each version ran 13 times, alternately.
+
+| | Relays' cores, median (range) | Join at p99, ms |
+| --- | --- | --- |
+| 9cdb8be | 2.37 (2.22 to 2.61) | 394 (390 to 416) |
+| The pure lesson | 2.41 (2.13 to 2.57) | 401 (387 to 417) |
+
+The commit before the move took 2.34 cores (2.22 to 2.70) in five runs. Waiting for locks was not profiled. There is still one for each room, and the hub's is held only to find a room or to count.
+
 ## What differs, slightly
 
 - Time stands still within an event. A sample's rates use the time at which the room's upkeep began, a few ticks of the shard before their counters are read.
