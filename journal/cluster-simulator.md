@@ -136,13 +136,15 @@ no waiting socket, no proof before a drain, and one of the five detectors. Now e
 What is left to model is a socket, a connection and the carrying out of actions. That is a fourth longer than the copies were, but has no rules in it.
 
 No scenario, seed or limit was changed. One check was: a relay counts as carrying a room only while a client publishes to it, since kept connections stay up with a former owner.
-The random draws differ, so each seed is a new run. Two scenarios failed at once, and both showed faults of the planner.
+The random draws differ, so each seed is a new run. Three scenarios failed, and each showed a fault of the planner.
 
 - **A relay that came back from a cut released healthy rooms** (`TestABlipBetweenZonesMovesNoRoom`, 4 of 4 seeds, 1 to 6 rooms each). A client's dial to its standby waits there for the store. The owner
   replaces that standby. When the cut heals, the store answers before any pong does, and the room's three relays all still count as dead. Now their silence must outlast the store's answer by two pings.
   That adds up to 200 ms when all of a room's relays have really died. Trusting the verdicts unless the store had been missed was tried on paper first, but a cut shorter than a probe's timeout leaves no trace.
 - **A room went to the next region while its own had space** (`TestARegionHoldsItsRoomsWhileItHasSpace`, 1 of 2 seeds). A placement counts twice from when its owner reports it until it expires. A join now waits for the
   reports while a nearer relay may have space, as it did already when there was no other.
+- **When every zone became lossy, those that noticed first drained onto the others** (`TestALossyZonesLessonsMoveOnceIfTheOthersAreBetterOff`, 108 needless moves in 1 of 2 seeds). With the copies it failed 6 of 20 seeds,
+  which were not among the two that CI runs. A relay now takes a lossy one's lessons only if its own loss to some zone is under half the threshold. Six seeds of six pass.
 
 **It costs about nine times the CPU:** 806 s for the package on an AMD EPYC, from 89, in one run each. A third is the clients' ticks, and the rest is spread thinly. The copies let a calm lesson sleep.
 That would save the third, but every fault would have to wake the right lessons, and it was not built.

@@ -16,6 +16,8 @@ const (
 
 	// lossyFrom is a share of round trips, or about a tenth of the packets each way. TCP then stalls for seconds.
 	lossyFrom = 0.2
+	// doubtfulFrom keeps a relay from taking a lossy one's lessons when the same loss has yet to show in full in its own count.
+	doubtfulFrom = lossyFrom / 2
 	// lossyFor bridges the lulls of a bad link.
 	lossyFor = 10 * time.Second
 	// lossLull is the longest break in a loss that counts as lasting.
@@ -30,6 +32,7 @@ type zoneWatch struct {
 	silentAt map[string]time.Duration
 	// This relay has lost many heartbeats to every other zone from the one to the other.
 	lossySince, lossyAt time.Duration
+	doubtful            bool
 }
 
 // noteSilentZones finds the other zones of which no relay is heard, and of which at least two fell silent at the same moment.
@@ -120,10 +123,21 @@ func (p *Planner) noteLoss(now time.Duration) {
 	if p.shortage.saturated(now) || p.shortage.starved(now) {
 		return
 	}
+	if p.zones.doubtful = p.losesToAll(now, doubtfulFrom); !p.losesToAll(now, lossyFrom) {
+		return
+	}
+	if now-p.zones.lossyAt > lossLull {
+		p.zones.lossySince = now
+	}
+	p.zones.lossyAt = now
+}
+
+// losesToAll reports whether such a share of heartbeats is lost to most peers of every other zone.
+func (p *Planner) losesToAll(now time.Duration, share float64) bool {
 	lead := map[string]int{} // of the lossy peers, over the others
 	for _, name := range p.Peers.Watched() {
 		relay, _ := p.ring.relay(name)
-		if loss, known := p.Peers.Loss(now, name); known && loss >= lossyFrom && !p.Peers.LastReport(name).Saturated {
+		if loss, known := p.Peers.Loss(now, name); known && loss >= share && !p.Peers.LastReport(name).Saturated {
 			lead[relay.Site()]++
 		} else if known {
 			lead[relay.Site()]--
@@ -134,16 +148,10 @@ func (p *Planner) noteLoss(now time.Duration) {
 	}
 	for _, n := range lead {
 		if n <= 0 {
-			return
+			return false
 		}
 	}
-	if len(lead) == 0 {
-		return
-	}
-	if now-p.zones.lossyAt > lossLull {
-		p.zones.lossySince = now
-	}
-	p.zones.lossyAt = now
+	return len(lead) > 0
 }
 
 // Lossy reports whether this relay has lately lost many of its heartbeats. It is then the last choice for every duty.
