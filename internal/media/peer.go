@@ -157,7 +157,7 @@ func (p *Peer) ReceiveRTCP(arrival time.Duration, compound []byte) {
 		return
 	}
 	p.down.path.Heard(arrival)
-	p.up.estimator.OnBeside(wire.LinkSize(len(compound)))
+	p.up.estimator.OnFeedback(wire.LinkSize(len(compound)))
 	p.hearing.heardAt = arrival
 	p.tenure.Heard(arrival)
 	for len(compound) > 0 {

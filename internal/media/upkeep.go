@@ -1,6 +1,7 @@
 package media
 
 import (
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -60,6 +61,9 @@ func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration
 			continue
 		}
 		wait := sub.waiting(now)
+		if !sub.flowing && sub.awaitsRoom() {
+			overdue = max(overdue, now-sub.stoppedAt-time.Duration(knob.F("awaitms", 1000))*ms)
+		}
 		if waited = max(waited, wait); sub.stream.isScreen() {
 			wait -= screenBacklog
 		}
@@ -95,6 +99,8 @@ func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 		d.measureDemand(now)
 	case needed > 0 && d.path.Overdue() <= 0 && d.estimator.ProbeFor(now, needed*link.Estimate/link.Usable):
 		d.allocator.OnProbe(now)
+		d.dueAt = 0
+	case d.allocator.Short() && d.path.Overdue() <= 0 && d.estimator.ProbeForReturn(now):
 		d.dueAt = 0
 	}
 }

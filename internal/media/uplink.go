@@ -1,6 +1,7 @@
 package media
 
 import (
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"slices"
 	"time"
 
@@ -137,7 +138,7 @@ func (u *uplink) upkeep(now time.Duration) {
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.
 // A publisher takes one limit for all its videos, so one that nobody watches counts as what it sends.
 func (u *uplink) limit(now time.Duration) unit.Rate {
-	var watched, others unit.Rate
+	var watched, others, beside unit.Rate
 	least := allocate.Unlimited
 	for _, s := range u.videos {
 		limit, voted := s.limit()
@@ -146,10 +147,13 @@ func (u *uplink) limit(now time.Duration) unit.Rate {
 		} else {
 			others += s.source.Demand()
 		}
+		if knob.On("beside") && s.small && !s.source.Withheld() {
+			beside += s.source.Demand()
+		}
 	}
 	limit := watched + others
 	if watched == 0 {
-		limit = least
+		limit = least + beside
 	}
 	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(now), limit)
 }

@@ -97,6 +97,7 @@ type Media struct {
 	AudioPackets       int // a second
 	FrameSpread        float64
 	KeyframeFactor     float64
+	LeastKeyframe      int // bytes
 	Adapts             bool
 	NoWorker           bool
 	FirstSeq           int // or RandomSeq

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math"
 	"slices"
 	"time"
@@ -77,8 +78,12 @@ func (l *Link) orWorse(to *Link) *Link {
 	return &Link{UpLoss: max(l.UpLoss, to.DownLoss)}
 }
 
-func (l *Link) lacksRoomFor(voices int) bool {
-	return l.LimitBps > 0 && l.LimitBps < pictureBps+voices*voiceBps
+func (l *Link) lacksRoomFor(voices int, lean bool) bool {
+	room := int(knob.F("pic", pictureBps)) + voices*voiceBps
+	if lean && knob.On("hyst") {
+		room += voiceBps + voiceBps/2
+	}
+	return l.LimitBps > 0 && l.LimitBps < room
 }
 
 // lossPath is the way from one person, through the relay, to another.
@@ -137,14 +142,14 @@ func (p *Person) Report(links []*Link) {
 			others++
 		}
 	}
-	lossy, heavy, short := false, false, own.lacksRoomFor(1)
+	lossy, heavy, short := false, false, own.lacksRoomFor(1, p.microphone.sound == leanSound)
 	for i, v := range p.views {
 		if v != nil {
 			v.worseLink.update(own.orWorse(links[i]), &Link{})
 			v.to.update(own.forSound(), links[i].forSound())
 			v.from.update(links[i].forWait(), own.forWait())
 			lossy, heavy = lossy || v.to.loss > 0, heavy || v.worseLink.loss > heavyAbove
-			short = short || links[i] != nil && links[i].lacksRoomFor(others)
+			short = short || links[i] != nil && links[i].lacksRoomFor(others, p.microphone.sound == leanSound)
 		}
 	}
 	switch {

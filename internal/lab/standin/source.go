@@ -48,6 +48,7 @@ type Media struct {
 	AudioPackets       int     // a second
 	FrameSpread        float64 // standard deviation of a delta frame's size, over the mean
 	KeyframeFactor     float64 // a keyframe's size, in mean frames
+	LeastKeyframe      int     // in bytes, of the largest encoding
 	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
 	// Browser adds what Chromium's encoder does under the SDK.
 	Browser bool
@@ -205,6 +206,9 @@ func (c *camera) nextSize(e *encoder, deviation float64) float64 {
 			factor = max(1, factor*min(1, openingBps/float64(c.media.VideoBps)))
 		} else if c.scaled || c.media.Browser && e.stream.Encoding > 0 {
 			factor = min(factor, scaledKeyframeFactor)
+		}
+		if e.stream.Encoding == 0 {
+			factor = max(factor, float64(c.media.LeastKeyframe)/max(e.meanBytes, 1))
 		}
 		e.excessBytes += (factor - 1) * e.meanBytes
 		return factor * e.meanBytes

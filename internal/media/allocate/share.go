@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"cmp"
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 const Unlimited = unit.Rate(math.MaxFloat64)
 
 const (
-	// leastLarge is the rate under which a large encoding is little better than the small one.
+	// leastLarge is the least to which a viewer with a lower rung slows a large encoding that others have room for.
 	leastLarge = 350 * unit.Kbps
 	// decentVideo is the rate down to which other viewers give way to one who would lose the picture.
 	decentVideo = 600 * unit.Kbps
@@ -78,20 +79,31 @@ func (c *Claim) Regain(underfunded bool) {
 type Vote struct {
 	share    unit.Rate
 	stranded bool // it has no lower rung
+	lowered  bool // it is on a lower one
 }
 
-// AppendVote appends the claim's, unless the source is not its top rung or it has gone down and is better off there.
-// One that is still on the top rung must vote, or it would be sent more for having less room.
+// AppendVote appends the claim's, unless the source is not its top rung.
 func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
 	switch {
 	case on != c.view.Top || on.small:
 		return votes
 	case c.view.Low == nil:
 		return append(votes, Vote{share: min(c.share, cmp.Or(c.affords, Unlimited)), stranded: true})
-	case c.share >= leastLarge:
-		return append(votes, Vote{share: c.share})
-	case c.rung == Top:
-		return append(votes, Vote{share: leastLarge})
+	}
+	return append(votes, Vote{share: c.share, lowered: c.rung != Top})
+}
+
+// besideTheStrong keeps weak viewers who have a lower rung from taking the others below leastLarge. One that
+// is still on the top rung must vote all the same, or it would be sent more for having less room.
+func besideTheStrong(votes []Vote) []Vote {
+	if knob.On("weak") && !slices.ContainsFunc(votes, func(v Vote) bool { return v.share >= leastLarge }) {
+		return votes
+	}
+	votes = slices.DeleteFunc(votes, func(v Vote) bool { return v.lowered && v.share < leastLarge })
+	for i, v := range votes {
+		if !v.stranded {
+			votes[i].share = max(v.share, leastLarge)
+		}
 	}
 	return votes
 }
@@ -100,6 +112,7 @@ func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
 // That is what the better half of them can take, so one weak student does not spoil the picture for a
 // class. It goes lower, as far as decentVideo, for the other half of a tie or a viewer with no lower rung.
 func (s *Source) Elect(votes []Vote) unit.Rate {
+	votes = besideTheStrong(votes)
 	slices.SortFunc(votes, func(a, b Vote) int { return cmp.Compare(a.share, b.share) })
 	s.limit = Unlimited
 	for i, v := range votes {

@@ -36,6 +36,7 @@ const (
 // crowd notices a queue that overflows because many senders like this one hold to their floors, and so lose
 // their sound. Each gives its floors up for a trial. A crowd's queue then drains, and a download's stays.
 type crowd struct {
+	since    time.Duration
 	runs     meter.Average // of loss
 	trouble  time.Duration // by how much they have been too many more than not
 	cleanRTT time.Duration // the least while there were few or a queue had drained, or zero

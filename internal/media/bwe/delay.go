@@ -57,6 +57,7 @@ type delayMeter struct {
 	lastArrival               time.Duration
 	lastSent                  time.Duration
 	busy                      stretch // the recent part of the present queue
+	overflow                  overflowMeter
 }
 
 // add takes a packet's send time and its arrival on the far clock. follows says
@@ -82,6 +83,9 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
 	}
 	m.watchDetour(sent, waited)
+	if m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows); m.overflow.rate() > 0 {
+		m.jumpAt = 0 // A longer route drops nothing.
+	}
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:
 		m.busy = stretch{}

@@ -3,10 +3,12 @@
 package bwe
 
 import (
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math/rand/v2"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -40,6 +42,7 @@ type Estimator struct {
 	crowd  crowd
 	dip    dip
 	prober prober
+	fall   fall
 
 	thin       unit.Rate // the thinFloor while it holds, and else zero
 	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
@@ -89,7 +92,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 	} else if arrival.Received {
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
-	if follows {
+	if follows && s.At >= e.crowd.since {
 		e.crowd.add(!arrival.Received && !e.overtakes)
 	}
 	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
@@ -142,7 +145,14 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
 	}
+	defer func() {
+		if e.fall.observe(now, e.estimate, e.congested || e.crowd.trouble > 0) && knob.On("fresh") {
+			e.crowd.runs, e.crowd.trouble, e.crowd.since = meter.Average{}, 0, now
+		}
+	}()
 	switch {
+	case e.congested && e.followOverflow(now):
+		e.estimate = max(e.estimate, e.floor(), e.thin)
 	case e.congested:
 		delivered, measured := e.delivered(demand)
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
@@ -150,7 +160,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		}
 		e.estimate = max(e.estimate, e.floor(), e.thin)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < demand*maxGain:
+	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < min(demand*maxGain, e.fall.limit()):
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
 	}
 }

@@ -29,15 +29,16 @@ const (
 
 // prober tests a link with padding while video is paused, and so cannot.
 type prober struct {
-	random *rand.Rand
-	nextAt time.Duration
+	random           *rand.Rand
+	nextAt, returnAt time.Duration
 	probe
 }
 
 type probe struct {
-	target unit.Rate
-	length time.Duration
-	endsAt time.Duration // zero if none is under way
+	target    unit.Rate
+	forReturn bool
+	length    time.Duration
+	endsAt    time.Duration // zero if none is under way
 
 	// What has been reported of it.
 	bytes       int
@@ -63,15 +64,20 @@ func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
 // ProbeFor starts a probe that can raise the estimate to wanted, unless it is a bad time for one.
 func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
 	p := &e.prober
-	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
-	queued := !e.clear() && !e.HasRival()
-	if underWay || now < p.nextAt || (queued || e.crowd.onTrial()) && now-e.updatedAt < newsHolds {
+	if !e.mayProbe(now) {
 		return false
 	}
 	target := max(min(wanted/probePassed, e.estimate*maxProbeGain), minProbe)
 	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(e.estimate/max(target-e.estimate, 1))))
 	p.probe = probe{target: target, length: length, endsAt: now + length}
 	return true
+}
+
+func (e *Estimator) mayProbe(now time.Duration) bool {
+	p := &e.prober
+	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
+	queued := !e.clear() && !e.HasRival()
+	return !underWay && now >= p.nextAt && (!queued && !e.crowd.onTrial() || now-e.updatedAt >= newsHolds)
 }
 
 // ConcludeProbe judges a probe once reports have covered all of it, and reports whether it passed.
@@ -86,7 +92,11 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		return false // Too much was lost to tell.
 	}
 	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Down.Goodput())
-	if arrived >= p.target*probePassed && e.delay.queue < congestedQueue {
+	passed = arrived >= p.target*probePassed && e.delay.queue < congestedQueue
+	if p.forReturn {
+		return e.concludeReturn(arrived, passed)
+	}
+	if passed {
 		e.estimate = max(e.estimate, min(p.target, arrived))
 		return true
 	}

@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -22,6 +23,7 @@ type trainMeter struct {
 	train                 stretch
 	lastSent, lastArrival time.Duration
 	lastWaited            time.Duration
+	brief                 bool
 	measuredAt            time.Duration
 }
 
@@ -29,7 +31,7 @@ type trainMeter struct {
 func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	sending, arriving := sent-m.lastSent, arrived-m.lastArrival
 	if sending >= 0 && sending <= m.lastWaited && arriving >= 0 && arriving < longestOnWire {
-		if m.train.bytes > trainMemory {
+		if m.train.bytes > trainMemory || knob.On("trains") && m.brief && m.train.arriving > 100*ms && m.train.bytes > 2*leastTrain {
 			m.train.halve()
 		}
 		m.train.add(size, sending, arriving)

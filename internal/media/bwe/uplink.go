@@ -2,6 +2,7 @@ package bwe
 
 import (
 	"cmp"
+	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -47,6 +48,8 @@ const (
 type Uplink struct {
 	controller
 	standing minimum
+	fall     fall
+	fallen   bool
 	lead     time.Duration // roughly, of the publisher's clock
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
@@ -99,6 +102,11 @@ func (u *Uplink) LastWait() time.Duration { return u.delay.last }
 // One burst can do that, before any queue has lasted.
 func (u *Uplink) WasFullSince(at time.Duration) bool { return u.fullAt != 0 && u.fullAt >= at }
 
+// Shrunk reports whether the link has just fallen to under half of its rate.
+func (u *Uplink) Shrunk(now time.Duration) bool {
+	return u.fall.from != 0 && now-u.fall.at < 2*time.Second
+}
+
 // Overflows reports a lasting queue of that length.
 func (u *Uplink) Overflows() bool { return u.delay.queue > uplinkQueue }
 
@@ -112,11 +120,21 @@ func (u *Uplink) ForVideo(loss float64) unit.Rate {
 	if u.beside.Rolled() < meter.Spans/2 {
 		beside = usualBeside
 	}
+	if knob.On("drain") && u.fallen {
+		return max((u.Estimate()-beside)/PublisherPace, MinPublish)
+	}
 	return max(u.Estimate().Times(1-min(loss, meter.WorstChance))-beside, MinPublish)
 }
 
 // OnBeside takes the size on the link of any audio or RTCP packet.
 func (u *Uplink) OnBeside(size int) { u.beside.Add(size) }
+
+// OnFeedback takes the size on the link of an RTCP packet.
+func (u *Uplink) OnFeedback(size int) {
+	if u.beside.Add(size); knob.On("rtcp") && u.untimed < 2000 {
+		u.untimed += size
+	}
+}
 
 // OnUntimed takes the size on the link of an audio packet, which has no send time.
 func (u *Uplink) OnUntimed(now time.Duration, size int) {
@@ -150,7 +168,9 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
+	u.trains.brief = u.fall.from != 0
 	u.link = u.trains.rate(now)
+	defer func() { u.fallen = u.fall.observe(now, u.estimate, u.congested) || u.fallen && u.congested }()
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())

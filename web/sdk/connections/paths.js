@@ -16,6 +16,8 @@ const DISTANCE = { nearMs: 80, most: 3 };
 const WAIT_FOR_DISTANCE = { nearMs: 110, most: 1.4 };
 /** A link has room for full copies if it carries them for each voice beside a modest picture. */
 const [VOICE_BPS, PICTURE_BPS] = [150_000, 400_000];
+/** One that has lacked that room needs so much more. Its estimate wavers, and each return to full copies would overfill it. */
+const REGAIN_BPS = 225_000;
 
 const lossToSound = (loss = 0, rttMs = 0) => loss * Math.min(DISTANCE.most, Math.max(1, (rttMs / DISTANCE.nearMs) ** 2));
 const lossToWait = (loss = 0, rttMs = 0) => loss * Math.min(WAIT_FOR_DISTANCE.most, Math.max(1, rttMs / WAIT_FOR_DISTANCE.nearMs));
@@ -67,7 +69,8 @@ export class Paths {
     }
     this.uplinkBps = up || Infinity;
     const links = Object.values(others);
-    const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < PICTURE_BPS + voices * VOICE_BPS;
+    const besideBps = PICTURE_BPS + (this.#short ? REGAIN_BPS : 0);
+    const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < besideBps + voices * VOICE_BPS;
     this.#short = lacks(up, 1) || links.some(({ limit_bps }) => lacks(limit_bps, links.length));
   }
 

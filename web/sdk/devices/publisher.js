@@ -124,7 +124,7 @@ export class Publisher {
     return this.#apply();
   }
 
-  /** @param {{mid: string, bytesSent: number, pliCount?: number, timestamp: number, framesPerSecond?: number}[]} videos the statistics of the video senders */
+  /** @param {{mid: string, bytesSent: number, pliCount?: number, timestamp: number, framesPerSecond?: number, targetBitrate?: number}[]} videos the statistics of the video senders */
   observe(videos) {
     for (const { mid, bytesSent, pliCount = 0, ...frames } of videos) {
       const line = this.#lines.get(mid);
@@ -135,7 +135,7 @@ export class Publisher {
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
-      if (frameRate && this.#output) this.#cameraLines.observe(frames, frameRate, this.#output);
+      if (frameRate) this.#cameraLines.observe(frames, frameRate);
     }
   }
 
