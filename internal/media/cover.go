@@ -1,7 +1,6 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -23,11 +22,6 @@ const leastAskFor = 400 * ms
 func (sub *subscription) Patient() bool {
 	c := sub.claim
 	return sub.stream.costly() || c.view.Covered && c.Rung() == allocate.Top && !sub.stream.small && c.view.Low.Sending()
-}
-
-func (sub *subscription) awaitsRoom() bool {
-	c := sub.claim
-	return knob.On("await") && (sub.down.allocator.Overloaded() || knob.On("brk") && sub.down.estimator.Congested() && sub.down.estimator.Estimate() < sub.down.repair.Demand/2) && c.view.Covered && c.Rung() == allocate.Top && !sub.stream.small && c.view.Low.Sending()
 }
 
 // patient reports whether every viewer is.

@@ -1,7 +1,6 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -37,25 +36,15 @@ func (d *downlink) afterNews(now time.Duration) {
 		Tested: d.pacer.TakeLimited(), Overtakes: d.path.OftenOvertakes(),
 		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,
 	})
-	if knob.On("brk") && d.estimator.FellAt() == now {
-		for _, sub := range d.subscriptions {
-			if c := sub.claim; sub.stream.video && !sub.stream.small && c.view.Covered && c.Rung() == allocate.Top && c.view.Low.Sending() && d.estimator.Estimate() < d.repair.Demand/2 {
-				sub.Break(now, sub.stream.packets.End()-1)
-			}
-		}
-	}
 	if d.estimator.Congested() && !d.repair.Congested {
 		d.core.count(counter.Congestions)
 		d.allocator.OnCongestion(now)
 	}
-	d.repair.Congested = d.estimator.Congested()
+	d.repair.Congested, d.repair.Fallen = d.estimator.Congested(), d.estimator.Fallen(now)
 	if !d.peer.up.sendsVideo() { // A publisher's own resends make a queue all the time, and its uplink is measured and steered.
 		d.path.WatchCrowding(now, d.estimator.LastWait())
 	}
 	if d.estimator.ConcludeProbe(now, &d.path) {
-		if knob.On("stay") && d.estimator.Returned() {
-			d.allocator.OnGrowth()
-		}
 		d.raiseOrProbe(now, true)
 	}
 	for _, sub := range d.subscriptions {

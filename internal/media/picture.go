@@ -76,7 +76,7 @@ func (sub *subscription) Doubt(now time.Duration, risk float64) {
 
 func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 	d := sub.down
-	if !sub.sought() || d.path.Dark() || sub.awaitsRoom() {
+	if !sub.sought() || d.path.Dark() {
 		return
 	}
 	if !d.peer.newcomer(now) {

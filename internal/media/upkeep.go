@@ -1,7 +1,6 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -61,9 +60,6 @@ func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration
 			continue
 		}
 		wait := sub.waiting(now)
-		if !sub.flowing && sub.awaitsRoom() {
-			overdue = max(overdue, now-sub.stoppedAt-time.Duration(knob.F("awaitms", 1000))*ms)
-		}
 		if waited = max(waited, wait); sub.stream.isScreen() {
 			wait -= screenBacklog
 		}

@@ -94,8 +94,6 @@ func (a *Allocator) Remove(c *Claim) {
 // Short reports whether publishers are being asked to slow down.
 func (a *Allocator) Short() bool { return a.short }
 
-func (a *Allocator) Overloaded() bool { return a.deficit > shortDeficit }
-
 // Count is how many claims are on a rung.
 func (a *Allocator) Count(r Rung) (count int) {
 	for _, c := range a.claims {
@@ -243,13 +241,6 @@ func (a *Allocator) dueSteps(now time.Duration) iter.Seq2[*Claim, Rung] {
 				}
 			}
 		}
-	}
-}
-
-// OnGrowth takes word that the link has grown, so that what failed on it before says nothing.
-func (a *Allocator) OnGrowth() {
-	for _, c := range a.claims {
-		c.stay = 0
 	}
 }
 

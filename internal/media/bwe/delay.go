@@ -83,9 +83,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
 	}
 	m.watchDetour(sent, waited)
-	if m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows); m.overflow.rate() > 0 {
-		m.jumpAt = 0 // A longer route drops nothing.
-	}
+	m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove:
 		m.busy = stretch{}

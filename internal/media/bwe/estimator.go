@@ -129,6 +129,10 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)
 	}
+	overflows := e.delay.overflow.rate() > 0 && (now-e.fall.steadyAt < fallsWithin || e.Fallen(now)) && e.fall.steadyAt != 0
+	if overflows {
+		e.delay.jumpAt = 0
+	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
 	e.watchCrowd(now, elapsed, sender)
@@ -146,12 +150,12 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.limit(now, to*lossBackoff)
 	}
 	defer func() {
-		if e.fall.observe(now, e.estimate, e.congested || e.crowd.trouble > 0) && knob.On("fresh") {
+		if e.fall.observe(now, e.estimate, e.congested || e.crowd.trouble > 0); e.Fallen(now) && overflows && knob.On("fresh") {
 			e.crowd.runs, e.crowd.trouble, e.crowd.since = meter.Average{}, 0, now
 		}
 	}()
 	switch {
-	case e.congested && e.followOverflow(now):
+	case e.congested && overflows && e.followOverflow(now):
 		e.estimate = max(e.estimate, e.floor(), e.thin)
 	case e.congested:
 		delivered, measured := e.delivered(demand)

@@ -36,7 +36,7 @@ type fall struct {
 }
 
 func (f *fall) limit() unit.Rate {
-	if !knob.On("cap") || f.from == 0 || f.held < ownProbes || f.rate.Weight == 0 {
+	if !(knob.F("cap",0)>0) || f.from == 0 || f.held < ownProbes || f.rate.Weight == 0 {
 		return unit.Rate(1e12)
 	}
 	return unit.Rate(f.rate.Mean * knob.F("capby", 0.97))
@@ -70,7 +70,7 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	return true
 }
 
-func (e *Estimator) FellAt() time.Duration { return e.fall.at }
+func (e *Estimator) Fallen(now time.Duration) bool { return e.fall.from != 0 && now-e.fall.at < 2*time.Second }
 
 // Returned reports whether the last probe was for the way back from a fall.
 func (e *Estimator) Returned() bool { return e.prober.forReturn }
@@ -85,7 +85,7 @@ func (e *Estimator) concludeReturn(arrived unit.Rate, passed bool) (grown bool) 
 		return true
 	case own:
 		f.rate.Blend(float64(arrived), 0.25)
-		if knob.On("lift") && e.clear() {
+		if (knob.F("lift",0)>0) && e.clear() {
 			e.estimate = max(e.estimate, min(arrived, f.limit())*unit.Rate(knob.F("liftby", 0.9)))
 		}
 	case passed:

@@ -37,7 +37,7 @@ func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bo
 
 // rate is zero unless the buffer overflows.
 func (m *overflowMeter) rate() unit.Rate {
-	if !knob.On("over") || m.gaps < int(knob.F("gaps", 2)) || float64(m.gaps) <= knob.F("gapshare", 0.25)*float64(m.packets) || m.arrived.arriving < time.Duration(knob.F("minover", 30))*ms {
+	if !knob.On("over") || m.gaps < int(knob.F("gaps", 2)) || float64(m.gaps) <= knob.F("gapshare", 0.5)*float64(m.packets) || m.arrived.arriving < time.Duration(knob.F("minover", 30))*ms {
 		return 0
 	}
 	return unit.RateOf(m.arrived.bytes, m.arrived.arriving)

@@ -69,7 +69,7 @@ export class Paths {
     }
     this.uplinkBps = up || Infinity;
     const links = Object.values(others);
-    const besideBps = PICTURE_BPS + (this.#short ? REGAIN_BPS : 0);
+    const besideBps = PICTURE_BPS + (this.sound === SOUNDS.lean ? REGAIN_BPS : 0);
     const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < besideBps + voices * VOICE_BPS;
     this.#short = lacks(up, 1) || links.some(({ limit_bps }) => lacks(limit_bps, links.length));
   }
