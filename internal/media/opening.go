@@ -1,7 +1,6 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"slices"
 	"time"
 
@@ -42,10 +41,6 @@ func (s *stream) dropOpeningBacklog(now time.Duration) {
 	if s.gaps.Missing() > 0 && !s.isScreen() && s.costly() && s.up.peer.newcomer(now) &&
 		float64(s.gaps.MissingBytes()) > s.up.estimator.Link().BytesIn(openingBacklog) {
 		s.broke(now, s.gaps.Oldest())
-	}
-	if estimate := s.up.estimator.Estimate(); knob.On("backlog") && s.video && !s.small && !s.isScreen() && s.up.estimator.Shrunk(now) &&
-		(float64(s.gaps.MissingBytes()) > estimate.BytesIn(time.Duration(knob.F("blms", 200))*ms) || knob.On("spoiled") && s.gaps.Missing() > 0 && s.brokenAt > s.keyframes.Newest() && s.up.estimator.Overflows()) {
-		s.broke(now, s.gaps.Abandon(&s.packets, s.packets.End()))
 	}
 }
 

@@ -25,6 +25,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
+		s.dropFallenBacklog(now)
 		requests := s.gaps.Due(now, &s.packets, publisher, u.core.seqs, s.giveUp)
 		if s.brokenAt > brokenAt && s.costly() {
 			s.dropSpoiled(now)

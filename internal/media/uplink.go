@@ -1,7 +1,6 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"slices"
 	"time"
 
@@ -138,7 +137,7 @@ func (u *uplink) upkeep(now time.Duration) {
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.
 // A publisher takes one limit for all its videos, so one that nobody watches counts as what it sends.
 func (u *uplink) limit(now time.Duration) unit.Rate {
-	var watched, others, beside unit.Rate
+	var watched, others, small unit.Rate
 	least := allocate.Unlimited
 	for _, s := range u.videos {
 		limit, voted := s.limit()
@@ -147,13 +146,13 @@ func (u *uplink) limit(now time.Duration) unit.Rate {
 		} else {
 			others += s.source.Demand()
 		}
-		if knob.On("beside") && s.small && !s.source.Withheld() {
-			beside += s.source.Demand()
+		if s.small && !s.source.Withheld() {
+			small += s.source.Demand()
 		}
 	}
 	limit := watched + others
 	if watched == 0 {
-		limit = least + beside
+		limit = least + small // A vote leaves out the small encoding.
 	}
 	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(now), limit)
 }

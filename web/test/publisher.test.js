@@ -77,10 +77,10 @@ async function cameraIn(mimeType) {
   publisher.accept([{ source: "camera", encodings: [{ mid: "0" }] }], () => /** @type {any} */ ({ sender }));
   await publisher.answered();
   let timestamp = 0;
-  /** @param {{seconds?: number, framesPerSecond?: number, uplinkBps?: number, heavyLoss?: boolean}} state */
-  return async ({ seconds = 1, framesPerSecond = 30, uplinkBps = Infinity, heavyLoss }) => {
+  /** @param {{seconds?: number, framesPerSecond?: number, targetBitrate?: number, uplinkBps?: number, heavyLoss?: boolean}} state */
+  return async ({ seconds = 1, framesPerSecond = 30, targetBitrate, uplinkBps = Infinity, heavyLoss }) => {
     for (const end = timestamp + 1000 * seconds; timestamp < end; timestamp += 250) {
-      publisher.observe([{ mid: "0", bytesSent: 1, timestamp, framesPerSecond }]);
+      publisher.observe([{ mid: "0", bytesSent: 1, timestamp, framesPerSecond, targetBitrate }]);
       await publisher.send({ devices: { ...NO_DEVICES, camera }, demand: new Demand(), sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps, heavyLoss });
     }
     return { bps: parameters.encodings[0].maxBitrate, keepsLines: parameters.degradationPreference === "maintain-resolution" };
@@ -93,10 +93,10 @@ test("heavy loss lowers the rate of a camera in AV1 while it lasts, and not of o
   assert.deepEqual(rates, [VIDEO_BPS, 1_000_000, VIDEO_BPS, VIDEO_BPS]);
 });
 
-test("a camera in AV1 on a thin uplink keeps its lines through a keyframe, but not at the lasting cost of frames", async () => {
+test("a camera in AV1 keeps its lines through a keyframe, but not at the lasting cost of frames", async () => {
   const [camera, uplinkBps] = [await cameraIn("video/AV1"), 750_000];
   assert.equal((await (await cameraIn("video/VP8"))({ uplinkBps })).keepsLines, false, "in VP8");
-  assert.equal((await camera({ framesPerSecond: 10 })).keepsLines, false, "on an ample uplink");
+  assert.equal((await camera({ framesPerSecond: 10 })).keepsLines, true, "on an ample uplink, which may shrink");
   assert.equal((await camera({ heavyLoss: true })).keepsLines, true, "under heavy loss");
   for (let keyframes = 0; keyframes < 5; keyframes++) {
     await camera({ uplinkBps, seconds: 3, framesPerSecond: 10 });
@@ -104,7 +104,9 @@ test("a camera in AV1 on a thin uplink keeps its lines through a keyframe, but n
   }
   assert.equal((await camera({ uplinkBps, seconds: 12, framesPerSecond: 15 })).keepsLines, false);
   assert.equal((await camera({ uplinkBps, seconds: 600 })).keepsLines, false, "it must not try again and again");
-  assert.equal((await (await cameraIn("video/AV1"))({ uplinkBps: 400_000, seconds: 7 })).keepsLines, false, "on a link that is too thin");
+  const starved = await cameraIn("video/AV1");
+  assert.equal((await starved({ targetBitrate: 170_000, framesPerSecond: 22, seconds: 600 })).keepsLines, true, "at a low rate");
+  assert.equal((await starved({ targetBitrate: 90_000, framesPerSecond: 10, seconds: 15 })).keepsLines, false, "at one that is too low");
 });
 
 test("a browser that is not Firefox is given no blank track, and a number that lifts a cover's frame rate", async (t) => {

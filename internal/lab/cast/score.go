@@ -116,7 +116,7 @@ func (g *Group) calls() report.Calls {
 	calls := report.Calls{
 		LateFrames: all.Frames.Value(), LateFrames250: g.Frames250.Value(), LateFramesWorst: quantile(lateShares, 0.99),
 		LateTutorFrames: g.TutorFrames.Value(), Frozen: g.Frozen.Value(), FrozenOnScreen: g.FrozenOnScreen.Value(),
-		LateAudio:       g.Audio.Value(),
+		LateAudio: g.Audio.Value(), LongestFreezeMS: milliseconds(g.LongestFreeze),
 		FrameDelayP50MS: milliseconds(g.FrameDelay.Quantile(0.5)), FrameDelayP99MS: milliseconds(g.FrameDelay.Quantile(0.99)),
 		RepairP50MS: milliseconds(g.RepairDelay.Quantile(0.5)), RepairP99MS: milliseconds(g.RepairDelay.Quantile(0.99)),
 		ResentRatio: float64(g.Bytes.Resent) / float64(max(1, g.Bytes.Media)),

@@ -41,7 +41,7 @@ func (g *Group) uncounted() (fields []string) {
 	unless(len(g.Pages) > 0, "page_p99_ms")
 	unless(g.Bytes.VideoUp > 0, "uplink_resent_ratio")
 	unless(g.TutorFrames.All > 0, "late_tutor_frames")
-	unless(g.Frozen.All > 0, "frozen", "frozen_on_screen")
+	unless(g.Frozen.All > 0, "frozen", "frozen_on_screen", "longest_freeze_ms")
 	unless(g.Audio.All > 0, "late_audio")
 	unless(len(g.FrameDelay) > 0, "frame_delay_p50_ms", "frame_delay_p99_ms")
 	unless(len(g.RepairDelay) > 0, "repair_p50_ms", "repair_p99_ms")

@@ -113,6 +113,7 @@ type Calls struct {
 	ResumeMaxMS     float64 `json:"resume_max_ms"`
 	// What a browser's own statistics would count.
 	FrozenOnScreen      float64 `json:"frozen_on_screen"`
+	LongestFreezeMS     float64 `json:"longest_freeze_ms"`
 	KeyframesMadePerMin float64 `json:"keyframes_made_per_min"`
 	// Fairness is Jain's index over the subscribers' decodable video rates: 1 if all are equal.
 	Fairness float64 `json:"fairness"`

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +21,8 @@ const (
 	waitNearRTT, mostForWait = 110 * time.Millisecond, 1.4
 	// A link has room for full copies if it carries them for each voice beside a picture.
 	voiceBps, pictureBps = 150_000, 400_000
+	// One that has lacked that room needs regainBps more.
+	regainBps = 225_000
 
 	// A frame of the small encoding is shown once the large one has stalled for coverAfter,
 	// and coverLag later than the large one's would have been.
@@ -78,12 +79,8 @@ func (l *Link) orWorse(to *Link) *Link {
 	return &Link{UpLoss: max(l.UpLoss, to.DownLoss)}
 }
 
-func (l *Link) lacksRoomFor(voices int, lean bool) bool {
-	room := int(knob.F("pic", pictureBps)) + voices*voiceBps
-	if lean && knob.On("hyst") {
-		room += voiceBps + voiceBps/2
-	}
-	return l.LimitBps > 0 && l.LimitBps < room
+func (l *Link) lacksRoomFor(voices, besideBps int) bool {
+	return l.LimitBps > 0 && l.LimitBps < besideBps+voices*voiceBps
 }
 
 // lossPath is the way from one person, through the relay, to another.
@@ -142,14 +139,18 @@ func (p *Person) Report(links []*Link) {
 			others++
 		}
 	}
-	lossy, heavy, short := false, false, own.lacksRoomFor(1, p.microphone.sound == leanSound)
+	besideBps := pictureBps
+	if p.microphone.sound == leanSound {
+		besideBps += regainBps
+	}
+	lossy, heavy, short := false, false, own.lacksRoomFor(1, besideBps)
 	for i, v := range p.views {
 		if v != nil {
 			v.worseLink.update(own.orWorse(links[i]), &Link{})
 			v.to.update(own.forSound(), links[i].forSound())
 			v.from.update(links[i].forWait(), own.forWait())
 			lossy, heavy = lossy || v.to.loss > 0, heavy || v.worseLink.loss > heavyAbove
-			short = short || links[i] != nil && links[i].lacksRoomFor(others, p.microphone.sound == leanSound)
+			short = short || links[i] != nil && links[i].lacksRoomFor(others, besideBps)
 		}
 	}
 	switch {

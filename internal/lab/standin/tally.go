@@ -10,8 +10,9 @@ import (
 type Tally struct {
 	Viewers                       []Counts
 	TutorFrames, Frames250, Audio Share
-	ShownLow                      Share // of the on-time frames in large tiles
-	Frozen, FrozenOnScreen        Share // in nanoseconds
+	ShownLow                      Share         // of the on-time frames in large tiles
+	Frozen, FrozenOnScreen        Share         // in nanoseconds
+	LongestFreeze                 time.Duration // on screen
 	FrameDelay, RepairDelay       Histogram
 
 	KeyframeRequests, Keyframes int
@@ -107,6 +108,7 @@ func (t *Tally) Merge(o *Tally) {
 	t.ShownLow.merge(o.ShownLow)
 	t.Frozen.merge(o.Frozen)
 	t.FrozenOnScreen.merge(o.FrozenOnScreen)
+	t.LongestFreeze = max(t.LongestFreeze, o.LongestFreeze)
 	t.FrameDelay.merge(o.FrameDelay)
 	t.RepairDelay.merge(o.RepairDelay)
 	t.KeyframeRequests += o.KeyframeRequests
@@ -166,6 +168,7 @@ func (t *Tally) addPerson(p *Person) {
 		}
 		t.Frozen.merge(v.frozen(&v.picture))
 		t.FrozenOnScreen.merge(v.frozen(&v.screen))
+		t.LongestFreeze = max(t.LongestFreeze, v.longestFreeze())
 	}
 	if seen.Frames.All > 0 {
 		t.Viewers = append(t.Viewers, seen)

@@ -256,6 +256,18 @@ func (v *view) count(sent time.Duration, f decodedFrame, low bool) {
 	}
 }
 
+// longestFreeze is the longest of the counted time that one freeze on screen took.
+func (v *view) longestFreeze() (longest time.Duration) {
+	counted := v.counted(v.countFrom)
+	if v.screen.first == 0 {
+		return v.screen.off.on(counted)
+	}
+	for _, s := range v.screen.stallsUntil(v.together().To) {
+		longest = max(longest, counted.overlap(s.Span))
+	}
+	return longest
+}
+
 // frozen is the share of the counted time that passed in freezes, in nanoseconds.
 func (v *view) frozen(p *playback) Share {
 	counted := v.counted(v.countFrom)

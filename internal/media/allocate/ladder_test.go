@@ -95,7 +95,7 @@ func TestASmallEncodingThatStartsCountsAsSmall(t *testing.T) {
 }
 
 func TestAnEncodingThatRestsCostsWhatItsPublisherWouldBeToldToSend(t *testing.T) {
-	for usable, want := range map[unit.Rate]string{300 * unit.Kbps: "s", 900 * unit.Kbps: "L"} {
+	for usable, want := range map[unit.Rate]string{170 * unit.Kbps: "s", 300 * unit.Kbps: "L", 900 * unit.Kbps: "L"} {
 		var v viewer
 		view := camera(true)
 		c := v.watch(view)
@@ -165,6 +165,8 @@ func TestAPublisherSlowsForAWeakViewerOnlyWhereThatIsWorthIt(t *testing.T) {
 		{[]unit.Rate{weak, good, good}, false, good},
 		{[]unit.Rate{weak, good, good}, true, weak},
 		{[]unit.Rate{hopeless, good}, true, good},
+		{[]unit.Rate{hopeless}, false, hopeless},
+		{[]unit.Rate{hopeless, hopeless}, false, hopeless},
 		{[]unit.Rate{hopeless, hopeless, good}, true, hopeless},
 		{[]unit.Rate{hopeless, hopeless, good}, false, good},
 	} {

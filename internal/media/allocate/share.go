@@ -2,7 +2,6 @@ package allocate
 
 import (
 	"cmp"
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math"
 	"slices"
 
@@ -95,8 +94,9 @@ func (c *Claim) AppendVote(votes []Vote, on *Source) []Vote {
 
 // besideTheStrong keeps weak viewers who have a lower rung from taking the others below leastLarge. One that
 // is still on the top rung must vote all the same, or it would be sent more for having less room.
+// If all are weak, nobody loses by a lower rate, and even the least is sharper than the small encoding.
 func besideTheStrong(votes []Vote) []Vote {
-	if knob.On("weak") && !slices.ContainsFunc(votes, func(v Vote) bool { return v.share >= leastLarge }) {
+	if !slices.ContainsFunc(votes, func(v Vote) bool { return v.share >= leastLarge }) {
 		return votes
 	}
 	votes = slices.DeleteFunc(votes, func(v Vote) bool { return v.lowered && v.share < leastLarge })

@@ -1,7 +1,6 @@
 package bwe
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/feedback"
@@ -80,19 +79,6 @@ func (c *controller) followQueue(now, rtt time.Duration, delivered, least unit.R
 		c.lastQueue, c.limitedAt = min(c.lastQueue, queue), now
 	}
 	return false
-}
-
-func (c *controller) followOverflow(now time.Duration) bool {
-	delivered := c.delay.overflow.rate()
-	if delivered == 0 || delivered > c.estimate*unit.Rate(knob.F("deep", 0.6)) {
-		return false
-	}
-	if paired, measured := c.delay.busy.carries(0); measured {
-		delivered = max(delivered, min(paired, c.estimate))
-	}
-	c.lastQueue = c.delay.queue
-	c.limit(now, delivered)
-	return true
 }
 
 func (c *controller) limit(now time.Duration, to unit.Rate) {

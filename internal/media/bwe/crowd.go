@@ -36,8 +36,8 @@ const (
 // crowd notices a queue that overflows because many senders like this one hold to their floors, and so lose
 // their sound. Each gives its floors up for a trial. A crowd's queue then drains, and a download's stays.
 type crowd struct {
-	since    time.Duration
 	runs     meter.Average // of loss
+	since    time.Duration // what was sent before does not count
 	trouble  time.Duration // by how much they have been too many more than not
 	cleanRTT time.Duration // the least while there were few or a queue had drained, or zero
 	queued   bool          // there has been a queue
@@ -50,7 +50,15 @@ type crowd struct {
 }
 
 // add takes the fate of a packet that follows one which arrived.
-func (c *crowd) add(lost bool) { c.runs.Count(lost, runsMemory) }
+func (c *crowd) add(sentAt time.Duration, lost bool) {
+	if sentAt >= c.since {
+		c.runs.Count(lost, runsMemory)
+	}
+}
+
+// excuse forgets the loss so far, which a link that shrank explains. A trial would halve
+// the little that is left, and stop the picture for trialFor. A crowd's loss goes on.
+func (c *crowd) excuse(now time.Duration) { c.runs, c.trouble, c.since = meter.Average{}, 0, now }
 
 func (c *crowd) onTrial() bool { return c.trialUntil != 0 }
 

@@ -3,12 +3,10 @@
 package bwe
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math/rand/v2"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/feedback"
-	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/wire"
 )
@@ -92,8 +90,8 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 	} else if arrival.Received {
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
-	if follows && s.At >= e.crowd.since {
-		e.crowd.add(!arrival.Received && !e.overtakes)
+	if follows {
+		e.crowd.add(s.At, !arrival.Received && !e.overtakes)
 	}
 	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
 		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
@@ -129,9 +127,9 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)
 	}
-	overflows := e.delay.overflow.rate() > 0 && (now-e.fall.steadyAt < fallsWithin || e.Fallen(now)) && e.fall.steadyAt != 0
-	if overflows {
-		e.delay.jumpAt = 0
+	overflowing := e.overflowRate(now)
+	if overflowing > 0 {
+		e.delay.jumpAt = 0 // A longer route drops nothing.
 	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
@@ -149,14 +147,19 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff)
 	}
-	defer func() {
-		if e.fall.observe(now, e.estimate, e.congested || e.crowd.trouble > 0); e.Fallen(now) && overflows && knob.On("fresh") {
-			e.crowd.runs, e.crowd.trouble, e.crowd.since = meter.Average{}, 0, now
-		}
-	}()
-	switch {
-	case e.congested && overflows && e.followOverflow(now):
-		e.estimate = max(e.estimate, e.floor(), e.thin)
+	if e.congested && overflowing > 0 && overflowing < e.estimate*overflowCut {
+		e.followOverflow(now, overflowing)
+	} else {
+		e.steer(now, elapsed, sender)
+	}
+	if e.fall.observe(now, e.estimate, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
+		e.crowd.excuse(now)
+	}
+}
+
+// steer follows the queue down, or grows without one.
+func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
+	switch demand := sender.Demand; {
 	case e.congested:
 		delivered, measured := e.delivered(demand)
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
@@ -164,7 +167,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		}
 		e.estimate = max(e.estimate, e.floor(), e.thin)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < min(demand*maxGain, e.fall.limit()):
+	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < demand*maxGain:
 		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
 	}
 }

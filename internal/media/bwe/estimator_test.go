@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // limitedTo returns an Estimator that met this limit at start.
@@ -79,6 +81,59 @@ func TestAnEstimateWithRoomForRepairStaysNearALimitThatItMet(t *testing.T) {
 	if e.Estimate() <= limit || e.Estimate() > limit*1.06 {
 		t.Errorf("it grew to %v", e.Estimate())
 	}
+}
+
+func TestARadiosBurstDoesNotLowerTheRateOfALinkThatOverflows(t *testing.T) {
+	var m overflowMeter
+	for _, gap := range []time.Duration{16 * ms, 16 * ms, 96 * ms, 16 * ms} {
+		m.add(1200, gap, true, false)
+	}
+	if rate := m.rate(); rate < 590*unit.Kbps || rate > 610*unit.Kbps {
+		t.Errorf("it carries %v", rate)
+	}
+}
+
+func TestOnlyALinkThatHasHeldProbesBackIsBelievedToHaveReturned(t *testing.T) {
+	const low = 600 * unit.Kbps
+	for own, want := range map[bool]unit.Rate{true: 2 * low, false: low} {
+		e, now := limitedTo(low)
+		e.fall = fall{from: 3 * unit.Mbps, at: now}
+		e.prober.target = 2 * low
+		for range ownProbes {
+			if own {
+				e.concludeReturn(low, false)
+			} else {
+				e.concludeReturn(2*low, true)
+			}
+		}
+		if e.concludeReturn(2*low, true); e.Estimate() != want || e.ProbeForReturn(now) != own {
+			t.Errorf("the link is its own: %v, and the estimate %v", own, e.Estimate())
+		}
+	}
+}
+
+func TestTheLossOfAFallStartsNoTrial(t *testing.T) {
+	e, now := limitedTo(3 * unit.Mbps)
+	// play sends a packet every 4 ms. The link passes one in so many, behind a full queue if it drops any.
+	play := func(span time.Duration, oneIn int, demand unit.Rate) {
+		queue := min(time.Duration(oneIn-1), 1) * 100 * ms
+		for n, end := 0, now+span; now < end; n, now = n+1, now+4*ms {
+			arrival := wire.Arrival{Received: n%oneIn == 0, At: now + queue}
+			e.OnReported(&feedback.Send{At: now, Size: 1200}, arrival, (n+oneIn-1)%oneIn == 0)
+			if n%15 == 0 {
+				e.Update(now, Sender{RTT: 50*ms + queue, LeastRTT: 50 * ms, Demand: demand})
+			}
+			if e.crowd.onTrial() {
+				t.Fatalf("a trial cut the estimate to %v", e.Estimate())
+			}
+		}
+	}
+	play(5*time.Second, 1, 1800*unit.Kbps)
+	if play(200*ms, 4, 1800*unit.Kbps); e.Estimate() > 650*unit.Kbps || !e.Fallen(now) {
+		t.Errorf("the link carries 600 kbit/s, and the estimate is %v", e.Estimate())
+	}
+	play(1400*ms, 4, 1800*unit.Kbps)
+	play(2*time.Second, 1, 240*unit.Kbps)
 }
 
 func TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink(t *testing.T) {

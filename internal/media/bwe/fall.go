@@ -1,10 +1,8 @@
 package bwe
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -14,7 +12,11 @@ const (
 	// The first guess of someone who joins a crowd is no such rate.
 	steadyFor, fallsWithin = 2 * time.Second, 1500 * ms
 	fallBy                 = 2
-	// It is back at backAt of that rate.
+	// aftermath is how long what was sent at the old rate still fills the queue, or is missed.
+	aftermath = 2 * time.Second
+	// overflowCut is the most that is left of an estimate that an overflow cuts. Above it, the queue's own rules are enough.
+	overflowCut = 0.6
+	// The link is back at backAt of its old rate.
 	backAt = 0.75
 	// A probe for the way back goes at fallBy times the estimate. In returnProbe, it builds about the queue that is tolerated.
 	returnProbe, returnGap = 25 * ms, 500 * ms
@@ -25,21 +27,14 @@ const (
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
 // comes back as suddenly, and additive growth would take 8 s to follow it.
 type fall struct {
-	level                unit.Rate // the estimate at steadyAt
+	level                unit.Rate // the estimate at steadyAt, or zero after a fall
 	steadyAt, troubledAt time.Duration
 
 	from unit.Rate // zero unless the link has yet to come back
 	at   time.Duration
-	// held counts the probes that the link has held to its rate. Where many share one, any short probe passes, and proves nothing.
+	// held counts the probes that the link has held to its rate, less those that passed.
+	// Where many share a link, any short probe passes, and proves nothing.
 	held int
-	rate meter.Average
-}
-
-func (f *fall) limit() unit.Rate {
-	if !(knob.F("cap",0)>0) || f.from == 0 || f.held < ownProbes || f.rate.Weight == 0 {
-		return unit.Rate(1e12)
-	}
-	return unit.Rate(f.rate.Mean * knob.F("capby", 0.97))
 }
 
 // observe takes each new estimate, and reports whether the link has just fallen.
@@ -47,9 +42,8 @@ func (f *fall) observe(now time.Duration, estimate unit.Rate, troubled bool) (fe
 	if now-f.at > limitMemory || estimate > f.from*backAt {
 		f.from = 0
 	}
-	if fell = estimate < f.level/fallBy && now-f.steadyAt < fallsWithin; fell {
+	if fell = f.wasSteady(now) && estimate < f.level/fallBy; fell {
 		f.from, f.at, f.held, f.level = max(f.from, f.level), now, 0, 0
-		f.rate = meter.Average{}
 	}
 	if troubled || fell || f.troubledAt == 0 {
 		f.troubledAt = now
@@ -59,10 +53,38 @@ func (f *fall) observe(now time.Duration, estimate unit.Rate, troubled bool) (fe
 	return fell
 }
 
+func (f *fall) wasSteady(now time.Duration) bool { return f.level > 0 && now-f.steadyAt < fallsWithin }
+
+// down reports a link that has fallen, and may yet come back.
+func (f *fall) down() bool { return f.from != 0 }
+
+func (f *fall) recent(now time.Duration) bool { return f.down() && now-f.at < aftermath }
+
+// Fallen reports whether the link has just shrunk to under half of its rate.
+func (e *Estimator) Fallen(now time.Duration) bool { return e.fall.recent(now) }
+
+// overflowRate is what a steady link carries that has begun to overflow, and else zero.
+func (e *Estimator) overflowRate(now time.Duration) unit.Rate {
+	if !e.fall.wasSteady(now) && !e.fall.recent(now) {
+		return 0
+	}
+	return e.delay.overflow.rate()
+}
+
+// followOverflow takes that rate for the estimate at once, since no growing queue will confirm it.
+func (e *Estimator) followOverflow(now time.Duration, delivered unit.Rate) {
+	if paired, measured := e.delay.busy.carries(0); measured {
+		delivered = max(delivered, min(paired, e.estimate))
+	}
+	e.lastQueue = e.delay.queue
+	e.limit(now, delivered)
+	e.estimate = max(e.estimate, e.floor(), e.thin)
+}
+
 // ProbeForReturn starts a probe for the rate that the link had before it fell, if one is due.
 func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	p := &e.prober
-	if !knob.On("ret") || e.fall.from == 0 || e.HasRival() || now < p.returnAt || !e.mayProbe(now) {
+	if !e.fall.down() || e.HasRival() || now < p.returnAt || !e.mayProbe(now) {
 		return false
 	}
 	p.probe = probe{target: max(e.estimate*fallBy, minProbe), length: returnProbe, endsAt: now + returnProbe, forReturn: true}
@@ -70,31 +92,21 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	return true
 }
 
-func (e *Estimator) Fallen(now time.Duration) bool { return e.fall.from != 0 && now-e.fall.at < 2*time.Second }
-
-// Returned reports whether the last probe was for the way back from a fall.
-func (e *Estimator) Returned() bool { return e.prober.forReturn }
-
 // concludeReturn takes the rate at which such a probe arrived, and reports whether the link has grown.
 func (e *Estimator) concludeReturn(arrived unit.Rate, passed bool) (grown bool) {
 	f := &e.fall
-	switch own := f.held >= ownProbes; {
-	case passed && own:
-		f.rate = meter.Average{}
-		e.estimate, e.prober.returnAt = max(e.estimate, min(e.prober.target, arrived)), 0
-		return true
-	case own:
-		f.rate.Blend(float64(arrived), 0.25)
-		if (knob.F("lift",0)>0) && e.clear() {
-			e.estimate = max(e.estimate, min(arrived, f.limit())*unit.Rate(knob.F("liftby", 0.9)))
+	switch {
+	case f.held >= ownProbes:
+		if passed {
+			e.estimate, e.prober.returnAt = max(e.estimate, min(e.prober.target, arrived)), 0
 		}
+		return passed
 	case passed:
 		if f.held--; f.held <= -ownProbes {
 			f.from = 0
 		}
 	case arrived < e.estimate*ownGain:
 		f.held++
-		f.rate.Blend(float64(arrived), 0.5)
 	}
 	return false
 }

@@ -1,21 +1,27 @@
 package bwe
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
-// overflowMeter measures a bottleneck whose buffer is full. Its queue no longer grows, and hardly two packets in a row arrive,
-// so delay says little of its rate. But the link is busy all the time, and what arrives is what it carries.
+const (
+	// A buffer overflows once leastGaps of the arrivals behind a queue, and over half, follow a loss. A radio's bursts make far fewer gaps.
+	leastGaps = 2
+	// minOverflow is the least time over which its rate is measured.
+	minOverflow = 30 * ms
+)
+
+// overflowMeter measures a bottleneck whose buffer is full. Its queue no longer grows, and hardly two packets in a row
+// arrive, so delay says little of its rate. But the link is busy all the time, and what arrives is what it carries.
 type overflowMeter struct {
 	arrived, longest stretch
-	packets, gaps    int // arrivals, and those that follow a loss
-	queued           bool
+	packets, gaps    int
+	queued           bool // the last arrival had waited
 }
 
-// add takes an arrival that came so long after the last. queued says that it waited, and follows that nothing was lost just before it.
+// add takes an arrival that came so long after the last. follows says that nothing was lost just before it.
 func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bool) {
 	if !queued || !m.queued || arriving < 0 {
 		*m = overflowMeter{queued: queued}
@@ -26,8 +32,8 @@ func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bo
 		m.packets, m.gaps = m.packets/2, m.gaps/2
 	}
 	// A radio's burst of loss takes packets that have had their time on the link. So the longest gap is left out.
-	if gap := (stretch{bytes: size, arriving: arriving}); !follows && arriving > m.longest.arriving {
-		size, arriving, m.longest = m.longest.bytes, m.longest.arriving, gap
+	if !follows && arriving > m.longest.arriving {
+		size, arriving, m.longest = m.longest.bytes, m.longest.arriving, stretch{bytes: size, arriving: arriving}
 	}
 	m.arrived.add(size, 0, arriving)
 	if m.packets++; !follows {
@@ -37,7 +43,7 @@ func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bo
 
 // rate is zero unless the buffer overflows.
 func (m *overflowMeter) rate() unit.Rate {
-	if !knob.On("over") || m.gaps < int(knob.F("gaps", 2)) || float64(m.gaps) <= knob.F("gapshare", 0.5)*float64(m.packets) || m.arrived.arriving < time.Duration(knob.F("minover", 30))*ms {
+	if m.gaps < leastGaps || 2*m.gaps <= m.packets || m.arrived.arriving < minOverflow {
 		return 0
 	}
 	return unit.RateOf(m.arrived.bytes, m.arrived.arriving)

@@ -27,16 +27,17 @@ const (
 	newsHolds = 2 * feedback.MaxReportGap
 )
 
-// prober tests a link with padding while video is paused, and so cannot.
+// prober tests a link with padding while video is paused or slowed, and so cannot.
 type prober struct {
-	random           *rand.Rand
-	nextAt, returnAt time.Duration
+	random   *rand.Rand
+	nextAt   time.Duration
+	returnAt time.Duration // the earliest for one that is forReturn
 	probe
 }
 
 type probe struct {
 	target    unit.Rate
-	forReturn bool
+	forReturn bool // to the rate before a fall
 	length    time.Duration
 	endsAt    time.Duration // zero if none is under way
 

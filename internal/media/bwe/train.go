@@ -1,7 +1,6 @@
 package bwe
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -11,6 +10,8 @@ const (
 	// A rate rests on leastTrain bytes, which a first keyframe has. The sums are halved at trainMemory.
 	leastTrain  = 8_000
 	trainMemory = 80_000
+	// After a fall they are also halved at trainSpan on the wire, or a link that is back would be believed slow for seconds.
+	trainSpan = 100 * ms
 	// longestOnWire is a full packet's time on a link of 100 kbit/s. A longer gap is a stall.
 	longestOnWire = 100 * ms
 	// trainExpiry is how long a rate is believed with no new evidence.
@@ -23,15 +24,15 @@ type trainMeter struct {
 	train                 stretch
 	lastSent, lastArrival time.Duration
 	lastWaited            time.Duration
-	brief                 bool
 	measuredAt            time.Duration
+	fallen                bool
 }
 
 // add takes a packet, and how long it took beyond the least delay.
 func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	sending, arriving := sent-m.lastSent, arrived-m.lastArrival
 	if sending >= 0 && sending <= m.lastWaited && arriving >= 0 && arriving < longestOnWire {
-		if m.train.bytes > trainMemory || knob.On("trains") && m.brief && m.train.arriving > 100*ms && m.train.bytes > 2*leastTrain {
+		if m.train.bytes > trainMemory || m.fallen && m.train.arriving > trainSpan && m.train.bytes > 2*leastTrain {
 			m.train.halve()
 		}
 		m.train.add(size, sending, arriving)

@@ -2,7 +2,6 @@ package bwe
 
 import (
 	"cmp"
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -49,7 +48,7 @@ type Uplink struct {
 	controller
 	standing minimum
 	fall     fall
-	fallen   bool
+	draining bool          // the queue of a fall has yet to go
 	lead     time.Duration // roughly, of the publisher's clock
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
@@ -102,10 +101,8 @@ func (u *Uplink) LastWait() time.Duration { return u.delay.last }
 // One burst can do that, before any queue has lasted.
 func (u *Uplink) WasFullSince(at time.Duration) bool { return u.fullAt != 0 && u.fullAt >= at }
 
-// Shrunk reports whether the link has just fallen to under half of its rate.
-func (u *Uplink) Shrunk(now time.Duration) bool {
-	return u.fall.from != 0 && now-u.fall.at < 2*time.Second
-}
+// Fallen reports whether the link has just shrunk to under half of its rate.
+func (u *Uplink) Fallen(now time.Duration) bool { return u.fall.recent(now) }
 
 // Overflows reports a lasting queue of that length.
 func (u *Uplink) Overflows() bool { return u.delay.queue > uplinkQueue }
@@ -120,18 +117,19 @@ func (u *Uplink) ForVideo(loss float64) unit.Rate {
 	if u.beside.Rolled() < meter.Spans/2 {
 		beside = usualBeside
 	}
-	if knob.On("drain") && u.fallen {
+	if u.draining { // What was encoded for the old rate leaves at PublisherPace times the limit.
 		return max((u.Estimate()-beside)/PublisherPace, MinPublish)
 	}
 	return max(u.Estimate().Times(1-min(loss, meter.WorstChance))-beside, MinPublish)
 }
 
-// OnBeside takes the size on the link of any audio or RTCP packet.
+// OnBeside takes the size on the link of any audio packet.
 func (u *Uplink) OnBeside(size int) { u.beside.Add(size) }
 
-// OnFeedback takes the size on the link of an RTCP packet.
+// OnFeedback takes that of an RTCP packet. It counts in the link's rate, or ForVideo would leave room for it twice.
 func (u *Uplink) OnFeedback(size int) {
-	if u.beside.Add(size); knob.On("rtcp") && u.untimed < 2000 {
+	const mostUntimed = 2000 // More has had no video near enough to be measured with it.
+	if u.beside.Add(size); u.untimed < mostUntimed {
 		u.untimed += size
 	}
 }
@@ -168,9 +166,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
-	u.trains.brief = u.fall.from != 0
 	u.link = u.trains.rate(now)
-	defer func() { u.fallen = u.fall.observe(now, u.estimate, u.congested) || u.fallen && u.congested }()
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
@@ -180,6 +176,8 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	case u.clear():
 		u.estimate = min(u.grown(now, elapsed), ample)
 	}
+	u.draining = u.fall.observe(now, u.estimate, u.congested) || u.draining && u.congested
+	u.trains.fallen = u.fall.down()
 	if now-u.timedAt <= queueHolds {
 		u.estimate = u.ceiling.lower(now, u.delay.last, u.estimate, u.received.Rate())
 	}

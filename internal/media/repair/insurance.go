@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"github.com/brightbay/brightrelay/internal/media/knob"
 	"math"
 	"time"
 
@@ -121,7 +120,8 @@ func (t *Track) risk(record *delivery, silent bool) float64 {
 // when the time left could no longer bring the risk down to what is accepted.
 func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
 	l, video := t.link, t.stream.Video
-	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !(knob.On("inssmall") && l.Fallen && t.stream.Small) {
+	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
+	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
 		return unit.Never, 0
 	}
 	deadline, accepted := l.PlayDeadline(born), l.odds.acceptedVideo

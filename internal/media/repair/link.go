@@ -23,7 +23,7 @@ type Conditions struct {
 	PageDemand   unit.Rate     // of their screens, should a page come
 	Waited       time.Duration // in the pacer, by the last new video packet
 	Congested    bool
-	Fallen bool // the link has just shrunk by far
+	Fallen       bool // the link has just shrunk to under half of its rate
 	CarriesSmall bool // a small encoding is being sent
 	Short        bool // the link is too small for its media
 	Thrifty      bool // the relay is short of CPU

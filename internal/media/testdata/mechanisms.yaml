@@ -98,8 +98,8 @@
   test: TestOnlyTheLastCopyFollowsWithinABurstOfTheOneBefore
 - name: no-insurance-congested
   file: repair/insurance.go
-  text: " || l.Short && l.Congested"
-  with: ""
+  text: " || l.Short && l.Congested && !bridges"
+  with: " || false && bridges"
   package: scenarios
   test: TestUntunedLinks/^download-shallow$
 - name: try-bounds
@@ -1164,3 +1164,57 @@
   with: "130 * ms, 1"
   package: scenarios
   test: TestUntunedLinks/^up-far-light$
+- name: fall-overflow
+  file: bwe/estimator.go
+  text: "overflowing := e.overflowRate(now)"
+  with: "overflowing := 0 * e.overflowRate(now)"
+  package: internal/media/bwe
+  test: TestTheLossOfAFallStartsNoTrial
+- name: fall-burst
+  file: bwe/overflow.go
+  text: "if !follows && arriving > m.longest.arriving"
+  with: "if false"
+  package: internal/media/bwe
+  test: TestARadiosBurst
+- name: fall-no-trial
+  file: bwe/estimator.go
+  text: "e.crowd.excuse(now)"
+  with: "_ = now"
+  package: internal/media/bwe
+  test: TestTheLossOfAFallStartsNoTrial
+- name: fall-own-link
+  file: bwe/fall.go
+  text: "case f.held >= ownProbes:"
+  with: "case true:"
+  package: internal/media/bwe
+  test: TestOnlyALinkThatHasHeldProbesBack
+- name: fall-return
+  file: upkeep.go
+  text: "case d.allocator.Short() &&"
+  with: "case false &&"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+- name: fall-insure-small
+  file: repair/insurance.go
+  text: "l.Fallen && t.stream.Small"
+  with: "false"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+- name: fall-up-backlog
+  file: costly.go
+  text: "!up.Fallen(now)"
+  with: "true"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+- name: fall-up-trains
+  file: bwe/train.go
+  text: "m.fallen && m.train"
+  with: "false && m.train"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+- name: all-weak
+  file: allocate/share.go
+  text: "return v.share >= leastLarge })"
+  with: "return true })"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
