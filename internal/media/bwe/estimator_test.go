@@ -116,7 +116,10 @@ func TestTheLossOfAFallStartsNoTrial(t *testing.T) {
 	e, now := limitedTo(3 * unit.Mbps)
 	// play sends a packet every 4 ms. The link passes one in so many, behind a full queue if it drops any.
 	play := func(span time.Duration, oneIn int, demand unit.Rate) {
-		queue := min(time.Duration(oneIn-1), 1) * 100 * ms
+		var queue time.Duration
+		if oneIn > 1 {
+			queue = 100 * ms
+		}
 		for n, end := 0, now+span; now < end; n, now = n+1, now+4*ms {
 			arrival := wire.Arrival{Received: n%oneIn == 0, At: now + queue}
 			e.OnReported(&feedback.Send{At: now, Size: 1200}, arrival, (n+oneIn-1)%oneIn == 0)

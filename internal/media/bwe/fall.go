@@ -27,7 +27,7 @@ const (
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
 // comes back as suddenly, and additive growth would take 8 s to follow it.
 type fall struct {
-	level                unit.Rate // the estimate at steadyAt, or zero after a fall
+	level                unit.Rate // what it was known to carry at steadyAt, or zero after a fall
 	steadyAt, troubledAt time.Duration
 
 	from unit.Rate // zero unless the link has yet to come back
@@ -37,8 +37,8 @@ type fall struct {
 	held int
 }
 
-// observe takes each new estimate, and reports whether the link has just fallen.
-func (f *fall) observe(now time.Duration, estimate unit.Rate, troubled bool) (fell bool) {
+// observe takes each new estimate and the media's rate, and reports whether the link has just fallen.
+func (f *fall) observe(now time.Duration, estimate, load unit.Rate, troubled bool) (fell bool) {
 	if now-f.at > limitMemory || estimate > f.from*backAt {
 		f.from = 0
 	}
@@ -48,7 +48,7 @@ func (f *fall) observe(now time.Duration, estimate unit.Rate, troubled bool) (fe
 	if troubled || fell || f.troubledAt == 0 {
 		f.troubledAt = now
 	} else if now-f.troubledAt > steadyFor {
-		f.level, f.steadyAt = estimate, now
+		f.level, f.steadyAt = min(estimate, load*startGain), now // Thin media lets the estimate grow untested.
 	}
 	return fell
 }

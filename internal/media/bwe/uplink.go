@@ -176,7 +176,8 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	case u.clear():
 		u.estimate = min(u.grown(now, elapsed), ample)
 	}
-	u.draining = u.fall.observe(now, u.estimate, u.congested) || u.draining && u.congested
+	// TCP loses nothing, and has its ceiling.
+	u.draining = u.fall.observe(now, u.estimate, u.received.Rate(), u.congested || u.ceiling.applies) || u.draining && u.congested
 	u.trains.fallen = u.fall.down()
 	if now-u.timedAt <= queueHolds {
 		u.estimate = u.ceiling.lower(now, u.delay.last, u.estimate, u.received.Rate())
