@@ -14,7 +14,7 @@ events:
   - {at: 20s, set_link: mobile, to: *slow, for: 10s}
   - {at: 40s, set_link: mobile, to: *slow, for: 10s}
 expect:
-  pairs.frozen_on_screen: {max: 0.03}
+  pairs.frozen_on_screen: {max: 0.028}
   pairs.longest_freeze_ms: {max: 2500} # the worst of 180 falls
   pairs.shown_low: {max: 0.18}
   pairs.video_kbps: {min: 580}

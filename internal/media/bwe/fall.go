@@ -21,7 +21,7 @@ const (
 	// A probe for the way back goes at fallBy times the estimate. In returnProbe, it builds about the queue that is tolerated.
 	returnProbe, returnGap = 25 * ms, 500 * ms
 	// After ownProbes have come no faster than ownGain times the estimate, the bottleneck is this sender's own.
-	ownProbes, ownGain = 2, 1.5
+	ownProbes, ownGain = 3, 1.5
 )
 
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
@@ -32,7 +32,7 @@ type fall struct {
 
 	from unit.Rate // zero unless the link has yet to come back
 	at   time.Duration
-	// held counts the probes that the link has held to its rate, less those that passed.
+	// held counts the probes that the link has held to its rate. One that passes before ownProbes ends the search.
 	// Where many share a link, any short probe passes, and proves nothing.
 	held int
 }
@@ -102,9 +102,7 @@ func (e *Estimator) concludeReturn(arrived unit.Rate, passed bool) (grown bool) 
 		}
 		return passed
 	case passed:
-		if f.held--; f.held <= -ownProbes {
-			f.from = 0
-		}
+		f.from = 0
 	case arrived < e.estimate*ownGain:
 		f.held++
 	}
