@@ -30,6 +30,7 @@ Each entry records one design decision: the problem, every option that was tried
 ## Bandwidth, and what each viewer gets
 
 - [The bandwidth estimator](estimator.md)
+- [A link that swings](swinging-links.md)
 - [One ladder for every shortage](ladder.md)
 - [The track as the unit](tracks.md)
 - [Sending only what someone shows](tiles-and-needs.md)
