@@ -82,7 +82,11 @@ Mouth to ear was 303 ms down and 276 up in the last row, from 288 and 289. The s
 After the last row, a fall was confined to rates that the link had carried, and to UDP uplinks, and three probes took the place of two. `sim` did not move.
 
 One run each of `swing0` went from 14.8; 31.7 and 18.7; 34.8 to 4.5; 38.3 and 8.3; 38.3. `swing15` went from 21.2; 29.7 and 11.7; 29.9 to 11.3; 31.4 and 12.8; 33.0.
-One to three runs each of `a`, `b`, `c`, `e`, `f`, `g` and five cells of slides were within the noise. `vslide` and `eslide` froze about one point more, twice each: an estimate that had grown untested "fell" at a page. Hence the first of those last changes.
+One to three runs each of `a`, `b`, `c`, `e`, `f`, `g` and five cells of slides were within the noise. `vslide` and `eslide` froze about one point more, twice each.
+I guessed that an estimate which had grown untested "fell" at a page, and made the first of those last changes. It did not help: on one seed `vslide` still froze 4.3% for 2.9, and `eslide` 9.9% for 9.1.
+On that seed `vslide` had 3.2% with the relay's new rules off, and 3.3% with only feedback left out of the uplink's rate, in one run each. A point is two freezes, so this may be noise, or the student's camera filling its thin uplink further. It is open.
+
+In `school8` the tutor's view went from 30.4 dB to 39 or 40, probably since the camera keeps its lines. The student was heard after 690 ms in one run before, and after 750, 1,110 and 1,270 ms in three since. Earlier runs had 920 and 1,170.
 
 ## What failed
 
