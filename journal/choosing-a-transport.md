@@ -51,3 +51,11 @@ TURN's own layer, which dates arrivals and watches what the kernel holds, must l
 - A firewall that cuts flows makes the standby take the room once, since it hears the client and the owner does not.
 - Where STUN and a small DTLS record pass and the handshake does not, a join takes two timeouts, about 7 s.
 - A policer that is lifted goes unnoticed while TURN delivers well.
+
+## What a model tester found
+
+It saw no false move to TURN in 40 joins at 15% loss, or in 20 beside busy loops. These are open:
+
+- With UDP policed to 25 packets a second, Chromium left a working TURN a second after reaching it, and had no picture for 9 s (2 of 2 runs; Firefox 0 of 1). Apparently one path test passed. Asking for several in a row is untried.
+- One student's firewall that cuts flow by flow moved the room once or twice (3 of 3). It does so in 9cdb8be too.
+- Where TURN is offered and unreachable, and UDP is poor, trying TURN cost 2.5 to 2.8 s of silence (3 of 3).

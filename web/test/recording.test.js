@@ -154,7 +154,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const flashes = seen.map(({ at, level }) => at - (full - level) * MS_PER_LEVEL);
     const heard = beeps(sound, tone);
     const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
-    // Every beep and flash outside the listed gaps has its twin, so the manifest hides no gap either.
+    // Every flash outside the listed gaps has its beep. A beep with no flash is not noticed, as long as ten flashes are left.
     return [...new Set([...flashes.filter(isWhole), ...heard.filter((at) => at < length_ms - 300 && isWhole(at)).map((at) => nearest(flashes, at))])]
       .map((flash) => Math.round(nearest(heard, flash) - flash));
   });

@@ -83,6 +83,13 @@ for (const [what, a] of Object.entries({ "whose connection broke": fail("read"),
   });
 }
 
+test("what JSON would change is refused before any call, and so is a password in a URL", async () => {
+  const api = new API({ urls: ["http://node.invalid"], key: "key", fetch: () => assert.fail("a call was made") });
+  await assert.rejects(api.token("room", "ann", { ttl_seconds: NaN }), { code: "invalid", field: "ttl_seconds" });
+  await assert.rejects(api.putMember("room", { id: "ann", name: "\ud83d" }), { code: "invalid", field: "name" });
+  assert.throws(() => new API({ urls: ["https://user:secret@node.invalid"], key: "key" }), TypeError);
+});
+
 test("a change that stays pending says so", async (t) => {
   const { code, took } = await removeAt(t, { a: refuse("pending"), b: fail("connect"), c: fail("connect"), d: fail("connect"), e: fail("connect"), f: fail("connect"), g: fail("connect") });
   assert.deepEqual([code, took], ["pending", 30_000]);

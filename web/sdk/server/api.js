@@ -69,6 +69,17 @@ function segment(field, id) {
   return encodeURIComponent(id);
 }
 
+/**
+ * Refuses what JSON would change in silence: NaN becomes null, which the API takes for a field that is left out.
+ * @param {string} field
+ * @param {unknown} value
+ */
+function unchanged(field, value) {
+  if (typeof value === "number" && !Number.isFinite(value)) throw new APIError({ code: "invalid", field, message: "must be a finite number" });
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) throw new APIError({ code: "invalid", field, message: "has half of a surrogate pair" });
+  return value;
+}
+
 const roomPath = (/** @type {string} */ room) => `rooms/${segment("room", room)}`;
 const memberPath = (/** @type {string} */ room, /** @type {string} */ member) => `${roomPath(room)}/members/${segment("member", member)}`;
 
@@ -86,7 +97,7 @@ export class API {
 
   /** @param {APIOptions} options */
   constructor({ urls, key, waitMs = 30_000, fetch = globalThis.fetch }) {
-    if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^https?:\/\/[^?#]+$/.test(url) && URL.canParse(url))) {
+    if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^https?:\/\/[^?#@]+$/.test(url) && URL.canParse(url))) {
       throw new TypeError("urls must be a list like [\"https://relay1.example.com:7440\"]");
     }
     if (typeof key !== "string" || !/^[!-~]+$/.test(key.trim())) throw new TypeError("key must be one line of api.key");
@@ -203,7 +214,7 @@ export class API {
    * @returns {Promise<any>}
    */
   async #call(method, path, body) {
-    const [text, giveUpAt] = [JSON.stringify(body), performance.now() + this.#waitMs];
+    const [text, giveUpAt] = [JSON.stringify(body, unchanged), performance.now() + this.#waitMs];
     // The one POST makes a token, which does no harm if it is late.
     const isChange = method !== "GET" && method !== "POST";
     let settlesAt = 0;
