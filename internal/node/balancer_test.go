@@ -115,7 +115,10 @@ func TestAStoppingNodeKeepsALeaveThatItHearsDuringItsDelay(t *testing.T) {
 	})
 	time.Sleep(500 * time.Millisecond) // its drain is over
 	said := time.Now()
-	answer := must(s.http.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, n.url+"/v1/signal?client="+join.Client, strings.NewReader(join.Token)))))
+	answer, err := s.http.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, n.url+"/v1/signal?client="+join.Client, strings.NewReader(join.Token))))
+	if err != nil {
+		t.Fatal(err)
+	}
 	answer.Body.Close()
 	if <-n.done; answer.StatusCode != http.StatusNoContent || time.Since(said) < signal.MediaLifetime {
 		t.Errorf("it answered %d, and stopped %v later, before it could store the leave", answer.StatusCode, time.Since(said))
