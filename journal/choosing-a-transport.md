@@ -59,3 +59,8 @@ It saw no false move to TURN in 40 joins at 15% loss, or in 20 beside busy loops
 - With UDP policed to 25 packets a second, Chromium left a working TURN a second after reaching it, and had no picture for 9 s (2 of 2 runs; Firefox 0 of 1). Apparently one path test passed. Asking for several in a row is untried.
 - One student's firewall that cuts flow by flow moved the room once or twice (3 of 3). It does so in 9cdb8be too.
 - Where TURN is offered and unreachable, and UDP is poor, trying TURN cost 2.5 to 2.8 s of silence (3 of 3).
+
+## Path tests in the browser tests
+
+`clocks.test.js` failed in one full run, with a fourth connection that was closed. The tests' rig recorded every `RTCPeerConnection`, and a join that takes over 100 ms now makes one for a path test.
+With a path test forced, it failed that way in 3 of 3 runs. The rig now records only the lesson's connections, and the forced runs passed 3 of 3. Three other files count connections in the same way.

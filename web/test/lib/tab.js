@@ -28,7 +28,8 @@ function recordConnections() {
     /** @param {RTCConfiguration} [config] */
     constructor(config) {
       super(config);
-      connections.push(this);
+      // A path test has no configuration and carries no lesson. The SDK makes one whenever a join takes over 100 ms.
+      if (config) connections.push(this);
     }
 
     /** Firefox never settles a `getStats` that `close` overtakes. The page's own calls must still meet that. */
@@ -164,7 +165,7 @@ export class Tab {
     return new Set(candidates.map(({ candidateType, relayProtocol }) => `${candidateType} ${relayProtocol}`));
   }
 
-  /** The state of every connection that the page has made. */
+  /** The state of every connection that the page has made for the lesson. */
   connections() {
     return this.page.evaluate(() => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).map((c) => c.connectionState));
   }
