@@ -123,7 +123,7 @@ test("the pages", async (t) => {
 
     // A failover closes a connection during one of the rig's readings now and then. This one always closes so.
     await tabs[1].page.evaluate(() => {
-      const connection = new RTCPeerConnection();
+      const connection = new RTCPeerConnection({}); // so that the rig records it
       const getStats = connection.getStats.bind(connection);
       connection.getStats = () => {
         const asked = getStats();

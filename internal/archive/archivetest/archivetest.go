@@ -3,6 +3,7 @@ package archivetest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -50,8 +51,7 @@ func Start(t testing.TB, buckets ...string) *Server {
 	var address string
 	var held []net.Listener
 	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
+		listener := listenLow(t)
 		address, held = listener.Addr().String(), append(held, listener)
 		weed.Args = append(weed.Args, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
 	}
@@ -84,6 +84,18 @@ func Start(t testing.TB, buckets ...string) *Server {
 		}
 	}
 	return &Server{client, weed.Process}
+}
+
+// listenLow takes a port below those that the kernel hands out. The server binds its own only
+// after seconds, and any other test's connection could take an ephemeral one meanwhile.
+func listenLow(t testing.TB) net.Listener {
+	for tries := 1; ; tries++ {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(22_000)))
+		if err == nil || tries == 100 {
+			must(t, err)
+			return listener
+		}
+	}
 }
 
 func must(t testing.TB, err error) {
