@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/apiclient"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type (

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/webhook"
+	"github.com/brightbay/brightrelay/internal/egress/webhook"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 func codeOf(err error) string {

@@ -21,11 +21,11 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
-	"github.com/brightbay/brightrelay/internal/failover"
-	"github.com/brightbay/brightrelay/internal/mailbox"
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 )
 
 // leaveWait is how long Close waits for the relays to hear that the client left.

@@ -14,8 +14,8 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/api"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/transport"

@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 // DefaultVideoBitrate is that of a camera or a screen for which a Config names none, in bits a second.

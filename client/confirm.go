@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/failover"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 

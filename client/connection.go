@@ -11,14 +11,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
-	"github.com/brightbay/brightrelay/internal/failover"
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/udp"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // maxEarly is about a second of a full room's media.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/failover"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 const (

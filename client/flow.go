@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/clienthooks"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/turn/turnclient"
 )
 
 const (

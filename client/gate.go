@@ -3,8 +3,8 @@ package client
 import (
 	"bytes"
 
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/endpoint"
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/srtp"
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 // VP8 payloads.

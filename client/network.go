@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 )
 
 // Network carries the traffic of a client that New made.

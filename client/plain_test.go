@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 func TestAPauseNamesItsTrack(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
 )
 
 const (

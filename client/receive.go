@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Codec names the format of a frame or a packet.

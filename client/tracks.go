@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 // sayPerView keeps even the longest list of views under half of the bytes that a relay takes.

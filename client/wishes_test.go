@@ -13,8 +13,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 
-	"github.com/brightbay/brightrelay/internal/failover"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 // listenTo gives a socket a real WebSocket. The function that it returns gives all that has been said on it.

@@ -9,10 +9,10 @@ answer. The manual takes two pages to say so.
 
 | Option | Verdict |
 | --- | --- |
-| Export `internal/api` | An application would link etcd's server. |
+| Export `internal/control/api` | An application would link etcd's server. |
 | Put it all in `client`, and have the server import that | The store's handlers would depend on the media client. |
 | A second implementation in `client` | The two would drift. |
-| `internal/apiclient`, with the wire types, under both | Chosen. `client.API` is one line for each call, and leaves out backup and forget, whose repeats need a person's judgement. |
+| `internal/client/apiclient`, with the wire types, under both | Chosen. `client.API` is one line for each call, and leaves out backup and forget, whose repeats need a person's judgement. |
 
 ## A success is not the end of a call
 

@@ -1,12 +1,12 @@
 # Simulating the cluster's decisions
 
-`internal/cluster/sim` runs the real `plan.Planner`, `detect.Detector`, `lesson.Lesson` and `failover.Machine` of 3, 5, 40 and 400 relays in
+`internal/control/cluster/sim` runs the real `plan.Planner`, `detect.Detector`, `lesson.Lesson` and `failover.Machine` of 3, 5, 40 and 400 relays in
 virtual time. The same seed gives the same trace, and a test checks that.
 
 ```sh
-go test ./internal/cluster/sim                                  # as in CI
-go test ./internal/cluster/sim -sim.seed 1000 -sim.times 8      # more seeds
-go test ./internal/cluster/sim -run 'Single/^5$/^120$' -sim.seed 120 -sim.trace trace.txt
+go test ./internal/control/cluster/sim                                  # as in CI
+go test ./internal/control/cluster/sim -sim.seed 1000 -sim.times 8      # more seeds
+go test ./internal/control/cluster/sim -run 'Single/^5$/^120$' -sim.seed 120 -sim.trace trace.txt
 ```
 
 A run has one goroutine, so the race detector could only slow it. Under `-race` the scenarios skip
@@ -23,7 +23,7 @@ themselves, apart from the test of determinism, and `make test` runs the package
 - **Faults.** Crash, pause, a stuck shard, starvation, drain, stop, and cuts from everyone, the cluster, one peer, the store or the clients.
 
 It does not model media, clients' lossy links, CPU time, clock steps, nodes of the released version, or a registry that
-grows. What joins the pure parts is still copied, so a fault in `internal/cluster/*.go` or `internal/signal` is not seen here. To keep that copy thin, the yield after a restart, the end of a drain, the release of
+grows. What joins the pure parts is still copied, so a fault in `internal/control/cluster/*.go` or `internal/control/signal` is not seen here. To keep that copy thin, the yield after a restart, the end of a drain, the release of
 an orphan and the list of takeovers being written moved into `plan`.
 
 Relays carry 300 or 600 streams and not 4,500, which keeps runs short and makes lessons lumpier than they really are. From

@@ -3,7 +3,7 @@
 **Problem.** At 15% loss one join in five takes over 3 s, and three quarters of a slow one is spent waiting for an offer on TCP, whose timer doubles.
 A trial before this work compared carriers in Chromium on `mobile15`. A message and its acknowledgement took 1,740 ms at p99 on a WebSocket, 2,776 on pion's reliable SCTP, and 444 on
 a data channel with SCTP's recovery left out. pion's DTLS and SCTP also cost 90 kB and seven goroutines a connection. That trial had no replay window, no order, no value over one datagram,
-and no proof that its nonces were its own. `internal/channel` and the SDK's `lane.js` are the real thing. No join uses them yet.
+and no proof that its nonces were its own. `internal/dataplane/channel` and the SDK's `lane.js` are the real thing. No join uses them yet.
 
 ## Who protects the records
 

@@ -8,7 +8,7 @@ The first design took three taps: what the publisher sent, what reached the rela
 turned out to add nothing. A packet that never arrived cannot be forwarded, so the arrivals are the stricter
 list, and they also carry the time that age runs from. Two taps halve the hashing on the uplink.
 
-It has its own RTP parser of some thirty lines. Using `internal/wire` would have let one bug in "append the
+It has its own RTP parser of some thirty lines. Using `internal/dataplane/wire` would have let one bug in "append the
 element" and "remove the element" cancel out.
 
 It keeps a 64-bit fingerprint of each packet for ten seconds, not the bytes: 32 bytes a packet where the

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 func TestACommandGoesOnToTheNextNodeButReportsALoneOneAtOnce(t *testing.T) {

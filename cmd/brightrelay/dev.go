@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/brightbay/brightrelay/internal/dev"
+	"github.com/brightbay/brightrelay/internal/node/dev"
 )
 
 type devCommand struct {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 type keysCommand struct {

@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type membersCommand struct {

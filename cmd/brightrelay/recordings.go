@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/brightbay/brightrelay/internal/archive"
-	"github.com/brightbay/brightrelay/internal/recording"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/recording"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type recordingsCommand struct {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/compat"
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 type relaysCommand struct {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 // The upgrade's first step asks for every line to say "up".

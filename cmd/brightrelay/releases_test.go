@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 

@@ -9,8 +9,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/recovery"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/recovery"
 )
 
 // smallPageRooms are for a store too slow to take a full page in the time of one call.

@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 type roomsCommand struct {

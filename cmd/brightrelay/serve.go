@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/alecthomas/kong"
 
-	"github.com/brightbay/brightrelay/internal/logqueue"
-	"github.com/brightbay/brightrelay/internal/names"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/node"
-	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/platform/dnscache"
+	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 )
 
 type serveCommand struct {
@@ -21,7 +21,7 @@ func (c *serveCommand) Run(program *kong.Context) error {
 		log.Flush()
 		exit(status)
 	}
-	names.Remember()
+	dnscache.Remember()
 	shard.TuneRuntime(c.Shards)
 	return node.Run(untilSignal(), c.Settings)
 }

@@ -5,8 +5,8 @@ package clienthooks
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 )

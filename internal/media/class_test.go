@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // member publishes the usual media, and reports all that it is sent but for every lossEvery-th packet.

@@ -3,8 +3,8 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // smallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one

@@ -1,8 +1,8 @@
 package media
 
 import (
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 // codecOf returns the codec of a payload type, if the stream has it. A video's publisher changes between

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 func TestAViewerWhoLacksREDIsNeverSentIt(t *testing.T) {

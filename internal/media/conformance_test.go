@@ -8,9 +8,9 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // capture is an Output that keeps the RTCP.

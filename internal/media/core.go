@@ -19,12 +19,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/budget"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // TickInterval is how often a Room needs Tick.

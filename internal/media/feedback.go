@@ -3,12 +3,12 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/repair"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // backloggedAfter is a wait in the pacer that a frame or a keyframe does not explain.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {

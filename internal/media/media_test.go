@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/repair"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestRepeatedNACKBringsOneResendARoundTrip(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestAViewersRequestIsPassedOnUnlessAKeyframeHasJustGoneToIt(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 func TestAListenerWhoseReportsNeverNameAVoiceThatHasWrappedIsToldToReconnect(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // publishTiny sends packets that cost next to nothing of the publisher's rate, and skips numbers before each.

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // maxPadding is the most that one RTP packet can hold.

@@ -3,26 +3,26 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/warm"
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 )
 
-func (p *Peer) listState(l *warm.List) {
-	warm.Add(l, p)
-	warm.AddSlice(l, p.up.streams)
-	warm.AddSlice(l, p.down.subscriptions)
+func (p *Peer) listState(l *prefetch.List) {
+	prefetch.Add(l, p)
+	prefetch.AddSlice(l, p.up.streams)
+	prefetch.AddSlice(l, p.down.subscriptions)
 	for _, s := range p.up.streams {
-		warm.Add(l, s)
-		warm.AddSlice(l, s.subscriptions)
+		prefetch.Add(l, s)
+		prefetch.AddSlice(l, s.subscriptions)
 	}
 	for _, sub := range p.down.subscriptions {
-		warm.Add(l, sub)
+		prefetch.Add(l, sub)
 	}
 }
 
 // ListState lists the memory that packets and ticks read, and that stays in place until a peer or a view changes.
-func (r *Room) ListState(l *warm.List) {
-	warm.Add(l, r)
-	warm.AddSlice(l, r.peers)
+func (r *Room) ListState(l *prefetch.List) {
+	prefetch.Add(l, r)
+	prefetch.AddSlice(l, r.peers)
 	for _, p := range r.peers {
 		p.listState(l)
 	}
@@ -54,7 +54,7 @@ func (p *Peer) warmUpkeep() {
 		s.packets.WarmOldest()
 	}
 	for _, c := range p.down.claims {
-		warm.Value(c)
+		prefetch.Value(c)
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/turn"
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // lookUpEvery is how soon a new address of the URL's host is advertised.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/control/signal"
 )
 
 func TestAStoppingNodeServesOnUntilABalancerHasNoticed(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/connlimit"
-	"github.com/brightbay/brightrelay/internal/shard"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 )
 
 // What a new connection costs, roughly, in CPU time.

@@ -13,9 +13,9 @@ import (
 
 	pion "github.com/pion/turn/v5"
 
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
-	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 func TestThePortsTogetherLeaveDescriptorsForTheRest(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 func TestEveryWayToReplaceARoomWaitsForItsCutOffRelay(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 
-	"github.com/brightbay/brightrelay/internal/textfile"
+	"github.com/brightbay/brightrelay/internal/platform/textfile"
 )
 
 // BeforeResolve is kong's hook. It adds the settings of the --config file, below

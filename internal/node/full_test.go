@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 // The client keeps no standby session, and comes back only once no list of the room names it.

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/connlimit"
-	"github.com/brightbay/brightrelay/internal/metrics"
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/recovery"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/recovery"
+	"github.com/brightbay/brightrelay/internal/node/metrics"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/web"
 )
 

@@ -11,17 +11,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/capacity"
-	"github.com/brightbay/brightrelay/internal/cluster"
-	"github.com/brightbay/brightrelay/internal/connlimit"
-	"github.com/brightbay/brightrelay/internal/logqueue"
-	"github.com/brightbay/brightrelay/internal/metrics"
-	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/shard"
-	"github.com/brightbay/brightrelay/internal/signal"
+	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/control/cluster"
+	"github.com/brightbay/brightrelay/internal/control/signal"
+	"github.com/brightbay/brightrelay/internal/control/wallclock"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/node/metrics"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/logqueue"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/turn"
-	"github.com/brightbay/brightrelay/internal/wallclock"
 )
 
 // lastMessagesWithin lets the last routes and errors reach their clients before the process ends.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 )

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAClientThatNamesNoRouteIsSentAHigherOneAfterAnOldDisk(t *testing.T) {

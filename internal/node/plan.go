@@ -14,8 +14,8 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/brightbay/brightrelay/internal/capacity"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (

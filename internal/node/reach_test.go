@@ -17,7 +17,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 // gate stands before a media port, as a firewall that is open to the other nodes alone. It knows

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestARelayThatIsLeftOutOfARebuildStops(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 // garble stores a record that cannot be read.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 func TestAClientThatWasReplacedWhileItWasAwayStaysOut(t *testing.T) {

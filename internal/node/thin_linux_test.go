@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAClientsConnectionDoesNotBackOffWhileItIsThin(t *testing.T) {

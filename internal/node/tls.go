@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 // rereadCertificateAfter lets a renewed certificate take effect without a restart. It is short, since a chain

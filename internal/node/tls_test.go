@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 func TestAChainThatIsCutShortIsNotTaken(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // The promise assumes that one of a cut-off relay's clients is honest. This is all that they gain if none is.

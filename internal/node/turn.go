@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/brightbay/brightrelay/internal/portmux"
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/turn"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/platform/portmux"
 )
 
 func (n *node) startTURN(sockets *sockets) (err error) {

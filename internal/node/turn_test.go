@@ -13,8 +13,8 @@ import (
 
 	pion "github.com/pion/turn/v5"
 
-	"github.com/brightbay/brightrelay/internal/pki"
-	"github.com/brightbay/brightrelay/internal/protocol"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 func TestTURNIsOfferedAtTheURLUnlessItCannotPass(t *testing.T) {

@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/link"
-	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 // proxied is a node whose clients signal through a proxy, while their media goes past it.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // A member of an external etcd that is started with --force-new-cluster keeps its label, its cluster ID and its own ID,

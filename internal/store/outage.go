@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // outage is a circuit breaker. Each call repeats itself every refusalPause, which gets it through an election quickly, and costs

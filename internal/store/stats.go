@@ -3,7 +3,7 @@ package store
 import (
 	"sync/atomic"
 
-	"github.com/brightbay/brightrelay/internal/compat"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 type counters struct {

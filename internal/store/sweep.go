@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/layout"
-	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // sweepInterval is the least time for which history and receipts are kept. It is

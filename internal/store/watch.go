@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (

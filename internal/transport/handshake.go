@@ -22,7 +22,7 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/deadline"
 
-	"github.com/brightbay/brightrelay/internal/srtp"
+	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
 )
 
 const (

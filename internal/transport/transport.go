@@ -3,7 +3,7 @@
 // the relay's side and the Go client's, and owns no socket.
 package transport
 
-import "github.com/brightbay/brightrelay/internal/srtp"
+import "github.com/brightbay/brightrelay/internal/dataplane/srtp"
 
 // Kind is the protocol of a datagram on the shared port.
 type Kind int

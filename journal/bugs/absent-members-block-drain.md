@@ -10,7 +10,7 @@
 
 **Fix.** A move that cannot wait counts only those who have come, in the room and on the relay that takes it. Evening out counts everyone, as before.
 
-**Test.** `TestMembersWhoStayAwayDoNotKeepRoomsOnARelayThatMustGiveThemUp` in `internal/cluster/plan`.
+**Test.** `TestMembersWhoStayAwayDoNotKeepRoomsOnARelayThatMustGiveThemUp` in `internal/control/cluster/plan`.
 
 **Cost.** If all those members come after such a move, the relay is past its capacity, and pauses videos.
 

@@ -10,7 +10,7 @@
 
 **Fix:** `/readyz` says that the relay has not joined, as a run with such a key confirmed. The log's list of what to check now has the key.
 
-**Test:** `TestANodeThatIsStartingDoesNotBlameTheStore` in `internal/cluster`.
+**Test:** `TestANodeThatIsStartingDoesNotBlameTheStore` in `internal/control/cluster`.
 
 **Cost:** none.
 

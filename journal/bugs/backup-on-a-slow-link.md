@@ -10,7 +10,7 @@
 
 **Fix:** a read ends only when nothing has arrived for 12 s. A change keeps its fixed deadline, which the node must know.
 
-**Test:** `TestABackupGoesOnWhileItsAnswerArrives` in `internal/api`.
+**Test:** `TestABackupGoesOnWhileItsAnswerArrives` in `internal/control/api`.
 
 **Cost:** none. A backup of several pages must still end before the store drops its instant, after 3 to 9 minutes, and each 500 rooms of a restore must be sent in 12 s.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The file was synced, but not its rename.
 
-**Fix.** `internal/durable` writes every backup and key. It syncs the directory, and each new directory's parent.
+**Fix.** `internal/platform/durable` writes every backup and key. It syncs the directory, and each new directory's parent.
 
 **Test.** `TestAFileOutlastsAPowerLoss`, which needs root and a loop device.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The check followed the link, and the rename did not. `token.key` was rotated in the same way.
 
-**Fix.** `internal/durable` writes every backup and key. It resolves the link first, and refuses one that leads nowhere, since that is how a volume that is not mounted looks.
+**Fix.** `internal/platform/durable` writes every backup and key. It resolves the link first, and refuses one that leads nowhere, since that is how a volume that is not mounted looks.
 
 **Test.** `TestAFileIsWrittenThroughItsLink`.
 

@@ -11,7 +11,7 @@ Slow by more than `--room-expiry`, it dated a new room in the past, and its peer
 
 **Fix:** a node remembers its time when a peer last agreed within a minute, and carries it on the monotonic clock. If its only two votes part by more than that, this breaks the tie. It also helps a cluster of two.
 
-**Test:** `TestOfTwoClocksThatAgreedTheOneThatIsSetIsOutvoted` in `internal/wallclock`.
+**Test:** `TestOfTwoClocksThatAgreedTheOneThatIsSetIsOutvoted` in `internal/control/wallclock`.
 
 **Cost:** if two clocks were both wrong and one is corrected, that node keeps the wrong time until the other is corrected too, or a third votes. A node that wakes from a suspend while its only peer is down stays behind until that peer answers.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Go ends a program that writes to a broken pipe on descriptor 2.
 
-**Fix.** `internal/logqueue` ignores SIGPIPE, and counts the lines that cannot be written.
+**Fix.** `internal/platform/logqueue` ignores SIGPIPE, and counts the lines that cannot be written.
 
 **Test.** `TestANodeStartsAndEndsWhateverItsLogsReaderDoes` in `internal/lab/control`.
 

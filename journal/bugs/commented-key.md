@@ -10,7 +10,7 @@
 
 **Fix.** In all three key files, a word that begins with `#` starts a comment, which runs to the end of its line.
 
-**Test.** `TestACommentIsNoKey` in `internal/pki`.
+**Test.** `TestACommentIsNoKey` in `internal/platform/pki`.
 
 **Cost.** A hand-made key that begins with `#` must be replaced before the upgrade. Generated keys never do.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A call is judged by its earliest date, and remembered by its latest, which is its arrival.
 
-**Test.** `TestACallOnAnOldConnectionBarsCallsFromBeforeItsArrival` in `internal/api`.
+**Test.** `TestACallOnAnOldConnectionBarsCallsFromBeforeItsArrival` in `internal/control/api`.
 
 **Cost.** None.

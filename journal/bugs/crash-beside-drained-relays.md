@@ -10,7 +10,7 @@
 
 **Fix:** a relay that only an operator's drain keeps from duties is a last resort in all three. It stands by while the owner has no other peer, and takes rooms from one that fails, stops or is unfit. It starts no new lesson.
 
-**Test:** the three tests of `internal/cluster/plan/last_resort_test.go`.
+**Test:** the three tests of `internal/control/cluster/plan/last_resort_test.go`.
 
 **Cost:** a drained relay may hold standby sessions and rooms, so stop it with SIGTERM. One of 4f52032 or earlier takes no room from a stopping owner, which then waits out its `--drain-timeout`.
 

@@ -8,9 +8,9 @@
 
 **Cause:** only the owner's socket was checked for silence. The standby ignored the owner's word on the client's state and views once its own socket had said any, however long ago. The Go client showed that socket's last roster.
 
-**Fix:** on a standby the word that arrived last holds, by whichever way (`internal/signal/said.go`). That serves released clients too. A client replaces the standby's socket along with a silent owner's, and after a minute of its own silence. A new owner's socket gets 2 s to bring the route, and the Go client shows its roster only after that route.
+**Fix:** on a standby the word that arrived last holds, by whichever way (`internal/control/signal/said.go`). That serves released clients too. A client replaces the standby's socket along with a silent owner's, and after a minute of its own silence. A new owner's socket gets 2 s to bring the route, and the Go client shows its roster only after that route.
 
-**Test:** `TestOnAStandbyTheWordThatArrivedLastHolds` in `internal/signal`, and `sockets.txt` in `internal/failover/testdata`.
+**Test:** `TestOnAStandbyTheWordThatArrivedLastHolds` in `internal/control/signal`, and `sockets.txt` in `internal/client/failover/testdata`.
 
 **Cost:** one more dial, and one read of the store, for each owner's socket that falls silent.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A silent peer's keys only keep a relay unfit, and never make it so. A verdict ends when its signer is forgotten.
 
-**Test.** `TestTheKeysOfStoppedRelaysMakeNobodyUnfit` and `TestARelayThatIsLeftAloneIsFitOnceItsSignerIsForgotten` in `internal/cluster/plan`.
+**Test.** `TestTheKeysOfStoppedRelaysMakeNobodyUnfit` and `TestARelayThatIsLeftAloneIsFitOnceItsSignerIsForgotten` in `internal/control/cluster/plan`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 **Fix:** a stream that fails goes on to a member that has none. A standby also reads the drain from the registry.
 
-**Test:** `TestAWatchFindsTheOnlyMemberThatServesIt` in `internal/store`, and `TestADrainThatItsRelayHasNotHeardOfMovesItsRooms` in `internal/cluster/plan`.
+**Test:** `TestAWatchFindsTheOnlyMemberThatServesIt` in `internal/store`, and `TestADrainThatItsRelayHasNotHeardOfMovesItsRooms` in `internal/control/cluster/plan`.
 
 **Cost:** none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a relay says in its pongs that it is stopping. After 8 s, in which it can find each room a standby with space, its last rooms are taken whatever the capacity. `relays drain` still leaves a room where it is until there is space, since that relay goes on carrying it.
 
-**Test:** `TestAStoppingRelaysLastRoomsAreTakenPastTheStandbysCapacity` in `internal/cluster/plan`.
+**Test:** `TestAStoppingRelaysLastRoomsAreTakenPastTheStandbysCapacity` in `internal/control/cluster/plan`.
 
 **Cost:** the standby is past its capacity 22 s sooner, and may pause videos. A lesson that would have ended within those seconds is moved.
 

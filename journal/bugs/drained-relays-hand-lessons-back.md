@@ -10,7 +10,7 @@
 
 **Fix:** the standby waits for each client that has tried it in vain, until that one connects or leaves. If other rooms' clients have lately missed it, it first probes the room's own, as evening out does. Only a stopping owner's rooms move regardless, after 8 s. Meanwhile that owner lets drained relays stand by, if its clients reach no other.
 
-**Test:** `TestADrainWaitsUntilTheClientsReachTheOtherRelay` in `internal/node`, and in `internal/cluster/plan` those of `unreached_test.go` and `TestDrainedRelaysStandByForAStoppingOwnerWhoseClientsReachNoOther`. In the outside test's script each room now moves once after the cut, and no promise is broken.
+**Test:** `TestADrainWaitsUntilTheClientsReachTheOtherRelay` in `internal/node`, and in `internal/control/cluster/plan` those of `unreached_test.go` and `TestDrainedRelaysStandByForAStoppingOwnerWhoseClientsReachNoOther`. In the outside test's script each room now moves once after the cut, and no promise is broken.
 
 **Cost:** one member who reaches no standby keeps their room on a drained relay, and a stopping one for 8 s in place of 3. So does one whose link has died, until the owner gives them up. A starved owner's room still moves once two members are ready.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a standby keeps the epoch that the client said. An owner still cuts it down, since its sessions serve no later epoch. The model was changed first, to let a client tell a standby, and stays safe.
 
-**Test:** `TestASwitchedThatComesBeforeItsRecordCounts` in `internal/signal`.
+**Test:** `TestASwitchedThatComesBeforeItsRecordCounts` in `internal/control/signal`.
 
 **Cost:** none. A client could always say `leave` to a standby, so a liar gains nothing.
 

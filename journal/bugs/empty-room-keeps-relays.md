@@ -10,7 +10,7 @@
 
 **Fix:** it also counts from `Attended`, which only clients set, once the relay has had the room for as long.
 
-**Test:** `TestAnEmptyRoomIsReleasedThoughTheApplicationGoesOnChangingIt` in `internal/cluster/plan`.
+**Test:** `TestAnEmptyRoomIsReleasedThoughTheApplicationGoesOnChangingIt` in `internal/control/cluster/plan`.
 
 **Cost:** none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** before such a move the standby probes the room's clients, and needs a reply from each within the last 500 ms (`drainRound.awaitProof`, `Hub.Prove`).
 
-**Test:** `TestEveningOutTakesOnlyRoomsWhoseClientsAnswerAProbe` in `internal/cluster/plan`.
+**Test:** `TestEveningOutTakesOnlyRoomsWhoseClientsAnswerAProbe` in `internal/control/cluster/plan`.
 
 **Cost:** three probes for each client, and one more round of 200 ms for each step of evening out. A cut within 500 ms of the replies still costs one more move.
 

@@ -15,5 +15,5 @@ are neither awaited nor registered off its rooms. `Forget` ends the wait first a
 
 **Cost:** up to four more reads for a page, and a second write for a room that listed a forgotten relay.
 
-**What failed:** the first fix also took registered relays off, so a restore over the pending deletion of an unreadable room ended that wait. `TestARestoreOverAPendingDeletionStillWaitsForARegisteredRelay` in `internal/api` covers that.
+**What failed:** the first fix also took registered relays off, so a restore over the pending deletion of an unreadable room ended that wait. `TestARestoreOverAPendingDeletionStillWaitsForARegisteredRelay` in `internal/control/api` covers that.
 And on paper, never listing a relay that the origin names. A node of 4f52032 waits only for those that a room lists.

@@ -10,7 +10,7 @@
 
 **Fix:** each of those writes calls `Room.Attend`.
 
-**Test:** `TestALongLessonsRoomDoesNotExpireWhenItsRelayIsTakenOff` in `internal/cluster/plan`.
+**Test:** `TestALongLessonsRoomDoesNotExpireWhenItsRelayIsTakenOff` in `internal/control/cluster/plan`.
 
 **Cost:** none.
 

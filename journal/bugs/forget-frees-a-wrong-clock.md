@@ -10,7 +10,7 @@
 
 **Fix:** if just one peer is left, the latest forgotten vote stays until another peer votes.
 
-**Test:** `TestAForgottenPeerBreaksATieUntilAnotherVotes` in `internal/wallclock`.
+**Test:** `TestAForgottenPeerBreaksATieUntilAnotherVotes` in `internal/control/wallclock`.
 
 **Cost:** none known. A node whose peers are all forgotten goes by its own clock, as before.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A refusal that took over 0.3 s is judged again on a fresh record.
 
-**Test.** `TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile` in `internal/cluster`.
+**Test.** `TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile` in `internal/control/cluster`.
 
 **Cost.** One more read of the store for a slow refusal.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a peer is buried once it has been silent for a second and a witness confirms that, until it is heard or registers again. Buried peers, and those that are only sampled, do not count. Witnesses are also asked about a silent neighbour that shares no room, since a relay that stopped cleanly shares none.
 
-**Test:** `TestTheLastOfThreeRelaysTakesOverWithoutAComplaint` in `internal/cluster/plan`. `TestTheLastNodeFindsItsLastPeerDeadUnlessAnotherHasStartedAgain` and `TestANodeThatLosesItsHeartbeatsPeerByPeerCondemnsNobody` in `internal/cluster/detect`.
+**Test:** `TestTheLastOfThreeRelaysTakesOverWithoutAComplaint` in `internal/control/cluster/plan`. `TestTheLastNodeFindsItsLastPeerDeadUnlessAnotherHasStartedAgain` and `TestANodeThatLosesItsHeartbeatsPeerByPeerCondemnsNobody` in `internal/control/cluster/detect`.
 
 **Cost:** the last two relays behave like a cluster of two: if they lose only their heartbeats with each other, each takes the other's rooms once.
 

@@ -10,7 +10,7 @@
 
 **Fix.** It is [kept with its calls](late-creation.md), and a deletion counts as the removal of everybody.
 
-**Test.** `TestAHeldAdditionUndoesNoRemovalFromTheRoomsPredecessor` in `internal/api`.
+**Test.** `TestAHeldAdditionUndoesNoRemovalFromTheRoomsPredecessor` in `internal/control/api`.
 
 **Cost.** The rule on additions without a deadline now reaches across a deletion, for three minutes or more.
 

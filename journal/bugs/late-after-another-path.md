@@ -10,7 +10,7 @@
 
 **Fix.** See below.
 
-**Test.** `TestAChangeIsDatedByItsConnectionUntilACutWouldEndThat` in `internal/api`.
+**Test.** `TestAChangeIsDatedByItsConnectionUntilACutWouldEndThat` in `internal/control/api`.
 
 **Cost.** A change with no deadline gets one `unavailable` if it is the first call of the API on a connection that has been idle for 2.5 s. Its repeat passes. A restore whose upload takes over 2.5 s needs a deadline, which the command sends.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A deletion, and any change to a missing room, stores the calls under `calls/ROOM`. A new record starts with them. The store's sweep drops those keys after three to six minutes. Earlier releases ignore them, so they stay for as long as a node of ce391a4 is the one that sweeps.
 
-**Test.** `TestACreationThatWasOvertakenByADeletionMakesNoRoom` and `TestAProxysLateCopyOfADeletionDeletesNoLaterRoom` in `internal/api`, and `TestAMissingRoomsCallsAreKeptUntilASweep` in `internal/store`.
+**Test.** `TestACreationThatWasOvertakenByADeletionMakesNoRoom` and `TestAProxysLateCopyOfADeletionDeletesNoLaterRoom` in `internal/control/api`, and `TestAMissingRoomsCallsAreKeptUntilASweep` in `internal/store`.
 
 **Cost.** One more key is read for each change of a room, and written for each deletion. A caller who deletes a room and makes it again with the very same call, over a connection that has been idle since before the first, gets one `unavailable`.
 

@@ -10,7 +10,7 @@
 
 **Fix.** `CloseUnreadable` first checks the call against the recent calls in the copy from which it builds that record.
 
-**Test.** `TestAnOvertakenDeletionLeavesAnUnreadableRoomAlone` in `internal/api`.
+**Test.** `TestAnOvertakenDeletionLeavesAnUnreadableRoomAlone` in `internal/control/api`.
 
 **Cost.** None.
 

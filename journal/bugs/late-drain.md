@@ -10,6 +10,6 @@
 
 **Fix.** A relay's entry does too, under the same rules.
 
-**Test.** `TestAProxysLateCopyOfADrainUndoesNothing` in `internal/api`.
+**Test.** `TestAProxysLateCopyOfADrainUndoesNothing` in `internal/control/api`.
 
 **Cost.** About 60 bytes in the entry for each recent call.

@@ -10,6 +10,6 @@
 
 **Fix.** It asks, for each room that it would make, by the same rules as any change.
 
-**Test.** `TestAProxysLateCopyOfARestoreBringsBackNoDeletedRoom` in `internal/api`.
+**Test.** `TestAProxysLateCopyOfARestoreBringsBackNoDeletedRoom` in `internal/control/api`.
 
 **Cost.** One more note in each room of a restore. The other rooms of a refused page are stored.

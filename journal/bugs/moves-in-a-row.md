@@ -32,7 +32,7 @@ The first row was played side by side, on two cores each. The browsers had four,
 Two of the last row's three were one move to a relay that had just restarted, whose new connection never came up. The third, of 3.19 s, was not traced.
 
 **Test:** `TestAFaultAfterTwoMovesInARowIsSurvivedThoughSignallingStalls` in `client` and `web/test/moves.test.js` stall TCP outright, and pause one owner after another. Before, the third fault was not survived.
-`TestAKeptConnectionCarriesNothingAndIsClosedWhileItsRelayHasNotHeardOfTheMove`, `TestAConnectionServesManyEpochsAndNeverRepeatsANonce` and `internal/failover/testdata/kept.txt` hold the rules.
+`TestAKeptConnectionCarriesNothingAndIsClosedWhileItsRelayHasNotHeardOfTheMove`, `TestAConnectionServesManyEpochsAndNeverRepeatsANonce` and `internal/client/failover/testdata/kept.txt` hold the rules.
 The first of those, and a second test in `moves.test.js`, cut the owner from its cluster, and fail if its connection stays open.
 `web/test/kept.test.js` checks what browsers show and send at each of four moves, and fails for each of the three bugs below.
 `web/test/clocks.test.js` follows both browsers' timestamps, in sound and video, while devices are switched, unplugged and muted between moves. Before the rule above, Firefox's sound lost 14 s there.

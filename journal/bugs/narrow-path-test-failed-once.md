@@ -6,7 +6,7 @@
 
 **How it showed:** over IPv4, a large packet never went in fragments in the 30 s of `TestRoutersReportOfANarrowPathBinds`. It then passed 300 times in a row.
 
-**Cause:** not traced. The test sent one ICMP report, and the likeliest cause is that the kernel dropped it. Reading `internal/udp/nexthop` showed no way to miss an exception that the kernel has.
+**Cause:** not traced. The test sent one ICMP report, and the likeliest cause is that the kernel dropped it. Reading `internal/dataplane/udp/nexthop` showed no way to miss an exception that the kernel has.
 
 **Fix:** the test's router reports each packet that is too large, as a real one does. That cannot hide a missed exception, since a repeated report changes none.
 

@@ -10,4 +10,4 @@
 
 **Fix:** none yet. A client could keep its connection until it is replaced. For a reload, the owner would have to admit without the store, and a cut-off former owner cannot tell that it is one. That needs the model of ownership first.
 
-**Test:** `TestAMemberWhoseLinkDropsWhileTheStoreIsDownComesBack` in `internal/cluster/sim`, which is expected to fail.
+**Test:** `TestAMemberWhoseLinkDropsWhileTheStoreIsDownComesBack` in `internal/control/cluster/sim`, which is expected to fail.

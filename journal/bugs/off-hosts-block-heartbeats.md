@@ -10,7 +10,7 @@
 
 **Fix:** `outlet` reads the socket's queue before each write, and never writes to a full one. Once 16 KB are held, a peer that has sent nothing for a second gets one datagram a second, and the last quarter of the socket is kept for peers that are heard.
 
-**Test:** `TestMachinesThatAreOffNeitherFillTheSocketNorHideAPeerThatReturns` and `TestNothingIsWrittenToAFullSocket` in `internal/cluster`.
+**Test:** `TestMachinesThatAreOffNeitherFillTheSocketNorHideAPeerThatReturns` and `TestNothingIsWrittenToAFullSocket` in `internal/control/cluster`.
 
 **Cost:** two more system calls for each heartbeat. While machines are off, a peer that returns from a cut may be noticed up to a second later. With an empty queue nothing changes.
 

@@ -10,7 +10,7 @@
 
 **Fix.** An oversized packet, a change of address and a wait in one TURN connection set that time for their own session. Only an overflow or a stall of the socket sets it for the shard.
 
-**Test.** `TestOneClientsDroppedPacketsAgeNoOtherRoomsRepairs` in `internal/shard`.
+**Test.** `TestOneClientsDroppedPacketsAgeNoOtherRoomsRepairs` in `internal/dataplane/shard`.
 
 **Cost.** Eight bytes for each stream.
 

@@ -10,7 +10,7 @@
 
 **Fix.** The oldest change of a full list stands for all that went before it. It takes the latest of their dates, and is a rival of any call, whatever that changes. The record's format is the same. Nodes of earlier releases do neither.
 
-**Test.** `TestAnOvertakenCallUndoesNothingOnceItsRivalIsForgotten` in `internal/api`, and `TestAForgottenChangeStillBarsEarlierCalls` in `internal/room`.
+**Test.** `TestAnOvertakenCallUndoesNothingOnceItsRivalIsForgotten` in `internal/control/api`, and `TestAForgottenChangeStillBarsEarlierCalls` in `internal/store/room`.
 
 **Cost.** A call that waits while a room takes 16 changes, one of them 50 ms or more later than it, may get one `unavailable` though none changed the same thing. With 8 writers who each changed their own member without a pause, that was 19 calls of 837 (2.3%), against none before. That was one run, on busy cores.
 

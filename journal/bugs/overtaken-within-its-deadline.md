@@ -10,7 +10,7 @@
 
 **Fix.** Any call is refused if a rival that arrived 50 ms or more after it is stored first. One with a deadline is dated by its arrival, so the age of its connection still does not count.
 
-**Test.** `TestAnOvertakenCallUndoesNothingWithinItsDeadline` in `internal/api`.
+**Test.** `TestAnOvertakenCallUndoesNothingWithinItsDeadline` in `internal/control/api`.
 
 **Cost.** Of two callers who change the same thing at about the same time, the earlier may get one `unavailable`. A model-run outside test counted such refusals of plain calls with deadlines: 1.4% with 3 writers of one budget, 23% with 24, and 10% with 7 writers of members beside a `PUT` of the room that changes nothing. 4f52032 refused none. That was one run, on busy cores.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a standby that has itself missed the client for 3 s proves nothing for as long again, and 6 s at most (`doubt.noteReply`). It is the relay's rule, so released clients gain by it too. Both standbys follow it, so [the second's own evidence](stuck-first-standby.md) moves no room either.
 
-**Test:** `TestAClientsOwnOutageIsNoComplaintThoughTheStandbyHearsItsEndFirst` and `TestAnOutageIsNoComplaintThoughReportsComeLateAndTheOthersGoQuietAtItsEnd` in `internal/signal`.
+**Test:** `TestAClientsOwnOutageIsNoComplaintThoughTheStandbyHearsItsEndFirst` and `TestAnOutageIsNoComplaintThoughReportsComeLateAndTheOthersGoQuietAtItsEnd` in `internal/control/signal`.
 
 **Cost:** if the owner is cut from its clients during a long outage of every member of a room, the room moves up to 6 s after their links return. Any other member's replies move it at once.
 

@@ -10,7 +10,7 @@
 
 **Fix:** setting a member or a budget of a closed room is `not_found`. While an earlier store's relays are awaited it is `unavailable`, and names them. Removals and deletions wait as before.
 
-**Test:** `TestAChangeThatIsNotStoredIsNotPending` in `internal/api`.
+**Test:** `TestAChangeThatIsNotStoredIsNotPending` in `internal/control/api`.
 
 **Cost:** the 404 to such a change no longer shows that the room's media has ended. The answer to the deletion does.
 

@@ -8,11 +8,11 @@
 
 **Cause.** Only nodes tried the port, and they got through. No complaint moved the rooms either, though their clients were connected to both standbys. An owner reported only the silences of sessions that had once connected, and a client says `unreached` only when its dials fail, which these did not.
 
-**Fix.** An owner asks its standbys about each client that has answered its offer and begun no handshake (`internal/signal/reach.go`). If that client answers a standby without TURN through ten such questions, which span two of its connections with the owner, the standby takes the room. It must reach everyone whom the owner does, so members who reach different relays cannot pass a room to and fro. It counts as one member's complaint.
+**Fix.** An owner asks its standbys about each client that has answered its offer and begun no handshake (`internal/control/signal/reach.go`). If that client answers a standby without TURN through ten such questions, which span two of its connections with the owner, the standby takes the room. It must reach everyone whom the owner does, so members who reach different relays cannot pass a room to and fro. It counts as one member's complaint.
 
-The owner counts such a room as a miss (`internal/cluster/plan/reach.go`). Three make it the last choice for every duty, and unfit if it carries no stream and few others are. Members can feign a miss, but not an open port, so any client's connection at that port cancels them. To get one, the relay stands by for one room of each neighbour for 6 s in every 15.
+The owner counts such a room as a miss (`internal/control/cluster/plan/reach.go`). Three make it the last choice for every duty, and unfit if it carries no stream and few others are. Members can feign a miss, but not an open port, so any client's connection at that port cancels them. To get one, the relay stands by for one room of each neighbour for 6 s in every 15.
 
-**Test.** `TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended` and `TestClientsThatReachNoRelayMoveNoRoomAndCloseNoRelay` in `internal/node`, and `reach_test.go` in `internal/signal` and `internal/cluster/plan`.
+**Test.** `TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended` and `TestClientsThatReachNoRelayMoveNoRoomAndCloseNoRelay` in `internal/node`, and `reach_test.go` in `internal/control/signal` and `internal/control/cluster/plan`.
 
 Four real nodes in network namespaces took four new lessons every 5 s for 100 s, with a fault on one: its ports closed to clients, closed to everybody, only one shard's port closed, its replies dropped, a wrong address, a wrong address beside a right one, and another `token.key`. No join failed in any. The relay was unfit within 15 s, or 35 s for one shard, and back within 3 s of the firewall's opening, which fell within a trial. A lesson in Chromium and one in Firefox started too.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A question about signalling named nobody as carried by the owner, so the rule that a move leaves nobody out had nobody to check. The standby looked only at sockets and dials.
 
-**Fix.** While it is asked, the standby probes the media of each member whom the owner carries. It makes no complaint if one has answered its offer and does not reply, or if that member's last connection there failed (`wouldStrand` in `internal/signal/unsignalled.go`). `unsignalled_stays` counts those refusals.
+**Fix.** While it is asked, the standby probes the media of each member whom the owner carries. It makes no complaint if one has answered its offer and does not reply, or if that member's last connection there failed (`wouldStrand` in `internal/control/signal/unsignalled.go`). `unsignalled_stays` counts those refusals.
 
 A member who has never been offered a connection there is no obstacle, since an owner without sockets can pass on no offer. If such a move fails and the room comes back, the owner asks that everybody be connected to the next relay first (`broughtBack`). So the room cannot tour several closed standbys either.
 

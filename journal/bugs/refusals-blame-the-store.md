@@ -10,7 +10,7 @@
 
 **Fix:** they are of the type `store.UnavailableError`, which has the code and only its own words.
 
-**Test:** `TestANodeThatIsStartingDoesNotBlameTheStore` in `internal/cluster`, and `TestDrainedRelaysTakeALessonThatHasBegunAndNoNewOne` in `internal/cluster/plan`.
+**Test:** `TestANodeThatIsStartingDoesNotBlameTheStore` in `internal/control/cluster`, and `TestDrainedRelaysTakeALessonThatHasBegunAndNoNewOne` in `internal/control/cluster/plan`.
 
 **Cost:** none.
 

@@ -10,6 +10,6 @@
 
 **Fix.** Each kind has 16.
 
-**Test.** `TestRefusalsAndChangesDoNotPushEachOtherOut` in `internal/room`.
+**Test.** `TestRefusalsAndChangesDoNotPushEachOtherOut` in `internal/store/room`.
 
 **Cost.** Up to 1.5 kB more in a record.

@@ -10,7 +10,7 @@
 
 **Fix.** A refusal is noted too, and no copy of a refused call passes. It is no rival of other calls.
 
-**Test.** `TestAProxysLateCopyOfARefusedCallChangesNothing` in `internal/api`.
+**Test.** `TestAProxysLateCopyOfARefusedCallChangesNothing` in `internal/control/api`.
 
 **Cost.** A refused change costs a write. Its repeat with no deadline, on a connection that has been idle since before the refusal, gets one `unavailable`.
 

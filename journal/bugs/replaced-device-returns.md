@@ -10,7 +10,7 @@
 
 **Fix:** the record keeps each client that went without `leave` (`room.Absent`), with the least age that it can have. That goes into the write that takes the client off the list. When a client of the same member has shown that it is there, and is over a second younger, the owner marks the absent one, and every relay then refuses that ID with `replaced`. Until the mark is stored, the owner goes by its own memory. Only durations are compared, so clocks that differ do not matter. A record that an earlier release has rewritten can only lack a mark, or have too low an age.
 
-**Test:** `TestAClientThatWasReplacedWhileItWasAwayStaysOut` in `internal/node`, across a restart with another clock, and with a dial that was given up. `TestOnlyAClearlyYoungerClientThatHasShownItselfReplacesAnAbsentOne` in `internal/cluster/plan`, which also counts the writes.
+**Test:** `TestAClientThatWasReplacedWhileItWasAwayStaysOut` in `internal/node`, across a restart with another clock, and with a dial that was given up. `TestOnlyAClearlyYoungerClientThatHasShownItselfReplacesAnAbsentOne` in `internal/control/cluster/plan`, which also counts the writes.
 
 **Cost:** one more write when a member joins whose earlier client went without a `leave` on its session. Other joins, and takeovers, cost none. About 60 bytes of the record for each absent client, of which six are kept for a member.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A late wake from sleep widens the margin too. Those are far more common, and so come first.
 
-**Test.** `TestALateWakeWidensTheMarginOfResends` in `internal/shard`. `TestNothingLeavesLateWhenTheThreadIsHeldUpBeforeItsCall` in `internal/udp` tests the filter.
+**Test.** `TestALateWakeWidensTheMarginOfResends` in `internal/dataplane/shard`. `TestNothingLeavesLateWhenTheThreadIsHeldUpBeforeItsCall` in `internal/dataplane/udp` tests the filter.
 
 **Cost.** None measured. In `lossy`, with the relays on two cores beside three bursty hogs, 12 runs of each build: late frames on `mobile15_both` were 5.5 to 9.3% before, and 4.9 to 7.2% after.
 

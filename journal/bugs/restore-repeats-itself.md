@@ -10,7 +10,7 @@
 
 **Fix:** once an answer says that the page is stored, the command repeats it with `stored=true`, which only waits.
 
-**Test:** `TestTheRepeatOfAPendingRestoreBringsBackNoDeletedRoom` in `internal/api`, and `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce`.
+**Test:** `TestTheRepeatOfAPendingRestoreBringsBackNoDeletedRoom` in `internal/control/api`, and `TestAPendingRestoreStoresEveryPageAndCountsEachRoomOnce`.
 
 **Cost:** none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** after the first pending page, it stores the rest with `wait=false`. It then confirms them in turn, and gives up at the first that outlasts `--wait`. The same case takes 32 s, nearly all of it in waits that do not grow with the backup.
 
-**Test:** `TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach` in `cmd/brightrelay`, and `TestARestoreThatDoesNotWaitIsStoredAndNeverAcknowledged` in `internal/api`.
+**Test:** `TestARestoreStoresAllPagesBeforeItWaitsAndThenConfirmsEach` in `cmd/brightrelay`, and `TestARestoreThatDoesNotWaitIsStoredAndNeverAcknowledged` in `internal/control/api`.
 
 **Cost:** a new query parameter, which a node of 4f52032 or earlier ignores: there a pending page still takes 3 s. Pages after a pending one are sent twice. With a backup that lists no relays, one run names only those that its first pending page waits for.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A standby bears an unbroken lag for 5 s, or for 30 s if it is past its own limit. A report counts for 1.5 s of silence.
 
-**Test.** `TestNoRoomStaysForGoodWithAnOwnerThatLagsAndMissesItsClients` and `TestAPeersLastWordThatItLagsIsNotBelievedThroughALongSilence` in `internal/cluster/plan`.
+**Test.** `TestNoRoomStaysForGoodWithAnOwnerThatLagsAndMissesItsClients` and `TestAPeersLastWordThatItLagsIsNotBelievedThroughALongSilence` in `internal/control/cluster/plan`.
 
 **Cost.** Two relays that both lag for over 30 s without a break move rooms on complaints again. A cut from the clients of an owner that lags still misses the 3 s, by those waits.
 

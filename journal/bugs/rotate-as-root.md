@@ -8,7 +8,7 @@
 
 **Cause.** The new file took the old one's mode, but not its owner.
 
-**Fix.** `internal/durable` writes every backup and key. Run as root, it keeps the owner and the group.
+**Fix.** `internal/platform/durable` writes every backup and key. Run as root, it keeps the owner and the group.
 
 **Test.** `TestAFileThatRootReplacesKeepsItsOwner`, which needs root.
 

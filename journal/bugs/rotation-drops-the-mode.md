@@ -10,7 +10,7 @@
 
 **Fix:** a file that its group could read, and nobody else, stays so. One that everybody could read still becomes private. That holds for backups too.
 
-**Test:** `TestOnlyAFileThatWasSharedWithItsGroupAloneStaysShared` in `internal/durable`.
+**Test:** `TestOnlyAFileThatWasSharedWithItsGroupAloneStaysShared` in `internal/platform/durable`.
 
 **Cost:** none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** the wait starts afresh after 5 s without a cause to drain.
 
-**Test:** `TestASecondDrainWaitsForClientsAfresh` in `internal/cluster/plan`.
+**Test:** `TestASecondDrainWaitsForClientsAfresh` in `internal/control/cluster/plan`.
 
 **Cost:** none.
 

@@ -12,9 +12,9 @@
 - Probes left every 40 ms, and so met the same phases of a flap again and again.
 - The two bars were fixed, and a moment above the owner's began the standby's second afresh. The ration of probes allows only one try.
 
-**Fix:** the owner starts to probe at every turn once it lacks a few replies, or half of its packets of 320 ms are unconfirmed. It gives the first standby its counts, and both probe at random times within a turn. The standby compares the two relays' replies over every span of 1 to 4 s, and complains at a difference that chance gives once in six million (`internal/signal/faint.go`). Lost media only starts the probes, so a full queue or a policer on the client's link does not pass for a fault.
+**Fix:** the owner starts to probe at every turn once it lacks a few replies, or half of its packets of 320 ms are unconfirmed. It gives the first standby its counts, and both probe at random times within a turn. The standby compares the two relays' replies over every span of 1 to 4 s, and complains at a difference that chance gives once in six million (`internal/control/signal/faint.go`). Lost media only starts the probes, so a full queue or a policer on the client's link does not pass for a fault.
 
-**Test:** `TestEveryFastFlapIsFoundOutInTime`, `TestAClientsOwnFlapsMakeNoProofWhateverTheirPhase` and `TestAClientsOwnBadLinkMakesNoProofAndFewProbes` in `internal/signal`. `TestAFastFlapIsFoundOutInTimeOnALossyLink` is expected to fail. On real nodes, 16 flaps of 16, in seven shapes, stood still for 0.7 to 1.8 s. The outside tests of [a student's own outage](own-outage-moves-room.md) and of [checks that feed the loss](checks-feed-the-loss.md) moved no room.
+**Test:** `TestEveryFastFlapIsFoundOutInTime`, `TestAClientsOwnFlapsMakeNoProofWhateverTheirPhase` and `TestAClientsOwnBadLinkMakesNoProofAndFewProbes` in `internal/control/signal`. `TestAFastFlapIsFoundOutInTimeOnALossyLink` is expected to fail. On real nodes, 16 flaps of 16, in seven shapes, stood still for 0.7 to 1.8 s. The outside tests of [a student's own outage](own-outage-moves-room.md) and of [checks that feed the loss](checks-feed-the-loss.md) moved no room.
 
 The figures below are from a model of the rule, with 15 flaps in 100 phases each, and 100 hours at each of six rates of a member's own loss, from 5 to 30%. The last row's model adds the proof by silences, and the range is over seven kinds of link. The worst are those that flap one way only.
 

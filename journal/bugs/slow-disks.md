@@ -10,7 +10,7 @@
 
 **Fix:** none, and none was built this time. The syncs cannot go: a vote or a takeover that is not on disk can be lost in a power cut, and a lost takeover lets a change be acknowledged without its real owner.
 
-**Test:** `TestLessonsResumeInTimeWhenTheLeaderOfAStoreOnFailingDisksIsPaused` in `internal/cluster/sim`, which is expected to fail.
+**Test:** `TestLessonsResumeInTimeWhenTheLeaderOfAStoreOnFailingDisksIsPaused` in `internal/control/cluster/sim`, which is expected to fail.
 
 **Cost:** none.
 

@@ -9,7 +9,7 @@ after 75 s.
 
 **Cause.** Each dial looked the name up again, and gave up sooner.
 
-**Fix.** `internal/names` lets a lookup outlive its dial, and gives the last answer when a new one takes over 0.1 s or fails. It replaces the process's
+**Fix.** `internal/platform/dnscache` lets a lookup outlive its dial, and gives the last answer when a new one takes over 0.1 s or fails. It replaces the process's
 resolver, since raft's dials take no other. The node was then ready after 10.7 s.
 
 **Test.** `TestALookupOutlivesItsDialAndServesLaterOnes`.

@@ -21,5 +21,5 @@ It took either new machines with the old names, or a new store that had passed t
 **What failed:** on paper, taking every backup without a mark for another store's. To restore one deleted room would then hold up all changes, for any relay that was retired since.
 
 **Still open:** a model-run outside test of the fix gave the new machines new names, and forgot the dead relays that `restore` named. The old relay that still ran was listed as `up`, a removal was acknowledged, and the member played on (4 of 4; 2 of 2 on 1fc6ab4).
-By the code, the snapshot's registry has that process, so the new nodes hear it, and `silentOf` in `internal/api/origin.go` takes being heard for having joined. The first script had stopped before the forgets, and so passed.
+By the code, the snapshot's registry has that process, so the new nodes hear it, and `silentOf` in `internal/control/api/origin.go` takes being heard for having joined. The first script had stopped before the forgets, and so passed.
 Untried: counting a relay as back only once it has written to this store since the restore began.

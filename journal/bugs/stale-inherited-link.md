@@ -10,7 +10,7 @@
 
 **Fix.** The rate is at least the load that the link carries with no wait. The standbys are told as soon as a paused video returns. In its first 2 s, a new owner probes for all paused videos together, and raises all that fit.
 
-**Test.** `TestALimitThatALinkHasOutgrownIsNotPassedOn` in `internal/lab/edgecases`, `TestStandbysLearnAtOnceThatAPausedVideoHasReturned` in `internal/signal`, and `TestOneProbeBringsBackAllThatTheLastOwnerHadPaused` in `internal/media/allocate`. On real processes, the longest standstill in four crashes was 0.8 s.
+**Test.** `TestALimitThatALinkHasOutgrownIsNotPassedOn` in `internal/lab/edgecases`, `TestStandbysLearnAtOnceThatAPausedVideoHasReturned` in `internal/control/signal`, and `TestOneProbeBringsBackAllThatTheLastOwnerHadPaused` in `internal/media/allocate`. On real processes, the longest standstill in four crashes was 0.8 s.
 
 **Cost.** One more call to the standbys for each video that returns. On a link that has healed only in part, a video that was paused before the move may wait those 2 s.
 

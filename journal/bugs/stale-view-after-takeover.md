@@ -8,9 +8,9 @@
 
 **Cause:** a client leaves out an empty list after `welcome`, as the protocol asks. Only an owner took that silence for an empty list, and a standby that took over kept the old one. The state had the same hole.
 
-**Fix:** a takeover empties what the standby's socket has left unsaid for a second, unless the old owner was told something after that socket's welcome (`internal/signal/said.go`).
+**Fix:** a takeover empties what the standby's socket has left unsaid for a second, unless the old owner was told something after that socket's welcome (`internal/control/signal/said.go`).
 
-**Test:** `TestATakeoverEmptiesWhatANewSocketLeftUnsaidUnlessTheOwnerWasToldSince` in `internal/signal`.
+**Test:** `TestATakeoverEmptiesWhatANewSocketLeftUnsaidUnlessTheOwnerWasToldSince` in `internal/control/signal`.
 
 **Cost:** such a track returns up to a second after the welcome.
 

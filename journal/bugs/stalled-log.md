@@ -10,7 +10,7 @@
 
 **Fix.** Lines go through a queue of 8,192 that drops and counts. The program's last error does too, or a failed node could not end.
 
-**Test.** `TestANodeStartsAndEndsWhateverItsLogsReaderDoes` in `internal/lab/control`, and `internal/logqueue`.
+**Test.** `TestANodeStartsAndEndsWhateverItsLogsReaderDoes` in `internal/lab/control`, and `internal/platform/logqueue`.
 
 **Cost.** Lines that are still queued at a crash are lost. A stalled log adds up to 2 s to the end.
 

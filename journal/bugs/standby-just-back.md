@@ -11,7 +11,7 @@ the pause that its failed dials to the dead standby had run up, which is up to 2
 
 **Fix:** a client that has no socket with its first standby searches after 500 ms of silence, and a search begins by ending the standbys' pauses. It is the same in the Go client and the SDK.
 
-**Test:** the last script in `internal/failover/testdata/silence.txt`, which both machines run. On real processes the worst of four such cuts took 2.26 s.
+**Test:** the last script in `internal/client/failover/testdata/silence.txt`, which both machines run. On real processes the worst of four such cuts took 2.26 s.
 
 **Cost:** a client without that socket dials up to two nodes more in an outage of its own that lasts over half a second.
 

@@ -10,7 +10,7 @@
 
 **Fix:** for each neighbour that is draining, or has been silent for 1.5 s, the next fit relay on the ring becomes one too (`ring.nearest`). The first 16 are still pinged, and further silent ones only in turn, so pings stay bounded.
 
-**Test:** `TestStoppedRelaysLeaveTheirPlacesAsStandbysToThoseThatRun` and `TestASilenceIsForgottenWhenTheRelayAnswersOrStartsAgain` in `internal/cluster/plan`.
+**Test:** `TestStoppedRelaysLeaveTheirPlacesAsStandbysToThoseThatRun` and `TestASilenceIsForgottenWhenTheRelayAnswersOrStartsAgain` in `internal/control/cluster/plan`.
 
 **Cost:** up to twice as many neighbours are pinged. A cluster with drained relays keeps slack for those that really share its rooms, where it used to keep none.
 

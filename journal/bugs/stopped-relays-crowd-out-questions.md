@@ -10,7 +10,7 @@
 
 **Fix:** it takes those that were heard last.
 
-**Test:** `TestRelaysThatStoppedLongAgoDoNotCrowdOutAQuestion` in `internal/cluster/detect`.
+**Test:** `TestRelaysThatStoppedLongAgoDoNotCrowdOutAQuestion` in `internal/control/cluster/detect`.
 
 **Cost:** none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** the planner remembers a silence until the peer answers or registers again. Silence only orders the list: relays that answer come first, one that is known to run is always there, and silent ones fill what is left.
 
-**Test:** `TestTokensNameTheRelaysThatRunFirst`, `TestATokenNamesARelayThatIsKnownToRunBeforeAllHaveBeenPinged` and `TestANodeThatHearsNobodyStillNamesOthersInItsTokens` in `internal/cluster/plan`.
+**Test:** `TestTokensNameTheRelaysThatRunFirst`, `TestATokenNamesARelayThatIsKnownToRunBeforeAllHaveBeenPinged` and `TestANodeThatHearsNobodyStillNamesOthersInItsTokens` in `internal/control/cluster/plan`.
 
 **Cost:** no more pings. A relay beyond the neighbours is pinged once in as many twentieths of a second as there are relays, so a token made within 2 s of a stop, in a cluster of forty, may still name it first.
 

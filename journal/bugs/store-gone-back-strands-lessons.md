@@ -12,7 +12,7 @@
 The node then releases the room, as it does one whose relays are dead, and places it at an epoch from the clock, as a restore does. The client's number is never stored.
 That happens to a room once in a node's run, so a liar cannot keep it moving. A second such claim, or one beyond the clock, gets [`unavailable`](honest-seen-beside-bcdecc3.md).
 
-**Test.** `TestALessonPlaysAgainAfterAStoreOfOneStartsFromAnOldDisk` in `internal/lab/control`, `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/cluster`, and "each dial names the highest route so far" in `web/test/relays.test.js`.
+**Test.** `TestALessonPlaysAgainAfterAStoreOfOneStartsFromAnOldDisk` in `internal/lab/control`, `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/control/cluster`, and "each dial names the highest route so far" in `web/test/relays.test.js`.
 `TestAClientThatNamesNoRouteIsSentAHigherOneAfterAnOldDisk` in `internal/node` plays an earlier client, and is expected to fail.
 
 **Cost.** One more query parameter, which older relays ignore. A member who lies can make their own lesson reconnect once after each start of a node.

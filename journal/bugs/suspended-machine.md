@@ -8,7 +8,7 @@
 
 **Cause:** the monotonic clock stands still in a suspend. Peers' times were carried forward on it, and outvoted the node's own right clock. Packets' ages went by it too.
 
-**Fix:** when the node's clock jumps forward, deadlines are judged by the later of the two times, until a peer answers a ping from after the jump. If that one has jumped too, all readings are carried forward (`wallclock.Clock.Latest`). The packet path and the fast path go by the boot clock, so a suspend is a pause like any other (`internal/udp/clock.go`).
+**Fix:** when the node's clock jumps forward, deadlines are judged by the later of the two times, until a peer answers a ping from after the jump. If that one has jumped too, all readings are carried forward (`wallclock.Clock.Latest`). The packet path and the fast path go by the boot clock, so a suspend is a pause like any other (`internal/dataplane/udp/clock.go`).
 
 **Test:** `TestAJumpOfTheOwnClockCountsForDeadlinesUntilAPeerHasExplainedIt` and `TestTheClockCountsASuspendAndNoStepOfTheWallClock`.
 

@@ -16,8 +16,8 @@ And the guard against filling in a lull acted only at 72% busy, which a relay of
 A relay reads its cores' idle time. New lessons pass only as fast as what others leave allows, and if they leave under half, work is priced as a share of that.
 A relay says when it lags, and a standby that is short too leaves it its rooms [for a while](rooms-left-with-a-lagging-owner.md). One that lags bears 1.5 s of silence from any peer that was short of CPU. A starved owner that mostly runs gets none of a standby's margin.
 
-**Test.** `worked_test.go`, `left_test.go`, `TestARelayOfAClusterIsNotFilledAtItsCoresBestMoments` and `TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf` in `internal/capacity`, and `limit_test.go` in `internal/cluster/plan`.
-`TestWhatIsAdmittedInAFastSpell…` in `internal/capacity` is expected to fail. Its core is steady while lessons come, and then loses 58% of its speed as a neighbour dies. No measure can foresee that. Only planning for 45% in place of 58% would pass, and every cluster would admit a fifth less again.
+**Test.** `worked_test.go`, `left_test.go`, `TestARelayOfAClusterIsNotFilledAtItsCoresBestMoments` and `TestWhatIsAdmittedLosesNoVideoInADeathOnCoresThatOthersTakeAThirdOf` in `internal/control/capacity`, and `limit_test.go` in `internal/control/cluster/plan`.
+`TestWhatIsAdmittedInAFastSpell…` in `internal/control/capacity` is expected to fail. Its core is steady while lessons come, and then loses 58% of its speed as a neighbour dies. No measure can foresee that. Only planning for 45% in place of 58% would pass, and every cluster would admit a fifth less again.
 
 **Cost.** A cluster admits 27 to 30% fewer lessons: it fills to 39% with three relays in place of 55%, and to 55% with seventeen in place of 75%. The peak of tutoring needs 35 machines in place of 26.
 Two outside drills on 1fc6ab4 therefore miss their floors: three one-core relays admitted 20 classes where 24 were asked for, and 159 pairs where 200 were.

@@ -10,7 +10,7 @@
 
 **Fix:** on a path through TURN, a standby proves nothing until the silence has lasted twice as long as it did at the first reply, and 0.4 s more. TCP's pauses double, so by then the owner has repeated too.
 
-**Test:** `TestAClientsOwnOutageIsNoComplaintThoughTheStandbyHearsItsEndFirst` in `internal/signal`.
+**Test:** `TestAClientsOwnOutageIsNoComplaintThoughTheStandbyHearsItsEndFirst` in `internal/control/signal`.
 
 **Cost:** a room whose members are all on TURN leaves an owner that is cut from them about 0.5 s later.
 

@@ -10,6 +10,6 @@
 
 **Fix.** The note keeps the later date.
 
-**Test.** `TestALateCopyDoesNotBackdateItsCall` in `internal/room`.
+**Test.** `TestALateCopyDoesNotBackdateItsCall` in `internal/store/room`.
 
 **Cost.** None.

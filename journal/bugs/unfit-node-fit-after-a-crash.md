@@ -10,7 +10,7 @@
 
 **Fix.** A peer's keys count until it is forgotten or names others, and the count binds at once. A port's fault stands while any witness finds the port silent. A starting node joins, and signs tokens, only once a peer shares its keys, all have answered, it is outvoted, or 0.5 s have passed.
 
-**Test.** `TestARelayWithOddKeysStaysUnfitWhenOthersDie` and `TestOnePeerWithOtherKeysSettlesNothingAndTheSecondDoesAtOnce` in `internal/cluster/plan`, and the table in `internal/cluster/fitness_test.go`.
+**Test.** `TestARelayWithOddKeysStaysUnfitWhenOthersDie` and `TestOnePeerWithOtherKeysSettlesNothingAndTheSecondDoesAtOnce` in `internal/control/cluster/plan`, and the table in `internal/control/cluster/fitness_test.go`.
 
 **Cost.** Nodes that start together may join 0.5 s later. A node that starts while one of three is down is judged as in [a cluster of two](unfit-one-of-two.md).
 

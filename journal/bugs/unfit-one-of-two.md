@@ -11,7 +11,7 @@
 **Fix.** For the port, [clients are the witnesses](port-closed-to-clients.md), which needs no third node. For the key, the registry names the keys that the cluster has been using, and they win a tie.
 That word follows each rotation. Other keys replace it once they lead and every node is heard, or after a minute of leading. If it names nobody's, the node that has run longest decides.
 
-**Test.** `TestTheUnfitOneOfTwoRelaysTakesNoLessons`, `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons`, `TestTheKeysInUseWinThroughARestartUntilAllNodesHaveOthers` and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` in `internal/node`, and `keys_in_use_test.go` in `internal/cluster/plan`.
+**Test.** `TestTheUnfitOneOfTwoRelaysTakesNoLessons`, `TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons`, `TestTheKeysInUseWinThroughARestartUntilAllNodesHaveOthers` and `TestOfNodesThatAllHaveDifferentKeysTheFirstStaysReady` in `internal/node`, and `keys_in_use_test.go` in `internal/control/cluster/plan`.
 On two real nodes with one's port closed, no join of 160 failed, and that relay was unfit within 14 s. With other keys, only the odd one was unready, through a restart of either and beside a sound 4f52032. Through three rotations both were ready, also beside 4f52032 and bcdecc3.
 
 **Cost.** For the port, as for that rule. For the key, one field in a relay's entry, written once for each rotation. The loser of a tie stays unfit while the winner is down, until it is restarted or that one is forgotten.

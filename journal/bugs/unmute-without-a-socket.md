@@ -10,7 +10,7 @@
 
 **Fix:** A standby that has had another state than the owner's for a second asks the owner to fetch it. The owner takes it if it arrived after its own, and closes its socket if it has one: should the standby's word be the stale one, the client's next socket sets it right.
 
-**Test:** `TestAStateThatReachesOnlyTheStandbyIsPassedToTheOwner` in `internal/signal`.
+**Test:** `TestAStateThatReachesOnlyTheStandbyIsPassedToTheOwner` in `internal/control/signal`.
 
 **Cost:** Such an unmute takes about a second. If the standby's socket stalls between a late word and the next, the owner goes by the late one until the client has dialled again.
 

@@ -10,9 +10,9 @@
 
 **Fix.** No rule can refuse nobody, keep every lesson's video and overload no relay, if more come than it carries. What gives way is the video of the classes that gather last.
 A room whose first member waits alone is booked for its sound. A lesson that only fresh such rooms keep out waits to see whether they stay alone. On a relay that is overbooked, a class that gathers after such a wait
-gets only the video that earlier lessons leave time for (`Lender` in `internal/capacity`), and the relay offers rooms to its standbys.
+gets only the video that earlier lessons leave time for (`Lender` in `internal/control/capacity`), and the relay offers rooms to its standbys.
 
-**Test.** `TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome`, `TestTutorsWhoWait…` and `TestALessonWaitsToSee…` in `internal/cluster/plan`; `lend_test.go` in `internal/capacity`; `TestAClassThatGathers…` in `internal/shard`.
+**Test.** `TestAPairIsAdmittedBesideTutorsWhoseClassesNeverCome`, `TestTutorsWhoWait…` and `TestALessonWaitsToSee…` in `internal/control/cluster/plan`; `lend_test.go` in `internal/control/capacity`; `TestAClassThatGathers…` in `internal/dataplane/shard`.
 `TestAPairIsAdmittedBesideAnyNumberOfTutorsWhoWait` plays what is left, and is expected to fail.
 The scenario `early-tutors` brings 18 classes and 20 pairs to one core. In two runs on a busy host nobody was refused, the shard stayed near 75% busy, and 0 and 0.45% of the pairs' frames were late.
 Neither met all of its bounds. The core lost half of its speed, so the four classes that began first gave up video to the others' sound: 9 and 55% of their frames. In the second, 1.4% of all sound was late.

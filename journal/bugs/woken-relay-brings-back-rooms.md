@@ -10,7 +10,7 @@
 
 **Fix:** a relay takes up a room only by a record that is ahead of its own watch (`Planner.Lost`), so the watch always brings that room's end. No time is involved. Every record passes this test before the hub or the planner sees it, and `records_outdated` counts those that fail. A room that is held never goes back to an earlier record, as before, so no member returns either.
 
-**Test:** `TestNoRecordFromAPeerBringsBackADeletedRoom` in `internal/cluster`, for both messages, after a deletion, a reset of the watch and a restart.
+**Test:** `TestNoRecordFromAPeerBringsBackADeletedRoom` in `internal/control/cluster`, for both messages, after a deletion, a reset of the watch and a restart.
 
 **Cost:** none.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A change whose body has no fields decodes it like any other. That also covers drains and `forget`. `ttl_seconds` is a pointer. A later model-run tester deleted a room with `?member=a`, so those calls refuse a query too.
 
-**Test.** The table of refusals in `internal/api/api_test.go`.
+**Test.** The table of refusals in `internal/control/api/api_test.go`.
 
 **Cost.** A program that sent such a body, or a zero for the default, gets 400.

@@ -126,7 +126,7 @@ inline copy(to, from) {
 /* A compare-and-swap of w, which was read in the same step. The writer learns of it later, like anyone else. */
 inline write() { top++; copy(stored[top], w); skip }
 
-/* ---- The record: internal/room ---- */
+/* ---- The record: internal/store/room ---- */
 
 /* The owner becomes a former owner, with every client that it may have admitted. */
 inline retire() {
@@ -157,7 +157,7 @@ inline isFormer(relay) {
   for (k : 1 .. EPOCHS - 1) { ok = ok || w.former[k] && FORMER_RELAY(w.former[k]) == relay }
 }
 
-/* ---- Acknowledgement: internal/cluster. A relay confirms a revision once it has applied that or a later one. ---- */
+/* ---- Acknowledgement: internal/control/cluster. A relay confirms a revision once it has applied that or a later one. ---- */
 
 /* waits says whether, by one revision, a change is still pending. */
 inline awaits(by, change) {
@@ -182,7 +182,7 @@ inline judge() {
   copy(w, blank); i = 0; j = 0; k = 0; ok = 0; waits = 0
 }
 
-/* ---- The application's steps: internal/api. Any one of its changes may be the one that is watched. ---- */
+/* ---- The application's steps: internal/control/api. Any one of its changes may be the one that is watched. ---- */
 
 #define CHANGE(guard, edit) \
   :: d_step { (guard) && MAY_WRITE -> copy(w, stored[top]); edit } \
@@ -214,7 +214,7 @@ end:
   fi; d_step { judge() } } od
 }
 
-/* ---- A relay's steps: internal/cluster and internal/lesson ---- */
+/* ---- A relay's steps: internal/control/cluster and internal/control/lesson ---- */
 
 inline forgetWords(forgetter) { for (j : 0 .. CLIENTS - 1) { LEFT(forgetter, j) = 0 } }
 

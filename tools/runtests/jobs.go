@@ -17,7 +17,7 @@ import (
 // seconds is about what the slow jobs take on one lane. It only orders and splits them, so a wrong figure costs only time.
 var seconds = map[string]int{
 	"go internal/node":                450,
-	"go internal/cluster/sim":         300,
+	"go internal/control/cluster/sim": 300,
 	"go internal/lab/bench":           150,
 	"go internal/store":               130,
 	"make lint-go":                    150,
@@ -38,7 +38,7 @@ const (
 )
 
 // simulations run without the race detector: it makes them ten times as slow, and sim's own tests cover their threads.
-var simulations = []string{"internal/channel", "internal/cluster/sim", "internal/lab/edgecases", "internal/lab/school", "scenarios"}
+var simulations = []string{"internal/dataplane/channel", "internal/control/cluster/sim", "internal/lab/edgecases", "internal/lab/school", "scenarios"}
 
 // Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
 var goTest = []string{"go", "test", "-count=1", "-vet=off"}

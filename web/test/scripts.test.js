@@ -9,7 +9,7 @@ import { Failover } from "../sdk/connections/failover.js";
 /** @import { Event } from "../sdk/connections/failover.js" */
 /** @typedef {Record<string, string>} Arguments */
 
-const SCRIPTS = join(import.meta.dirname, "../../internal/failover/testdata");
+const SCRIPTS = join(import.meta.dirname, "../../internal/client/failover/testdata");
 const read = (/** @type {string} */ name) => readFileSync(join(SCRIPTS, name), "utf8").trimEnd().split("\n");
 
 class Runner {

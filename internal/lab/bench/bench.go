@@ -23,7 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/plot"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/brightbay/brightrelay/internal/protocol"
-	"github.com/brightbay/brightrelay/internal/turn/turnclient"
-	"github.com/brightbay/brightrelay/internal/udp"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 )
 
 // gateway stands in for a media port, and carries one leg's datagrams to the real one through TURN.

@@ -3,9 +3,9 @@ package bench
 import (
 	"encoding/binary"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // An RTP packet crosses an emulated link as a parcel, so that it is encrypted or decrypted only

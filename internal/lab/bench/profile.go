@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 // profile saves a relay's CPU profile of nearly all the measured time, and then its heap's.

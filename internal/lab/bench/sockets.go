@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/udp"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/standin"
-	"github.com/brightbay/brightrelay/internal/mailbox"
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 )
 
 // worker plays some lessons, in one turn each period. All its state, and theirs, belongs to its thread.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 // As after a wrong firewall rule, the node keeps the store and its clients.

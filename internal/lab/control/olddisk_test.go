@@ -4,9 +4,9 @@ import (
 	"context"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/api"
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // An external etcd that is restored from a snapshot goes back in the same way.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/brightbay/brightrelay/internal/api"
-	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 

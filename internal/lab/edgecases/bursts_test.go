@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // A subscriber who sends no reports names all twelve in one NACK. One who does is repaired sooner.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestSubscriberWhoReportsNoArrivalsGetsMediaAndRepairs(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // class is a script whose viewer has watched so many publishers for so many ticks.

@@ -3,7 +3,7 @@ package edgecases
 import (
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 

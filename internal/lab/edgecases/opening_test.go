@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Two of a viewer's three videos lose enough to take every token. Each keyframe of the third loses a burst.

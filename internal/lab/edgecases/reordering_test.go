@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestReorderingIsNotReportedAsLoss(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 	"github.com/brightbay/brightrelay/internal/media/counter"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestOnlyALossyViewerWithRoomToAnswerIsAskedForReportsAndThatSavesResends(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/pion/interceptor"
 	"github.com/pion/webrtc/v4"
 
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/link"
-	"github.com/brightbay/brightrelay/internal/protocol"
 )
 
 func must[T any](value T, err error) T {

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // reorderHold is how much longer a reordered packet is held.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/room"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Scenario is a checked file with its defaults filled in.

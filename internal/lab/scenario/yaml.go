@@ -11,7 +11,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
 
-	"github.com/brightbay/brightrelay/internal/textfile"
+	"github.com/brightbay/brightrelay/internal/platform/textfile"
 )
 
 // Error says where a file is wrong.

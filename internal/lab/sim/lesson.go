@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/cast"
 	"github.com/brightbay/brightrelay/internal/lab/check"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // lesson is one room, with its part of a relay and its people.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/srtp"
-	"github.com/brightbay/brightrelay/internal/wire"
+	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 func TestRolloverModelAcceptsWhatRealSRTPDoes(t *testing.T) {

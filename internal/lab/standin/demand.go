@@ -3,7 +3,7 @@ package standin
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 

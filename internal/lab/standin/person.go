@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 

@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"github.com/jsimonetti/rtnetlink/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/udp/frame"
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp/frame"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // A note is a frame's time of arrival, its headers up to the end of RTP's, and its Mark.

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/udp/divert"
-	"github.com/brightbay/brightrelay/internal/udp/frame"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp/divert"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp/frame"
 )
 
 func TestFastPathIsWatchedAndStillReachesTheRelay(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 func TestOnTCPAStallIsNoQueueButABacklogIs(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // sendFrames gives an Uplink so many frames of three packets, ten a second, over 400 kbit/s and behind a standing queue.

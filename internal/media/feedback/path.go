@@ -6,10 +6,10 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/window"
-	"github.com/brightbay/brightrelay/internal/warm"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (
@@ -179,7 +179,7 @@ func (p *Path) Warm() { p.sends.Warm(p.sends.End() - 1) }
 // WarmUnreported prepares it for Read.
 func (p *Path) WarmUnreported() {
 	const mostWarmed = 128 // a report of a full class
-	warm.Slice(p.streams)
+	prefetch.Slice(p.streams)
 	p.sends.Warm(max(p.unreported, p.sends.End()-mostWarmed))
 }
 

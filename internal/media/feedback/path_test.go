@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 type nobody struct{}

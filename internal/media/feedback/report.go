@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Observer hears the first word of every send, in order. follows says that the one before it arrived.

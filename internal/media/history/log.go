@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/window"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // FirstCycle is added to a stream's first number, to keep extended numbers positive

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 const (

@@ -3,12 +3,12 @@ package repair
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/media/window"
-	"github.com/brightbay/brightrelay/internal/wire"
 )
 
 // Flow is the forwarding that a Track repairs.

@@ -1,7 +1,7 @@
 // Package window is a ring buffer that is indexed by extended sequence numbers.
 package window
 
-import "github.com/brightbay/brightrelay/internal/warm"
+import "github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 
 const (
 	// MinSize is the first size of a Window: enough for a second of audio.
@@ -78,8 +78,8 @@ func (w *Window[T]) warm(first, last int64) {
 	mask := int64(len(w.items) - 1)
 	start, end := first&mask, last&mask+1
 	if start >= end {
-		warm.Slice(w.items[start:])
+		prefetch.Slice(w.items[start:])
 		start = 0
 	}
-	warm.Slice(w.items[start:end])
+	prefetch.Slice(w.items[start:end])
 }

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/collector"
-	"github.com/brightbay/brightrelay/internal/names"
+	"github.com/brightbay/brightrelay/internal/platform/dnscache"
+	"github.com/brightbay/brightrelay/internal/platform/gctune"
 	"github.com/brightbay/brightrelay/internal/store/child"
 )
 
@@ -70,7 +70,7 @@ func runMember() {
 
 // serveParent leaves etcd running. Its files are always fit for a crash.
 func serveParent() error {
-	names.Remember()
+	dnscache.Remember()
 	var o orders
 	input := json.NewDecoder(os.Stdin)
 	if err := input.Decode(&o); err != nil {
@@ -84,7 +84,7 @@ func serveParent() error {
 	if err != nil {
 		return err
 	}
-	go collector.Pace(gcPercent)
+	go gctune.Pace(gcPercent)
 	ended := make(chan error, 2)
 	go func() { ended <- m.run(context.Background()) }()
 	suspects := make(chan string, len(o.Members))

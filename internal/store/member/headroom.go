@@ -1,6 +1,6 @@
 package member
 
-import "github.com/brightbay/brightrelay/internal/collector"
+import "github.com/brightbay/brightrelay/internal/platform/gctune"
 
 const (
 	// scanBudget, in bytes a second, is about a tenth of a core.
@@ -11,6 +11,6 @@ const (
 
 // gcPercent makes collections rare during a rush. etcd's index is all pointers, and
 // the one goroutine that applies every write is made to help with scanning it.
-func gcPercent(heap collector.Heap) int {
+func gcPercent(heap gctune.Heap) int {
 	return max(heap.Percent(heap.Needs(scanBudget), mostPercent)/usualPercent, 1) * usualPercent
 }

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // No room fails over while the store has no leader. Raft's own timeout must outlast a slow disk, but the

@@ -27,9 +27,9 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/brightbay/brightrelay/internal/logqueue"
+	"github.com/brightbay/brightrelay/internal/platform/logqueue"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/child"
-	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 const (

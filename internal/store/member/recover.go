@@ -19,8 +19,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/brightbay/brightrelay/internal/durable"
-	"github.com/brightbay/brightrelay/internal/wait"
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/disk"
 	"github.com/brightbay/brightrelay/internal/store/disk/disktest"
-	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // nextChild halts a member, and returns the one that its parent would start. It has not begun to run.

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/brightbay/brightrelay/internal/durable"
+	"github.com/brightbay/brightrelay/internal/platform/durable"
 	"github.com/brightbay/brightrelay/internal/store/disk"
 )
 

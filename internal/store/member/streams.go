@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/brightbay/brightrelay/internal/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 )
 
 const (

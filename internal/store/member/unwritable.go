@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/disk"
-	"github.com/brightbay/brightrelay/internal/wait"
 )
 
 // At a cold start the others must see this member's disk, which may be the best one. That takes only reads.

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/pki"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 func TestOnlyAWrongPathOrADirectoryInUseIsNoFaultOfTheDisk(t *testing.T) {

@@ -1,7 +1,7 @@
 // Decides which sockets and media connections a client keeps, and which connection it uses.
 // It is pure: events and the time go in, and actions come out.
 //
-// internal/failover is the same machine in Go. It explains each event and action, and both run the scripts in its testdata.
+// internal/client/failover is the same machine in Go. It explains each event and action, and both run the scripts in its testdata.
 
 /** @import { Relay } from "../protocol.js" */
 /** @typedef {{epoch: number, revision: number, owner: Relay, standbys: Relay[]}} Route */

@@ -1,5 +1,5 @@
 // One lane of the control channel: values in order, repeated until they are confirmed.
-// It is the twin of lane.go, outbox.go and inbox.go in internal/channel, which give the frame's layout and each limit's reason.
+// It is the twin of lane.go, outbox.go and inbox.go in internal/dataplane/channel, which give the frame's layout and each limit's reason.
 
 export const LANE_BITS = 0x0f;
 const WANTS_ANSWER = 0x80;

@@ -1,4 +1,4 @@
-// The HTTP API. internal/apiclient is its twin in Go.
+// The HTTP API. internal/client/apiclient is its twin in Go.
 
 /**
  * @typedef {object} APIOptions

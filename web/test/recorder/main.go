@@ -12,8 +12,8 @@ import (
 	"syscall"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/archive"
-	"github.com/brightbay/brightrelay/internal/recording"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/recording"
 )
 
 func main() {

@@ -1,0 +1,66 @@
+package apiclient
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+// retryPause is short because the server has already waited before it refused.
+const retryPause = 100 * time.Millisecond
+
+// unsettledError is a change that got no answer, and may still take effect until its deadline.
+type unsettledError struct {
+	error
+	until time.Time
+}
+
+func (e *unsettledError) Unwrap() error { return e.error }
+
+func unanswered(err error) bool {
+	_, is := errors.AsType[*url.Error](err)
+	return is
+}
+
+// repeatable reports a failure that time may mend: pending, unavailable, busy, or no answer.
+func repeatable(err error) bool {
+	code := CodeOf(err)
+	return unanswered(err) || code == CodePending || code == CodeUnavailable || code == CodeBusy
+}
+
+// Retry repeats call while its failure is repeatable. When ctx ends it returns the last error.
+func Retry(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !repeatable(err) || !wait.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// Repeat is Retry for so long. It returns only once no try that went unanswered can still undo
+// the caller's next change, unless ctx ends first: then it fails, whatever a later try said.
+func Repeat(ctx context.Context, patience time.Duration, call func() error) error {
+	repeating, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var settled time.Time
+	var pending error
+	err := Retry(repeating, func() error {
+		err := call()
+		if unsettled, ok := errors.AsType[*unsettledError](err); ok {
+			settled = unsettled.until
+		} else if CodeOf(err) == CodePending {
+			pending = err
+		}
+		return err
+	})
+	if repeatable(err) && pending != nil { // that the change is stored says more than a later silence
+		err = pending
+	}
+	if left := time.Until(settled); left > 0 && !wait.Sleep(ctx, left) && err == nil {
+		return ctx.Err()
+	}
+	return err
+}

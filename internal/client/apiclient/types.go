@@ -1,0 +1,184 @@
+package apiclient
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Room is a lesson as the application sees it.
+type Room struct {
+	ID      string    `json:"id"`
+	Created time.Time `json:"created"`
+	Members []Member  `json:"members"`
+	Budget  Budget    `json:"budget"`
+	Region  string    `json:"region,omitempty"`
+	Owner   string    `json:"owner"`
+	Standby string    `json:"standby"`
+	Epoch   uint64    `json:"epoch"`
+}
+
+// Member is someone who may join a room. In a request, Role defaults to student.
+type Member struct {
+	ID   string    `json:"id"`
+	Name string    `json:"name"`
+	Role room.Role `json:"role,omitempty"`
+}
+
+// Budget holds the limits on repair that are in force.
+type Budget struct {
+	Ratio      float64 `json:"ratio"`
+	BurstBytes int     `json:"burst_bytes"`
+	MaxAgeMS   int     `json:"max_age_ms"`
+}
+
+// BudgetChange changes the values that are not nil.
+type BudgetChange struct {
+	Ratio      *float64 `json:"ratio,omitempty"`
+	BurstBytes *int     `json:"burst_bytes,omitempty"`
+	MaxAgeMS   *int     `json:"max_age_ms,omitempty"`
+}
+
+// RoomChange creates a room or changes one. Members, unless nil, is the whole list.
+type RoomChange struct {
+	Members []Member     `json:"members,omitzero"`
+	Budget  BudgetChange `json:"budget,omitzero"`
+	// Region, unless nil, is where the room runs from its next start. An empty one leaves that open.
+	Region *string `json:"region,omitempty"`
+}
+
+// RoomPage is part of the list of rooms. Next is empty on the last page.
+type RoomPage struct {
+	Rooms []Room `json:"rooms"`
+	Next  string `json:"next,omitempty"`
+	// Unreadable holds the IDs of rooms that were left out, because their records cannot be read.
+	Unreadable []string `json:"unreadable,omitempty"`
+}
+
+// TokenRequest asks for a token. No TTLSeconds means DefaultTokenTTL.
+type TokenRequest struct {
+	TTLSeconds *int `json:"ttl_seconds,omitempty"`
+}
+
+// Token is all that a client needs to join.
+type Token struct {
+	Token   string    `json:"token"`
+	Expires time.Time `json:"expires"`
+	// URLs are relays to join through, the best first.
+	URLs []string `json:"urls"`
+}
+
+// Relay is one node and its load.
+type Relay struct {
+	Name     string `json:"name"`
+	Zone     string `json:"zone"`
+	Region   string `json:"region,omitempty"`
+	URL      string `json:"url"`
+	Alive    bool   `json:"alive"`
+	Draining bool   `json:"draining"`
+	// Started tells the relay's latest process from its others.
+	Started time.Time `json:"started,omitzero"`
+	// Unfit says why it cannot carry lessons. It is then draining too.
+	Unfit string `json:"unfit,omitempty"`
+	// StoreLeader is filled in by the handler.
+	StoreLeader  bool `json:"store_leader"`
+	Rooms        int  `json:"rooms"`
+	StandbyRooms int  `json:"standby_rooms"`
+	People       int  `json:"people"`
+	// Streams and Capacity count outgoing video streams.
+	Streams  int `json:"streams"`
+	Capacity int `json:"capacity"`
+	// Reserved counts those of its rooms with every member present. It takes new rooms up to Limit.
+	Reserved int `json:"reserved"`
+	Limit    int `json:"limit"`
+	// RoomsWithoutStandby are running, and have had no standby that answers for seconds.
+	RoomsWithoutStandby int `json:"rooms_without_standby,omitempty"`
+	// NewestVersion is the highest cluster version that its program has.
+	NewestVersion compat.Version `json:"newest_version,omitempty"`
+}
+
+// VersionChange raises the cluster's version.
+type VersionChange struct {
+	Version compat.Version `json:"version"`
+}
+
+// RelayList holds every relay, by name.
+type RelayList struct {
+	Relays []Relay `json:"relays"`
+	// Version is the cluster's. A node from before cluster versions leaves it out.
+	Version compat.Version `json:"version,omitempty"`
+	// StoreMembersOut are not in the store's quorum. A forgotten one is not among the Relays.
+	StoreMembersOut []string `json:"store_members_out,omitempty"`
+	// StoreMajorityZone, unless empty, holds most of the store's members. Its loss would stop every failover.
+	StoreMajorityZone string `json:"store_majority_zone,omitempty"`
+	// Waits hold up every change after a restore, until they are forgotten.
+	Waits []string `json:"waits,omitempty"`
+	// Stale says that the store has not confirmed the list. It is the last that this node knew.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// LessonStats shows how each person's link has been doing.
+type LessonStats struct {
+	Room   string        `json:"room"`
+	Relay  string        `json:"relay"`
+	People []PersonStats `json:"people"`
+}
+
+// PersonStats holds one member's recent samples, the oldest first.
+type PersonStats struct {
+	Member
+	Connected bool     `json:"connected"`
+	Samples   []Sample `json:"samples"`
+	// Moved is set if they were in the room when it came to its present relay.
+	Moved *Move `json:"moved,omitempty"`
+}
+
+// Move is a takeover of a room. Its causes are those of the takeovers' metric.
+type Move struct {
+	Time  time.Time `json:"time"`
+	From  string    `json:"from"`
+	Cause string    `json:"cause"`
+}
+
+// Sample is the state of one person's link.
+type Sample = quality.Sample
+
+// BackupPage is part of a backup, in the stored form. All pages of one backup are
+// read at the same instant.
+type BackupPage struct {
+	Rooms []room.Room `json:"rooms"`
+	Next  string      `json:"next,omitempty"`
+	// Unreadable names the store's records that were left out.
+	Unreadable []string `json:"unreadable,omitempty"`
+	// Origin is on every page. It tells a restore which pages are of one backup.
+	Origin *room.Origin `json:"origin,omitempty"`
+	// Marks are those of the latest backups in the store's past, and last this one's. Only the first page has any.
+	Marks []string `json:"marks,omitempty"`
+	// EarlierNodesStopped is the operator's promise that no relay of the backup's store runs outside this cluster.
+	EarlierNodesStopped bool `json:"-"`
+	// Run, if set, names a restore. Its repeats count the rooms that an earlier try stored as restored.
+	Run string `json:"-"`
+	// Stored says that an earlier try has stored the rooms. This one only waits, and brings back none that was deleted since.
+	Stored bool `json:"-"`
+	// NoWait has the answer be pending as soon as the rooms are stored.
+	NoWait bool `json:"-"`
+}
+
+// Mark is the backup's own, if this page has it.
+func (page BackupPage) Mark() string {
+	if len(page.Marks) == 0 {
+		return ""
+	}
+	return page.Marks[len(page.Marks)-1]
+}
+
+// RestoreResult counts the rooms of a BackupPage that were restored, and those
+// that were kept as they are because they exist.
+type RestoreResult struct {
+	Restored int `json:"restored"`
+	Kept     int `json:"kept"`
+	// Unreadable holds the IDs of rooms that were not restored, because the store has a record of each that cannot be read.
+	Unreadable []string `json:"unreadable,omitempty"`
+}

@@ -1,0 +1,136 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+const (
+	// A publisher's clock drifts from ours by a millisecond or two in reportMemory.
+	reportMemory = 20 * time.Second
+	// arrivalMemory outlasts a keyframe's queue, and is soon over if a publisher's timestamps leap.
+	arrivalMemory = 2 * time.Second
+	// slipMemory is ten packets of sound, so that one has met no loss.
+	slipMemory = 200 * time.Millisecond
+	// A report that puts a frame further than plausibleLag before its arrival is of another clock.
+	plausibleLag = time.Second
+	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
+	encodingLag = 30 * time.Millisecond
+)
+
+// captureClock dates one stream's frames on the Endpoint's clock.
+//
+// Sender reports tie each stream to its publisher's clock, which may be wrong by any amount. The quickest
+// recent report of any of that publisher's streams gives its offset from ours. So their streams are in
+// step, and all late by the path's least delay. Until the first report, which a browser's audio may
+// take seconds to send, the quickest packet's arrival stands in. See journal/go-frames.md and journal/recording.md.
+type captureClock struct {
+	rate int64
+
+	timestamp uint32        // of the newest packet
+	elapsed   time.Duration // from the first packet's timestamp to that one
+	ticks     int64
+	transit   least // arrival less elapsed
+	lately    least // the same, over slipMemory
+
+	report wire.SenderReport
+	offset least // arrival less the report's time
+
+	last time.Duration
+}
+
+func (c *captureClock) since(timestamp, earlier uint32) time.Duration {
+	return time.Duration(int32(timestamp-earlier)) * time.Second / time.Duration(c.rate)
+}
+
+func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64) {
+	if c.rate != 0 {
+		c.ticks += int64(int32(timestamp - c.timestamp))
+	}
+	c.rate, c.timestamp = rate, timestamp
+	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
+	c.transit.add(now, now-c.elapsed, arrivalMemory)
+	c.lately.add(now, now-c.elapsed, slipMemory)
+}
+
+// rise is how much later the last few packets are than the quickest of the last seconds.
+func (c *captureClock) rise() time.Duration { return c.lately.value() - c.transit.value() }
+
+func (c *captureClock) onReport(now time.Duration, report wire.SenderReport) {
+	c.report = report
+	c.offset.add(now, now-fromNTP(report.NTP), reportMemory)
+}
+
+func fromNTP(ntp uint64) time.Duration {
+	return time.Duration(ntp>>32)*time.Second + time.Duration(ntp&(1<<32-1)*uint64(time.Second)>>32)
+}
+
+// captured never goes back.
+func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
+	c, lag := &s.frames.clock, e.lag(s)
+	if s.name.Track == track.Camera {
+		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
+		// believed only as far as its arrivals allow, beside those of the sound.
+		var sound, slip time.Duration
+		for _, other := range e.streams {
+			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory {
+				// A queue delays pictures at least as much. Sound that is later by itself has lost samples in a stall.
+				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
+			}
+		}
+		lag = max(min(lag, sound+encodingLag), sound, sound+slip)
+	}
+	c.last = max(c.last, c.arrival(timestamp)-lag)
+	return c.last
+}
+
+// arrival is when a frame would have come, had it been as quick as the quickest of late.
+func (c *captureClock) arrival(timestamp uint32) time.Duration {
+	return c.transit.value() + c.elapsed + c.since(timestamp, c.timestamp)
+}
+
+func sharesClock(s, other *incoming) bool {
+	return other.frames != nil && other.frames.publisher == s.frames.publisher
+}
+
+// lag is how much earlier than their arrival a stream's reports put its frames, or zero if that is not known.
+func (e *Endpoint) lag(s *incoming) time.Duration {
+	c := &s.frames.clock
+	if !c.offset.known || c.rate == 0 {
+		return 0
+	}
+	offset := c.offset.value()
+	for _, other := range e.streams {
+		if sharesClock(s, other) {
+			if theirs := other.frames.clock.offset; theirs.known && c.offset.began-theirs.began <= reportMemory {
+				offset = min(offset, theirs.value())
+			}
+		}
+	}
+	if lag := c.arrival(c.report.Timestamp) - fromNTP(c.report.NTP) - offset; lag.Abs() < plausibleLag {
+		return lag
+	}
+	return 0
+}
+
+// least is the least sample of the last one or two periods. All streams' periods begin together, so that a queue shows in them at once.
+type least struct {
+	known             bool
+	began             time.Duration
+	present, previous time.Duration
+}
+
+func (l *least) add(now, sample, period time.Duration) {
+	switch began := now - now%period; {
+	case !l.known || began >= l.began+2*period:
+		*l = least{true, began, sample, sample}
+	case began > l.began:
+		*l = least{true, began, sample, l.present}
+	default:
+		l.present = min(l.present, sample)
+	}
+}
+
+func (l *least) value() time.Duration { return min(l.present, l.previous) }

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Without a deadline, a node cannot know that a change's caller has given up. So it dates
+// each change once, stores nothing long after that date, and lets no change undo a later one.
+const (
+	// maxSocketWait is far longer than a running node leaves a request unread, and clearly under the manual's 1 s.
+	maxSocketWait = 800 * time.Millisecond
+	// together is how close the dates of two calls are when neither waited for the other.
+	together = 50 * time.Millisecond
+)
+
+const repeatIt = "; repeat it, or send a " + deadlineHeader
+
+var (
+	errStale = &Error{
+		Code:    CodeUnavailable,
+		Message: "the call may have waited so long that its caller has given up" + repeatIt,
+	}
+	errMayPrecedeRemoval = &Error{
+		Code:    CodeUnavailable,
+		Message: "the call may have been sent before a removal that it would undo" + repeatIt,
+	}
+	errOvertaken = &Error{
+		Code:    CodeUnavailable,
+		Message: "a later call changed the same thing while this one waited; repeat it",
+	}
+	errMayBeCopy = &Error{
+		Code:    CodeUnavailable,
+		Message: "the same call was made before, and this may be a late copy that would undo a change since; repeat it",
+	}
+)
+
+// call is what a node knows of when a request was sent.
+type call struct {
+	// heard is the earliest that it can have been sent. Sent is the earliest, short of a brief cut or a proxy.
+	heard, sent time.Time
+	// arrived is the latest.
+	arrived     time.Time
+	hasDeadline bool
+	// id is a digest of the request with its deadline, so a proxy's copies share it.
+	id string
+	// part is the path below the room's.
+	part string
+}
+
+// noted is the call as a room remembers it, by the cluster's clock. It has the latest date, so it bars any call that may be earlier.
+func (c *call) noted(now time.Time) room.Call {
+	return room.Call{ID: c.id, Part: c.part, Sent: now.Add(-time.Since(c.arrived))}
+}
+
+type callKey struct{}
+
+// dated notes the dates of a request whose headers have just been read.
+func dated(r *http.Request) *http.Request {
+	socket := socketOf(r)
+	c := &call{
+		heard: socket.lastHeard(), sent: socket.sent(), arrived: time.Now().Add(-socket.unreadFor()),
+		hasDeadline: r.Header.Get(deadlineHeader) != "",
+	}
+	return r.WithContext(context.WithValue(r.Context(), callKey{}, c))
+}
+
+func callOf(r *http.Request) *call { return r.Context().Value(callKey{}).(*call) }
+
+// change wraps a handler that alters something. It reads the whole body first, since the
+// wait for that counts towards lateness, and Go sees a caller's close only afterwards.
+func change(bodyLimit int, handle handler) handler {
+	return func(r *http.Request) (any, error) {
+		body, err := readAtMost(r.Body, bodyLimit)
+		if err != nil {
+			return nil, err
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		c := callOf(r)
+		if !c.hasDeadline && (socketOf(r).unreadFor() > maxSocketWait || time.Since(c.sent) >= store.CallTimeout) {
+			return nil, errStale
+		}
+		c.id = digest(r.Method, r.URL.Path, r.Header.Get(deadlineHeader), string(body))
+		_, c.part, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/rooms/"), "/")
+		return handle(r)
+	}
+}
+
+func digest(parts ...string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	return base64.RawURLEncoding.EncodeToString(sum[:9])
+}
+
+// whileWanted bounds the storing of a change. The wait for relays comes on top.
+func whileWanted(r *http.Request) (context.Context, context.CancelFunc) {
+	if c := callOf(r); !c.hasDeadline {
+		return context.WithDeadline(r.Context(), c.sent.Add(store.CallTimeout))
+	}
+	return context.WithCancel(r.Context())
+}
+
+// upsert stores a change to the room that the path names, unless it is late. Adds are the members that it may add.
+func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (room.Room, error) {
+	ctx, cancel := whileWanted(r)
+	defer cancel()
+	c := callOf(r)
+	var refusal error
+	stored, err := s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {
+		now := s.Clock.Now()
+		if refusal = c.refuseIfLate(*record, now, adds); refusal != nil {
+			return refusal
+		}
+		edited, noted := record.Clone(), c.noted(now)
+		if refusal = edit(&edited); refusal == nil {
+			*record = edited
+		}
+		// A refusal is stored too, or a copy of the call could pass once the room has changed.
+		noted.Refused = refusal != nil && !errors.Is(refusal, store.ErrNotFound) // deleting a missing room succeeds
+		if record.Calls.Note(noted, now); refusal != nil && record.Revision == 0 {
+			return store.ErrNotFound
+		}
+		return nil
+	})
+	if refusal != nil && (err == nil || errors.Is(err, store.ErrNotFound)) {
+		err = refusal
+	}
+	return stored, err
+}
+
+// refuseIfLate keeps a call from undoing one that may have been sent after it. A caller
+// who is still waiting repeats it, and the repeat is known to be later.
+func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) error {
+	if err := c.refuseIfUndoing(record.Calls, now); err != nil || c.hasDeadline {
+		return err
+	}
+	for _, m := range adds {
+		if record.RemovedBetween(m.ID, now.Add(-time.Since(c.heard)), now.Add(maxLead)) {
+			return errMayPrecedeRemoval
+		}
+	}
+	return nil
+}
+
+func (c *call) refuseIfUndoing(calls room.Calls, now time.Time) error {
+	noted, later := c.noted(now), now.Add(together-time.Since(c.sent))
+	if c.hasDeadline { // the age of its connection does not count, but its caller may have had the answer to a copy
+		later = noted.Sent.Add(together)
+	}
+	switch until := now.Add(room.MaxSkew); {
+	case calls.CopyBetween(noted, now.Add(-time.Since(c.heard)), until):
+		return errMayBeCopy
+	case later.Before(now) && calls.RivalBetween(noted, later, until):
+		return errOvertaken
+	}
+	return nil
+}

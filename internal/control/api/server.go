@@ -1,0 +1,201 @@
+// Package api is the HTTP API through which an application manages rooms.
+// Any node answers it.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	_ "embed"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/control/wallclock"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// maxCalls may be in progress on a node. It holds 2,000 calls a second through an election.
+const maxCalls = 4096
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Config is what NewHandler needs.
+type Config struct {
+	Store     *store.Store
+	Cluster   Cluster
+	SignToken func(context.Context, token.Claims) (string, error)
+	Clock     *wallclock.Clock
+	APIKeys   []string
+	// ReadOnlyKeys may call only the routes that are readable.
+	ReadOnlyKeys []string
+	// RoomExpiry is how long an unused room is kept. Zero means for ever.
+	RoomExpiry time.Duration
+	Log        *slog.Logger
+	// Observe, unless nil, is told of each call. The code of a success is "ok".
+	Observe func(route string, code Code, took time.Duration)
+}
+
+type server struct {
+	Config
+	calls     chan struct{}
+	deadlines deadlineClock
+}
+
+// handler returns the body of a success, which is nil for 204.
+type handler func(*http.Request) (any, error)
+
+// created is a body that is sent with 201.
+type created struct{ body any }
+
+func (s *server) routes() map[string]handler {
+	return map[string]handler{
+		"GET /v1/rooms":                                s.listRooms,
+		"PUT /v1/rooms/{room}":                         change(maxBody, s.putRoom),
+		"GET /v1/rooms/{room}":                         s.getRoom,
+		"DELETE /v1/rooms/{room}":                      plainChange(s.deleteAnyRoom),
+		"PUT /v1/rooms/{room}/members/{member}":        change(maxBody, s.putMember),
+		"DELETE /v1/rooms/{room}/members/{member}":     plainChange(s.removeMember),
+		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,
+		"GET /v1/rooms/{room}/budget":                  s.getBudget,
+		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
+		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
+		"GET /v1/relays":                               s.listRelays,
+		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
+		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
+		"DELETE /v1/relays/{relay}/drain":              plainChange(s.drain),
+		"PUT /v1/version":                              change(maxBody, s.raiseVersion),
+		"GET /v1/backup":                               s.backup,
+		"POST /v1/restore":                             change(maxRestoreBody, s.restore),
+		"GET /v1/time":                                 s.getTime,
+	}
+}
+
+// readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
+var readable = []string{
+	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
+}
+
+// NewHandler returns the handler for every path under /v1/.
+func NewHandler(c Config) http.Handler {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	s := &server{Config: c, calls: make(chan struct{}, maxCalls)}
+	mux := http.NewServeMux()
+	methods := map[string][]string{}
+	for route, handle := range s.routes() {
+		mux.Handle(route, s.serve(route, handle))
+		method, path, _ := strings.Cut(route, " ")
+		methods[path] = append(methods[path], method)
+	}
+	for path, allowed := range methods {
+		allow := strings.Join(slices.Sorted(slices.Values(allowed)), ", ")
+		refuse := s.refuse(&Error{Code: CodeMethod, Message: "this path takes " + allow})
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", allow)
+			refuse(w, r)
+		})
+	}
+	mux.Handle("/", s.refuse(&Error{Code: CodeNotFound, Message: "no such path; see /v1/openapi.yaml"}))
+	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI)
+	})
+	return mux
+}
+
+const unknownRoute = "unknown"
+
+func (s *server) refuse(err *Error) http.HandlerFunc {
+	return s.serve(unknownRoute, func(*http.Request) (any, error) { return nil, err })
+}
+
+func (s *server) serve(route string, handle handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		// Without a deadline, a stalled sender would hold one of maxCalls for good.
+		_ = http.NewResponseController(w).SetReadDeadline(began.Add(requestTimeout))
+		body, err := s.admit(r, route, handle)
+		status, code := http.StatusOK, Code("ok")
+		if err != nil {
+			failure := asError(err)
+			body, status, code = failure, statusOf[failure.Code], failure.Code
+			if code == CodeInternal {
+				s.Log.Error("API call failed", "route", route, "error", err)
+			}
+		} else if made, ok := body.(created); ok {
+			body, status = made.body, http.StatusCreated
+		}
+		s.stampTime(w)
+		socketOf(r).noteAnswer()
+		respond(w, status, body)
+		if s.Observe != nil {
+			s.Observe(route, code, time.Since(began))
+		}
+	}
+}
+
+// admit runs the handler if the caller, the node's load and the path allow it.
+func (s *server) admit(r *http.Request, route string, handle handler) (any, error) {
+	if err := Authorize(r, s.APIKeys); err != nil {
+		if Authorize(r, s.ReadOnlyKeys) != nil {
+			return nil, err
+		}
+		if route != unknownRoute && !slices.Contains(readable, route) {
+			return nil, &Error{Code: CodeForbidden, Message: "this API key is read-only: it changes nothing, makes no token and reads no backup"}
+		}
+	}
+	r = dated(r)
+	socketOf(r).dropWhenCut(r)
+	select {
+	case s.calls <- struct{}{}:
+		defer func() { <-s.calls }()
+	default:
+		return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node"}
+	}
+	if err := validatePath(r); err != nil {
+		return nil, err
+	}
+	if r.Method != http.MethodGet && !s.Clock.Settled() {
+		return nil, errStarting
+	}
+	return s.byDeadline(r, handle)
+}
+
+// Authorize returns an *Error unless the request bears one of the keys.
+func Authorize(r *http.Request, keys []string) error {
+	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return &Error{Code: CodeUnauthorized, Message: "send the API key as `Authorization: Bearer KEY`"}
+	}
+	hash := sha256.Sum256([]byte(strings.TrimSpace(given))) // so that the time taken does not show a key's length
+	for _, key := range keys {
+		if known := sha256.Sum256([]byte(key)); subtle.ConstantTimeCompare(hash[:], known[:]) == 1 {
+			return nil
+		}
+	}
+	return &Error{Code: CodeUnauthorized, Message: "the API key is wrong"}
+}
+
+func respond(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Cache-Control", "no-store")
+	switch status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", "1")
+	}
+	if body == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
+}

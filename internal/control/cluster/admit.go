@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// judgeWithin is enough for a verdict on a relay that was not being watched.
+const judgeWithin = 2 * detect.DeadAfter
+
+// spaceWaits lets a crowd that fits all in, within the time that a join may take. Each class that opens
+// shows the capacity to be higher, and so does each moment without joins.
+const spaceWaits = 6
+
+var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
+
+// Admit implements signal.Directory. It always asks the store, so a relay that
+// has lost the room without knowing it lets nobody in.
+//
+// Invariant: an owner stores a client before it lets that client in, so a successor knows whom to wait for.
+func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error) {
+	if !c.hasJoined() {
+		return room.Room{}, protocol.Route{}, errStarting
+	}
+	j := &joiner{claims: claims, client: client, seen: seen}
+	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
+	if err == nil && j.refusal == nil && c.orphaned(ctx, r) {
+		c.count("orphans_claimed", 1)
+		r, err = c.join(ctx, []*joiner{j}, r)
+	}
+	switch {
+	case j.refusal != nil:
+		return r, protocol.Route{}, j.refusal
+	case errors.Is(err, store.ErrNotFound):
+		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
+	case errors.Is(err, plan.ErrFull):
+		c.count("refused_full", 1)
+		return r, protocol.Route{}, protocol.NewError(protocol.CodeFull, err.Error())
+	case err != nil:
+		return r, protocol.Route{}, err
+	}
+	r, route := c.apply(r)
+	if route.Owner.ID == "" {
+		return r, route, errors.New("the room's owner is not known here yet")
+	}
+	return r, route, nil
+}
+
+// join makes sure that a room has an owner, and stores the members' clients if that is this relay.
+// Orphan, unless empty, is the room as it was when all of its relays were found dead.
+func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (room.Room, error) {
+	patient, full := true, false
+	admit := func(r *room.Room) error {
+		var clients []string
+		for _, j := range party {
+			if j.refusal = lesson.Admissible(*r, j.claims, j.client, j.seen); j.refusal == nil {
+				j.refusal = c.outrun(r, j.seen)
+			}
+			if j.refusal == nil {
+				clients = append(clients, j.client)
+			}
+		}
+		if len(clients) == 0 {
+			return party[0].refusal
+		}
+		plan.ReleaseOrphan(r, orphan)
+		err := ask(c, func(p *plan.Planner, now time.Duration) error {
+			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
+		})
+		if full = errors.Is(err, plan.ErrFull); full {
+			return nil // the refusal is stored
+		}
+		return err
+	}
+	r, err := c.config.Store.UpdateFrom(ctx, c.ownedRecord(party[0].claims.Room), admit)
+	// The wait is outside the write, where it holds up no other room's.
+	for waits := 1; errors.Is(err, plan.ErrSpaceSoon) && wait.Sleep(ctx, plan.ReportLag); waits++ {
+		patient = waits < spaceWaits
+		r, err = c.config.Store.Update(ctx, party[0].claims.Room, admit)
+	}
+	if err == nil && full {
+		err = plan.ErrFull
+	}
+	if r.Revision == 0 { // the store gave no record, so a refusal may rest on one that is out of date
+		for _, j := range party {
+			j.refusal = nil
+		}
+	}
+	return r, err
+}
+
+// outrun releases a room whose client has seen a route above its record, because the store went back.
+// The client would ignore every route, so the room begins again at an epoch from the clock, as after a restore.
+//
+// Nodes restart when their store goes back. So it happens once in a node's run, and a liar gains no more than that.
+// No refusal is final, since nothing here shows that a client lies.
+func (c *Cluster) outrun(r *room.Room, seen protocol.Seen) *protocol.Error {
+	if !seen.After(protocol.Route{Epoch: r.Epoch, Revision: r.Revision}) {
+		return nil
+	}
+	now, uptime, released := c.config.Clock.Now(), c.now()-nowAtStart, r.Clone()
+	released.Release()
+	released.Epoch, released.Outran = max(released.Epoch, uint64(now.UnixMilli())), now.UTC()
+	if seen.Epoch >= released.Epoch || now.Sub(r.Outran).Abs() < uptime {
+		return protocol.NewError(protocol.CodeUnavailable, "the room cannot rise above the route in seen now: if this lasts, begin a new stay")
+	}
+	*r = released
+	return nil
+}
+
+func (c *Cluster) orphaned(ctx context.Context, r room.Room) (isOrphan bool) {
+	if r.Serves(c.name) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, judgeWithin)
+	defer cancel()
+	readAt := c.now()
+	until(ctx, func() (known bool) {
+		c.probe(append(r.Standbys(), r.Owner)...)
+		c.with(func(p *plan.Planner, now time.Duration) { isOrphan, known = p.Orphaned(now, readAt, r) })
+		return known
+	})
+	return isOrphan
+}
+
+// JoinURLs implements api.Cluster.
+func (c *Cluster) JoinURLs(r room.Room) []string {
+	return ask(c, func(p *plan.Planner, now time.Duration) []string { return p.JoinURLs(now, r) })
+}

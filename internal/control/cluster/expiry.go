@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+const (
+	// The sweep for expired rooms reads a page a second while it runs.
+	sweepPage      = 1000
+	sweepPageEvery = time.Second
+)
+
+func (c *Cluster) expired(r room.Room) bool {
+	return ask(c, func(p *plan.Planner, _ time.Duration) bool {
+		return p.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry)
+	})
+}
+
+func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	inParallel(ids, func(id string) {
+		err := c.config.Store.Delete(ctx, id, c.expired)
+		if err != nil {
+			c.count("writes_failed", 1)
+		}
+	})
+}
+
+// expireRooms deletes the rooms that nobody has used for RoomExpiry, and the records of deleted ones.
+// No relay watches those, so one node pages through the store now and then.
+func (c *Cluster) expireRooms(ctx context.Context) {
+	// A tenth of the expiry is precise enough.
+	every(ctx, min(cmp.Or(c.config.RoomExpiry/10, time.Minute), time.Minute), func(ctx context.Context) {
+		if !c.sweeps(ctx) || !c.sureOfTime() {
+			return
+		}
+		for after := ""; ; {
+			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
+			var ids []string
+			for _, r := range page.Rooms {
+				if after = r.ID; c.expired(r) {
+					ids = append(ids, r.ID)
+				}
+			}
+			c.deleteExpired(ctx, ids)
+			if err != nil || !page.More || !wait.Sleep(ctx, sweepPageEvery) {
+				return
+			}
+		}
+	})
+}
+
+// sureOfTime reports whether a second node, if there is any, confirms the time of day.
+func (c *Cluster) sureOfTime() bool {
+	_, agreeing := c.config.Clock.Vote()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return agreeing >= min(2, len(c.planner.Relays()))
+}
+
+// sweeps reports whether this is the first relay on the ring that answers.
+// Two nodes that both think so only repeat each other's work.
+func (c *Cluster) sweeps(ctx context.Context) bool {
+	c.mu.Lock()
+	relays := c.planner.Relays()
+	c.mu.Unlock()
+	for _, relay := range relays {
+		if relay.Name == c.name {
+			return true
+		}
+		if len(c.reports(ctx, relay.Name)) > 0 {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+)
+
+const (
+	probeStoreEvery = 400 * time.Millisecond
+	// promptStore is far above a healthy read, and below an election.
+	promptStore = 400 * time.Millisecond
+	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
+	isolatedAfter = 2 * probeStoreEvery
+	warnEvery     = 500 * time.Millisecond
+	// tellWithin drops a report of lost touch that is too old to be compared with the standby's probes.
+	tellWithin = 3 * reach.UnheardEvery
+)
+
+func (c *Cluster) health() plan.Health {
+	load := c.config.Engine.Load()
+	h := plan.Health{Starved: load.Starved, Saturated: load.Saturated, Capacity: load.Capacity, Reserve: load.Capacity - load.Limit, Cores: load.Cores}
+	h.Filling, h.Lagging, h.Margin = load.Filling, load.Lagging, load.Capacity-load.Survivable
+	for _, s := range c.config.Engine.Status() {
+		h.Stall, h.Streams, h.Busy = max(h.Stall, s.Overdue), h.Streams+s.Streams, append(h.Busy, s.Busy)
+		h.Shed = append(h.Shed, s.Shed)
+	}
+	_, h.People = c.config.Hub.Sessions()
+	return h
+}
+
+// probeStore notes when a quorum of the store last answered.
+func (c *Cluster) probeStore(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	began := c.now()
+	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-detect.PingEvery/2)
+	c.with(func(p *plan.Planner, now time.Duration) {
+		if err != nil {
+			p.StoreProbed(0, false)
+		} else {
+			p.StoreProbed(now-ago, now-began < promptStore)
+		}
+	})
+}
+
+// warnIfIsolated tells clients that their room may have moved without this relay
+// knowing. One that has no standby connection would never hear of it otherwise.
+func (c *Cluster) warnIfIsolated(context.Context) {
+	if ask(c, (*plan.Planner).Storeless) > isolatedAfter {
+		c.config.Hub.TellIsolated()
+	}
+}

@@ -1,0 +1,150 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+const (
+	// ReportLag is how long a placement takes to show in its owner's pongs.
+	ReportLag = 300 * time.Millisecond
+	// writeLag bounds the wait for a write that admits a lesson here.
+	writeLag = 3 * time.Second
+
+	// A relay keeps a client that has reached it, unless it is this much, or its largest room, fuller than
+	// another. That saves the client a connection, and the store a write. It is half the difference at which running rooms are evened out.
+	keptShare, keptStreams = evenShare, evenStreams
+)
+
+// cost is a room's outgoing video streams with every member present.
+func cost(r room.Room) int {
+	n := max(len(r.Members), 2)
+	return n * (n - 1)
+}
+
+// admissionLimit leaves space for one dead neighbour's share, when the rooms of
+// each relay are spread over the given number of standbys.
+func admissionLimit(capacity, standbys int) int {
+	if standbys == 0 {
+		return capacity
+	}
+	return capacity * standbys / (standbys + 1)
+}
+
+// lending raises a number of streams by what rooms of so many can lend while one person waits in each. That is their
+// video, which gives way if too many classes come. An operator's bound may be for the network, so it is never passed.
+func (p *Planner) lending(streams, waiting int) int {
+	return p.bounded(streams + int(float64(waiting)*(1-capacity.SoundShare)))
+}
+
+// candidate is a relay that takes new rooms.
+type candidate struct {
+	name            string
+	reserved, limit int
+	largest         int // of its rooms
+	cores           float64
+	distance        int  // from the room's region
+	shunned         bool // it is chosen only if no other has space
+	reached         bool // it is the one that chooses, and the client has reached it
+}
+
+// rank puts a far relay before one that is shunned.
+func (c candidate) rank() int {
+	const pastAnyDistance = 100
+	if c.shunned {
+		return c.distance + pastAnyDistance
+	}
+	return c.distance
+}
+
+// nearestWithSpace leaves out the candidates that are farther than one whose report has space for a room.
+func nearestWithSpace(candidates []candidate, cost int) []candidate {
+	nearest := math.MaxInt
+	for _, c := range candidates {
+		if !c.shunned && c.reserved+cost <= c.limit {
+			nearest = min(nearest, c.distance)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.distance > nearest })
+}
+
+// placer chooses owners. It remembers its recent choices, which reports do not show yet.
+type placer struct {
+	recent  map[string]placed // by room
+	pending map[string]int    // streams, by relay
+	expired time.Duration
+}
+
+type placed struct {
+	relay string
+	cost  int
+	until time.Duration
+}
+
+func newPlacer() *placer {
+	return &placer{recent: map[string]placed{}, pending: map[string]int{}}
+}
+
+// choose returns the least loaded of the nearest candidates with space for a room. If there is
+// none, soon says that one may have space once the reports have caught up.
+func (p *placer) choose(now time.Duration, roomID string, cost int, candidates []candidate) (owner string, soon bool) {
+	p.reported(roomID)
+	p.expire(now)
+	var best *candidate
+	var lowest float64
+	for i, c := range candidates {
+		soon = soon || c.reserved+cost <= c.limit
+		load := float64(c.reserved + p.pending[c.name])
+		if int(load)+cost > c.limit {
+			continue
+		}
+		if c.reached {
+			load = load*(1-keptShare) - float64(max(keptStreams, c.largest))
+		}
+		if load /= c.cores; best == nil || cmp.Or(c.rank()-best.rank(), cmp.Compare(load, lowest)) < 0 {
+			best, lowest = &candidates[i], load
+		}
+	}
+	if best == nil {
+		return "", soon
+	}
+	lag := ReportLag
+	if best.reached {
+		lag = writeLag
+	}
+	p.recent[roomID] = placed{best.name, cost, now + lag}
+	p.pending[best.name] += cost
+	return best.name, soon
+}
+
+// reported forgets a choice, because its owner's report now covers it.
+func (p *placer) reported(roomID string) {
+	if choice, ok := p.recent[roomID]; ok {
+		add(p.pending, choice.relay, -choice.cost)
+		delete(p.recent, roomID)
+	}
+}
+
+// found forgets a choice whose write has lost. A client dials several nodes, and each may have chosen itself.
+func (p *placer) found(roomID, owner string) {
+	if p.recent[roomID].relay != owner {
+		p.reported(roomID)
+	}
+}
+
+func (p *placer) expire(now time.Duration) {
+	if now-p.expired < ReportLag/10 {
+		return // a rush need not look through them at each join
+	}
+	p.expired = now
+	for id, choice := range p.recent {
+		if now >= choice.until {
+			p.reported(id)
+		}
+	}
+}

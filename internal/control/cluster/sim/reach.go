@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+)
+
+// This file carries what relays tell each other about how well clients reach them, as packages signal and cluster do.
+
+func (p *process) keepsUp(relay string) bool { return p.planner.KeepsUp(p.now(), relay) }
+
+// tell passes something to a room's lesson on another relay, and does not repeat it.
+func (p *process) tell(relay, id string, event func(peer *process, l *lesson.Lesson)) {
+	if peer := p.w.byName[relay].process; peer != nil {
+		p.stream(peer, 0, func() { peer.with(id, func(l *lesson.Lesson) { event(peer, l) }) })
+	}
+}
+
+func (p *process) reportUnheard() {
+	unheard, now, keepsUp := map[string][]string{}, dawn.Add(p.now()), p.keepsUp(p.name)
+	for _, peer := range p.active {
+		contact, carried := peer.Contact()
+		if !carried {
+			continue
+		}
+		turn, id := peer.monitor.Turn(now, contact, keepsUp), peer.room.host.class.id
+		if turn.Spread {
+			p.after(p.w.between(0, reach.ProbeSpread), peer.Probe)
+		} else if turn.Probe {
+			peer.Probe()
+		}
+		if turn.Unheard {
+			unheard[id] = append(unheard[id], peer.member)
+		} else if turn.Lossy {
+			p.reportLossy(id, map[string]reach.Count{peer.member: turn.Count})
+		}
+	}
+	shares := p.planner.Unheard(p.now(), unheard)
+	for _, standby := range sortedKeys(shares) {
+		for _, id := range sortedKeys(shares[standby]) {
+			p.tell(standby, id, func(peer *process, l *lesson.Lesson) {
+				l.TellUnheard(p.name, shares[standby][id], peer.keepsUp(p.name))
+			})
+		}
+	}
+}
+
+func (p *process) reportLossy(id string, counts map[string]reach.Count) {
+	if standby := p.planner.Faint(p.now(), id); standby != "" {
+		p.tell(standby, id, func(_ *process, l *lesson.Lesson) { l.TellLossy(p.name, counts) })
+	}
+}
+
+// askReach leaves out the trials of ports, which no fault here closes.
+func (p *process) askReach() {
+	if !p.keepsUp(p.name) {
+		return
+	}
+	for _, id := range sortedKeys(p.hosts) {
+		h := p.hosts[id]
+		h.step(func(l *lesson.Lesson) {
+			question, relays := l.Ask(false, lesson.Quiet{Room: p.w.now - h.dialledAt, Relay: p.w.now - p.signalledAt})
+			for _, relay := range relays {
+				if p.planner.Peers.Verdict(p.now(), relay) == detect.Alive {
+					p.tell(relay, id, func(_ *process, l *lesson.Lesson) { l.TellUnreached(p.name, question) })
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,27 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// upkeep does one round of the planner's chores.
+func (c *Cluster) upkeep(ctx context.Context) {
+	presence := c.presenceOf(ask(c, func(p *plan.Planner, _ time.Duration) []string { return p.Tended() }))
+	storeBusy := c.config.Store.Busy()
+	chores := ask(c, func(p *plan.Planner, now time.Duration) plan.Chores {
+		return p.Upkeep(now, c.config.Clock.Now(), presence, storeBusy)
+	})
+	// Without the store, a write would only hold up the next round.
+	if ask(c, (*plan.Planner).Storeless) > writeWithin {
+		return
+	}
+	c.write(ctx, chores.Write, func(r *room.Room) {
+		present := c.config.Hub.Presence(r.ID)
+		c.with(func(p *plan.Planner, _ time.Duration) { p.Tend(c.config.Clock.Now(), r, chores, present) })
+	})
+	c.deleteExpired(ctx, chores.Delete)
+}

@@ -1,0 +1,140 @@
+package lesson
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// The store orders a member's devices: see room.Device. Of two that are both here, the younger stays. But a dial says how old it was
+// when it set out, so one that was given up and arrives late passes for the younger. So the one that would stay must answer a ping.
+
+// answersWithin spans a few of TCP's repeats. A client that is slower dials again.
+const answersWithin = 2 * time.Second
+
+// ordersByRevision is the cluster version from which only the store raises a client's revision. An older owner that is
+// cut off gives a new client a stale one, so until then a device keeps out only the one that it names.
+const ordersByRevision compat.Version = 2
+
+var (
+	errReplaced    = protocol.NewError(protocol.CodeReplaced, "this member joined from somewhere else")
+	errGivenUp     = protocol.NewError(protocol.CodeUnavailable, "this member has another connection, and this one does not answer")
+	errSilentRival = protocol.NewError(protocol.CodeUnavailable, "this member has a newer connection, which does not answer")
+)
+
+// challenge holds the pings that one dial has caused.
+type challenge struct {
+	pingID uint64   // of the last
+	passed bool     // the dial's own channel has answered
+	alive  *Session // the member's other session, if that has
+	silent *Channel // its channel, if it has not
+}
+
+// weighDevices lets an admitted channel enter, refuses it, or pings a channel and is called again.
+func (l *Lesson) weighDevices(c *Channel) {
+	ch, old := &c.dial.challenge, l.sessionOf(c.Claims.Member)
+	switch {
+	case old != nil && old.client == c.Client():
+		l.enter(c)
+	case l.device(c.Claims.Member).Replaces(c.Client(), c.Join.Seen.Revision):
+		l.refuse(c, errReplaced)
+	case old == nil:
+		l.enter(c)
+	case !c.began().Before(old.began) && !ch.passed:
+		ch.pingID = l.ping(c, answersWithin)
+	case !c.began().Before(old.began) || old == ch.alive:
+		l.enter(c) // which keeps the younger
+	case old.channel != nil && old.channel != ch.silent:
+		ch.pingID = l.ping(old.channel, answersWithin)
+	case old.stage == connected:
+		l.refuse(c, errSilentRival) // it may be the page from before a reload, and then it ends by itself
+	default:
+		l.end(old, nil) // if it is there after all, it dials again
+		l.enter(c)
+	}
+}
+
+func (l *Lesson) takeChallenge(pinged *Channel, id uint64, answered bool) {
+	for _, c := range l.joining {
+		switch ch := &c.dial.challenge; {
+		case ch.pingID != id:
+			continue
+		case pinged == c && !answered:
+			l.refuse(c, errGivenUp)
+			return
+		case pinged == c:
+			ch.passed = true
+		case answered:
+			ch.alive = pinged.session
+			l.confirm(ch.alive)
+		default:
+			ch.silent = pinged
+		}
+		l.weighDevices(c)
+		return
+	}
+}
+
+// evictFor checks a new session's token, and ends the member's present session, unless that is
+// the newer one. Age is the client's when it dialled.
+func (l *Lesson) evictFor(s *Session, age time.Duration) *protocol.Error {
+	if _, refusal := membership(l.record, s.claims); refusal != nil {
+		return refusal
+	}
+	switch old := l.sessionOf(s.member()); {
+	case old == nil:
+	case old.client == s.client && old.channel != nil && age < old.channel.Join.Age:
+		return protocol.NewError(protocol.CodeReconnect, "a later connection of this client got here first")
+	case old.client == s.client:
+		l.end(old, nil)
+	case s.began.Before(old.began):
+		return errReplaced
+	default:
+		l.claimDevice(old) // so that the device after it names it, since it may not hear of this
+		l.end(old, errReplaced)
+	}
+	return nil
+}
+
+// device is the record's, unless this owner knows better.
+func (l *Lesson) device(member string) room.Device {
+	if device, ok := l.devices[member]; ok {
+		return device
+	}
+	return l.record.Devices[member]
+}
+
+// confirm takes proof that a client is still there after its dial has arrived.
+func (l *Lesson) confirm(s *Session) {
+	if s.stage == opened {
+		s.stage = confirmed
+		l.claimDevice(s)
+	}
+}
+
+func (l *Lesson) claimDevice(s *Session) {
+	if !l.owned() {
+		return
+	}
+	since := s.revision
+	if l.config.Version() < ordersByRevision {
+		since = 0
+	}
+	l.devices[s.member()] = l.device(s.member()).Confirm(s.client, since)
+}
+
+// Leave takes the "leave" of a client that has no channel. The caller has its departure stored.
+func (l *Lesson) Leave(member, client string) {
+	if s := l.sessionOf(member); s != nil && s.client == client {
+		l.leave(s)
+	}
+}
+
+func (l *Lesson) leave(s *Session) {
+	if device := l.device(s.member()); l.owned() && device.Client == s.client {
+		l.devices[s.member()] = device.Leave(s.client)
+	}
+	l.end(s, nil)
+}

@@ -1,0 +1,83 @@
+package lesson
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestOfTwoLiveDevicesTheYoungerStaysIfItAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		age           time.Duration
+		answers       bool
+		first, second protocol.Code
+	}{
+		"a younger one":                  {0, true, protocol.CodeReplaced, "accepted"},
+		"a dial that was given up":       {0, false, "accepted", protocol.CodeUnavailable},
+		"an older one":                   {time.Hour, true, "accepted", protocol.CodeReplaced},
+		"an older one, beside a silence": {time.Hour, false, "accepted", protocol.CodeUnavailable},
+	} {
+		p := newPair(t)
+		first := p.connect()
+		second := p.join("phone", c.age)
+		pings := emitted[Ping](p.a)
+		if len(pings) != 1 || (pings[0].Channel == second) != (c.age == 0) || p.a.verdict(second) != "" {
+			t.Fatalf("%s: it has pinged %+v", name, pings)
+		}
+		if p.a.Pong(pings[0].Channel, pings[0].ID, c.answers); p.a.verdict(first) != c.first || p.a.verdict(second) != c.second {
+			t.Errorf("%s: they are %q and %q", name, p.a.verdict(first), p.a.verdict(second))
+		}
+	}
+}
+
+func TestAConnectedClientWithNoChannelRefusesNobodyForGood(t *testing.T) {
+	p := newPair(t)
+	page := p.connect()
+	p.a.Closed(page)
+	if reloaded := p.join("reloaded", time.Hour); p.a.verdict(reloaded) != protocol.CodeUnavailable || page.session.stage == ended {
+		t.Errorf("it is %q; the session's stage is %v", p.a.verdict(reloaded), page.session.stage)
+	}
+}
+
+func TestAStandbyEndsAReplacedDevicesSessionBeforeItSendsARoute(t *testing.T) {
+	p := newPair(t)
+	p.connect()
+	laptop := p.channel("laptop", time.Minute)
+	laptop.Join.Connection = p.b.sessions[0].id
+	p.b.Resume(laptop)
+	p.b.Admitted(laptop, Admission{})
+	p.write(func(r *room.Room) {
+		r.SetDevices(map[string]room.Device{"ann": p.a.device("ann").Confirm("ann/phone", r.Revision)})
+		r.Promote("b", 2)
+	})
+	if p.b.verdict(laptop) != protocol.CodeReplaced || len(p.b.sent(laptop, protocol.TypeRoute)) != 1 {
+		t.Errorf("it is %q, with the routes %+v", p.b.verdict(laptop), p.b.sent(laptop, protocol.TypeRoute))
+	}
+}
+
+func TestTheNextOwnerStoresADeviceThatTheLastDidNot(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	p.write(func(r *room.Room) { r.Promote("b", 2) })
+	if device := p.b.Presence().Devices["ann"]; !device.Confirmed || device.Client != c.Client() || len(p.a.Presence().Devices) > 0 {
+		t.Errorf("the new owner has %+v, and the former %+v", device, p.a.Presence().Devices)
+	}
+}
+
+func TestAStaleRevisionKeepsNobodyOutWhileAnOlderRelayMayHaveSentIt(t *testing.T) {
+	for version, replaced := range map[compat.Version]bool{compat.Oldest: false, compat.Newest: true} {
+		p := newPair(t)
+		p.a.version = version
+		p.connect()
+		phone := p.join("phone", 0)
+		p.a.Pong(phone, emitted[Ping](p.a)[0].ID, true)
+		p.stored.SetDevices(p.a.Presence().Devices)
+		p.stored.Clients = nil
+		if p.stored.IsReplaced("ann/reloaded", 1) != replaced || !p.stored.IsReplaced("ann/laptop", 1) {
+			t.Errorf("at version %d, the record has %+v", version, p.stored.Devices)
+		}
+	}
+}

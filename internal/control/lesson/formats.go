@@ -1,0 +1,42 @@
+package lesson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/negotiate"
+)
+
+// formatAgainAfter outlasts a reconnect, so that a member who cannot play a format
+// does not wait for every publisher's answer each time that they come back.
+const formatAgainAfter = 10 * time.Second
+
+// formatBar is what a lesson knows of members who cannot play one format.
+type formatBar struct {
+	seenAt  time.Time
+	onOwner bool // for a standby, which may have no session of theirs
+}
+
+// holds reports whether publishers must do without the format.
+func (b *formatBar) holds(l *Lesson, cannotPlay func(*Session) bool) bool {
+	if b.onOwner || slices.ContainsFunc(l.sessions, cannotPlay) {
+		b.seenAt = l.now
+	}
+	b.onOwner = b.onOwner && !l.owned()
+	return l.since(b.seenAt) < formatAgainAfter
+}
+
+// allowedFormats are those that every member plays.
+func (l *Lesson) allowedFormats() negotiate.Formats {
+	return negotiate.Formats{
+		RED: !l.withoutRED.holds(l, func(s *Session) bool { return !s.features.TakesRED() }),
+		AV1: !l.withoutAV1.holds(l, func(s *Session) bool { return !s.features.AV1 || s.party.DeclinedAV1() }),
+	}
+}
+
+// reviewFormats makes new offers if a format has become possible, or impossible.
+func (l *Lesson) reviewFormats() {
+	if l.offers.Allow(l.allowedFormats()) && len(l.sessions) > 0 {
+		l.sendOffers()
+	}
+}

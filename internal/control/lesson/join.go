@@ -1,0 +1,218 @@
+package lesson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// A channel first tries Resume, and otherwise Join. A join is admitted by the store, then
+// weighed against the member's other device (devices.go), and then given a session.
+
+const (
+	// Each join costs a write and a handshake. A client that redials twice a second through a fault stays below these.
+	joinEvery = time.Second / 4
+	// JoinBurst is how many joins a member may make at once.
+	JoinBurst = 20
+)
+
+var (
+	errElsewhere = protocol.NewError(protocol.CodeElsewhere, "another relay serves this room")
+	errMoving    = protocol.NewError(protocol.CodeReconnect, "the room moved during the join")
+)
+
+// dial is the state of a channel that is neither accepted nor refused yet.
+type dial struct {
+	resumes   *Session // if it waits for the store to confirm a Resume
+	challenge challenge
+}
+
+// Admission is the store's answer to an Admit.
+type Admission struct {
+	Record  room.Room
+	Route   protocol.Route
+	Refusal *protocol.Error
+}
+
+// Admissible says why a client may neither join nor be sent a route, if that is so.
+func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
+	_, refusal := membership(record, claims)
+	if refusal == nil && record.IsReplaced(client, seen.Revision) {
+		return errReplaced
+	}
+	return refusal
+}
+
+// membership returns the member that a token names, or why they are not let in.
+func membership(record room.Room, claims token.Claims) (room.Member, *protocol.Error) {
+	if record.Closed {
+		return room.Member{}, protocol.NewError(protocol.CodeNoRoom, "the room was deleted")
+	}
+	member, ok := record.Admit(claims.Member, claims.Incarnation)
+	if !ok {
+		return member, protocol.NewError(protocol.CodeRemoved, "this member was removed from the room")
+	}
+	return member, nil
+}
+
+// Resume gives a channel to the session that it names, and reports whether that is here. If so, an Accept or a Refuse follows.
+// An owner has confirmed every change. A standby may have missed a removal, so it first asks the store.
+func (l *Lesson) Resume(c *Channel) bool {
+	s := l.sessionOf(c.Claims.Member)
+	if s == nil || !s.mirrored() || s.id != c.Join.Connection || s.claims.Incarnation != c.Claims.Incarnation {
+		return false
+	}
+	if refusal := l.limitJoins(c.Claims); refusal != nil {
+		l.refuse(c, refusal)
+	} else if l.owned() {
+		l.reattach(s, c)
+	} else {
+		c.dial.resumes = s
+		l.emit(Admit{c, s.client})
+	}
+	return true
+}
+
+// Join starts a new session, if the store says that the room is here. An Accept or a Refuse follows.
+func (l *Lesson) Join(c *Channel) {
+	if refusal := l.limitJoins(c.Claims); refusal != nil {
+		l.refuse(c, refusal)
+		return
+	}
+	l.joining = append(l.joining, c)
+	// Or the client would take a slow store for an owner that it cannot reach. But only the
+	// store may raise its revision: a stale one would make a new client seem an earlier device.
+	if c.Join.Standbys && l.owned() && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
+		early := l.routeMessage()
+		early.Route.Revision = min(early.Route.Revision, c.Join.Seen.Revision)
+		l.emit(Send{c, early})
+	}
+	l.emit(Admit{c, c.Client()})
+}
+
+// Admitted takes the result of an Admit.
+func (l *Lesson) Admitted(c *Channel, a Admission) {
+	s := c.dial.resumes
+	c.dial = dial{}
+	switch {
+	case s != nil && s.stage != ended && s.role != Spare && (a.Refusal == nil || l.owned()): // it may have taken over meanwhile
+		l.reattach(s, c)
+	case a.Refusal != nil:
+		l.refuse(c, a.Refusal)
+	case s != nil:
+		l.Join(c)
+	case l.admits(a.Record, c):
+		l.weighDevices(c)
+	default:
+		l.redirect(c, a.Route)
+	}
+}
+
+// admits reports whether a client may open a session here by itself.
+func (l *Lesson) admits(record room.Room, c *Channel) bool {
+	return record.Owner == l.config.Relay || record.Standby == l.config.Relay && !c.Join.Standbys
+}
+
+func (l *Lesson) redirect(c *Channel, route protocol.Route) {
+	l.noteUnreached(c.Claims.Member, c.Join.Unreached)
+	l.dials.Searched(l.now)
+	if guest := l.sessionOf(c.Claims.Member); guest != nil && guest.client == c.Client() {
+		guest.heardAt = l.now // the offer of its connection here may wait for a channel with the owner
+	}
+	l.emit(Send{c, protocol.Message{Type: protocol.TypeRoute, Route: &route}})
+	l.refuse(c, errElsewhere)
+}
+
+// enter gives a session to a channel that the store has admitted.
+func (l *Lesson) enter(c *Channel) {
+	l.noteUnreached(c.Claims.Member, c.Join.Unreached)
+	s := &Session{
+		claims: c.Claims, client: c.Client(), began: c.began(), layout: c.Join.Tracks, features: c.Join.Features,
+		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c,
+	}
+	refusal := errMoving // the record may have changed since it was read
+	if l.admits(l.record, c) && (!l.owned() || slices.Contains(l.record.Clients, s.client)) {
+		refusal = l.evictFor(s, c.Join.Age)
+	}
+	if refusal == nil {
+		refusal = l.open(s, c.Join.Presets)
+	}
+	if refusal != nil {
+		l.refuse(c, refusal)
+		return
+	}
+	if c.dial.challenge.passed {
+		l.confirm(s)
+	}
+	l.endDial(c)
+	l.attach(s, c)
+	l.tellEveryone()
+}
+
+func modeOf(standbys, keeps bool) mode {
+	switch {
+	case !standbys:
+		return direct
+	case keeps:
+		return keeping
+	}
+	return mirrored
+}
+
+func (l *Lesson) reattach(s *Session, c *Channel) {
+	l.endDial(c)
+	if s.channel != nil && c.Join.Age < s.channel.Join.Age { // it was overtaken, and an error would end the connection
+		c.session = s
+		l.emit(Accept{c})
+		l.emit(HangUp{Channel: c})
+		return
+	}
+	s.claims = c.Claims
+	l.attach(s, c)
+	l.send(s, l.rosterMessage())
+	l.sendNeeds(s)
+	for _, video := range s.paused {
+		l.send(s, video.message(protocol.TypePaused))
+	}
+	if l.owned() {
+		l.after(reportWithin, func() { l.forgetUnreported(c) })
+		l.sendOffers()
+	}
+	l.noteUnreached(s.member(), c.Join.Unreached)
+	if l.record.SecondStandby == l.config.Relay { // a client dials there only if it has lost the room
+		l.noteSearch(s, c)
+	}
+}
+
+func (l *Lesson) refuse(c *Channel, reason *protocol.Error) {
+	l.endDial(c)
+	l.emit(Refuse{c, reason})
+}
+
+func (l *Lesson) endDial(c *Channel) {
+	c.dial = dial{}
+	l.joining = slices.DeleteFunc(l.joining, func(other *Channel) bool { return other == c })
+}
+
+func (l *Lesson) settleJoin(s *Session) {
+	if s.joinedBy != nil {
+		l.emit(Settled{s.joinedBy})
+		s.joinedBy = nil
+	}
+}
+
+// limitJoins counts a join in a token bucket, which is kept as the time at which it is full again.
+// A revoked token has a bucket of its own, so it cannot keep out the valid one.
+func (l *Lesson) limitJoins(claims token.Claims) *protocol.Error {
+	l.busyAt = l.now
+	key := claims.Member + "/" + claims.Incarnation
+	owed := max(0, l.joins[key].Sub(l.now)) + joinEvery
+	if owed > JoinBurst*joinEvery {
+		return protocol.NewError(protocol.CodeUnavailable, "this member joins too often")
+	}
+	l.joins[key] = l.now.Add(owed)
+	return nil
+}

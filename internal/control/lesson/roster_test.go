@@ -1,0 +1,37 @@
+package lesson
+
+import (
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+func TestWhatAClientLeavesOutOnItsNewChannelIsEmpty(t *testing.T) {
+	for _, reports := range []channelReports{{states: 1}, {viewLists: 1}} {
+		l := newRig("a", room.Room{})
+		s := l.put("bob", mirrored)
+		s.channel.reports, s.state, s.views = reports, protocol.State{Screen: true}, annOff
+		if l.forgetUnreported(&Channel{session: s}); !s.state.Screen || s.views == nil {
+			t.Error("an earlier channel's silence counts")
+		}
+		s.features.SaysAll = true
+		if l.forgetUnreported(s.channel); !s.state.Screen || s.views == nil {
+			t.Error("the silence of a client that says all counts")
+		}
+		s.features.SaysAll = false
+		if l.forgetUnreported(s.channel); s.state.Screen != (reports.states > 0) || (s.views != nil) != (reports.viewLists > 0) {
+			t.Errorf("%+v leaves %+v and %+v", reports, s.state, s.views)
+		}
+	}
+}
+
+func TestStandbysAreToldOnlyTheViewsThatNameSomething(t *testing.T) {
+	l := &Lesson{record: room.Room{Members: []room.Member{{ID: "ann"}}}}
+	known := protocol.View{Member: "ann", Track: track.Camera, Size: track.Off}
+	s := &Session{views: []protocol.View{{Member: "nobody", Track: track.Camera}, known, {Member: "ann", Track: "whiteboard"}}}
+	if got := l.knownViews(s); len(got) != 1 || got[0] != known || len(s.views) != 3 {
+		t.Errorf("%+v of %+v", got, s.views)
+	}
+}

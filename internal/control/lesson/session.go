@@ -1,0 +1,190 @@
+package lesson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/negotiate"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// Role is what a session is for. It follows the room's record.
+type Role uint8
+
+const (
+	// NoRole stands, in a RoleChanged, for the time before a session and after it.
+	NoRole Role = iota
+	// Standby sessions are connected ahead of a takeover, and carry nothing.
+	Standby
+	// Active sessions are the owner's, and carry media.
+	Active
+	// Spare sessions were active, and wait for the room to name this relay again.
+	Spare
+)
+
+// stage is how far a session has come. It only ever rises.
+type stage uint8
+
+const (
+	opened    stage = iota // its dial may be one that was given up
+	confirmed              // its client has answered
+	connected              // ICE and DTLS are complete
+	ended
+)
+
+// mode is how a client takes part in failover.
+type mode uint8
+
+const (
+	direct   mode = iota // it opens each session itself, and a session ends with its channel
+	mirrored             // the owner negotiates its sessions on the standbys, and they outlast their channels
+	keeping              // it is mirrored, and keeps its connections through a move
+)
+
+// Session is one client's media connection with this relay.
+type Session struct {
+	role  Role
+	stage stage
+
+	id       string // the protocol's "connection"
+	client   string // a room.ClientKey
+	claims   token.Claims
+	began    time.Time // when the client first dialled, by its age
+	identity string    // of its room
+	revision int64     // of the record that let it in
+	mode     mode
+	layout   track.Layout
+	features protocol.Features
+
+	channel      *Channel  // may be nil
+	joinedBy     *Channel  // until it is Settled
+	detachedAt   time.Time // when it last lost its channel, or became active
+	heardAt      time.Time // on any of its channels
+	dialledOwner time.Time // when a channel of the client last reached the owner
+
+	media       Peer
+	party       *negotiate.Party
+	negotiation negotiation
+	state       protocol.State
+	views       []protocol.View
+	reported    reported
+	paused      []pause
+	needs       *track.Needs // nil until the packet path has said
+
+	switched  uint64 // the client has left the epochs below
+	stepDowns int    // how often it has outlasted a move away from this relay
+	onOwner   ownersSession
+	uplinkBps int            // as the standbys know it, or zero if it is ample
+	downlink  media.Downlink // as they know it
+	evidence  evidence
+
+	sampled   media.PeerStats
+	sampledAt time.Time
+	recent    protocol.RecentLoss
+}
+
+func (s *Session) member() string { return s.claims.Member }
+
+func (s *Session) mirrored() bool { return s.mode >= mirrored }
+
+func (l *Lesson) sessionOf(member string) *Session {
+	for _, s := range l.sessions {
+		if s.member() == member {
+			return s
+		}
+	}
+	return nil
+}
+
+// open gives a new session its media. The caller tells everyone.
+func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
+	if l.media == nil {
+		l.media = l.config.OpenMedia(MediaConfig{Budget: l.record.Budget, Members: len(l.record.Members), Standby: !l.owned(), Behind: l.ahead()})
+	}
+	member, _ := l.record.Member(s.member())
+	var err error
+	if s.media, err = l.media.OpenPeer(s, member.ID, member.Role == room.Tutor); err != nil {
+		l.closeMediaIfUnused()
+		return protocol.NewError(protocol.CodeUnavailable, err.Error())
+	}
+	s.id, s.identity, s.revision = l.config.Credentials.SessionID(), l.record.Identity, l.record.Revision
+	s.negotiation = newNegotiation(0)
+	s.party = l.offers.Join(negotiate.Config{
+		Member: member.ID, Layout: s.layout, Features: s.features, Presets: presets, Transport: s.media.Transport(),
+	})
+	l.sessions = append(l.sessions, s)
+	l.offers.Allow(l.allowedFormats())
+	if l.owned() {
+		l.setRole(s, Active)
+	} else {
+		l.setRole(s, Standby)
+	}
+	return nil
+}
+
+func (l *Lesson) setRole(s *Session, role Role) {
+	if s.role == role {
+		return
+	}
+	if role == Active {
+		s.sampledAt, s.detachedAt = l.now, l.now
+	}
+	l.emit(RoleChanged{SessionID: s.id, Peer: s.media, From: s.role, To: role})
+	s.role = role
+}
+
+// end closes a session, and tells the others. The reason may be nil.
+func (l *Lesson) end(s *Session, reason *protocol.Error) {
+	if s.stage == ended {
+		return
+	}
+	l.endEach(reason, func(other *Session) bool { return other == s })
+	for _, other := range l.sessions {
+		other.paused = slices.DeleteFunc(other.paused, func(p pause) bool { return p.member == s.member() })
+	}
+	if s.mirrored() && reason != nil {
+		l.askOwner()
+	}
+	l.tellEveryone()
+}
+
+// endEach ends sessions without telling the others, as for a room that this relay does not carry.
+func (l *Lesson) endEach(reason *protocol.Error, ends func(*Session) bool) {
+	l.sessions = slices.DeleteFunc(l.sessions, func(s *Session) bool {
+		if ends(s) {
+			l.close(s, reason)
+		}
+		return s.stage == ended
+	})
+	l.closeMediaIfUnused()
+}
+
+// EndAll ends every session.
+func (l *Lesson) EndAll(reason *protocol.Error) {
+	l.endEach(reason, func(*Session) bool { return true })
+}
+
+func (l *Lesson) close(s *Session, reason *protocol.Error) {
+	l.notePathless(s, reason)
+	s.stage, l.busyAt = ended, l.now
+	l.settleJoin(s)
+	s.media.Close()
+	l.emit(RoleChanged{SessionID: s.id, Peer: s.media, From: s.role, To: NoRole, Reason: reason})
+	_, carried := s.media.Contact()
+	s.party.Leave(carried || s.stepDowns > 0)
+	if s.channel != nil {
+		l.emit(HangUp{s.channel, reason})
+		s.channel = nil
+	}
+}
+
+func (l *Lesson) closeMediaIfUnused() {
+	if len(l.sessions) == 0 && l.media != nil {
+		l.media.Close()
+		l.media, l.offers = nil, negotiate.Room{}
+	}
+}

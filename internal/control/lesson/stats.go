@@ -1,0 +1,119 @@
+package lesson
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+const (
+	// Repair hides loss below fairLoss entirely, and begins to fail above poorLoss.
+	fairLoss = 0.05
+	poorLoss = 0.2
+)
+
+// Link is one member's recent samples, the oldest first.
+type Link struct {
+	Member    string
+	Connected bool
+	Samples   []quality.Sample
+}
+
+// Links has one for each member.
+func (l *Lesson) Links() (links []Link) {
+	for _, member := range l.record.Members {
+		link := Link{Member: member.ID, Connected: l.sessionOf(member.ID) != nil}
+		if history := l.histories[member.ID]; history != nil {
+			link.Samples = history.Samples()
+		}
+		links = append(links, link)
+	}
+	return links
+}
+
+// sample records the state of a session's link.
+func (l *Lesson) sample(s *Session) {
+	if s.role != Active || s.stage != connected {
+		return
+	}
+	stats, ok := s.media.Stats()
+	if !ok {
+		return
+	}
+	l.emit(Sampled{stats})
+	l.mirrorUplink(s, stats.UplinkEstimateBps)
+	if link, known := s.media.Downlink(); known {
+		l.mirrorDownlink(s, link)
+	}
+	now, last := l.now, s.sampled
+	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
+	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
+	member := s.member()
+	if l.histories[member] == nil {
+		l.histories[member] = &quality.History{}
+	}
+	l.histories[member].Add(quality.Sample{
+		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
+		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
+		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
+		Loss: s.recent.Down, UplinkLoss: s.recent.Up,
+		RTTMS:            int(stats.RTT.Milliseconds()),
+		QueueDelayMS:     int(stats.QueueDelay.Milliseconds()),
+		PacerDelayMS:     int(stats.PacerDelay.Milliseconds()),
+		TokenBytes:       stats.Tokens,
+		Resends:          int(stats.Resends - last.Resends),
+		Refusals:         int(stats.Refusals - last.Refusals),
+		KeyframeRequests: int(stats.KeyframeRequests - last.KeyframeRequests),
+		PausedStreams:    stats.PausedStreams,
+		SilentMS:         int((stats.Silent - last.Silent).Milliseconds()),
+		SendsVideo:       stats.SendsVideo,
+	})
+	s.sampled, s.sampledAt = stats, now
+}
+
+// sendQuality tells a client of its link's last sample, and of the others'.
+func (l *Lesson) sendQuality(s *Session) {
+	if s.sampled == (media.PeerStats{}) {
+		return
+	}
+	stats := s.sampled
+	report := &protocol.Quality{
+		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
+		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
+		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
+		LimitBps: stats.LimitBps, NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
+	}
+	if s.features.Adaptive {
+		report.Recent, report.Others = s.recent, l.otherLinks(s)
+	}
+	l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report})
+}
+
+func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
+	links := map[string]protocol.OtherLink{}
+	for _, other := range l.sessions {
+		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds(), NoCopies: !other.features.RED}
+		if other.sampled.Short {
+			link.LimitBps = other.sampled.EstimateBps
+		}
+		if other.sampled.KnowsSmallOffset {
+			link.SmallOffset = new(other.sampled.SmallOffset)
+		}
+		if other != s {
+			links[other.member()] = link
+		}
+	}
+	return links
+}
+
+func level(stats media.PeerStats) string {
+	switch loss := max(stats.Loss, stats.UplinkLoss); {
+	case loss >= poorLoss || stats.PausedStreams > 0:
+		return "poor"
+	case loss >= fairLoss:
+		return "fair"
+	}
+	return "good"
+}

@@ -1,0 +1,38 @@
+package lesson
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestThoseWhoReachOnlyTheStandbyMakeOneComplaintAndLeaveNobodyOut(t *testing.T) {
+	l := newRig("standby", room.Room{Owner: "owner", Standby: "standby", Complained: map[string]time.Time{"ann": dawn}})
+	l.put("cat", mirrored)
+	if l.weighReach([]string{"ann", "bob"}, []string{"cat"}); len(l.complaints) > 0 {
+		t.Errorf("cat reaches only the owner, and the complaints are %v", l.complaints)
+	}
+	l.weighReach([]string{"ann", "bob"}, nil)
+	if _, isBobs := l.complaints["bob"]; !isBobs || len(l.complaints) != 1 {
+		t.Errorf("ann has just been heeded, and the complaints are %v", l.complaints)
+	}
+}
+
+func TestOneMemberIsAWitnessOnlyAgainstARelayThatHasLongHeardNobody(t *testing.T) {
+	for quiet, want := range map[time.Duration]int{reach.LoneWitnessAfter / 2: 0, reach.LoneWitnessAfter: 1} {
+		l := newRig("standby", room.Room{})
+		s := l.put("ann", mirrored)
+		var proven []string
+		for range reach.ProofTakes/reach.UnreachedEvery + 1 {
+			l.wait(reach.UnreachedEvery)
+			proven = l.signalledBy(Unreached{Unsignalled: []string{"ann", "bob"}, Quiet: quiet})
+			pings := emitted[Ping](l)
+			l.Pong(s.channel, pings[len(pings)-1].ID, true)
+		}
+		if len(proven) != want {
+			t.Errorf("after %v, the witnesses are %v", quiet, proven)
+		}
+	}
+}

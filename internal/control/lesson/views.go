@@ -1,0 +1,38 @@
+package lesson
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// pause is a video that a session is not sent, for lack of bandwidth.
+type pause struct {
+	member string
+	track  track.Source
+}
+
+func (p pause) message(kind protocol.Type) protocol.Message {
+	return protocol.Message{Type: kind, Member: p.member, Track: p.track}
+}
+
+// setViews takes effect at once here, and on the standbys with the next announcement.
+func (l *Lesson) setViews(s *Session, views []protocol.View) {
+	if !slices.Equal(s.views, views) {
+		s.views = views
+		s.applyViews()
+		l.announceSoon()
+	}
+}
+
+// knownViews leaves out those that name nothing in the room, so that no client can swell a Mirror.
+func (l *Lesson) knownViews(s *Session) []protocol.View {
+	return slices.DeleteFunc(slices.Clone(s.views), func(v protocol.View) bool {
+		_, isMember := l.record.Member(v.Member)
+		return !isMember || !slices.Contains(track.Sources, v.Track)
+	})
+}
+
+// applyViews tells the packet path what to send. It must follow each offer and answer.
+func (s *Session) applyViews() { s.media.SetViews(s.party.Views(s.views)) }

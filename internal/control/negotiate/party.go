@@ -1,0 +1,175 @@
+package negotiate
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// Config describes one member's connection.
+type Config struct {
+	// Member is also the media stream's id in others' offers, if it is an SDP token.
+	Member   string
+	Layout   track.Layout // that has passed its Check
+	Features protocol.Features
+	// Presets asks for offers that also name the members who do not publish here yet.
+	Presets bool
+	// Transport has the relay's ICE credentials, fingerprint and candidates.
+	Transport transport.Offer
+}
+
+// Party is one connection's side of offer and answer.
+type Party struct {
+	room   *Room
+	config Config
+
+	// As a publisher. The tracks are set by the first answer.
+	first     *transport.Answer
+	published []track.Track
+	offered   []track.Track // as others' offers name them
+	screen    Screen
+	sends     Formats // or may, since an offer that asks for them is the last to be answered, or to be made
+
+	// As a viewer.
+	last     transport.Offer
+	waiting  bool // for its answer
+	seats    []seat
+	seen     map[uint32]bool // the SSRCs of any offer so far
+	accepted []uint32        // of the last offer
+}
+
+// Join adds a connection. The member's old one must have left.
+func (r *Room) Join(config Config) *Party {
+	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
+	p.last.ReportRequests = config.Features.Reports
+	for mid, source := range config.Layout.Sources() {
+		if config.Features.SendsAV1(source) {
+			p.last.AV1Mids = append(p.last.AV1Mids, mid)
+		}
+		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
+	}
+	r.parties = append(r.parties, p)
+	return p
+}
+
+// Leave removes a party. Its preset is spent if packets may have left under it. A standby's
+// have not, so a member who connects to it again costs the others nothing.
+func (p *Party) Leave(carriedMedia bool) {
+	r := p.room
+	r.parties = slices.DeleteFunc(r.parties, func(other *Party) bool { return other == p })
+	if own := r.presets[p.config.Member]; own != nil && own.holder == p {
+		if own.holder = nil; carriedMedia {
+			delete(r.presets, p.config.Member)
+		}
+	}
+}
+
+// OfferDue reports whether the last offer is unanswered, or one with these members would differ.
+func (p *Party) OfferDue(members []string) bool {
+	return p.last.Version == 0 || p.waiting || p.last.Uses != p.wantedUses() ||
+		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
+}
+
+// Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
+func (p *Party) Offer(members []string) protocol.Message {
+	p.room.keepPresetsOf(members)
+	p.seats = reseat(p.seats, p.wantedSeats(members))
+	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
+	p.last.Uses = p.wantedUses()
+	p.sends = Formats{RED: p.sends.RED || p.asked().RED, AV1: p.sends.AV1 || p.asked().AV1}
+	for _, s := range p.seats {
+		for _, l := range s.used() {
+			p.last.Slots = append(p.last.Slots, l.Slot)
+			p.seen[l.SSRC], p.seen[l.RTX] = true, true
+		}
+	}
+	// An unused preset may come back before the answer, when the client no longer expects it.
+	named := p.named()
+	p.accepted = slices.DeleteFunc(p.accepted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
+	return p.message()
+}
+
+// named lists the SSRCs of the last offer's encodings.
+func (p *Party) named() (ssrcs []uint32) {
+	for _, slot := range p.last.Slots {
+		if slot.SSRC != 0 {
+			ssrcs = append(ssrcs, slot.SSRC)
+		}
+	}
+	return ssrcs
+}
+
+// Answer takes the answer to the last offer. It returns it if it is the first, which fixes the party's Tracks.
+func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
+	if !p.waiting {
+		return nil, ErrNoOffer
+	}
+	answer, err := transport.ParseAnswer(sdp, &p.last)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.first == nil:
+		if err := p.room.claim(p, p.config.Layout.Tracks(answer.Sent, p.last.Publish)); err != nil {
+			return nil, err
+		}
+		answer.LacksRED = !p.config.Features.TakesRED()
+		p.first, first = answer, answer
+	case !continues(p.first, answer):
+		return nil, ErrAnswerChanged
+	}
+	p.waiting, p.sends = false, p.asked()
+	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
+	return first, nil
+}
+
+// Answered reports whether the party has answered an offer, and so is trying to connect or has done so.
+func (p *Party) Answered() bool { return p.first != nil }
+
+// continues reports whether a later answer is of the same connection. It may
+// leave a track out, as a muted client does.
+func continues(first, later *transport.Answer) bool {
+	return first.ICE == later.ICE && first.Fingerprint == later.Fingerprint &&
+		slices.EqualFunc(first.Sent, later.Sent, func(a, b track.Encoding) bool { return b.SSRC == 0 || b.SSRC == a.SSRC })
+}
+
+// Tracks returns what the party publishes, and how others' offers name that: with
+// an RTX SSRC for each video, and with the whole of a preset.
+func (p *Party) Tracks() (published, offered []track.Track) { return p.published, p.offered }
+
+// Views returns each encoding that the client has accepted. Of a track's encodings, all
+// are Off but the one that suits the size that the client has asked for.
+func (p *Party) Views(asked []protocol.View) (views []track.View) {
+	for _, offered := range p.offeredTracks() {
+		size := p.size(offered, asked)
+		var accepted track.Track
+		for _, e := range offered.Encodings {
+			if slices.Contains(p.accepted, e.SSRC) {
+				accepted.Encodings = append(accepted.Encodings, track.Encoding{SSRC: e.SSRC})
+			}
+		}
+		for _, v := range accepted.Views(size) {
+			v.Adaptive = p.config.Features.Adaptive && size != track.Off
+			views = append(views, v)
+		}
+	}
+	return views
+}
+
+func (p *Party) size(offered protocol.Track, asked []protocol.View) track.Size {
+	if p.cannotPlay(offered) {
+		return track.Off
+	}
+	size := track.Large
+	for _, v := range asked {
+		if v.Member != offered.Member || v.Track != offered.ID {
+			continue
+		}
+		if size = v.Size; size == track.Large && v.Cover && p.config.Features.Adaptive {
+			size = track.Covered
+		}
+	}
+	return size
+}

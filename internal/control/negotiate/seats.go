@@ -1,0 +1,168 @@
+package negotiate
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/track"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// seat is the m-lines that are taken and freed together: one for an encoding or, for a
+// plain viewer, a pair for a publisher's microphone and video.
+type seat struct {
+	holder holder // zero if it is free
+	lines  [2]line
+}
+
+// holder tells apart those who take seats. A member who connects again is another.
+type holder struct {
+	member string
+	ssrc   uint32
+}
+
+type line struct {
+	transport.Slot
+	id   track.Source
+	rank int // among its track's encodings
+}
+
+func (s seat) used() []line {
+	if s.lines[1].Codec == "" {
+		return s.lines[:1]
+	}
+	return s.lines[:]
+}
+
+func (s seat) emptied() (free seat) {
+	for i, l := range s.lines {
+		free.lines[i].Codec = l.Codec
+	}
+	return free
+}
+
+func emptySeat(sources ...track.Source) (s seat) {
+	for i, source := range sources {
+		s.lines[i].Codec = codec.For(source).Name
+	}
+	return s
+}
+
+// firstSeats are there so that even a lone client's answer shows how it subscribes.
+func firstSeats(layout track.Layout) []seat {
+	if layout == track.Plain {
+		return []seat{emptySeat(track.Microphone, track.Camera)}
+	}
+	return []seat{emptySeat(track.Microphone), emptySeat(track.Camera)}
+}
+
+// reseat keeps each holder in its seat. A freed seat stays empty for one
+// offer, so that the client sees the old tracks end before new ones start.
+func reseat(old, wanted []seat) []seat {
+	seats := slices.Clone(old)
+	for _, next := range wanted {
+		at := slices.IndexFunc(seats, func(s seat) bool { return s.holder == next.holder })
+		if at < 0 {
+			at = slices.Index(seats, next.emptied())
+		}
+		if at < 0 {
+			seats = append(seats, next)
+		} else {
+			seats[at] = next
+		}
+	}
+	for i, s := range seats {
+		if !slices.Contains(wanted, s) {
+			seats[i] = s.emptied()
+		}
+	}
+	return seats
+}
+
+// wantedSeats returns what the party should be offered.
+func (p *Party) wantedSeats(members []string) (seats []seat) {
+	for _, member := range members {
+		from := publisher{member: member}
+		switch other := p.room.partyOf(member); {
+		case member == p.config.Member:
+			continue
+		case other != nil && len(other.offered) > 0:
+			from.tracks, from.screen, from.redAsOpus = other.offered, other.screen, p.takesAsOpus(other)
+		case p.config.Presets:
+			from.tracks = p.room.presetOf(member).tracks
+		}
+		if p.config.Layout == track.Plain {
+			seats = append(seats, from.pair()...)
+		} else {
+			seats = append(seats, from.encodings()...)
+		}
+	}
+	return seats
+}
+
+// publisher is a member as others' offers see them.
+type publisher struct {
+	member    string
+	tracks    []track.Track
+	screen    Screen
+	redAsOpus bool
+}
+
+// encodings gives a seat to each one.
+func (p publisher) encodings() (seats []seat) {
+	for _, t := range p.tracks {
+		if t.Source == track.Screen && p.screen == NeverSent {
+			continue
+		}
+		for rank, e := range t.Encodings {
+			l := p.line(t, rank)
+			if t.Source == track.Screen || rank > 0 {
+				// A browser syncs only one video of a media stream with its audio.
+				l.StreamID = streamID(fmt.Sprint(p.member, "/", t.Source, rank))
+			}
+			seats = append(seats, seat{holder: holder{p.member, e.SSRC}, lines: [2]line{l}})
+		}
+	}
+	return seats
+}
+
+// pair gives the one seat of a plain viewer, if there is anything to put in it. The video
+// changes in place, so the sound goes on, and a browser plays the new one on the same track.
+func (p publisher) pair() []seat {
+	video := track.Camera
+	if _, ok := track.Find(p.tracks, track.Screen); ok && p.screen == Sending {
+		video = track.Screen
+	}
+	pair := emptySeat(track.Microphone, video)
+	for i, source := range []track.Source{track.Microphone, video} {
+		if t, ok := track.Find(p.tracks, source); ok {
+			pair.holder, pair.lines[i] = holder{p.member, p.tracks[0].Encodings[0].SSRC}, p.line(t, 0)
+		}
+	}
+	if pair.holder == (holder{}) {
+		return nil
+	}
+	return []seat{pair}
+}
+
+func (p publisher) line(t track.Track, rank int) line {
+	return line{id: t.Source, rank: rank, Slot: transport.Slot{
+		Codec: t.Codec, StreamID: streamID(p.member), CNAME: wire.NameOf(p.tracks).String(), Encoding: t.Encodings[rank],
+		REDAsOpus: p.redAsOpus && !t.Source.Video(),
+	}}
+}
+
+var sdpToken = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
+
+func streamID(id string) string {
+	if sdpToken.MatchString(id) && id != "-" { // a lone dash means no stream
+		return id
+	}
+	sum := sha256.Sum256([]byte(id))
+	return hex.EncodeToString(sum[:16])
+}

@@ -1,0 +1,79 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/platform/textfile"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+// Version is that of the file's form.
+const Version = 1
+
+// File is one JSON value, so a file that was cut short does not parse.
+type File[Room any] struct {
+	Version int           `json:"brightrelay_backup"`
+	Taken   time.Time     `json:"taken"`
+	Origin  *store.Origin `json:"origin,omitempty"`
+	// Mark is known to the store from this backup on.
+	Mark  string `json:"mark,omitempty"`
+	Rooms []Room `json:"rooms"`
+}
+
+// Write leaves a file that only its owner can read, since it holds children's names.
+func (b File[Room]) Write(path string) error {
+	data, err := json.Marshal(b)
+	if err != nil {
+		return err
+	}
+	return durable.WritePrivate(path, append(data, '\n'))
+}
+
+// roomKey tells a room from a later one with its ID. It takes any value, as a file may have been edited.
+type roomKey struct {
+	ID      any `json:"id"`
+	Created any `json:"created"`
+}
+
+// supersedes reports whether a backup is of a later state of the earlier one's store.
+// If neither has a mark, as with nodes of earlier releases, a room that is gone may have been lost as well as deleted.
+func supersedes(backup api.BackupPage, earlier File[roomKey]) bool {
+	now, then := cmp.Or(backup.Origin, &store.Origin{}), cmp.Or(earlier.Origin, &store.Origin{})
+	if now.Store != then.Store || now.Revision < then.Revision {
+		return false
+	}
+	if earlier.Mark != "" || len(backup.Marks) > 0 {
+		return slices.Contains(backup.Marks, earlier.Mark)
+	}
+	created := map[string]string{}
+	for _, r := range backup.Rooms {
+		created[r.ID] = r.Created.Format(time.RFC3339Nano)
+	}
+	return !slices.ContainsFunc(earlier.Rooms, func(r roomKey) bool { return created[fmt.Sprint(r.ID)] != fmt.Sprint(r.Created) })
+}
+
+// KeepUnlessSuperseded copies a backup that is about to be replaced. A store that was
+// founded after a loss is empty, and this file may be all that is left of the one before.
+// It returns the path of the copy, if it made one.
+func KeepUnlessSuperseded(path string, backup api.BackupPage) (aside string, _ error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", nil //nolint:nilerr // the write says what is wrong, if anything
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	var earlier File[roomKey]
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || supersedes(backup, earlier) {
+		return "", nil //nolint:nilerr // nothing could be restored from it
+	}
+	aside = path + earlier.Taken.UTC().Format(".20060102T150405.000Z")
+	return aside, durable.WritePrivate(aside, data)
+}

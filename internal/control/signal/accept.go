@@ -1,0 +1,86 @@
+package signal
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
+
+// Dial is a client's request for a channel, by any Carrier.
+type Dial struct {
+	Join protocol.Join
+	// Refusal is nil unless the request alone is reason for one.
+	Refusal *protocol.Error
+	// Unusable says that Open will fail, so that the dial does not show that clients reach this relay.
+	Unusable bool
+	// Verified, unless nil, is called if the dial will wait with a valid token.
+	Verified func()
+	// Open completes the carrier's handshake. It is called once the relay has time for the dial.
+	Open func() (Carrier, error)
+}
+
+// Serve returns once a dial is accepted or refused, or ctx has ended while it waited. The channel is then served in the background.
+func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
+	var roomID string // all who will be refused share a place
+	if claims, err := h.config.Tokens.Verify(dial.Join.Token, h.config.Clock.Now()); err == nil {
+		if leave, ok := h.door.enter(dialler{claims.Room, claims.Member, claims.Incarnation}); ok {
+			defer leave()
+			if roomID = claims.Room; dial.Verified != nil {
+				dial.Verified()
+			}
+		} else {
+			dial.Refusal = cmp.Or(dial.Refusal, protocol.NewError(protocol.CodeUnavailable, "this member has too many joins under way"))
+		}
+	}
+	if roomID != "" && !dial.Unusable {
+		h.noteDial(roomID)
+		defer h.noteDial(roomID)
+	}
+	if !h.door.pass(ctx, roomID, h.find(roomID) != nil, func() { accepted = h.accept(dial) }) {
+		h.count("gave_up_waiting")
+	}
+	return accepted
+}
+
+func (h *Hub) accept(dial Dial) (accepted bool) {
+	carrier, err := dial.Open()
+	if err != nil {
+		h.count("bad_handshakes")
+		return false
+	}
+	c := newConn(h, carrier, dial.Join)
+	refusal := dial.Refusal
+	if h.connections.Add(1) > int64(h.config.MaxConnections) {
+		refusal = protocol.NewError(protocol.CodeUnavailable, "this relay has too many connections")
+	} else if refusal == nil {
+		c.channel.Claims, refusal = h.config.verify(dial.Join.Token)
+	}
+	if refusal != nil {
+		c.decide(nil, refusal)
+	} else {
+		go h.admit(c) // net/http would swallow a panic, and the node would look well with a lesson half changed
+	}
+	go c.serve()
+	<-c.decided
+	return c.runner != nil
+}
+
+// admit has the room's lesson accept or refuse a channel.
+func (h *Hub) admit(c *conn) {
+	channel, resumed := &c.channel, false
+	channel.Key, channel.Arrived = h.config.keyOf(channel.Join.Token), time.Now()
+	if h.with(channel.Claims.Room, func(l *lesson.Lesson) { resumed = l.Resume(channel) }); resumed {
+		return
+	}
+	turn, ok := h.turns.take()
+	if !ok {
+		c.decide(nil, protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting"))
+		return
+	}
+	c.turn = &turn
+	// The lesson exists before the store is read, so no later record can miss it.
+	h.open(channel.Claims.Room, func(l *lesson.Lesson) { l.Join(channel) })
+}

@@ -1,0 +1,81 @@
+package signal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+)
+
+// turnstile lets one through for each value that it is sent.
+type turnstile struct {
+	open    chan struct{}
+	charged chan time.Duration
+}
+
+func (t turnstile) Wait(ctx context.Context) error {
+	select {
+	case <-t.open:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t turnstile) Charge(price time.Duration) { t.charged <- price }
+
+func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crowd, running := turnstile{make(chan struct{}), make(chan time.Duration, 9)}, turnstile{open: make(chan struct{})}
+		close(running.open)
+		d := &door{newLessons: crowd, running: running}
+		var mu sync.Mutex
+		var passed []string
+		dial := func(ctx context.Context, roomID string, isHere bool) {
+			go d.pass(ctx, roomID, isHere, func() {
+				mu.Lock()
+				defer mu.Unlock()
+				passed = append(passed, roomID)
+			})
+			synctest.Wait()
+		}
+		impatient, giveUp := context.WithCancel(t.Context())
+		dial(impatient, "maths", false)
+		dial(t.Context(), "maths", false)
+		giveUp()
+		synctest.Wait()
+		dial(t.Context(), "art", false)
+		dial(t.Context(), "maths", false)
+		dial(t.Context(), "music", true)
+		crowd.open <- struct{}{}
+		synctest.Wait()
+		close(crowd.charged)
+		paid := shard.DialPrice + shard.SessionPrice // by the one who waited
+		for price := range crowd.charged {
+			paid += price
+		}
+		if !slices.Equal(passed, []string{"music", "maths", "maths"}) || paid != 2*shard.DialPrice {
+			t.Errorf("passed %q, and paid %v", passed, paid)
+		}
+	})
+}
+
+func TestOneMembersDialsCannotFillTheDoor(t *testing.T) {
+	var d door
+	ann := dialler{"maths", "ann", "1"}
+	var leave func()
+	for range lesson.JoinBurst {
+		leave, _ = d.enter(ann)
+	}
+	_, more := d.enter(ann)
+	_, successor := d.enter(dialler{"maths", "ann", "2"})
+	leave()
+	if _, again := d.enter(ann); more || !successor || !again {
+		t.Errorf("one too many got in: %v; the id's next holder: %v; one after another had left: %v", more, successor, again)
+	}
+}

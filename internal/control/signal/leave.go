@@ -1,0 +1,40 @@
+package signal
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// maxTokenBytes is several times the longest token.
+const maxTokenBytes = 4 << 10
+
+// ServeLeave takes the "leave" of a client that has no socket, such as a page that Firefox is replacing.
+func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
+	id := r.URL.Query().Get("client")
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxTokenBytes))
+	if err != nil || !protocol.ClientPattern.MatchString(id) {
+		http.Error(w, "to leave, name the client in the query, and send its token as the body", http.StatusBadRequest)
+		return
+	}
+	claims, err := h.config.Tokens.Verify(string(body), h.config.Clock.Now())
+	if err != nil && !errors.Is(err, token.ErrExpired) { // an expired token still shows who leaves
+		http.Error(w, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	h.door.leave()
+	client := room.ClientKey(claims.Member, id)
+	h.with(claims.Room, func(l *lesson.Lesson) { l.Leave(claims.Member, client) })
+	h.left(claims, client)
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// left takes a "leave" that came by no session.
+func (h *Hub) left(claims token.Claims, client string) {
+	h.Directory.Left(room.Departure{Room: claims.Room, Client: client, Below: room.EveryEpoch}, MediaLifetime)
+}

@@ -1,0 +1,120 @@
+package signal
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// This file gathers and hands out, for all lessons at once, what relays tell each other about how well clients reach them.
+
+// moment is when something last happened. It needs no lock.
+type moment struct{ at atomic.Int64 }
+
+func (m *moment) mark()                { m.at.Store(int64(udp.Now())) }
+func (m *moment) since() time.Duration { return udp.Now() - time.Duration(m.at.Load()) }
+
+// SinceSignalled is the time since any client dialled this relay, or said anything on a channel.
+func (h *Hub) SinceSignalled() time.Duration { return h.signalled.since() }
+
+// noteDial takes the start or the end of a member's dial. It has reached this relay, even if it waits at the door or is refused.
+func (h *Hub) noteDial(roomID string) {
+	h.signalled.mark()
+	if r := h.find(roomID); r != nil {
+		r.dialled.mark()
+	}
+}
+
+func (h *Hub) activePeers() []*peer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.active))
+}
+
+// Unheard probes the quiet clients whose media this relay carries, and lists by room the members with whom it has lost touch, and the
+// counts of those who answer few probes. One goroutine must call it every reach.UnheardEvery. It waits for no lesson and no shard.
+func (h *Hub) Unheard(keepsUp bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
+	unheard, lossy = map[string][]string{}, map[string]map[string]reach.Count{}
+	now := time.Now()
+	for _, p := range h.activePeers() {
+		switch turn, id := p.watch(now, keepsUp), p.runner.room; {
+		case turn.Unheard:
+			unheard[id] = append(unheard[id], p.ID())
+		case turn.Lossy && lossy[id] == nil:
+			lossy[id] = map[string]reach.Count{p.ID(): turn.Count}
+		case turn.Lossy:
+			lossy[id][p.ID()] = turn.Count
+		}
+	}
+	return unheard, lossy
+}
+
+// watch gives a peer's monitor its turn, and sends the probe that it asks for.
+func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
+	contact, carried := p.Contact()
+	if !carried {
+		return reach.Turn{}
+	}
+	if d := p.delivery.Swap(nil); d != nil {
+		p.monitor.Delivered(*d)
+	}
+	turn := p.monitor.Turn(now, contact, keepsUp)
+	if turn.Sample {
+		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
+	}
+	if turn.Spread {
+		time.AfterFunc(rand.N(reach.ProbeSpread), p.Probe)
+	} else if turn.Probe {
+		p.Probe()
+	}
+	return turn
+}
+
+// TellUnheard takes an owner's first result of Unheard, for rooms that this relay stands by for.
+func (h *Hub) TellUnheard(owner string, unheard map[string][]string, keepsUp bool) {
+	for id, members := range unheard {
+		h.with(id, func(l *lesson.Lesson) { l.TellUnheard(owner, members, keepsUp) })
+	}
+}
+
+// TellFaint takes its second.
+func (h *Hub) TellFaint(owner string, lossy map[string]map[string]reach.Count) {
+	for id, counts := range lossy {
+		h.with(id, func(l *lesson.Lesson) { l.TellLossy(owner, counts) })
+	}
+}
+
+// Unreached returns the lessons' questions, by relay and room: see lesson.Ask.
+func (h *Hub) Unreached(asStandby bool) room.ByRelay[lesson.Unreached] {
+	questions := room.ByRelay[lesson.Unreached]{}
+	for _, r := range h.all() {
+		r.step(func(l *lesson.Lesson) {
+			question, relays := l.Ask(asStandby, lesson.Quiet{Room: r.dialled.since(), Relay: h.SinceSignalled()})
+			questions.Add(r.room, question, relays...)
+		})
+	}
+	return questions
+}
+
+// TellUnreached takes another relay's questions. It returns the rooms in which one of those members has proved to reach this relay.
+func (h *Hub) TellUnreached(from string, questions map[string]lesson.Unreached) (proven []string) {
+	for id, question := range questions {
+		h.with(id, func(l *lesson.Lesson) {
+			if l.TellUnreached(from, question) {
+				proven = append(proven, id)
+			}
+		})
+	}
+	return proven
+}
+
+// TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
+func (h *Hub) TellIsolated() { h.each((*lesson.Lesson).Isolated) }

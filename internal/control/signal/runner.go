@@ -1,0 +1,145 @@
+package signal
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
+
+// admitWithin spans an election in the store.
+const admitWithin = 2500 * time.Millisecond
+
+// runner gives one lesson its events, one at a time, and carries out its actions.
+type runner struct {
+	hub     *Hub
+	room    string
+	dialled moment
+
+	mu        sync.Mutex
+	lesson    *lesson.Lesson
+	timer     *time.Timer
+	deadline  time.Time // that the timer is set for
+	forgotten bool
+}
+
+func newRunner(h *Hub, roomID string) *runner {
+	r := &runner{hub: h, room: roomID}
+	r.lesson = lesson.New(lesson.Config{
+		Room: roomID, Relay: h.config.Relay, Emit: r.do, OpenMedia: r.openMedia, Credentials: credentials{&h.config},
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Version: h.config.Version, MediaLifetime: MediaLifetime,
+	}, time.Now())
+	return r
+}
+
+func (r *runner) step(event func(*lesson.Lesson)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lesson.SetTime(time.Now())
+	event(r.lesson)
+	switch deadline := r.lesson.Deadline(); {
+	case deadline.IsZero() || deadline.Equal(r.deadline):
+	case r.timer == nil:
+		r.deadline, r.timer = deadline, time.AfterFunc(time.Until(deadline), r.tick)
+	default:
+		r.deadline = deadline
+		r.timer.Reset(time.Until(deadline))
+	}
+}
+
+func (r *runner) tick() {
+	r.step(func(l *lesson.Lesson) {
+		r.deadline = time.Time{}
+		l.Tick()
+	})
+}
+
+// do runs within a step, so it waits for nothing. What takes time gets a goroutine, whose result is another event.
+func (r *runner) do(action lesson.Action) {
+	h := r.hub
+	switch a := action.(type) {
+	case lesson.Send:
+		connOf(a.Channel).Send(a.Message)
+	case lesson.Accept:
+		connOf(a.Channel).decide(r, nil)
+	case lesson.Refuse:
+		connOf(a.Channel).decide(nil, a.Reason)
+	case lesson.Settled:
+		connOf(a.Channel).endTurn()
+	case lesson.HangUp:
+		connOf(a.Channel).hangUp(a.Reason, lastMessagesWithin)
+	case lesson.Ping:
+		go r.ping(a)
+	case lesson.Admit:
+		go r.admit(a)
+	case lesson.CallStandby:
+		if !h.closed.Load() { // the standbys of a relay that stops must keep their sessions
+			go r.callStandby(a)
+		}
+	case lesson.AskOwner:
+		h.Directory.AskOwner(r.room)
+	case lesson.Complained:
+		h.Directory.Complained(r.room)
+	case lesson.Searched:
+		h.Directory.Searched(r.room)
+	case lesson.StoreDeparture:
+		h.Directory.Left(a.Departure, 0)
+	case lesson.RoleChanged:
+		if h.tally(a); a.To == lesson.NoRole && h.config.ICEServers != nil {
+			h.config.RevokeTURN(a.SessionID)
+		}
+		if a.Reason != nil {
+			h.config.Log.Debug("session ended", "room", r.room, "reason", a.Reason)
+		}
+	case lesson.Sampled:
+		h.config.ObserveLink(a.PeerStats)
+	case lesson.Count:
+		h.count(string(a))
+	case lesson.Forget:
+		r.forgotten = true
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.runners, r.room)
+	}
+}
+
+func (r *runner) ping(a lesson.Ping) {
+	ctx := context.Background() // it ends with the channel
+	if a.Within > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, a.Within)
+		defer cancel()
+	}
+	answered := connOf(a.Channel).Ping(ctx) == nil
+	if answered {
+		r.hub.signalled.mark()
+	}
+	r.step(func(l *lesson.Lesson) { l.Pong(a.Channel, a.ID, answered) })
+}
+
+func (r *runner) admit(a lesson.Admit) {
+	ctx, cancel := context.WithTimeout(context.Background(), admitWithin)
+	defer cancel()
+	record, route, err := r.hub.Directory.Admit(ctx, a.Channel.Claims, a.Client, a.Channel.Join.Seen)
+	refusal, ok := errors.AsType[*protocol.Error](err)
+	if err != nil && !ok {
+		refusal = protocol.NewError(protocol.CodeUnavailable, err.Error())
+	}
+	r.step(func(l *lesson.Lesson) {
+		l.Admitted(a.Channel, lesson.Admission{Record: record, Route: route, Refusal: refusal})
+	})
+}
+
+func (r *runner) callStandby(a lesson.CallStandby) {
+	ctx, cancel := context.WithTimeout(context.Background(), lesson.MirrorWithin)
+	defer cancel()
+	hosted, err := r.hub.Directory.Mirror(ctx, a.Standby, a.Mirror)
+	if err != nil {
+		r.hub.count("mirrors_failed")
+	}
+	r.step(func(l *lesson.Lesson) { l.Mirrored(a.Standby, hosted) })
+}

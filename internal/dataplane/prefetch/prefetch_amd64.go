@@ -1,0 +1,4 @@
+package prefetch
+
+// prefetch needs assembly, since a plain load holds up all that follows it.
+func prefetch(from, size uintptr)

@@ -1,0 +1,6 @@
+//go:build !amd64
+
+package prefetch
+
+// prefetch has been measured only on amd64.
+func prefetch(_, _ uintptr) {}

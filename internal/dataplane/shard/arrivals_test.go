@@ -1,0 +1,103 @@
+//go:build linux
+
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+func TestMediaKeepsItsOrderWhenATickRunsOutOfInboxes(t *testing.T) {
+	const batches = 2*maxInboxes + 1
+	r := newRig(t, 1)
+	heard, spoken := map[*client][]uint16{}, map[*client][]uint16{}
+	listeners := map[*client]*client{}
+	for range 2 {
+		a, b := r.pair(r.room(false))
+		r.hears(b, a)
+		listeners[a] = b
+	}
+	s := r.engine.shards[0]
+	s.call(func() {
+		for range batches {
+			for a, b := range listeners {
+				a.speak()
+				spoken[b] = append(spoken[b], uint16(a.audioIndex))
+			}
+			s.receive()
+		}
+		s.tick()
+	})
+	for _, b := range listeners {
+		b.onRTP = func(h wire.RTP, _ []byte) {
+			if h.PayloadType == codec.Opus.PayloadType && h.Seq >= spoken[b][0] && !slices.Contains(heard[b], h.Seq) {
+				heard[b] = append(heard[b], h.Seq)
+			}
+		}
+	}
+	for _, b := range listeners {
+		r.until("every packet", func() bool { return len(heard[b]) >= batches })
+		if !slices.Equal(heard[b], spoken[b]) {
+			t.Errorf("heard %v, want %v", heard[b], spoken[b])
+		}
+	}
+}
+
+func TestACheckDoesNotOvertakeMedia(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	s.call(func() {
+		s.tick()
+		a.speak()
+		time.Sleep(time.Millisecond)
+		between := udp.Now()
+		time.Sleep(time.Millisecond)
+		a.send(a.check())
+		s.tick()
+		if heard := a.session.path.Heard(); heard < between {
+			t.Errorf("last heard %v before the check was sent", between-heard)
+		}
+	})
+}
+
+// stalling is a peer whose room's turn takes long.
+type stalling struct {
+	media.Output
+	meanwhile func()
+}
+
+func (stalling) NeedsChanged(track.Needs) {}
+
+func (s stalling) SendRTCP([]byte) {
+	s.meanwhile()
+	time.Sleep(maxUnread + time.Millisecond)
+}
+
+func TestALongTickReadsTheSocketAgainAndLeavesNothingInItsInboxes(t *testing.T) {
+	r := newRig(t, 1)
+	early := r.room(false)
+	a, b := r.pair(early)
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	s.call(func() {
+		slow, last := &Room{media: s.core.NewRoom(media.DefaultBudget)}, &Room{media: s.core.NewRoom(media.DefaultBudget)}
+		slow.media.Join(udp.Now(), media.PeerConfig{Output: stalling{meanwhile: a.speak}})
+		s.tick()
+		before := s.core.Counters[counter.PacketsReceived]
+		s.active = append(s.active, slow, last)
+		s.tick()
+		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || len(early.arrivals) > 0 {
+			t.Errorf("%d packets wait for the next tick, or all are unread", len(early.arrivals))
+		}
+	})
+}

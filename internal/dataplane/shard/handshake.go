@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// maxHandshakes bounds a shard's unfinished handshakes, of about 60 KB each.
+// Further sessions wait their turn.
+const maxHandshakes = 256
+
+// connect starts DTLS once both its conditions hold.
+func (s *Session) connect() {
+	if s.phase == checking && s.answer != nil && s.path.Current().IsValid() {
+		s.phase = handshaking
+		if s.room.media != nil {
+			s.awaitHandshake()
+		} else {
+			s.inLine = true
+			// The line has a lock, for which a shard must not wait.
+			go s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.leaveLine) }})
+		}
+	}
+}
+
+// leaveLine is called when a standby's turn comes, and at a takeover, since people are then waiting.
+func (s *Session) leaveLine() {
+	if s.inLine {
+		s.inLine = false
+		s.awaitHandshake()
+	}
+}
+
+func (s *Session) awaitHandshake() {
+	s.shard.awaitsHandshake = append(s.shard.awaitsHandshake, s)
+	s.shard.startHandshakes()
+}
+
+func (s *shard) startHandshakes() {
+	for len(s.awaitsHandshake) > 0 && s.handshakes < maxHandshakes {
+		next := max(0, slices.IndexFunc(s.awaitsHandshake, func(s *Session) bool { return s.room.media != nil })) // standbys go last
+		session := s.awaitsHandshake[next]
+		s.awaitsHandshake = slices.Delete(s.awaitsHandshake, next, next+1)
+		if session.phase == handshaking {
+			s.handshakes++
+			session.startHandshake()
+		}
+	}
+}
+
+func (s *Session) startHandshake() {
+	commands := &s.shard.commands
+	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
+		Identity: s.shard.engine.identity,
+		Peer:     s.answer.Fingerprint,
+		Relay:    true,
+		Workers:  s.shard.engine.workers,
+		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram) }) },
+		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
+	})
+}
+
+func (s *Session) handshakeDone(keys transport.Keys, err error) {
+	s.shard.handshakes--
+	s.shard.startHandshakes()
+	switch {
+	case s.phase == closed:
+	case err != nil:
+		s.shard.count(HandshakesFailed)
+		s.fail(err)
+	default:
+		s.shard.count(HandshakesCompleted)
+		s.phase, s.keys = connected, keys
+		s.path.Secure()
+		s.listen()
+		if s.leg == nil {
+			s.shard.connectedAt.Store(int64(udp.Now()))
+		}
+		s.emit(Event{Kind: Connected})
+		s.join()
+	}
+}
+
+func (s *Session) freeHandshake() {
+	if s.handshake != nil {
+		s.handshake.Close()
+		s.handshake = nil
+	}
+}
+
+// HandshakesStalled is how long handshakes have waited with none beginning.
+func (e *Engine) HandshakesStalled() time.Duration { return e.workers.Stalled() }
+
+// Crowded reports whether joins are waiting for the processors, or have next to none.
+func (e *Engine) Crowded() bool { return e.workers.Stalled() > 0 || e.spare() < e.cores/8 }

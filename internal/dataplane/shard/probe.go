@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+// A probe's id is the session's random key, and then the time of sending in milliseconds.
+// So a reply finds its session from any address, and a recorded one soon proves nothing.
+type probeKey [8]byte
+
+const (
+	// replyWithin is longer than the round trip of any link that carries a call.
+	replyWithin = 2 * time.Second
+)
+
+// Contact says when a session's path last worked both ways. Reading it never waits for the shard.
+type Contact struct {
+	// SinceFeedback is the time since the client reported a packet as received, or since its media began.
+	SinceFeedback time.Duration
+	// SinceAny also counts the replies to probes.
+	SinceAny time.Duration
+	// SinceMove is the time since its address last changed.
+	SinceMove time.Duration
+	Replies   uint64
+	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
+	Tunnelled bool
+}
+
+// Contact describes the session's path, and says whether it has carried media.
+func (s *Session) Contact() (Contact, bool) {
+	fedBack, replied := time.Duration(s.fedBack.Load()), time.Duration(s.replied.Load())
+	now := udp.Now()
+	return Contact{
+		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
+		Replies: s.replies.Load(), Tunnelled: s.tunnelled.Load(),
+	}, fedBack != 0
+}
+
+// SinceMedia is the time since the client's last SRTP or SRTCP, or since the session was opened. A firewall may pass checks alone.
+func (s *Session) SinceMedia() (since time.Duration) {
+	s.shard.call(func() { since = udp.Now() - max(s.opened, s.mediaAt) })
+	return since
+}
+
+// Unreached reports whether a session that is at least so old has its client's answer, and still no path that works both ways.
+func (s *Session) Unreached(age time.Duration) (unreached bool) {
+	if udp.Now()-s.opened >= age {
+		s.shard.call(func() { unreached = s.answer != nil && s.phase < connected && !s.path.Confirmed() })
+	}
+	return unreached
+}
+
+// Delivery calls take on the shard's thread, if the session carries media. It does not wait.
+func (s *Session) Delivery(take func(media.Delivery)) {
+	s.shard.commands.Post(func() {
+		if s.peer != nil {
+			take(s.peer.Delivery())
+		}
+	})
+}
+
+// Probe sends a connected client an ICE check, without waiting.
+func (s *Session) Probe() {
+	s.shard.commands.Post(func() {
+		if s.phase == connected {
+			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
+		}
+	})
+}
+
+// probeKind takes the place of the time's last bits, so that a reply says what it answers.
+type probeKind uint32
+
+const (
+	contactProbe probeKind = iota
+	challengeProbe
+	smallProbe
+	largeProbe
+	probeKinds
+)
+
+func (s *Session) probeID(kind probeKind) (id transport.CheckID) {
+	at := uint32(udp.Now().Milliseconds())/uint32(probeKinds) - 1 // rounded so that it is never in the future
+	binary.BigEndian.PutUint32(id[copy(id[:], s.probeKey[:]):], at*uint32(probeKinds)+uint32(kind))
+	return id
+}
+
+func sentAt(id transport.CheckID) uint32 { return binary.BigEndian.Uint32(id[len(probeKey{}):]) }
+
+func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
+	session := s.byProbe[probeKey(id[:])]
+	age := uint32(udp.Now().Milliseconds()) - sentAt(id)
+	switch {
+	case session == nil || session.phase != connected:
+		s.count(DroppedUnknownSender)
+	case time.Duration(age)*time.Millisecond > replyWithin || !transport.IsReply(p.Data, session.answer.ICE):
+		s.count(DroppedUnauthenticated)
+	case s.prove(session, p, false):
+		session.replied.Store(int64(p.Arrival))
+		session.replies.Add(1)
+		switch probeKind(sentAt(id)) % probeKinds {
+		case challengeProbe:
+			session.takeAnswer(p, id)
+		case smallProbe:
+			session.width.smallReplies++
+		case largeProbe:
+			session.width.wide = true
+		default:
+		}
+	}
+}

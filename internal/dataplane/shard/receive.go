@@ -1,0 +1,263 @@
+package shard
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
+	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+const (
+	// maxWait is how long a packet may have waited in the socket. One that waited
+	// longer sat out a pause: it is too late to play, and its room may have moved.
+	maxWait = 300 * time.Millisecond
+	// maxReceive keeps a flood from stopping the rooms' sends. With maxUnread, it gives receiving three quarters of an
+	// overloaded shard's time. It needs half, and with less than it needs the socket overflows: journal/short-of-cpu.md.
+	maxReceive = 3 * maxUnread
+	// maxUnread is how long a tick may leave the socket alone: under half of what its buffer holds.
+	// Sends can wait, but the repair of an overflow costs more than the packets would have.
+	maxUnread = 4 * media.TickInterval
+	// addrHold is how long a session keeps an address that it no longer uses.
+	// Until then no other session's check, which could be spoofed, can take it.
+	addrHold = time.Second
+)
+
+// receive empties the socket, but stops after maxReceive.
+func (s *shard) receive() {
+	for start := udp.Now(); ; {
+		batch := s.conn.Receive(s.freeInbox())
+		if s.receivedAt = udp.Now(); udp.Drained(batch) {
+			s.core.ReadUntil(s.receivedAt)
+		} else {
+			s.core.ReadUntil(batch[len(batch)-1].Arrival)
+		}
+		if len(batch) == 0 {
+			return
+		}
+		drops, now := s.conn.KernelDrops(), s.receivedAt
+		if drops != s.stats.Counters[KernelDrops] {
+			s.stats.Counters[KernelDrops] = drops
+			s.core.Overflowed(now)
+		}
+		for i := range batch {
+			s.handle(&batch[i], now)
+		}
+		if udp.Drained(batch) || now-start > maxReceive {
+			return
+		}
+	}
+}
+
+func (s *shard) handle(p *udp.Packet, now time.Duration) {
+	s.count(PacketsIn)
+	entered, viaTURN := s.unstamp(p)
+	s.stats.Counters[BytesIn] += uint64(len(p.Data))
+	switch kind := transport.Classify(p.Data); {
+	case now-p.Arrival > maxWait:
+		s.count(DroppedStale)
+		s.core.Overflowed(p.Arrival)
+	case now-entered.At > maxWait: // it waited in its sender's own connection to TURN
+		s.count(DroppedStale)
+		if session := s.byAddr[p.From]; session != nil {
+			session.noteDropped(p.Arrival)
+		}
+	case len(p.Data) > udp.MaxDatagram:
+		s.count(DroppedOversized)
+	case kind == transport.Unknown:
+		s.count(DroppedMalformed)
+	case kind == transport.STUN && viaTURN:
+		if leg := s.engine.tunnels.Leg(p.From); leg != nil {
+			s.handleCheck(p, leg.Relayed) // Firefox refuses a reply that names a loopback address
+		} else {
+			s.count(DroppedUnknownSender) // its allocation has ended, so it must prove no address
+		}
+	case kind == transport.STUN:
+		s.handleCheck(p, p.From)
+	default:
+		session := s.byAddr[p.From]
+		switch {
+		case session == nil && kind == transport.DTLS && s.endPathTest(p):
+		case session == nil:
+			s.count(DroppedUnknownSender)
+			s.followStray(p, kind)
+		case kind == transport.DTLS:
+			session.handleDTLS(p)
+		case session.peer == nil: // its room may get no turn
+			session.handleMedia(p, kind, entered)
+		default:
+			session.room.arrivals = append(session.room.arrivals, arrival{session, p, kind, entered})
+		}
+	}
+}
+
+// handleCheck answers a check with `mapped` as the address that it came from.
+func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
+	ufrag, ok := s.responder.Parse(p.Data)
+	if !ok {
+		if id, isReply := transport.ReplyID(p.Data); isReply {
+			s.handleReply(p, id)
+		} else if !transport.IsKeepalive(p.Data) {
+			s.count(DroppedMalformed)
+		}
+		return
+	}
+	if string(ufrag) == s.engine.knock.Ufrag {
+		s.answerKnock(p, s.engine.knock)
+		return
+	}
+	if string(ufrag) == transport.PathTest.Ufrag {
+		s.answerPathTest(p)
+		return
+	}
+	session := s.byUfrag[string(ufrag)]
+	if session == nil {
+		s.count(DroppedUnknownSender)
+		return
+	}
+	reply, verdict := s.responder.Reply(session.ice, mapped)
+	switch verdict {
+	case transport.Unsigned:
+		s.count(DroppedUnauthenticated)
+		return
+	case transport.Refused:
+		s.count(DroppedMalformed)
+		s.send(reply, p.Local, p.From, 0)
+		return
+	case transport.Accepted, transport.Nominated:
+	}
+	if s.prove(session, p, verdict == transport.Nominated) {
+		s.send(reply, p.Local, p.From, 0)
+		session.connect()
+		if session.phase == connected && p.From != session.path.Current() && session.lacksMedia(p.Arrival) {
+			session.challengeAt(p)
+		}
+	}
+}
+
+// prove takes a signed STUN message as the client's consent to its address.
+func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
+	session.room.deliver()
+	if !s.claim(p.From, session, p.Arrival) {
+		s.count(DroppedAddressInUse)
+		return false
+	}
+	delete(s.byAddr, session.path.Checked(p.Arrival, p.From, nominated))
+	if p.From == session.path.Current() && (nominated || !session.local.IsValid()) {
+		session.local = p.Local
+	}
+	session.noteAddress()
+	session.noteHeard()
+	return true
+}
+
+// claim gives an address to a session, unless another is still using it.
+func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) bool {
+	if holder := s.byAddr[addr]; holder != nil {
+		holder.dropClosedLeg()
+	}
+	if holder := s.byAddr[addr]; holder != nil && holder != session {
+		holder.room.deliver()
+		hold := addrHold
+		if holder.peer == nil {
+			hold = transport.ConsentTimeout / 3 // it sends only checks, seconds apart
+		}
+		if holder.path.Current() == addr && now-holder.path.Heard() < hold {
+			return false
+		}
+		holder.path.Forget(addr)
+	}
+	s.byAddr[addr] = session
+	return true
+}
+
+func (s *Session) handleDTLS(p *udp.Packet) {
+	s.room.deliver()
+	s.path.Confirm()
+	if s.handshake == nil || !s.handshake.Receive(p.Data) {
+		s.shard.count(DroppedDTLS)
+	}
+}
+
+// handleMedia counts a packet's age from when it entered the node.
+func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel.Arrival) {
+	if s.receiver == nil {
+		s.shard.count(DroppedInactive)
+		return
+	}
+	packet, err := s.unprotect(p, kind)
+	if err != nil {
+		switch s.shard.count(dropReason(err)); {
+		case errors.Is(err, srtp.ErrReplayed):
+			s.takeCopy(p)
+		case errors.Is(err, srtp.ErrRestarted) && s.peer != nil:
+			s.peer.Renumbered()
+		}
+		return
+	}
+	if s.receiver.Newest() {
+		s.takeNewest(p)
+	}
+	if kind == transport.RTCP {
+		s.noteReporter(p.Data)
+	}
+	s.mediaAt = p.Arrival
+	s.noteHeard()
+	s.freeHandshake()
+	switch {
+	case s.peer == nil:
+		s.shard.count(DroppedInactive)
+	case len(packet) > wire.MaxPacket:
+		s.shard.count(DroppedOversized)
+		s.noteDropped(p.Arrival)
+	case kind == transport.RTP:
+		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
+	default:
+		s.peer.ReceiveRTCP(p.Arrival, packet)
+		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {
+			s.fedBack.Store(at)
+		}
+	}
+}
+
+// follow takes a packet that no recording can be as the sign of where the client is.
+func (s *Session) follow(p *udp.Packet) {
+	if s.path.Follow(p.Arrival, p.From) {
+		s.moved.Store(int64(p.Arrival))
+		s.shard.count(AddressChanges)
+		s.noteDropped(p.Arrival) // what came before the check
+	}
+	s.local = p.Local
+	s.noteAddress()
+}
+
+// noteDropped says that the relay dropped packets of this session alone, so their repairs are older than they seem.
+func (s *Session) noteDropped(until time.Duration) {
+	if s.peer != nil {
+		s.peer.Overflowed(until)
+	}
+}
+
+func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) {
+	if kind == transport.RTP {
+		return s.receiver.OpenRTP(s.shard.plain[:], p.Data)
+	}
+	return s.receiver.OpenRTCP(s.shard.plain[:], p.Data)
+}
+
+func dropReason(err error) Counter {
+	switch {
+	case errors.Is(err, srtp.ErrReplayed), errors.Is(err, srtp.ErrRestarted):
+		return DroppedReplayed
+	case errors.Is(err, srtp.ErrUnknownSSRC):
+		return DroppedUnknownSSRC
+	case errors.Is(err, srtp.ErrUnauthenticated):
+		return DroppedUnauthenticated
+	}
+	return DroppedMalformed
+}

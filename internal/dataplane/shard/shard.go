@@ -1,0 +1,241 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
+	"github.com/brightbay/brightrelay/internal/transport"
+)
+
+const (
+	// sweepInterval is how often timeouts are checked. They are all far longer.
+	sweepInterval = time.Second
+	// longestSleep bounds how long a shard seems stuck after a pause of the process: Linux then
+	// sleeps out what was left of a wait. Peers take 300 ms of that for the relay's death.
+	longestSleep = 50 * time.Millisecond
+	// PacketLifetime is the longest from the arrival of a publisher's newest packet until any of its packets leaves
+	// the socket, also if the process is paused meanwhile. Changes to a room that has moved wait for that
+	// long: see signal.MediaLifetime.
+	PacketLifetime = media.LongestHold + 500*time.Millisecond
+	// maxHold is what that leaves for the outbox. Only a pause of the process takes so long.
+	maxHold = PacketLifetime - media.LongestHold
+)
+
+// shard is one thread's state. Only that thread may touch what follows the blank line.
+type shard struct {
+	engine      *Engine
+	index       int
+	candidates  atomic.Pointer[[]netip.AddrPort]
+	connectedAt atomic.Int64    // see Port
+	commands    mailbox.Mailbox // to the thread
+	events      mailbox.Mailbox // from it
+	newEvents   chan struct{}
+	stopped     chan struct{}
+	shared      shared
+
+	conn      *udp.Conn
+	waiter    *udp.Waiter
+	outbox    *udp.Outbox
+	core      *media.Core
+	active    []*Room
+	byUfrag   map[string]*Session
+	byProbe   map[probeKey]*Session
+	byAddr    map[netip.AddrPort]*Session
+	bySSRC    map[uint32]*Session // of connected sessions; rooms may clash, and the earlier keeps it
+	responder transport.Responder
+	testers   pathTesters
+	plain     [udp.MaxDatagram]byte // the packet just decrypted
+
+	inboxes     []*udp.Inbox // as many as the busiest tick has needed
+	inboxesUsed int          // in this tick
+	receivedAt  time.Duration
+
+	handshakes      int // running, and not yet done
+	awaitsHandshake []*Session
+
+	nextTick, lastSweep time.Duration
+	restsUntil          time.Duration // puts the next tick off, which counts as lateness
+	slept               time.Duration // since lastSweep
+	meter               meter
+	stats               Stats
+	stopping            bool
+}
+
+func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
+	conn, err := udp.Listen(addr, socketBuffer)
+	if err != nil {
+		return nil, err
+	}
+	waiter, err := udp.NewWaiter()
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	waiter.KeepP = tuned
+	s := &shard{
+		engine:    e,
+		index:     len(e.shards),
+		newEvents: make(chan struct{}, 1),
+		stopped:   make(chan struct{}),
+		conn:      conn,
+		waiter:    waiter,
+		outbox:    udp.NewOutbox(),
+		core:      media.NewCore(rand.Uint64()),
+		byUfrag:   map[string]*Session{},
+		byProbe:   map[probeKey]*Session{},
+		byAddr:    map[netip.AddrPort]*Session{},
+		bySSRC:    map[uint32]*Session{},
+		lastSweep: udp.Now(),
+	}
+	s.shared.due.Store(int64(s.lastSweep))
+	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].unsent(size) }
+	s.commands.Wake = waiter.Wake
+	s.events.Wake = mailbox.Ring(s.newEvents)
+	return s, nil
+}
+
+func (s *shard) release() {
+	_ = s.conn.Close()
+	_ = s.waiter.Close()
+}
+
+// call runs work on the thread and waits for it, unless the shard has stopped.
+// Commands run between ticks, when no media is waiting to be sent.
+func (s *shard) call(work func()) { s.commands.Call(work) }
+
+func (s *shard) run() {
+	runtime.LockOSThread()
+	if tuned {
+		s.engine.raisePriority()
+	}
+	s.meter.clocks = openCPUClocks()
+	defer s.meter.clocks.close()
+	s.meter.from, s.meter.used = udp.Now(), s.meter.clocks.read()
+	go func() {
+		for range s.newEvents {
+			s.events.Run()
+		}
+	}()
+	for !s.stopping {
+		s.sleep()
+		s.step()
+	}
+	s.commands.Close()
+	s.commands.Run()
+	for _, session := range s.byUfrag {
+		session.close()
+	}
+	s.release()
+	close(s.newEvents)
+	close(s.stopped)
+}
+
+// sleep waits for the next tick. With no media to carry there are no ticks, and
+// it waits for a packet instead. A command ends either wait.
+func (s *shard) sleep() {
+	until, wakeOn := max(s.nextTick, s.restsUntil), (*udp.Conn)(nil)
+	if len(s.active) == 0 {
+		until, wakeOn = min(s.lastSweep+sweepInterval, udp.Now()+longestSleep), s.conn
+	}
+	s.shared.due.Store(int64(until))
+	start := udp.Now()
+	if len(s.active) == 0 {
+		s.meter.pressure = 0 // it may now sleep for long
+		s.shared.pressure.Store(0)
+	}
+	end := start
+	if start < until {
+		s.waiter.Wait(until, wakeOn)
+		end = udp.Now()
+		s.slept += end - start
+		s.shared.due.Store(int64(min(until, end)))
+	}
+	s.noteSleep(start, until, end)
+}
+
+// step does all that is due.
+func (s *shard) step() {
+	idle := len(s.active) == 0
+	s.outbox.Deadline = udp.Now() + maxHold
+	s.commands.Run()
+	now := udp.Now()
+	if idle {
+		s.nextTick, s.restsUntil = now, now
+		s.shared.behind.Store(0)
+	}
+	if now >= max(s.nextTick, s.restsUntil) {
+		if !idle {
+			s.stats.Lateness.add(now - s.nextTick)
+			s.shared.behind.Store(int64(capacity.Behind(s.shared.behind.Load()).After(now-s.nextTick, media.TickInterval)))
+		}
+		s.nextTick = max(s.nextTick+media.TickInterval, now+media.TickInterval/2)
+		s.restsUntil = now + s.meter.cadence.Interval()
+		s.meter.ticks++
+		s.tick()
+	}
+	s.flush()
+	if now-s.meter.from >= capacity.Window {
+		s.endWindow(udp.Now())
+	}
+	if now-s.lastSweep >= sweepInterval {
+		s.sweep(now)
+	}
+	s.publish()
+}
+
+func (s *shard) tick() {
+	s.receive()
+	for turn := -len(warmSteps); turn < 0; turn++ {
+		s.warmAfter(turn)
+	}
+	firstReceivedAt := s.receivedAt
+	for turn, room := range s.active {
+		s.warmAfter(turn)
+		room.deliver()
+		now := udp.Now()
+		if now-s.receivedAt > maxUnread {
+			s.receive()
+			room.deliver()
+			now = udp.Now()
+		}
+		if now > s.outbox.Deadline-maxHold/2 {
+			s.flush()
+			s.outbox.Deadline = now + maxHold
+		}
+		room.media.Tick(now)
+	}
+	if s.receivedAt != firstReceivedAt {
+		s.deliverAll()
+	}
+	s.inboxesUsed = 0
+}
+
+// send queues a datagram, which is best built in the outbox's own buffer.
+func (s *shard) send(datagram []byte, local netip.Addr, to netip.AddrPort, expires time.Duration) {
+	if s.outbox.AddFrom(datagram, local, to, expires); s.outbox.Full() {
+		s.flush()
+	}
+}
+
+func (s *shard) flush() { s.conn.Send(s.outbox) }
+
+func (s *shard) sweep(now time.Duration) {
+	for _, session := range s.byUfrag {
+		session.checkTimeouts(now)
+	}
+	for _, room := range s.active {
+		room.listState()
+	}
+	s.shared.busy.Store(1 - float64(s.slept)/float64(now-s.lastSweep))
+	s.lastSweep, s.slept = now, 0
+	s.core.SetTimeOfDay(udp.Now(), time.Now())
+}
+
+func (s *shard) count(c Counter) { s.stats.Counters[c]++ }

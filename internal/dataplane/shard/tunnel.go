@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+)
+
+// For a client on TURN, a shard's socket is not the node's edge. These carry its limits the rest of the way.
+
+// maxLegs is twice the allocations that a session may have at once.
+const maxLegs = 32
+
+// Tunnels is for the node's TURN service.
+func (e *Engine) Tunnels() *tunnel.Hub { return e.tunnels }
+
+// unstamp returns when a packet reached the node, and takes off TURN's stamp if it has one.
+func (s *shard) unstamp(p *udp.Packet) (entered tunnel.Arrival, viaTURN bool) {
+	packet, arrival, ok := s.engine.tunnels.Arrival(p.Data)
+	if !ok {
+		return tunnel.Arrival{At: p.Arrival}, false
+	}
+	p.Data = packet
+	return tunnel.Arrival{At: min(arrival.At, p.Arrival), Held: arrival.Held}, true
+}
+
+// stamp returns an RTP packet as it goes to TURN, or nil if it must not.
+func (s *Session) stamp(packet []byte, expires time.Duration) []byte {
+	limits := tunnel.Limits{SendBy: s.shard.outbox.Deadline, GoneBy: s.peer.SendingSince() + PacketLifetime, Resend: expires != 0}
+	if limits.Resend {
+		limits.SendBy = min(limits.SendBy, expires)
+	}
+	packet, unsent := s.leg.Stamp(packet, limits)
+	if s.unsent(unsent); unsent > 0 && limits.Resend {
+		s.shard.outbox.Stats.Expired++
+		return nil
+	}
+	return packet
+}
+
+// noteAddress finds the leg of the address that the session sends to, if that is TURN's.
+func (s *Session) noteAddress() {
+	to := s.path.Current()
+	if to == s.legAt {
+		return
+	}
+	if s.leg, s.legAt = s.shard.engine.tunnels.Leg(to), to; s.leg != nil && !slices.Contains(s.legs, s.leg) {
+		if s.legs = append(s.legs, s.leg); len(s.legs) > maxLegs {
+			s.legs[0].Cut()
+			s.legs = slices.Delete(s.legs, 0, 1)
+		}
+	}
+	s.tunnelled.Store(s.leg != nil)
+	if s.peer != nil {
+		s.peer.SetOrdered(s.leg != nil)
+	}
+}
+
+// dropClosedLeg withdraws the address of an allocation that has ended, since its port may go to anybody.
+func (s *Session) dropClosedLeg() {
+	if s.leg == nil || !s.leg.Closed() {
+		return
+	}
+	if s.shard.byAddr[s.legAt] == s {
+		delete(s.shard.byAddr, s.legAt)
+	}
+	s.path.Forget(s.legAt)
+	s.leg, s.legAt = nil, netip.AddrPort{}
+}
+
+// voidResends keeps resends that wait in TURN from leaving under a budget that has changed.
+func (s *Session) voidResends() {
+	for _, leg := range s.legs {
+		leg.VoidResends()
+	}
+}
+
+// cutLegs discards what waits in TURN. A connection's allocation serves no other session.
+func (s *Session) cutLegs() {
+	for _, leg := range s.legs {
+		leg.Cut()
+	}
+	s.leg, s.legs, s.legAt = nil, nil, netip.AddrPort{}
+}

@@ -1,0 +1,161 @@
+package turn
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+)
+
+const (
+	// framing is more than TURN and TLS add to a packet.
+	framing = 128
+	// congestionControl goes by rate and delay. The usual CUBIC takes a radio's loss for congestion, and carries no video at 8%.
+	congestionControl = "bbr"
+	// leastTimeout, beyond the round trip, is a quarter of Linux's, and still more than its delayed acknowledgement.
+	// longestTimeout is the least that Linux allows.
+	leastTimeout, longestTimeout = 50 * time.Millisecond, time.Second
+)
+
+// CheckKernel says why connections cannot have the congestion control that suits media, if they cannot.
+func CheckKernel() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+}
+
+// control does nothing on a closed connection.
+func (c *connection) control(do func(fd int)) {
+	_ = c.raw.Control(func(fd uintptr) { do(int(fd)) })
+}
+
+func (c *connection) configure() {
+	c.control(func(fd int) {
+		// A kernel that refuses one of these four is only slower. The timeouts need Linux 6.15. See journal/tcp-media.md.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastTimeout.Microseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		// The socket then counts as writable only when it has sent everything.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelGivesUp.Milliseconds()))
+	})
+}
+
+// ready also has the kernel wake Go's poller once the socket is.
+func ready(fd uintptr, events int16) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+	for err == unix.EINTR {
+		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+	}
+	return n != 0
+}
+
+// readDated keeps `arrival` at the earliest that is possible for the bytes that it returns.
+func (c *connection) readDated(b []byte) (int, error) {
+	if began := udp.Now(); c.awaitBytes() {
+		c.emptyAt = max(began, c.owner.pulse.awakeUntil())
+	}
+	c.arrival.At = c.emptyAt
+	began := udp.Now()
+	n, err := c.Conn.Read(b)
+	if n < len(b) {
+		c.emptyAt = began
+	}
+	c.arrival.Held = max(0, c.arrival.At-c.order.earliest(began, c.outOfOrder(), c.holdsNothing))
+	return n, err
+}
+
+// outOfOrder counts the segments that have ever come ahead of a missing one.
+func (c *connection) outOfOrder() (segments uint32) {
+	c.control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			segments = info.Rcv_ooopack
+		}
+	})
+	return segments
+}
+
+// holdsNothing reports whether the kernel has no received bytes, in order or out of it.
+func (c *connection) holdsNothing() (empty bool) {
+	c.control(func(fd int) {
+		memory, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO) // its first field
+		empty = err == nil && memory == 0
+	})
+	return empty
+}
+
+// awaitBytes returns once there is something to read, and reports whether it had to wait.
+func (c *connection) awaitBytes() (waited bool) {
+	_ = c.raw.Read(func(fd uintptr) bool {
+		some := ready(fd, unix.POLLIN)
+		waited = waited || !some
+		return some
+	})
+	return waited
+}
+
+// awaitAllSent reports whether the kernel has sent all that it was given, now or within a time.
+func (c *connection) awaitAllSent(within time.Duration) (sent bool) {
+	if c.control(func(fd int) { sent = ready(uintptr(fd), unix.POLLOUT) }); sent || within <= 0 {
+		return sent
+	}
+	// A deadline would also fail pion's own writes, and a TLS connection does not survive that.
+	return c.drained.wait(within, func() {
+		_ = c.raw.Write(func(fd uintptr) bool { return ready(fd, unix.POLLOUT) })
+	})
+}
+
+// sendsAtOnce reports whether both of TCP's windows have room for a packet.
+func (c *connection) sendsAtOnce(size int) (room bool) {
+	held := c.unacknowledged()
+	c.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		room = err == nil && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
+			held+uint64(size+framing) <= uint64(info.Snd_wnd)
+	})
+	return room
+}
+
+// unacknowledged is the bytes that the kernel holds, sent or not.
+func (c *connection) unacknowledged() uint64 {
+	var held int
+	c.control(func(fd int) { held, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
+	return uint64(held)
+}
+
+// cut resets the connection, so that the kernel discards what it holds. Unlike Close it waits for no other
+// goroutine, and so a shard may call it. The reader then fails, and closes the rest.
+func (c *connection) cut() {
+	c.control(func(fd int) {
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		_, _, _ = unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	})
+}
+
+// drain is one wait at a time, which outlives the callers that give up on it.
+type drain struct{ done chan struct{} }
+
+func (d *drain) wait(within time.Duration, block func()) bool {
+	select {
+	case <-d.done: // it ended while nobody was waiting, so it says nothing of now
+		d.done = nil
+	default:
+	}
+	if d.done == nil {
+		done := make(chan struct{})
+		d.done = done
+		go func() { block(); close(done) }()
+	}
+	select {
+	case <-d.done:
+		return true
+	case <-time.After(within):
+		return false
+	}
+}

@@ -1,0 +1,167 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+)
+
+// partial begins the name of a file that is being written. No escaped name begins so.
+const partial = ".partial-"
+
+type directory string
+
+func openDirectory(path string) (directory, error) {
+	d := directory(path)
+	return d, d.check()
+}
+
+// check keeps a volume that has gone from passing for an empty archive, or being made afresh on the disk beneath.
+func (d directory) check() error {
+	if info, err := os.Stat(string(d)); err != nil || !info.IsDir() {
+		return fmt.Errorf("the archive %q is not a directory: make or mount it, or give s3://BUCKET", string(d))
+	}
+	return nil
+}
+
+func (d directory) path(name string) (string, error) {
+	local, err := filepath.Localize(strings.TrimSuffix(name, "/"))
+	if err != nil || local == "." {
+		return "", fmt.Errorf("%q is not a name in an archive", name)
+	}
+	return filepath.Join(string(d), local), d.check()
+}
+
+func (d directory) Create(_ context.Context, name string, data []byte) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(path)
+	if err := durable.MkdirPrivate(dir); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, partial)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Chmod(0o400), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil { // unlike a rename, it replaces nothing
+		return err
+	}
+	return durable.SyncDirs(dir)
+}
+
+func (d directory) Read(_ context.Context, name string) ([]byte, error) {
+	path, err := d.path(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+func (d directory) Files(_ context.Context, folder string) (files []File, err error) {
+	if _, err := d.path(folder); err != nil {
+		return nil, err
+	}
+	err = fs.WalkDir(os.DirFS(string(d)), strings.TrimSuffix(folder, "/"), func(name string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
+		}
+		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), partial) {
+			files = append(files, File{Name: name, Size: info.Size(), Made: info.ModTime()})
+		}
+		return unlessMissing(err)
+	})
+	return files, err
+}
+
+func (d directory) Folders(_ context.Context, folder string) (folders []string, err error) {
+	path, err := d.path(folder)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if entry.IsDir() || entry.Type() == fs.ModeSymlink {
+			folders = append(folders, folder+entry.Name()+"/")
+		}
+	}
+	return folders, unlessMissing(err)
+}
+
+// Remove refuses a link, since taking that away would leave the files, and hide them.
+func (d directory) Remove(_ context.Context, name string) (files int, err error) {
+	path, err := d.path(name)
+	if err != nil {
+		return 0, err
+	}
+	err = filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			return fmt.Errorf("%s is a link: remove it, and what it leads to, by hand", path)
+		} else if err == nil && !entry.IsDir() {
+			files++
+		}
+		return unlessMissing(err)
+	})
+	if err == nil {
+		err = os.RemoveAll(path)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return files, unlessMissing(durable.SyncDirs(d.prune(path)))
+}
+
+// prune removes the empty folders above a path, as a bucket has none either. It returns the first that stays.
+func (d directory) prune(path string) string {
+	for path = filepath.Dir(path); path != filepath.Clean(string(d)) && unlessMissing(syscall.Rmdir(path)) == nil; { // os.Remove would take a link
+		path = filepath.Dir(path)
+	}
+	return path
+}
+
+// removeFile is Remove for a file that may come back after a power loss.
+func (d directory) removeFile(name string) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	defer d.prune(path)
+	return unlessMissing(os.Remove(path))
+}
+
+// removePartial removes what a dead process was writing.
+func (d directory) removePartial() error {
+	return filepath.WalkDir(filepath.Join(string(d), Rooms), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && strings.HasPrefix(entry.Name(), partial) {
+			return os.Remove(path)
+		}
+		return unlessMissing(err)
+	})
+}
+
+func (d directory) is(other directory) bool {
+	one, _ := os.Stat(string(d))
+	two, _ := os.Stat(string(other))
+	return os.SameFile(one, two)
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+const (
+	// directWithin is how long a file may be only in memory.
+	directWithin = time.Second
+	// maxDirect bounds the calls that an archive which hangs can hold.
+	maxDirect = 256
+	// The backlog goes drainers at a time, and is tried again each drainEvery.
+	drainers, drainEvery, drainWithin = 16, time.Second, time.Minute
+)
+
+// ErrSpoolFull means that a file was not kept.
+var ErrSpoolFull = errors.New("the spool is full")
+
+// Spool writes to an archive, and keeps files on a local disk while that is down, slow or full.
+// One process at a time may use its directory. Any goroutine may call it.
+type Spool struct {
+	archive Archive
+	disk    directory
+	limit   int64
+	log     *slog.Logger
+	warn    rate.Sometimes
+	direct  chan struct{}
+	bytes   atomic.Int64
+	folders sync.RWMutex // keeps an empty one from being removed under a write
+}
+
+// NewSpool takes over whatever an earlier process left in dir. It holds up to limit bytes.
+func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spool, error) {
+	s := &Spool{
+		archive: archive, disk: directory(dir), limit: limit, log: cmp.Or(log, slog.New(slog.DiscardHandler)),
+		warn: rate.Sometimes{Interval: time.Minute}, direct: make(chan struct{}, maxDirect),
+	}
+	if same, ok := archive.(directory); ok && same.is(s.disk) {
+		return nil, errors.New("the spool and the archive must be different directories")
+	}
+	if err := errors.Join(durable.MkdirPrivate(dir), s.disk.removePartial()); err != nil {
+		return nil, err
+	}
+	files, err := s.disk.Files(context.Background(), Rooms)
+	for _, file := range files {
+		s.bytes.Add(file.Size)
+	}
+	return s, err
+}
+
+// Bytes is the size of what waits on the disk.
+func (s *Spool) Bytes() int64 { return s.bytes.Load() }
+
+// Put returns once a file under Rooms is in the archive, or on the disk. No other data may ever have its name.
+// The data must not change afterwards.
+func (s *Spool) Put(name string, data []byte) error {
+	cause := s.putDirectly(name, data)
+	if cause == nil {
+		return nil
+	}
+	s.warn.Do(func() {
+		s.log.Warn("the archive takes no files, so they wait in the spool", "error", cause, "bytes", s.Bytes())
+	})
+	err := ErrSpoolFull
+	if s.bytes.Add(int64(len(data))) <= s.limit {
+		s.folders.RLock()
+		err = s.disk.Create(context.Background(), name, data)
+		s.folders.RUnlock()
+	}
+	if err != nil {
+		s.bytes.Add(-int64(len(data)))
+		return fmt.Errorf("%w, and the archive failed: %w", err, cause)
+	}
+	return nil
+}
+
+func (s *Spool) putDirectly(name string, data []byte) error {
+	select {
+	case s.direct <- struct{}{}:
+	default:
+		return errors.New("too many writes are in progress")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), directWithin)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { // a network file system heeds no context
+		done <- s.upload(ctx, name, data)
+		<-s.direct
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("no answer in %v", directWithin)
+	}
+}
+
+// upload takes a file that exists for an earlier try whose answer was lost.
+func (s *Spool) upload(ctx context.Context, name string, data []byte) error {
+	if err := s.archive.Create(ctx, name, data); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Run moves what waits on the disk to the archive, until ctx ends.
+func (s *Spool) Run(ctx context.Context) {
+	for ok := true; ok; ok = wait.Sleep(ctx, drainEvery) {
+		rooms, err := s.disk.Folders(ctx, Rooms)
+		for _, folder := range rooms {
+			err = cmp.Or(err, s.drain(ctx, folder)) // one room's failure holds back no other
+		}
+		if err != nil && ctx.Err() == nil {
+			s.warn.Do(func() { s.log.Warn("the spool cannot be emptied yet", "error", err, "bytes", s.Bytes()) })
+		}
+	}
+}
+
+func (s *Spool) drain(ctx context.Context, folder string) error {
+	ctx, cancel := context.WithTimeout(ctx, drainWithin)
+	defer cancel()
+	erased, err := erasedAt(ctx, s.archive, RoomOf(folder))
+	if err != nil {
+		return err
+	}
+	files, err := s.disk.Files(ctx, folder)
+	for batch := range slices.Chunk(files, 16*drainers) {
+		if err == nil {
+			erased, err = s.move(ctx, batch, erased)
+		}
+	}
+	return err
+}
+
+// move uploads some of one room's files. It lets go of them only once it has seen that no erasure came meanwhile.
+func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erasedNow time.Time, err error) {
+	var uploads errgroup.Group
+	uploads.SetLimit(drainers)
+	failed := make([]error, len(files))
+	for i, file := range files {
+		if file.Made.After(erased) {
+			uploads.Go(func() error {
+				data, err := s.disk.Read(ctx, file.Name)
+				if err == nil {
+					err = s.upload(ctx, file.Name, data)
+				}
+				failed[i] = err
+				return err
+			})
+		}
+	}
+	firstFailure := uploads.Wait()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*directWithin)
+	defer cancel()
+	if erasedNow, err = erasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
+		return erased, err
+	}
+	for i, file := range files {
+		if !file.Made.After(erasedNow) {
+			_, failed[i] = s.archive.Remove(ctx, file.Name)
+		}
+	}
+	s.folders.Lock()
+	defer s.folders.Unlock()
+	for i, file := range files {
+		if failed[i] == nil {
+			if failed[i] = s.disk.removeFile(file.Name); failed[i] == nil {
+				s.bytes.Add(-file.Size)
+			}
+		}
+	}
+	return erasedNow, cmp.Or(firstFailure, cmp.Or(failed...))
+}

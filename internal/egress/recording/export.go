@@ -1,0 +1,232 @@
+package recording
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+)
+
+// encoders are ffmpeg's arguments, by the file's extension.
+var encoders = map[string]string{
+	".mp4":  "-c:v libx264 -preset veryfast -c:a aac -b:a 128k -movflags +faststart",
+	".webm": "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -row-mt 1 -crf 32 -b:v 0 -c:a libopus",
+}
+
+// Exporter makes playable files through ffmpeg.
+type Exporter struct {
+	Archive archive.Archive
+	FFmpeg  string
+	// Progress, unless nil, is told how many milliseconds are done.
+	Progress func(ms int64)
+	// Undecodable is told of a stretch of video that ffmpeg could not decode, and that is left blank.
+	Undecodable func(error)
+}
+
+// Export mixes a recording's sound and tiles its pictures into a new file, whole or not at all.
+func (e *Exporter) Export(ctx context.Context, r Recording, path string) error {
+	extension := strings.ToLower(filepath.Ext(path))
+	if encoders[extension] == "" {
+		return fmt.Errorf("%q must end in .mp4 or .webm", path)
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%q exists; choose another name", path))
+	}
+	if _, err := exec.LookPath(e.FFmpeg); err != nil {
+		return fmt.Errorf("an export needs ffmpeg: %w", err)
+	}
+	if !slices.ContainsFunc(r.Tracks, func(t Track) bool { return len(t.Segments) > 0 }) {
+		return errors.New("that recording has no sound and no picture")
+	}
+	// ffmpeg works in here, and so sees no name that it might take for an option or a protocol.
+	dir, err := os.MkdirTemp(filepath.Dir(path), ".brightrelay-export-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	made := "lesson" + extension
+	if err := e.encode(ctx, r, dir, append(strings.Fields(encoders[extension]), made)); err != nil {
+		return err
+	}
+	file, err := os.Open(filepath.Join(dir, made))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Chmod(0o600), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDirs(filepath.Dir(path))
+}
+
+func (e *Exporter) encode(ctx context.Context, r Recording, dir string, output []string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	canvas := newCanvas(e, r)
+	args := strings.Fields(fmt.Sprintf("-max_error_rate 1 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i pipe:0", canvas.size.X, canvas.size.Y, framesPerSecond))
+	sounds := ""
+	for i, t := range slices.DeleteFunc(slices.Clone(r.Tracks), func(t Track) bool { return t.Source.Video() || len(t.Segments) == 0 }) {
+		name := fmt.Sprintf("sound%d.webm", i)
+		if err := e.saveSound(ctx, t, r.LengthMS, filepath.Join(dir, name)); err != nil {
+			return err
+		}
+		args, sounds = append(args, "-i", name), sounds+fmt.Sprintf("[%d:a]", i+1)
+	}
+	if sounds != "" {
+		args = append(args, "-filter_complex", fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:attack=1[sound]", sounds, strings.Count(sounds, "[")), "-map", "[sound]")
+	}
+	encoder := e.ffmpeg(ctx, slices.Concat(args, []string{"-map", "0:v"}, output)...)
+	encoder.Dir = dir
+	pictures, err := encoder.StdinPipe()
+	if err != nil {
+		return err
+	}
+	if err := encoder.Start(); err != nil {
+		return err
+	}
+	err = canvas.paint(ctx, pictures)
+	_ = pictures.Close()
+	if err != nil && !errors.Is(err, errFFmpegEnded) {
+		cancel()
+		_ = encoder.wait()
+		return err
+	}
+	return cmp.Or(encoder.wait(), err)
+}
+
+type process struct {
+	*exec.Cmd
+	log tail
+}
+
+func (e *Exporter) ffmpeg(ctx context.Context, args ...string) *process {
+	p := &process{Cmd: exec.CommandContext(ctx, e.FFmpeg, append([]string{"-nostdin", "-hide_banner", "-loglevel", "error"}, args...)...)}
+	if path, err := filepath.Abs(p.Path); err == nil { // it may run elsewhere
+		p.Path = path
+	}
+	p.Stderr = &p.log
+	return p
+}
+
+func (p *process) wait() error {
+	if err := p.Wait(); err != nil {
+		return fmt.Errorf("ffmpeg: %w: %s", err, bytes.TrimSpace(p.log))
+	}
+	return nil
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(data []byte) (int, error) {
+	const kept = 1000
+	*t = append(*t, data...)
+	*t = (*t)[max(0, len(*t)-kept):]
+	return len(data), nil
+}
+
+// eachSegment gives the frames of each in turn, on the recording's clock. It reads ahead.
+func (e *Exporter) eachSegment(ctx context.Context, segments []Segment, take func(s Segment, private []byte, frames []frame) error) error {
+	type read struct {
+		private []byte
+		frames  []frame
+		err     error
+	}
+	var ahead []chan read
+	for i, segment := range segments {
+		for _, next := range segments[i+len(ahead) : min(len(segments), i+readers)] {
+			done := make(chan read, 1)
+			ahead = append(ahead, done)
+			go func() {
+				data, err := e.Archive.Read(ctx, next.File)
+				if err != nil {
+					done <- read{err: err}
+				} else if private, frames, err := readFile(data); err != nil {
+					done <- read{err: damaged(next.File, err)}
+				} else {
+					done <- read{private, frames, nil}
+				}
+			}()
+		}
+		got := <-ahead[0]
+		ahead = ahead[1:]
+		for j := range got.frames {
+			got.frames[j].at += segment.From
+		}
+		if err := cmp.Or(got.err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := take(segment, got.private, got.frames); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// silence is an Opus packet of silenceMS.
+var silence = []byte{0xf8, 0xff, 0xfe}
+
+const (
+	silenceMS = 20
+	// slackMS is how far sound may run from its capture times, which waver, before a packet is added or left out.
+	slackMS = 20
+	// lookAheadMS is how late an Opus encoder's output is.
+	lookAheadMS = 6
+)
+
+// saveSound writes a microphone as one unbroken stream, since a mixer goes by its count of samples and not by its times.
+func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	w := bufio.NewWriter(file)
+	var samples int64
+	var out []frame
+	add := func(packet []byte) {
+		out = append(out, frame{samples / 48, true, packet})
+		samples += codec.OpusSamples(packet)
+	}
+	fill := func(until int64) {
+		for until-samples/48 > silenceMS/2 {
+			add(silence)
+		}
+	}
+	flush := func() error {
+		defer func() { out = out[:0] }()
+		return writeFrames(w, out)
+	}
+	err = cmp.Or(opusHeader.write(w, lengthMS), e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
+		for i, f := range frames {
+			f.at -= lookAheadMS
+			behind := f.at - samples/48
+			if behind > slackMS || i == 0 && !s.Follows {
+				fill(f.at)
+			}
+			if behind >= -slackMS && codec.OpusSamples(f.data) > 0 {
+				add(f.data)
+			}
+		}
+		return flush()
+	}))
+	fill(lengthMS)
+	return cmp.Or(err, flush(), w.Flush(), file.Close())
+}
+
+// errFFmpegEnded is a failure to write to ffmpeg, whose own error says more.
+var errFFmpegEnded = errors.New("ffmpeg ended early")

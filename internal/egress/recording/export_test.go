@@ -1,0 +1,152 @@
+package recording
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// flashing is dim, and bright from half a second on.
+func flashing(size string, seconds int) string {
+	return fmt.Sprintf("color=s=%s:r=25:d=%d,geq=lum='if(gte(T,0.48),220,90)':cb=128:cr=128", size, seconds)
+}
+
+// changes lists when a series enters each of its states, with times in milliseconds.
+func changes(count int, stepMS float64, state func(i int) string) (states []string, times []float64) {
+	for i := range count {
+		if now := state(i); len(states) == 0 || now != states[len(states)-1] {
+			states, times = append(states, now), append(times, float64(i)*stepMS)
+		}
+	}
+	return states, times
+}
+
+func wantChanges(t *testing.T, what string, states []string, times []float64, want ...any) {
+	t.Helper()
+	const withinMS = 25
+	ok := len(want) == 2*len(states)
+	for i := 0; ok && i < len(states); i++ {
+		ok = states[i] == want[2*i] && math.Abs(times[i]-float64(want[2*i+1].(int))) <= withinMS
+	}
+	if !ok {
+		t.Errorf("%s is %q at %.0f, want %v", what, states, times, want)
+	}
+}
+
+func wantPicture(t *testing.T, file string, x, y int, want ...any) {
+	t.Helper()
+	luma := ffmpeg(t, fmt.Sprintf("-vf crop=2:2:%d:%d,scale=1:1 -pix_fmt gray -f rawvideo", x, y), "-i", file)
+	states, times := changes(len(luma), 1000.0/framesPerSecond, func(i int) string { return []string{"blank", "dim", "dim", "bright", "bright", "bright"}[luma[i]/50] })
+	wantChanges(t, fmt.Sprintf("the picture at %d,%d", x, y), states, times, want...)
+}
+
+func exporter(t *testing.T, a archive.Archive) *Exporter {
+	archivetest.Need(t, "ffmpeg")
+	return &Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { t.Error(err) }}
+}
+
+func TestAnExportKeepsItsTimesThroughChangesOfCodecAndSizeALossAMuteAndAStillScreen(t *testing.T) {
+	a := newArchive(t)
+	e := exporter(t, a)
+	beep := encodeSound(t, "aevalsrc='0.5*sin(6000*t)*gte(t,0.48)':d=1")
+	s := newScript(t, a, 0, ann)
+	for i, piece := range []struct {
+		codec   track.Codec
+		size    string
+		from    int64
+		follows bool
+	}{{track.VP8, "160x90", 210, false}, {track.AV1, "160x90", 1210, true}, {track.AV1, "90x160", 2210, true}, {track.VP8, "321x181", 3725, false}} {
+		s.send("ann", track.Camera, piece.codec, piece.from, 40, piece.follows, encodeVideo(t, piece.codec, flashing(piece.size, 1)))
+		s.send("ann", track.Microphone, track.Opus, piece.from, 20, i%3 != 0, beep[:50])
+	}
+	s.roster(4750, sending("ann"), sending("bob", track.Screen))
+	s.send("bob", track.Screen, track.AV1, 4800, 40, false, encodeVideo(t, track.AV1, flashing("320x180", 1))[:1])
+	s.roster(5900, sending("ann"), sending("bob"))
+	s.roster(6000, sending("ann"), sending("bob", track.Screen))
+	slides := encodeVideo(t, track.VP8, flashing("320x180", 1))
+	s.send("bob", track.Screen, track.VP8, 6100, 1, false, slides[:12])
+	s.send("bob", track.Screen, track.VP8, 9000, 1, true, slides[12:])
+	s.finish(9500)
+
+	for _, name := range []string{"-i $(x): Zoë.MP4", "lesson.webm"} {
+		file := filepath.Join(t.TempDir(), name)
+		check(t, e.Export(t.Context(), recordings(a)[0], file))
+		wantPicture(t, file, 1280+160, 90,
+			"blank", 0, "dim", 210, "bright", 690, "dim", 1210, "bright", 1690, "dim", 2210, "bright", 2690, "dim", 3725, "bright", 4205, "blank", 4725)
+		wantPicture(t, file, 640, 360, "blank", 0, "dim", 4800, "blank", 5900, "dim", 6100, "bright", 9000)
+		sound := ffmpeg(t, "-ac 1 -ar 8000 -f s16le", "-i", file)
+		states, times := changes(len(sound)/80, 5, func(i int) string {
+			for at := i * 80; at < i*80+80; at += 2 {
+				if int16(binary.LittleEndian.Uint16(sound[at:])) > 8000 {
+					return "beep"
+				}
+			}
+			return "quiet"
+		})
+		wantChanges(t, "the sound", states, times,
+			"quiet", 0, "beep", 690, "quiet", 1210, "beep", 1690, "quiet", 2210, "beep", 2690, "quiet", 3210, "beep", 4205, "quiet", 4725)
+		if left := must(os.ReadDir(filepath.Dir(file))); len(left) != 1 || must(os.Stat(file)).Mode().Perm() != 0o600 {
+			t.Errorf("the folder has %v", left)
+		}
+	}
+}
+
+func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
+	a, dir := newArchive(t), t.TempDir()
+	e := exporter(t, a)
+	s := newScript(t, a, 0, ann)
+	s.sound("ann", 0, 1000, false)
+	s.video("ann", 0, 1000, false)
+	s.finish(1000)
+	r := recordings(a)[0]
+	fails := func(e *Exporter, name, want string) {
+		t.Helper()
+		if err := e.Export(t.Context(), r, filepath.Join(dir, name)); err == nil || !strings.Contains(err.Error(), want) || len(must(os.ReadDir(dir))) != 1 {
+			t.Errorf("want an error with %q, got %v and %v", want, err, must(os.ReadDir(dir)))
+		}
+	}
+	var undecodable error
+	e.Undecodable = func(err error) { undecodable = err }
+	if err := e.Export(t.Context(), r, filepath.Join(dir, "made.mp4")); err != nil || !strings.Contains(fmt.Sprint(undecodable), `camera of "ann"`) {
+		t.Errorf("a video of nonsense gave %v and %v", err, undecodable)
+	}
+	fails(e, "made.mp4", "exists")
+	fails(e, "x.avi", ".mp4 or .webm")
+	fails(&Exporter{Archive: a, FFmpeg: "no-such-ffmpeg"}, "x.mp4", "needs ffmpeg")
+	fails(&Exporter{Archive: a, FFmpeg: "false", Undecodable: func(error) {}}, "x.mp4", "ffmpeg: exit status 1")
+	for _, each := range []Track{r.Tracks[1], r.Tracks[0]} {
+		name := each.Segments[0].File
+		data := must(a.Read(t.Context(), name))
+		must(a.Remove(t.Context(), name))
+		fails(e, "x.mp4", "no such file")
+		check(t, a.Create(t.Context(), name, data[:len(data)-2]))
+		fails(e, "x.mp4", name+" is damaged")
+	}
+}
+
+// BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
+func BenchmarkExport(b *testing.B) {
+	const lengthMS, runMS = 300_000, 10_000
+	a := must(archive.Open(b.TempDir()))
+	video, sound := encodeVideo(b, track.VP8, "testsrc2=s=1280x720:r=30:d=10", "-b:v 1500k"), encodeSound(b, "sine=d=10")
+	s := newScript(b, a, 0, ann, sending("bob", track.Microphone, track.Camera))
+	for from := int64(0); from < lengthMS; from += runMS {
+		for _, member := range []string{"ann", "bob"} {
+			s.send(member, track.Camera, track.VP8, from, pictureMS, false, video)
+			s.send(member, track.Microphone, track.Opus, from, 20, true, sound[:runMS/20])
+		}
+	}
+	s.finish(lengthMS)
+	for b.Loop() {
+		e := Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { b.Error(err) }}
+		check(b, e.Export(b.Context(), recordings(a)[0], filepath.Join(b.TempDir(), "lesson.mp4")))
+	}
+}

@@ -1,0 +1,215 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+const (
+	// apartMS with no recorder in a room begins another Recording, as when the room is used each week.
+	apartMS = 10 * 60_000
+	// readers hide a bucket's round trips.
+	readers = 16
+)
+
+// Manifest lists all that an archive holds of a room.
+type Manifest struct {
+	Room       string      `json:"room"`
+	Recordings []Recording `json:"recordings"` // the oldest first
+}
+
+// Recording is one lesson, on one clock.
+type Recording struct {
+	Start    time.Time `json:"start"`
+	LengthMS int64     `json:"length_ms"`
+	Tracks   []Track   `json:"tracks"`
+}
+
+// Track is one member's microphone, camera or screen, through every failover and recorder.
+type Track struct {
+	Member string       `json:"member"`
+	Name   string       `json:"name"`
+	Source track.Source `json:"source"`
+	// Segments can all be decoded in this order. Where two recorders ran at once, they may overlap.
+	Segments []Segment `json:"segments"`
+	Gaps     []Gap     `json:"gaps"`
+}
+
+// LostMS adds up the gaps in which there may have been something to record.
+func (t Track) LostMS() (total int64) {
+	for _, gap := range t.Gaps {
+		if gap.Cause.Lost() {
+			total += gap.Until - gap.From
+		}
+	}
+	return total
+}
+
+// stored is one session as the archive has it.
+type stored struct {
+	Span
+	states   []state
+	segments map[trackID][]Segment // by number
+}
+
+// ReadManifest lists no Recordings for a room that has none.
+func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest, error) {
+	manifest := Manifest{Room: room, Recordings: []Recording{}}
+	folders, err := a.Folders(ctx, recordingsFolder(room))
+	if err != nil {
+		return manifest, err
+	}
+	var sessions []*stored
+	for _, folder := range folders {
+		s, err := readSession(ctx, a, folder)
+		if err != nil {
+			return manifest, err
+		} else if s.Until != 0 {
+			sessions = append(sessions, s)
+		}
+	}
+	slices.SortFunc(sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
+	for len(sessions) > 0 {
+		whole, count := sessions[0].Span, 1
+		for ; count < len(sessions) && sessions[count].From-whole.Until < apartMS; count++ {
+			whole.Until = max(whole.Until, sessions[count].Until)
+		}
+		manifest.Recordings = append(manifest.Recordings, newRecording(whole, sessions[:count]))
+		sessions = sessions[count:]
+	}
+	return manifest, nil
+}
+
+var notesName = regexp.MustCompile(`^\d+\.json$`)
+
+// readSession passes over files that no recorder made.
+func readSession(ctx context.Context, a archive.Archive, folder string) (*stored, error) {
+	files, err := a.Files(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	s, all := &stored{segments: map[trackID][]Segment{}}, make([]notes, len(files))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readers)
+	for i, file := range files {
+		if id, segment, ok := parseSegment(folder, file.Name); ok {
+			s.segments[id] = append(s.segments[id], segment)
+			s.extend(segment.Span)
+		} else if notesName.MatchString(strings.TrimPrefix(file.Name, folder)) {
+			reads.Go(func() error { return readNotes(ctx, a, file.Name, &all[i]) })
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	for _, each := range all {
+		for _, state := range each.States {
+			s.states = append(s.states, state)
+			s.extend(Span{state.At, state.At})
+		}
+	}
+	slices.SortStableFunc(s.states, func(a, b state) int { return cmp.Compare(a.At, b.At) })
+	for _, segments := range s.segments {
+		slices.SortFunc(segments, func(a, b Segment) int { return a.number - b.number })
+	}
+	return s, nil
+}
+
+func readNotes(ctx context.Context, a archive.Archive, name string, into *notes) error {
+	data, err := a.Read(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, into); err != nil {
+		return damaged(name, err)
+	} else if into.Version > notesVersion {
+		return fmt.Errorf("%s is from a newer release", name)
+	}
+	return nil
+}
+
+func damaged(name string, err error) error {
+	return fmt.Errorf("%s is damaged (%w): move it out of the archive to go on without it", name, err)
+}
+
+func (s *stored) extend(span Span) {
+	s.From, s.Until = min(cmp.Or(s.From, span.From), span.From), max(s.Until, span.Until)
+}
+
+func newRecording(whole Span, sessions []*stored) Recording {
+	r := Recording{Start: time.UnixMilli(whole.From).UTC(), LengthMS: whole.Until - whole.From, Tracks: []Track{}}
+	ids, names := map[trackID]bool{}, map[string]string{}
+	for _, s := range sessions {
+		for id := range s.segments {
+			ids[id] = true
+		}
+		for _, state := range s.states {
+			for _, p := range state.People {
+				names[p.Member] = p.Name
+				for _, source := range p.Sending {
+					ids[trackID{p.Member, source}] = true
+				}
+			}
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(ids), func(a, b trackID) int {
+		return cmp.Or(cmp.Compare(a.member, b.member), slices.Index(track.Sources, a.source)-slices.Index(track.Sources, b.source))
+	}) {
+		segments, missing := decodable(id, sessions)
+		t := Track{Member: id.member, Name: names[id.member], Source: id.source, Segments: segments}
+		t.Gaps = history{id, sessions, missing}.gaps(whole, segments)
+		for i := range t.Segments {
+			t.Segments[i].shift(-whole.From)
+		}
+		for i := range t.Gaps {
+			t.Gaps[i].shift(-whole.From)
+		}
+		r.Tracks = append(r.Tracks, t)
+	}
+	return r
+}
+
+func (s *Span) shift(by int64) { s.From, s.Until = s.From+by, s.Until+by }
+
+// decodable returns a track's segments that a decoder can reach from a keyframe, and the times whose files are missing.
+func decodable(id trackID, sessions []*stored) (segments []Segment, missing []Span) {
+	var runs [][]Segment // with no frame missing
+	for _, s := range sessions {
+		last := Segment{Span: Span{s.From, s.From}, number: -1}
+		for _, segment := range s.segments[id] {
+			if segment.number != last.number+1 {
+				if !segment.Key {
+					continue
+				}
+				missing, segment.Follows = append(missing, Span{last.Until, segment.From}), false
+			}
+			if last = segment; !segment.Follows || len(runs) == 0 {
+				runs = append(runs, nil)
+			}
+			runs[len(runs)-1] = append(runs[len(runs)-1], segment)
+		}
+		if all := s.segments[id]; len(all) > 0 && all[len(all)-1].number != last.number {
+			missing = append(missing, Span{last.Until, all[len(all)-1].Until})
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b []Segment) int { return cmp.Compare(a[0].From, b[0].From) })
+	segments = []Segment{}
+	for _, run := range runs {
+		if len(segments) == 0 || run[len(run)-1].Until > segments[len(segments)-1].Until { // or else another recorder has all of it
+			segments = append(segments, run...)
+		}
+	}
+	return segments, missing
+}

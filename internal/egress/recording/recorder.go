@@ -1,0 +1,149 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+)
+
+const (
+	// flushEvery is the most that is only in memory. It leaves 3 s of the 5 that a death may lose to the upload and the successor.
+	flushEvery = 2 * time.Second
+	// maxStoring bounds the memory of a lesson whose archive and disk both hang: over 10 s of a full room's files.
+	maxStoring = 256
+)
+
+// Config says which lesson to record, and where to.
+type Config struct {
+	Room  string
+	URLs  []string
+	Token string
+	TLS   *tls.Config
+	Spool *archive.Spool
+	// Told reports whether someone knows of the recording. Nothing is stored of anyone else, not even their name.
+	// It is asked at each change of the roster, and must not block.
+	Told func(client.Person) bool
+	Log  *slog.Logger
+}
+
+// Stats counts what one session did.
+type Stats struct {
+	Files, Bytes uint64 // that the archive or the spool took
+	FilesLost    uint64 // that neither did
+	// Frames that were dropped: of those who had not been told, and of a video that waited for a keyframe.
+	FramesNotTold, FramesUnusable uint64
+}
+
+type recorder struct {
+	Config
+	storing sync.WaitGroup
+	warn    rate.Sometimes
+
+	mu      sync.Mutex
+	session session
+	pending int
+	stats   Stats
+}
+
+// Record joins a lesson and records it, until ctx ends or a relay ends the stay. It returns once all is stored.
+func Record(ctx context.Context, config Config) (Stats, error) {
+	if config.Room == "" || config.Spool == nil || config.Told == nil {
+		return Stats{}, errors.New("a recorder needs a Room, a Spool and Told")
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}}
+	r.session = newSession(config.Room, time.Now())
+	r.session.store = r.store
+	sockets := &network{}
+	lesson, err := client.New(client.Config{
+		URLs: config.URLs, Token: config.Token, TLS: config.TLS,
+		OnFrame:  func(f *client.Frame) { r.locked(func() { r.session.add(f) }) },
+		OnPeople: r.onPeople, OnStatus: r.onStatus,
+	}, sockets)
+	if err != nil {
+		return Stats{}, err
+	}
+	r.session.askForKeyframe = func(id trackID) { _ = lesson.RequestKeyframe(id.member, id.source) } // it is a video
+	defer context.AfterFunc(ctx, lesson.Leave)()
+	for flushed := time.Now(); lesson.Status() != client.Closed; {
+		if sockets.poll(lesson); time.Since(flushed) >= flushEvery-pollEvery {
+			flushed = time.Now()
+			r.locked(func() { r.session.flush(flushed) })
+		}
+	}
+	r.locked(func() { r.session.end(time.Now()) })
+	lesson.Close()
+	r.storing.Wait()
+	r.stats.FramesNotTold, r.stats.FramesUnusable = r.session.notTold, r.session.unusable
+	if lesson.Err() == nil && r.session.notes == 0 {
+		return r.stats, errors.New("the recorder reached no relay")
+	}
+	return r.stats, lesson.Err()
+}
+
+func (r *recorder) locked(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+}
+
+func (r *recorder) onPeople(people []client.Person) {
+	told := []person{}
+	for _, p := range people {
+		if r.Told(p) {
+			each := person{Member: p.Member, Name: p.Name}
+			for _, t := range p.Tracks.All() {
+				if t.Sending {
+					each.Sending = append(each.Sending, t.ID)
+				}
+			}
+			told = append(told, each)
+		}
+	}
+	r.locked(func() { r.session.note(time.Now(), func(s *state) { s.People = told }) })
+}
+
+func (r *recorder) onStatus(status client.Status) {
+	if status != client.Closed {
+		r.locked(func() { r.session.note(time.Now(), func(s *state) { s.Connected = status == client.Connected }) })
+	}
+}
+
+// store is called under the lock.
+func (r *recorder) store(f file) {
+	if r.pending >= maxStoring {
+		r.lose(f, errors.New("too many files wait for the archive and the disk"))
+		return
+	}
+	r.pending++
+	r.storing.Go(func() {
+		data, err := f.encode()
+		if err == nil {
+			err = r.Spool.Put(f.name, data)
+		}
+		r.locked(func() {
+			if r.pending--; err != nil {
+				r.lose(f, err)
+			} else {
+				r.stats.Files, r.stats.Bytes = r.stats.Files+1, r.stats.Bytes+uint64(len(data))
+			}
+		})
+	})
+}
+
+func (r *recorder) lose(f file, err error) {
+	r.stats.FilesLost++
+	f.lost()
+	r.warn.Do(func() {
+		r.Log.Error("part of a recording is lost", "room", r.Room, "files", r.stats.FilesLost, "error", err)
+	})
+}

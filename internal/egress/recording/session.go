@@ -1,0 +1,204 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+const (
+	// pauseMS is the longest silence inside a segment of sound, or between two with no gap listed.
+	pauseMS = 100
+	// pictureMS is how long a segment's last picture counts for.
+	pictureMS = 33
+	// A missing segment spoils its video until the next keyframe. Browsers send one only when asked, and every viewer pays for it.
+	keyframeEveryMS = 60_000
+	askAgainMS      = 1000
+	// aliveEveryMS bounds how much of a silent lesson a dead recorder's gap may take in.
+	aliveEveryMS = 30_000
+)
+
+// session cuts frames into segments. It has no clock, lock or goroutine.
+type session struct {
+	folder string
+	began  time.Time
+	// store and askForKeyframe must not call back.
+	store          func(file)
+	askForKeyframe func(trackID)
+
+	state    state
+	told     map[string]int64 // since when, by member
+	unsaved  []state
+	notes    int // files so far
+	cutters  map[trackID]*cutter
+	notTold  uint64 // frames of those who may not be recorded
+	unusable uint64 // video frames with no keyframe before them in the archive
+}
+
+// file is to be stored. Encoding it takes time, so that is left to whoever does.
+type file struct {
+	name   string
+	encode func() ([]byte, error)
+	// lost tells the session that it was not stored.
+	lost func()
+}
+
+// cutter holds one track's open segment.
+type cutter struct {
+	header  header
+	segment Segment
+	frames  []frame
+	next    int  // the number of the next segment
+	broken  bool // a frame is missing before the next one
+	// When its last keyframe was captured, and one was last asked for.
+	keyframeAt, askedAt int64
+}
+
+func newSession(room string, began time.Time) session {
+	return session{folder: newSessionFolder(room, began), began: began, cutters: map[trackID]*cutter{}}
+}
+
+// millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
+func (s *session) millis(t time.Time) int64 { return s.began.Add(t.Sub(s.began)).UnixMilli() }
+
+// note takes a change of who is there, or of the connection.
+func (s *session) note(now time.Time, change func(*state)) {
+	next := s.state
+	if change(&next); reflect.DeepEqual(next, s.state) {
+		return
+	}
+	for id, c := range s.cutters {
+		if next.sends(id) != s.state.sends(id) {
+			s.cut(id, c) // so that even a short mute lies between segments
+		}
+	}
+	told := map[string]int64{}
+	for _, p := range next.People {
+		told[p.Member] = cmp.Or(s.told[p.Member], s.millis(now))
+	}
+	s.state, s.told = next, told
+	s.mark(now)
+}
+
+func (s *session) mark(now time.Time) {
+	s.state.At = s.millis(now)
+	s.unsaved = append(s.unsaved, s.state)
+}
+
+func (s *session) add(f *client.Frame) {
+	id, at := trackID{f.Member, f.Stream.Track}, s.millis(f.Captured)
+	c := s.cutters[id]
+	if c == nil {
+		c = &cutter{broken: true}
+		s.cutters[id] = c
+	}
+	if since, told := s.told[f.Member]; !told || at < since { // a frame may have waited for a repair
+		s.notTold++
+		c.broken = true
+		return
+	}
+	c.broken = c.broken || !f.Follows
+	header, length := opusHeader, int64(pictureMS)
+	if f.Codec == track.Opus {
+		length = codec.OpusSamples(f.Data) / 48
+	} else if header = c.header; !s.admitPicture(id, c, f, &header) {
+		s.unusable++
+		return
+	}
+	// A keyframe begins a segment where that helps, so that a video of nothing else does not make a file of each.
+	if c.broken || header.Format != c.header.Format || f.Keyframe && !c.segment.Key || at-c.segment.From > longestCluster ||
+		f.Codec == track.Opus && at-c.segment.Until > pauseMS {
+		s.cut(id, c)
+	}
+	if len(c.frames) == 0 {
+		c.header, c.segment = header, Segment{Span: Span{at, at}, Format: header.Format, Key: f.Keyframe, Follows: !c.broken, number: c.next}
+		c.next++
+	} else {
+		at = max(at, c.segment.From+c.frames[len(c.frames)-1].at)
+	}
+	c.frames = append(c.frames, frame{at - c.segment.From, f.Keyframe, bytes.Clone(f.Data)})
+	c.segment.Until, c.broken = at+length, false
+}
+
+// admitPicture reports whether a frame could be decoded from what has been stored. It reads a keyframe's header.
+func (s *session) admitPicture(id trackID, c *cutter, f *client.Frame, h *header) bool {
+	at := s.millis(f.Captured)
+	if f.Keyframe {
+		var err error
+		if *h, err = headerOf(f.Codec, f.Data); err == nil {
+			c.keyframeAt = at
+			return true
+		}
+		c.broken = true
+	}
+	if (c.broken || at-c.keyframeAt > keyframeEveryMS) && at-c.askedAt > askAgainMS {
+		c.askedAt = at
+		s.askForKeyframe(id)
+	}
+	return !c.broken
+}
+
+func (s *session) cut(id trackID, c *cutter) {
+	if len(c.frames) == 0 {
+		return
+	}
+	header, segment, frames := c.header, c.segment, c.frames
+	c.frames = make([]frame, 0, len(frames)+len(frames)/4)
+	s.store(file{
+		name: segment.name(s.folder, id),
+		encode: func() ([]byte, error) {
+			const headerSize, blockSize = 512, 16
+			size := headerSize
+			for _, f := range frames {
+				size += blockSize + len(f.data)
+			}
+			data := bytes.NewBuffer(make([]byte, 0, size))
+			if err := header.write(data, segment.Until-segment.From); err != nil {
+				return nil, err
+			}
+			err := writeFrames(data, frames)
+			return data.Bytes(), err
+		},
+		lost: func() {
+			if id.source.Video() {
+				c.broken = true
+			}
+		},
+	})
+}
+
+// flush stores all that it holds.
+func (s *session) flush(now time.Time) {
+	for id, c := range s.cutters {
+		s.cut(id, c)
+	}
+	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
+		s.mark(now)
+	}
+	if states := s.unsaved; len(states) > 0 {
+		s.unsaved = nil
+		s.notes++
+		s.store(file{
+			name:   fmt.Sprintf("%s%06d.json", s.folder, s.notes),
+			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states}) },
+			lost:   func() { s.unsaved = slices.Concat(states, s.unsaved) },
+		})
+	}
+}
+
+func (s *session) joined() bool { return s.state.At != 0 }
+
+func (s *session) end(now time.Time) {
+	if s.joined() {
+		s.mark(now)
+	}
+	s.flush(now)
+}

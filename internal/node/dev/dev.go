@@ -1,0 +1,164 @@
+// Package dev runs a throwaway cluster on loopback, with one lesson that anyone
+// who has the link can join. It stands in for the application's own server.
+package dev
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/gate"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/web"
+)
+
+const (
+	nodes       = 3
+	startWithin = time.Minute
+	// restartAfter leaves time to watch a failover.
+	restartAfter = 5 * time.Second
+	checkEvery   = restartAfter / 20
+)
+
+// Config describes a dev cluster.
+type Config struct {
+	Port uint16
+	Link string // the name of a built-in link, or empty
+}
+
+// Info tells a user or a test how to reach the cluster.
+type Info struct {
+	Link   string `json:"link"`
+	API    string `json:"api"`
+	APIKey string `json:"api_key"`
+	// ReadOnlyKey is enough for the operator's page.
+	ReadOnlyKey string `json:"read_only_key"`
+	Room        string `json:"room"`
+	Dir         string `json:"dir"`
+	Nodes       []Node `json:"nodes"`
+}
+
+// Node is one relay's process.
+type Node struct {
+	ID  string `json:"id"`
+	PID int    `json:"pid"`
+	URL string `json:"url"`
+}
+
+// Run starts the cluster, calls ready, and stops everything when ctx ends.
+func Run(ctx context.Context, config Config, ready func(Info)) error {
+	links := &links{gates: map[string]*gate.Gate{}}
+	defer links.close()
+	lobby := &lobby{invite: rand.Text(), links: links, seats: map[string]time.Time{}}
+	if builtin := scenario.BuiltinLinks(); config.Link != "" {
+		link, ok := builtin[config.Link]
+		if !ok {
+			return fmt.Errorf("--link: must be one of %s", strings.Join(slices.Sorted(maps.Keys(builtin)), ", "))
+		}
+		links.link = &link
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", config.Port))
+	if err != nil {
+		return fmt.Errorf("--port: %w", err)
+	}
+	defer listener.Close()
+	cluster, err := startCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	lobby.cluster = cluster
+
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	toLiveNode := func(r *httputil.ProxyRequest) {
+		target, _ := url.Parse(liveNode(r.In.Context(), cluster).URL)
+		r.SetURL(target)
+	}
+	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
+	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", links.tokens(toLiveNode))
+	mux.Handle("POST /dev/join", lobby)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: startWithin}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+
+	ready(describe(cluster, "http://"+listener.Addr().String(), lobby))
+	keepRunning(ctx, cluster)
+	return nil
+}
+
+func startCluster(ctx context.Context) (*harness.Cluster, error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startWithin)
+	defer cancel()
+	return harness.Start(ctx, harness.Config{Binary: binary, Nodes: nodes, Args: []string{
+		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text",
+	}})
+}
+
+func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
+	info := Info{
+		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
+		Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
+	}
+	if lobby.links.link != nil {
+		info.Link += "&overlay"
+	}
+	for _, n := range cluster.Nodes {
+		info.Nodes = append(info.Nodes, Node{ID: n.Name, PID: n.PID(), URL: n.URL})
+	}
+	return info
+}
+
+// keepRunning restarts nodes that have ended, until ctx does.
+func keepRunning(ctx context.Context, cluster *harness.Cluster) {
+	lastSeen := map[*harness.Node]time.Time{}
+	for {
+		for _, n := range cluster.Nodes {
+			switch {
+			case n.Running():
+				lastSeen[n] = time.Now()
+			case time.Since(lastSeen[n]) < restartAfter:
+			default:
+				lastSeen[n] = time.Now()
+				if err := n.Restart(harness.KeptDisk); err != nil {
+					fmt.Fprintf(os.Stderr, "Node %s cannot start again: %v\n", n.Name, err)
+				} else {
+					fmt.Fprintf(os.Stderr, "Node %s started again: pid %d\n", n.Name, n.PID())
+				}
+			}
+		}
+		if !wait.Sleep(ctx, checkEvery) {
+			return
+		}
+	}
+}
+
+// liveNode returns a node that answers, since the user may have killed or paused any.
+func liveNode(ctx context.Context, cluster *harness.Cluster) *harness.Node {
+	const answersWithin = 300 * time.Millisecond
+	for _, n := range cluster.Nodes {
+		attempt, cancel := context.WithTimeout(ctx, answersWithin)
+		err := n.AwaitReady(attempt)
+		cancel()
+		if err == nil {
+			return n
+		}
+	}
+	return cluster.Nodes[0]
+}

@@ -1,0 +1,124 @@
+package dev
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+const (
+	roomID = "dev"
+	// connectWithin is how long a new member's seat is held before they have connected.
+	connectWithin = 15 * time.Second
+	admitWithin   = 10 * time.Second
+	maxBodyBytes  = 4 << 10
+)
+
+// lobby makes a member and a token for each tab that has the invite.
+type lobby struct {
+	invite  string
+	links   *links
+	cluster *harness.Cluster
+
+	mu     sync.Mutex
+	joined int
+	seats  map[string]time.Time // when each member was admitted
+}
+
+func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var request struct{ Invite, Name string }
+	w.Header().Set("Content-Type", "application/json")
+	reply := func(status int, body any) {
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(body)
+	}
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(&request)
+	if err != nil || subtle.ConstantTimeCompare([]byte(request.Invite), []byte(l.invite)) != 1 {
+		reply(http.StatusForbidden, api.Error{Code: api.CodeUnauthorized, Message: "this is not the link that dev printed"})
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), admitWithin)
+	defer cancel()
+	token, err := l.admit(ctx, request.Name)
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		reply(http.StatusOK, token)
+	case code == api.CodeRoomFull:
+		reply(http.StatusConflict, err)
+	case code == api.CodeInvalid:
+		reply(http.StatusBadRequest, err)
+	default:
+		reply(http.StatusServiceUnavailable, api.Error{Code: api.CodeUnavailable, Message: err.Error()})
+	}
+}
+
+func (l *lobby) admit(ctx context.Context, name string) (token api.Token, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	client := liveNode(ctx, l.cluster).API()
+	present, err := l.freeSeats(ctx, client)
+	if err != nil {
+		return token, err
+	}
+	l.joined++
+	member := api.Member{ID: fmt.Sprint("guest-", l.joined), Name: name, Role: room.Student}
+	if name == "" {
+		member.Name = fmt.Sprint("Guest ", l.joined)
+	}
+	if !slices.ContainsFunc(present, func(m api.Member) bool { return m.Role == room.Tutor }) {
+		member.Role = room.Tutor
+	}
+	if _, err := client.PutMember(ctx, roomID, member); stored(err) != nil {
+		return token, err
+	}
+	if token, err = client.Token(ctx, roomID, member.ID, 0); err != nil {
+		return token, err
+	}
+	l.seats[member.ID] = time.Now()
+	token.URLs, err = l.links.urls(roomID, member.ID, token.URLs)
+	return token, err
+}
+
+// freeSeats makes the room if need be, removes members who have left if it is
+// full, and returns those who are there or on their way.
+func (l *lobby) freeSeats(ctx context.Context, client *api.Client) (present []api.Member, err error) {
+	if _, err := client.PutRoom(ctx, roomID, api.RoomChange{}); stored(err) != nil {
+		return nil, err
+	}
+	stats, err := client.Stats(ctx, roomID)
+	if err != nil {
+		return nil, err
+	}
+	for _, person := range stats.People {
+		taken, ours := l.seats[person.ID]
+		hasLeft := len(person.Samples) > 0 || time.Since(taken) > connectWithin
+		switch {
+		case person.Connected || !ours || !hasLeft:
+			present = append(present, person.Member)
+		case len(stats.People) == room.MaxMembers:
+			if err := client.RemoveMember(ctx, roomID, person.ID); stored(err) != nil {
+				return nil, err
+			}
+			l.links.drop(roomID, person.ID)
+			delete(l.seats, person.ID)
+		}
+	}
+	return present, nil
+}
+
+// stored passes over "pending": a guest need not wait for a dead relay.
+func stored(err error) error {
+	if api.CodeOf(err) == api.CodePending {
+		return nil
+	}
+	return err
+}

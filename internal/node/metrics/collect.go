@@ -1,0 +1,193 @@
+package metrics
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/cluster"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+)
+
+// Sources are read at each scrape.
+type Sources struct {
+	Engine *shard.Engine
+	Store  func() store.Stats
+	Load   func() api.Relay
+	// Standing is how well the cluster could bear a failure.
+	Standing func() cluster.Standing
+	// Cluster and Signal return counts since the start, under a fixed set of names.
+	Cluster, Signal func() map[string]uint64
+	Ports           map[string]*connlimit.Listener
+	// Awaited counts the rooms that wait for each silent relay.
+	Awaited func() map[string]int
+	// TURN is nil on a node without it.
+	TURN func() turn.Stats
+}
+
+type collector struct{ Sources }
+
+// Describe sends nothing, which tells the registry that the metrics are made as they are read.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
+	out := sink(ch)
+	out.engine(c.Engine.Stats())
+	out.shards(c.Engine.Status())
+	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU or bandwidth, or is starved of CPU.", c.Engine.Load().Overloaded)
+	out.flag("deadline_filter", "Whether the kernel drops each packet that would leave late.", c.Engine.Filtered())
+	out.store(c.Store())
+	out.load(c.Load())
+	out.standing(c.Standing())
+	for event, n := range c.Cluster() {
+		out.counter("cluster_events_total", "Takeovers, drains and other events between relays.", n, "event", event)
+	}
+	for relay, n := range c.Awaited() {
+		out.gauge("rooms_awaiting_relay", "Rooms whose changes stay pending until a silent relay returns or is forgotten.", float64(n), "relay", relay)
+	}
+	for event, n := range c.Signal() {
+		out.counter("signal_events_total", "Joins, refusals and other events in signalling.", n, "event", event)
+	}
+	for name, port := range c.Ports {
+		out.port(name, port.Stats())
+	}
+	if c.TURN != nil {
+		out.turn(c.TURN())
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+// send takes no label, or the name and value of one.
+func (s sink) send(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	names, values := label[:len(label)/2], label[len(label)/2:]
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, names, nil), kind, value, values...)
+}
+
+func (s sink) counter(name, help string, value uint64, label ...string) {
+	s.send(prometheus.CounterValue, name, help, float64(value), label...)
+}
+
+func (s sink) gauge(name, help string, value float64, label ...string) {
+	s.send(prometheus.GaugeValue, name, help, value, label...)
+}
+
+func (s sink) flag(name, help string, on bool) {
+	if on {
+		s.gauge(name, help, 1)
+	} else {
+		s.gauge(name, help, 0)
+	}
+}
+
+// families gather the engine's counters that share a prefix, under a label for the rest.
+var families = []struct{ prefix, name, help string }{
+	{"refused_", "nacks_refused_total", "NACKed packets that were not resent."},
+	{"resent_", "packets_resent_total", "Packets resent to subscribers."},
+	{"dropped_", "%s_packets_dropped_total", "Packets dropped by the relay."},
+}
+
+// engineCounter reports a counter of the socket or media layer, in its family or by itself.
+func (s sink) engineCounter(layer, name string, value uint64) {
+	for _, family := range families {
+		if reason, ok := strings.CutPrefix(name, family.prefix); ok {
+			s.counter(strings.Replace(family.name, "%s", layer, 1), family.help, value, "reason", reason)
+			return
+		}
+	}
+	s.counter(layer+"_"+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", value)
+}
+
+func (s sink) engine(stats shard.Stats) {
+	for counter := range shard.NumCounters {
+		s.engineCounter("socket", counter.String(), stats.Counters[counter])
+	}
+	for counter := range media.NumCounters {
+		s.engineCounter("media", counter.String(), stats.Media[counter])
+	}
+	var ticks uint64
+	buckets := map[float64]uint64{}
+	for i, n := range stats.Lateness.Counts {
+		if ticks += n; i < len(shard.LatenessBounds) {
+			buckets[shard.LatenessBounds[i].Seconds()] = ticks
+		}
+	}
+	desc := prometheus.NewDesc(prefix+"shard_lateness_seconds", "How late the shards' ticks began.", nil, nil)
+	s <- prometheus.MustNewConstHistogram(desc, ticks, stats.Lateness.Sum.Seconds(), buckets)
+}
+
+func (s sink) shards(shards []shard.Status) {
+	for i, status := range shards {
+		index := strconv.Itoa(i)
+		s.gauge("shard_busy_ratio", "Share of the last second in which a shard was working.", status.Busy, "shard", index)
+		s.gauge("shard_streams", "Outgoing video streams on a shard.", float64(status.Streams), "shard", index)
+		s.gauge("shard_shed_streams", "Outgoing video streams that a shard has paused for lack of CPU or bandwidth.", float64(status.Shed), "shard", index)
+		s.gauge("shard_sessions", "Connections on a shard, standbys included.", float64(status.Sessions), "shard", index)
+	}
+}
+
+func (s sink) load(relay api.Relay) {
+	s.gauge("rooms", "Rooms on this relay.", float64(relay.Rooms), "role", "owner")
+	s.gauge("rooms", "Rooms on this relay.", float64(relay.StandbyRooms), "role", "standby")
+	s.gauge("people", "People whose media this relay carries.", float64(relay.People))
+	s.gauge("streams", "Outgoing video streams that this relay carries.", float64(relay.Streams))
+	s.gauge("capacity_streams", "Outgoing video streams that this relay may carry.", float64(relay.Capacity))
+	s.gauge("reserved_streams", "Streams that this relay's rooms would have with every member present.", float64(relay.Reserved))
+	s.gauge("limit_streams", "Reserved streams up to which this relay takes new rooms.", float64(relay.Limit))
+	s.flag("draining", "Whether this relay is giving up its rooms.", relay.Draining)
+	s.flag("unfit", "Whether this relay has found that it cannot carry lessons.", relay.Unfit != "")
+}
+
+func (s sink) standing(standing cluster.Standing) {
+	const exposed, help = "rooms_exposed", "Running rooms that have had no standby, or only cold ones, for 5 s."
+	s.gauge(exposed, help, float64(standing.NoStandby), "standby", "none")
+	s.gauge(exposed, help, float64(standing.ColdStandby), "standby", "cold")
+	s.flag("joined", "Whether this node has joined the cluster.", standing.Joined)
+	s.flag("hears_no_peer", "Whether other relays are registered, and none of them answers this one.", standing.HearsNoPeer)
+	s.flag("lossy", "Whether this relay loses many heartbeats to every other zone.", standing.Lossy)
+	s.flag("store_majority_in_one_zone", "Whether one of several zones holds most of the store's members.", standing.ZoneWithTheStore != "")
+	s.gauge("relays_needed", "Relays that the cluster needs for its present lessons, with slack and headroom.", float64(standing.RelaysNeeded))
+}
+
+func (s sink) store(stats store.Stats) {
+	s.counter("store_hedges_total", "Store calls sent again because a member refused or was slow.", stats.Hedges)
+	s.counter("store_conflicts_total", "Writes planned again because another got in first.", stats.Conflicts)
+	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
+	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
+	s.counter("store_unreadable_records_total", "Records that a list or a watch passed over, because they are damaged or of a later version.", stats.Unreadable)
+	s.gauge("cluster_version", "The cluster's version, which says what features it allows.", float64(stats.ClusterVersion))
+	s.gauge("newest_version", "The highest cluster version that this program has.", float64(compat.Newest))
+	if !stats.Embedded {
+		return
+	}
+	s.flag("store_caught_up", "Whether this node's store member has caught up since it started.", stats.CaughtUp)
+	s.flag("store_has_leader", "Whether this node's store member is in a quorum.", stats.HasLeader)
+	s.flag("store_leading", "Whether this node's store member leads.", stats.Leading)
+	s.counter("store_restarts_total", "Times that this node's store member was started again, after a crash or a fault of its disk.", stats.Restarts)
+	s.gauge("store_size_bytes", "The part of the store's database that is in use.", float64(stats.Bytes))
+	s.gauge("store_quota_bytes", "Size at which the store refuses new rooms.", float64(stats.QuotaBytes))
+}
+
+func (s sink) port(name string, stats connlimit.Stats) {
+	s.gauge("connections", "Open TCP connections.", float64(stats.Open), "port", name)
+	s.gauge("connections_limit", "A port's share of the limit on open files.", float64(stats.Limit), "port", name)
+	s.counter("connections_evicted_total", "Connections that were idle or had shown no credential, closed to make space for new ones.", stats.Evicted, "port", name)
+	s.counter("connections_refused_total", "New connections closed because a port was full of those that had shown a credential.", stats.Refused, "port", name)
+}
+
+func (s sink) turn(stats turn.Stats) {
+	const name, help = "turn_refused_total", "What the TURN server refused."
+	s.gauge("turn_allocations", "Connections that go through TURN.", float64(stats.Allocations))
+	s.counter(name, help, stats.RefusedConnections, "what", "connection")
+	s.counter(name, help, stats.RefusedAllocations, "what", "allocation")
+	s.counter(name, help, stats.RefusedPackets, "what", "packet")
+	s.counter("turn_late_packets_total", "Packets dropped because a TURN client's connection could not take them in time.", stats.LatePackets)
+	s.counter("turn_stalled_connections_total", "TURN connections cut because they acknowledged nothing for seconds.", stats.StalledConnections)
+}

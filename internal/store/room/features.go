@@ -1,0 +1,36 @@
+package room
+
+import "github.com/brightbay/brightrelay/internal/store/compat"
+
+// feature is something in a room's record that an older relay would ignore or misread.
+// A plain new field is none, since every node writes back those that it does not know.
+type feature struct {
+	compat.Feature
+	usedBy func(Room) bool
+}
+
+// features lists them all. The store refuses a change that uses one before the cluster's version has it.
+// A record that uses one is written in that version, so an older program can neither serve nor restore it.
+var features = []feature{
+	{compat.Feature{Name: "a room's region", Since: 2}, func(r Room) bool { return r.Region != "" }},
+}
+
+// Needs returns the newest feature that the room uses.
+func (r Room) Needs() compat.Feature {
+	needs := compat.Feature{Since: compat.Oldest}
+	for _, f := range features {
+		if f.Since > needs.Since && f.usedBy(r) {
+			needs = f.Feature
+		}
+	}
+	return needs
+}
+
+// newestRecord is the highest version in which this program writes a room.
+func newestRecord() compat.Version {
+	newest := compat.Oldest
+	for _, f := range features {
+		newest = max(newest, f.Since)
+	}
+	return newest
+}

@@ -1,4 +1,0 @@
-package warm
-
-// prefetch needs assembly, since a plain load holds up all that follows it.
-func prefetch(from, size uintptr)
