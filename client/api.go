@@ -17,13 +17,16 @@ import (
 )
 
 type (
-	// Room has the fields ID, Created, Members, Budget, Owner, Standby, Epoch and Region.
+	// Room has the fields ID, Created, Members, Budget, Owner, Standby, Epoch, Region, Opens, Closes, NeedsTutor and Record.
 	Room = apiclient.Room
-	// RoomChange has Members, which unless nil is the whole list, a BudgetChange as its Budget, and a Region.
+	// RoomChange has Members, which unless nil is the whole list, and a BudgetChange as its Budget.
+	// Region, Opens, Closes, NeedsTutor and Record are pointers, and nil keeps the value. The zero time lifts a bound.
 	RoomChange = apiclient.RoomChange
-	// Member has an ID, a Name and a Role, which is Student if it is empty.
+	// Member has an ID, a Name and a Role, which is Student if it is empty. It also has the fields of Permissions.
 	Member = apiclient.Member
-	// Role is Tutor or Student.
+	// Permissions has MayPublish, a list of sources, and Waiting, a pointer. Nil keeps the value.
+	Permissions = apiclient.Permissions
+	// Role is Tutor, Student or Observer.
 	Role = room.Role
 	// Budget has the limits on repair that are in force: Ratio, BurstBytes and MaxAgeMS.
 	Budget = apiclient.Budget
@@ -45,8 +48,9 @@ type (
 
 // The roles.
 const (
-	Tutor   = room.Tutor
-	Student = room.Student
+	Tutor    = room.Tutor
+	Student  = room.Student
+	Observer = room.Observer
 )
 
 const (
@@ -151,6 +155,11 @@ func (a *API) DeleteRoom(ctx context.Context, room string) error {
 // PutMember adds a member, or replaces their name and role.
 func (a *API) PutMember(ctx context.Context, room string, member Member) (Member, error) {
 	return repeat(ctx, a, func() (Member, error) { return a.calls.PutMember(ctx, room, member) })
+}
+
+// SetPermissions mutes a member, or lets one in who waits.
+func (a *API) SetPermissions(ctx context.Context, room, member string, change Permissions) (Member, error) {
+	return repeat(ctx, a, func() (Member, error) { return a.calls.SetPermissions(ctx, room, member, change) })
 }
 
 // RemoveMember ends a member's media, and voids their tokens.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -52,7 +52,8 @@ func TestEachCallOfTheAPIWorksWhileItsFirstNodeIsDead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if len(rooms) != 2 || !slices.Equal(rooms[1].Members, []client.Member{{ID: "s", Name: "Zoë", Role: client.Student}}) {
+	all := []client.Source{client.Microphone, client.Camera, client.Screen}
+	if len(rooms) != 2 || !reflect.DeepEqual(rooms[1].Members, []client.Member{{ID: "s", Name: "Zoë", Role: client.Student, MayPublish: all, Waiting: new(false)}}) {
 		t.Errorf("the rooms are %+v", rooms)
 	}
 	if _, err := api.PutRoom(ctx, "b", client.RoomChange{Members: []client.Member{{ID: "s", Name: "Zo\xeb"}}}); codeOf(err) != "invalid" {

@@ -7,16 +7,20 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 type membersCommand struct {
 	Admin admin `embed:""`
 
 	Add    membersAdd    `cmd:"" help:"Add a member, or replace their name and role."`
+	Allow  membersAllow  `cmd:"" help:"Say what a member may publish."`
+	Admit  membersAdmit  `cmd:"" help:"Let in a member who waits."`
 	Remove membersRemove `cmd:"" help:"End a member's media and void their tokens."`
 	Token  membersToken  `cmd:"" help:"Make a token, and a link to the classroom page."`
 }
@@ -28,14 +32,51 @@ type memberArgs struct {
 
 type membersAdd struct {
 	memberArgs
-	Name string    `help:"The name that others see."`
-	Role room.Role `enum:"tutor,student" default:"student" help:"A tutor's video is the last to be paused."`
+	Name       string      `help:"The name that others see."`
+	Role       *room.Role  `enum:"tutor,student,observer" help:"One of tutor, student and observer. Without it an observer stays one, and anybody else is a student."`
+	MayPublish *sourceList `placeholder:"SOURCES" help:"Some of microphone,camera,screen, or none. A new member may publish all three."`
+	Waiting    *bool       `negatable:"" help:"Keep them in the waiting room."`
 }
 
 func (m membersAdd) Run(parent *membersCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Member, error) {
-		return c.PutMember(ctx, m.Room, api.Member{ID: m.Member, Name: m.Name, Role: m.Role})
-	}, func(w io.Writer, added api.Member) { printMembers(w, added) })
+		role := *cmp.Or(m.Role, new(room.Role))
+		return c.PutMember(ctx, m.Room, api.Member{ID: m.Member, Name: m.Name, Role: role, MayPublish: m.MayPublish.sources(), Waiting: m.Waiting})
+	}, printMember)
+}
+
+// sourceList has commas between its sources, or is "none". The API checks the names.
+type sourceList string
+
+func (l *sourceList) sources() []track.Source {
+	switch {
+	case l == nil:
+		return nil
+	case *l == "" || *l == "none":
+		return []track.Source{}
+	}
+	return track.Layout(strings.ReplaceAll(string(*l), " ", "")).Sources()
+}
+
+type membersAllow struct {
+	memberArgs
+	Sources sourceList `arg:"" help:"Some of microphone,camera,screen, or none."`
+}
+
+func (m membersAllow) Run(parent *membersCommand) error {
+	return m.setPermissions(parent, api.Permissions{MayPublish: m.Sources.sources()})
+}
+
+type membersAdmit struct{ memberArgs }
+
+func (m membersAdmit) Run(parent *membersCommand) error {
+	return m.setPermissions(parent, api.Permissions{Waiting: new(false)})
+}
+
+func (m memberArgs) setPermissions(parent *membersCommand, change api.Permissions) error {
+	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Member, error) {
+		return c.SetPermissions(ctx, m.Room, m.Member, change)
+	}, printMember)
 }
 
 type membersRemove struct{ memberArgs }
@@ -77,9 +118,14 @@ func classroomLink(t api.Token) string {
 	return t.URLs[0] + "/#" + url.Values{"token": {t.Token}, "url": t.URLs}.Encode()
 }
 
+func printMember(w io.Writer, m api.Member) { printMembers(w, m) }
+
 func printMembers(w io.Writer, members ...api.Member) {
-	fmt.Fprintln(w, "MEMBER\tROLE\tNAME")
+	fmt.Fprintln(w, "MEMBER\tROLE\tNAME\tMAY PUBLISH\tWAITING")
 	for _, m := range members {
-		fmt.Fprintf(w, "%s\t%s\t%q\n", m.ID, m.Role, m.Name)
+		if m.MayPublish == nil { // the cluster's version has no permissions
+			m.MayPublish = track.Sources
+		}
+		fmt.Fprintf(w, "%s\t%s\t%q\t%s\t%t\n", m.ID, m.Role, m.Name, track.NewLayout(m.MayPublish...), m.Waiting != nil && *m.Waiting)
 	}
 }

@@ -16,7 +16,7 @@ type roomsCommand struct {
 
 	List   roomsList   `cmd:"" help:"List all rooms."`
 	Show   roomsShow   `cmd:"" help:"Show a room and its members."`
-	Create roomsCreate `cmd:"" help:"Create a room, unless it exists."`
+	Create roomsCreate `cmd:"" help:"Create a room, or change what is named of one that exists."`
 	Delete roomsDelete `cmd:"" help:"End a lesson and delete its room."`
 	Budget roomsBudget `cmd:"" help:"Change a room's repair budget, and show the values in force."`
 	Stats  roomsStats  `cmd:"" help:"Show how each person's link is doing."`
@@ -79,12 +79,28 @@ func (r roomsShow) Run(parent *roomsCommand) error {
 type roomsCreate struct {
 	roomArg
 	budgetFlags
-	Region *string `help:"Where its lessons run. An empty one leaves that open."`
+	Region     *string    `help:"Where its lessons run. An empty one leaves that open."`
+	Opens      *timeBound `placeholder:"TIME" help:"Nobody can join before this time, such as 2027-03-01T16:00:00+01:00. An empty one lifts the bound."`
+	Closes     *timeBound `placeholder:"TIME" help:"The lesson ends at this time. An empty one lifts the bound."`
+	NeedsTutor *bool      `negatable:"" help:"Students reach each other only while a tutor is in the lesson."`
+	Record     *bool      `negatable:"" help:"Record its lessons."`
+}
+
+// timeBound is an RFC 3339 time, or empty for the zero time.
+type timeBound time.Time
+
+func (b *timeBound) UnmarshalText(text []byte) error {
+	if len(text) > 0 && (*time.Time)(b).UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is not a time such as 2027-03-01T16:00:00+01:00", text)
+	}
+	return nil
 }
 
 func (r roomsCreate) Run(parent *roomsCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
-		return c.PutRoom(ctx, r.Room, api.RoomChange{Budget: r.change(), Region: r.Region})
+		return c.PutRoom(ctx, r.Room, api.RoomChange{
+			Budget: r.change(), Region: r.Region, Opens: (*time.Time)(r.Opens), Closes: (*time.Time)(r.Closes), NeedsTutor: r.NeedsTutor, Record: r.Record,
+		})
 	}, printRoom)
 }
 
@@ -131,9 +147,18 @@ func printRooms(w io.Writer, rooms ...api.Room) {
 
 func printRoom(w io.Writer, r api.Room) {
 	printRooms(w, r)
-	if r.Region != "" {
-		fmt.Fprintf(w, "\nregion: %s\n", r.Region)
+	gap := "\n"
+	line := func(isSet bool, name string, value any) {
+		if isSet {
+			fmt.Fprintf(w, "%s%s: %v\n", gap, name, value)
+			gap = ""
+		}
 	}
+	line(r.Region != "", "region", r.Region)
+	line(!r.Opens.IsZero(), "opens", r.Opens.Format(time.RFC3339))
+	line(!r.Closes.IsZero(), "closes", r.Closes.Format(time.RFC3339))
+	line(r.NeedsTutor, "needs tutor", true)
+	line(r.Record, "record", true)
 	if len(r.Members) > 0 {
 		fmt.Fprintln(w)
 		printMembers(w, r.Members...)

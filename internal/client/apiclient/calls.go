@@ -48,6 +48,11 @@ func (c *Client) PutMember(ctx context.Context, roomID string, m Member) (Member
 	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m)
 }
 
+// SetPermissions changes those of a member who exists.
+func (c *Client) SetPermissions(ctx context.Context, roomID, member string, p Permissions) (Member, error) {
+	return request[Member](ctx, c, http.MethodPatch, memberPath(roomID, member), p)
+}
+
 // RemoveMember ends a member's media and voids their tokens.
 func (c *Client) RemoveMember(ctx context.Context, roomID, member string) error {
 	return c.do(ctx, http.MethodDelete, memberPath(roomID, member), nil, nil)

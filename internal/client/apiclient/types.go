@@ -6,6 +6,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Room is a lesson as the application sees it.
@@ -18,13 +19,29 @@ type Room struct {
 	Owner   string    `json:"owner"`
 	Standby string    `json:"standby"`
 	Epoch   uint64    `json:"epoch"`
+	// Opens and Closes are zero if the room has no such bound.
+	Opens      time.Time `json:"opens,omitzero"`
+	Closes     time.Time `json:"closes,omitzero"`
+	NeedsTutor bool      `json:"needs_tutor"`
+	Record     bool      `json:"record"`
 }
 
-// Member is someone who may join a room. In a request, Role defaults to student.
+// Member is someone who may join a room. In a request, Role defaults to student, but an observer stays one.
 type Member struct {
 	ID   string    `json:"id"`
 	Name string    `json:"name"`
 	Role room.Role `json:"role,omitempty"`
+	// These are as in Permissions.
+	MayPublish []track.Source `json:"may_publish,omitzero"`
+	Waiting    *bool          `json:"waiting,omitempty"`
+}
+
+// Permissions changes those of a member's that are not nil.
+type Permissions struct {
+	// MayPublish lists all that they may send. An empty list allows nothing.
+	MayPublish []track.Source `json:"may_publish,omitzero"`
+	// Waiting lets them join, but neither send nor receive.
+	Waiting *bool `json:"waiting,omitempty"`
 }
 
 // Budget holds the limits on repair that are in force.
@@ -47,6 +64,13 @@ type RoomChange struct {
 	Budget  BudgetChange `json:"budget,omitzero"`
 	// Region, unless nil, is where the room runs from its next start. An empty one leaves that open.
 	Region *string `json:"region,omitempty"`
+	// Opens and Closes, unless nil, bound the time in which anybody may be in the room. The zero time lifts a bound.
+	Opens  *time.Time `json:"opens,omitempty"`
+	Closes *time.Time `json:"closes,omitempty"`
+	// NeedsTutor, unless nil, says whether students reach each other only while a tutor is in the lesson.
+	NeedsTutor *bool `json:"needs_tutor,omitempty"`
+	// Record, unless nil, says whether its lessons are recorded.
+	Record *bool `json:"record,omitempty"`
 }
 
 // RoomPage is part of the list of rooms. Next is empty on the last page.

@@ -23,6 +23,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 	backup, err := r.Backup(ctx, "")
 	for _, err := range []error{
 		err, errOf(r.Rooms(ctx, "", 10)), errOf(r.Room(ctx, "a")), errOf(r.PutMember(ctx, "a", Member{ID: "x"})),
+		errOf(r.SetPermissions(ctx, "a", "x", Permissions{Waiting: new(false)})),
 		errOf(r.Token(ctx, "a", "x", time.Hour)), r.RemoveMember(ctx, "a", "x"), errOf(r.Stats(ctx, "a")),
 		errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.2)})), errOf(r.Relays(ctx)),
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
@@ -316,7 +317,7 @@ func TestRestoreAddsMissingRoomsAndUndoesNoRemoval(t *testing.T) {
 	}
 	restored, _ := r.Room(ctx, "lost")
 	kept, _ := r.Room(ctx, "kept")
-	if !slices.Equal(restored.Members, lost.Members) || restored.Epoch <= lost.Epoch || r.admits(old) || len(kept.Members) != 1 {
+	if !reflect.DeepEqual(restored.Members, lost.Members) || restored.Epoch <= lost.Epoch || r.admits(old) || len(kept.Members) != 1 {
 		t.Errorf("restored %+v; kept %+v; the old token works: %v", restored, kept, r.admits(old))
 	}
 }
@@ -347,7 +348,7 @@ func TestARestoreOverAPendingDeletionIsStoredAndPendingToo(t *testing.T) {
 	_, err = r.Restore(ctx, backup)
 	wantCode(t, "restore", err, CodePending)
 	result := asError(err).Stored
-	if restored, err := r.Room(ctx, "a"); err != nil || result.Restored != 1 || !slices.Equal(restored.Members, lost.Members) {
+	if restored, err := r.Room(ctx, "a"); err != nil || result.Restored != 1 || !reflect.DeepEqual(restored.Members, lost.Members) {
 		t.Errorf("%+v left %+v, %v", result, restored, err)
 	}
 	wantCode(t, "its repeat", errOf(r.Restore(ctx, backup)), CodePending)
@@ -367,8 +368,9 @@ func TestStatsListEveryMemberByName(t *testing.T) {
 
 func FuzzAnAcceptedChangeLeavesAValidRoom(f *testing.F) {
 	f.Add([]byte(`{"members":[{"id":"a","name":"A","role":"tutor"}],"budget":{"ratio":0.1,"burst_bytes":1,"max_age_ms":100}}`))
+	f.Add([]byte(`{"members":[{"id":"a","may_publish":["camera"],"waiting":true},{"id":"b","role":"observer"}],"opens":null,"closes":"2027-03-01T16:00:00Z"}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		var change RoomChange
+		var change roomBody
 		record := room.New("r", time.Now())
 		err := decodeJSON(body, &change)
 		if err == nil {

@@ -116,7 +116,7 @@ func decodeJSON(data []byte, value any) error {
 		return nil
 	}
 	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return invalid(e.Field, "must be %s, not this %s", jsonKind(e.Type), e.Value)
+		return invalid(strings.TrimPrefix(e.Field, "RoomChange."), "must be %s, not this %s", jsonKind(e.Type), e.Value)
 	}
 	if field, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
 		return invalid(strings.Trim(field, `"`), "no such field")

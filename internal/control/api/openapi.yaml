@@ -59,11 +59,20 @@ paths:
     put:
       operationId: putMember
       summary: Add a member, or replace their name and role
+      description: "`may_publish`, `waiting` and the role `observer` keep their values if they are left out. A body with only the first two keeps the name and role."
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
       responses:
         "200": {$ref: "#/components/responses/Member"}
         "201": {$ref: "#/components/responses/Member"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setPermissions
+      summary: Mute a member, or let one in who waits
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Member"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeMember
@@ -212,7 +221,18 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
-    Role: {type: string, enum: [tutor, student], default: student}
+    Role: {type: string, enum: [tutor, student, observer], description: "An observer publishes nothing, and takes none of the eight seats. If absent, an observer stays one, and anybody else is a student."}
+    MayPublish:
+      description: All that a member may send. A new member may send all three, and an observer nothing.
+      type: array
+      items: {type: string, enum: [microphone, camera, screen]}
+    Waiting: {type: boolean, description: "While true, the member can join, but sends and receives nothing. Tutors see that they wait."}
+    Permissions:
+      type: object
+      additionalProperties: false
+      properties:
+        may_publish: {$ref: "#/components/schemas/MayPublish"}
+        waiting: {$ref: "#/components/schemas/Waiting"}
     Member:
       type: object
       additionalProperties: false
@@ -220,6 +240,8 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         name: {type: string, maxLength: 100}
         role: {$ref: "#/components/schemas/Role"}
+        may_publish: {$ref: "#/components/schemas/MayPublish"}
+        waiting: {$ref: "#/components/schemas/Waiting"}
     BudgetChange:
       type: object
       additionalProperties: false
@@ -235,12 +257,16 @@ components:
       additionalProperties: false
       properties:
         members:
-          description: If given, the whole list. Members who are not in it are removed.
+          description: If given, the whole list, of up to eight and four observers. Members who are not in it are removed.
           type: array
-          maxItems: 8
+          maxItems: 12
           items: {$ref: "#/components/schemas/Member"}
         budget: {$ref: "#/components/schemas/BudgetChange"}
         region: {type: string, maxLength: 64, description: "Where the room runs from its next start, while that region has space. An empty one leaves it open. If absent, it stays as it is."}
+        opens: {type: string, format: date-time, nullable: true, description: "An earlier join gets `not_open`. Null lifts the bound. If absent, it stays as it is."}
+        closes: {type: string, format: date-time, nullable: true, description: "The lesson ends then, and a later join gets `closed`. Null lifts the bound. If absent, it stays as it is."}
+        needs_tutor: {type: boolean, description: "Students reach each other only while a tutor is in the lesson. If absent, it stays as it is."}
+        record: {type: boolean, description: "Its lessons are recorded. If absent, it stays as it is."}
     Room:
       type: object
       additionalProperties: false
@@ -251,6 +277,10 @@ components:
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
         budget: {$ref: "#/components/schemas/Budget"}
         region: {type: string, description: Absent if the room names none.}
+        opens: {type: string, format: date-time, description: In UTC. Absent if there is no such bound.}
+        closes: {type: string, format: date-time, description: In UTC. Absent if there is no such bound.}
+        needs_tutor: {type: boolean}
+        record: {type: boolean}
         owner: {type: string, description: The relay that carries the room. Empty while it is idle.}
         standby: {type: string, description: The relay that would take over. May be empty.}
         epoch: {type: integer, format: int64, description: Rises whenever the owner changes.}
@@ -328,6 +358,8 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
+        may_publish: {$ref: "#/components/schemas/MayPublish"}
+        waiting: {$ref: "#/components/schemas/Waiting"}
         connected: {type: boolean}
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: The oldest first.}
         moved: {$ref: "#/components/schemas/Move"}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,7 +11,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-func applyRoomChange(c RoomChange, record *room.Room) error {
+func applyRoomChange(c roomBody, record *room.Room) error {
 	if err := applyBudgetChange(c.Budget, &record.Budget); err != nil {
 		return within("budget", err)
 	}
@@ -23,8 +22,11 @@ func applyRoomChange(c RoomChange, record *room.Room) error {
 			}
 		}
 	}
-	if c.Members == nil {
-		return nil
+	if err := c.applyRules(&record.Rules); err != nil || c.Members == nil {
+		return err
+	}
+	if len(c.Members) > room.MaxMembers+room.MaxObservers {
+		return room.ErrFull
 	}
 	indexOf := func(id string) int {
 		return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
@@ -35,11 +37,11 @@ func applyRoomChange(c RoomChange, record *room.Room) error {
 		if indexOf(m.ID) != i {
 			return invalid(field+".id", "is listed twice")
 		}
-		if err := record.SetMember(m.ID, m.Name, cmp.Or(m.Role, room.Student)); err != nil {
+		if err := applyMember(m, record); err != nil {
 			return within(field, err)
 		}
 	}
-	return nil
+	return record.CheckSize()
 }
 
 func applyBudgetChange(c BudgetChange, b *media.Budget) error {
@@ -67,11 +69,12 @@ func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
-		members[i] = Member{ID: m.ID, Name: m.Name, Role: m.Role}
+		members[i] = s.memberOf(m)
 	}
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
 		Region: record.Region, Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
+		Opens: record.Opens, Closes: record.Closes, NeedsTutor: record.NeedsTutor, Record: record.Record,
 	}
 }
 

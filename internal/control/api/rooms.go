@@ -61,7 +61,7 @@ func (s *server) getBudget(r *http.Request) (any, error) {
 }
 
 func (s *server) putRoom(r *http.Request) (any, error) {
-	change, err := readBody[RoomChange](r, maxBody)
+	change, err := readBody[roomBody](r, maxBody)
 	if err != nil {
 		return nil, err
 	}
@@ -131,16 +131,20 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	if m.ID != "" && m.ID != id {
 		return nil, invalid("id", "differs from the member in the path")
 	}
-	m.ID, m.Role = id, cmp.Or(m.Role, room.Student)
+	m.ID = id
 	var existed bool
-	_, err = s.update(r, func(record *room.Room) error {
+	record, err := s.update(r, func(record *room.Room) error {
 		_, existed = record.Member(id)
-		return record.SetMember(id, m.Name, m.Role)
+		if err := applyMember(m, record); err != nil {
+			return err
+		}
+		return record.CheckSize()
 	}, m)
+	stored, _ := record.Member(id)
 	if existed {
-		return m, err
+		return s.memberOf(stored), err
 	}
-	return created{m}, err
+	return created{s.memberOf(stored)}, err
 }
 
 func (s *server) removeMember(r *http.Request) (any, error) {

@@ -61,6 +61,7 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/rooms/{room}":                         s.getRoom,
 		"DELETE /v1/rooms/{room}":                      plainChange(s.deleteAnyRoom),
 		"PUT /v1/rooms/{room}/members/{member}":        change(maxBody, s.putMember),
+		"PATCH /v1/rooms/{room}/members/{member}":      change(maxBody, s.setPermissions),
 		"DELETE /v1/rooms/{room}/members/{member}":     plainChange(s.removeMember),
 		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,
 		"GET /v1/rooms/{room}/budget":                  s.getBudget,

@@ -17,6 +17,7 @@ type (
 	LessonStats   = apiclient.LessonStats
 	Member        = apiclient.Member
 	Move          = apiclient.Move
+	Permissions   = apiclient.Permissions
 	PersonStats   = apiclient.PersonStats
 	Relay         = apiclient.Relay
 	RelayList     = apiclient.RelayList

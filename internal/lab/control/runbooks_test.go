@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -160,7 +161,7 @@ func TestRunbookForALostQuorum(t *testing.T) {
 	s.expect("restore --earlier-nodes-stopped "+salvaged, "restored [23] rooms")
 	s.expect("restore --earlier-nodes-stopped "+nightly, "restored 0 rooms.*kept 2")
 	after := s.room("lesson")
-	if after.Epoch <= before.Epoch || !slices.Equal(after.Members, before.Members) || len(s.room("other").Members) != 1 {
+	if after.Epoch <= before.Epoch || !reflect.DeepEqual(after.Members, before.Members) || len(s.room("other").Members) != 1 {
 		t.Errorf("%+v was restored as %+v, beside %+v", before, after, s.room("other"))
 	}
 	if again, err := lesson.joinPupil(t.Context()); err == nil {

@@ -57,7 +57,10 @@ func (r *Room) SetDevices(devices map[string]Device) (urgent bool) {
 		urgent = urgent || device.Confirmed && device.Client != r.Devices[member].Client
 		r.setDevice(member, device)
 	}
-	maps.DeleteFunc(r.Devices, func(member string, _ Device) bool { return r.indexOf(member) < 0 })
+	maps.DeleteFunc(r.Devices, func(member string, _ Device) bool {
+		_, stays := r.Member(member)
+		return !stays
+	})
 	return urgent
 }
 

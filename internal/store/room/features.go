@@ -1,6 +1,13 @@
 package room
 
-import "github.com/brightbay/brightrelay/internal/store/compat"
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/store/compat"
+)
+
+// Permissions is the feature of a member's Denied and Waiting.
+var Permissions = compat.Feature{Name: "a member's may_publish or waiting", Since: 2}
 
 // feature is something in a room's record that an older relay would ignore or misread.
 // A plain new field is none, since every node writes back those that it does not know.
@@ -13,6 +20,15 @@ type feature struct {
 // A record that uses one is written in that version, so an older program can neither serve nor restore it.
 var features = []feature{
 	{compat.Feature{Name: "a room's region", Since: 2}, func(r Room) bool { return r.Region != "" }},
+	{Permissions, anyMember(func(m Member) bool { return m.Denied != 0 || m.Waiting })},
+	{compat.Feature{Name: "the role observer", Since: 2}, anyMember(func(m Member) bool { return m.Role == Observer })},
+	{compat.Feature{Name: "a room's opens or closes", Since: 2}, func(r Room) bool { return !r.Opens.IsZero() || !r.Closes.IsZero() }},
+	{compat.Feature{Name: "needs_tutor", Since: 2}, func(r Room) bool { return r.NeedsTutor }},
+	{compat.Feature{Name: "recording", Since: 2}, func(r Room) bool { return r.Record }},
+}
+
+func anyMember(test func(Member) bool) func(Room) bool {
+	return func(r Room) bool { return slices.ContainsFunc(r.Members, test) }
 }
 
 // Needs returns the newest feature that the room uses.

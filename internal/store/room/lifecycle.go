@@ -18,7 +18,7 @@ func (r *Room) Reopen(now time.Time) {
 	r.forgetUnknown()
 	fresh := New(r.ID, now)
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
-	r.Region, r.Refused = "", time.Time{}
+	r.Region, r.Rules, r.Refused = "", Rules{}, time.Time{}
 	r.Booked, r.Attended, r.Devices = time.Time{}, time.Time{}, nil
 }
 
@@ -30,7 +30,7 @@ func (r *Room) Reopen(now time.Time) {
 func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 	r.Reopen(saved.Created)
 	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
-	r.Region = saved.Region
+	r.Region, r.Rules = saved.Region, saved.Rules
 	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, epoch)
 	for _, m := range saved.Members {
 		m.Incarnation = newIncarnation()

@@ -11,24 +11,31 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// MaxMembers is the size of the largest class.
-const MaxMembers = 8
+const (
+	// MaxMembers is the size of the largest class.
+	MaxMembers = 8
+	// MaxObservers may watch it.
+	MaxObservers = 4
+)
 
-// ErrFull refuses a member beyond MaxMembers.
-var ErrFull = fmt.Errorf("a room has at most %d members", MaxMembers)
+// ErrFull refuses a member beyond those.
+var ErrFull = fmt.Errorf("a room has at most %d members, and %d observers beside them", MaxMembers, MaxObservers)
 
 // ErrNoMember says that a room has no member with that ID.
 var ErrNoMember = errors.New("no such member")
 
-// Role decides whose video is the last to be paused.
+// Role decides what a participant may do, and whose video is the last to be paused.
 type Role string
 
 // The roles.
 const (
-	Tutor   Role = "tutor"
-	Student Role = "student"
+	Tutor    Role = "tutor"
+	Student  Role = "student"
+	Observer Role = "observer"
+	Recorder Role = "recorder" // of RecorderID alone
 )
 
 // Member is someone who may join a room.
@@ -39,6 +46,10 @@ type Member struct {
 	// Incarnation is drawn anew whenever the ID is added, and tokens carry it.
 	// So a removed member's token stays dead if the ID is added again.
 	Incarnation string `json:"incarnation"`
+	// Denied is what they may not publish.
+	Denied track.SourceSet `json:"denied,omitempty"`
+	// Waiting lets them join, but neither send nor receive.
+	Waiting bool `json:"waiting,omitempty"`
 }
 
 // Former is an earlier owner, with the clients that may still publish to it.
@@ -56,6 +67,7 @@ type Room struct {
 	Budget  media.Budget `json:"-"`
 	// Region, unless empty, is where its relays should be.
 	Region string `json:"region,omitempty"`
+	Rules
 
 	// Owner carries the media. Standby takes over from it, and then SecondStandby. Any may be empty.
 	Owner         string `json:"owner,omitempty"`
@@ -139,8 +151,11 @@ func (r Room) Relays() []string {
 // ClientKey names one client of a member in Clients.
 func ClientKey(member, client string) string { return member + "/" + client }
 
-// Member finds a member by ID.
+// Member finds a member, or the recorder, by ID.
 func (r Room) Member(id string) (Member, bool) {
+	if id == RecorderID {
+		return r.recorder()
+	}
 	if i := r.indexOf(id); i >= 0 {
 		return r.Members[i], true
 	}
@@ -155,19 +170,30 @@ func (r Room) Admit(id, incarnation string) (Member, bool) {
 	return Member{}, false
 }
 
-// SetMember adds a member, or changes the name and role of one who keeps their tokens.
+// SetMember adds a member, or changes the name and role of one who keeps their tokens and permissions.
 func (r *Room) SetMember(id, name string, role Role) error {
-	m := Member{ID: id, Name: name, Role: role}
+	m, _ := r.Member(id)
+	m.ID, m.Name, m.Role = id, name, role
+	changed := Room{Members: slices.Clone(r.Members)}
+	if err := changed.PutMember(m); err != nil {
+		return err
+	}
+	if err := changed.CheckSize(); err != nil {
+		return err
+	}
+	r.Members = changed.Members
+	return nil
+}
+
+// PutMember adds a member, or replaces one who keeps their tokens. CheckSize must follow.
+func (r *Room) PutMember(m Member) error {
 	if err := m.Validate(); err != nil {
 		return err
 	}
-	if i := r.indexOf(id); i >= 0 {
+	if i := r.indexOf(m.ID); i >= 0 {
 		m.Incarnation = r.Members[i].Incarnation
 		r.Members[i] = m
 		return nil
-	}
-	if len(r.Members) >= MaxMembers {
-		return ErrFull
 	}
 	m.Incarnation = newIncarnation()
 	r.Members = append(r.Members, m)

@@ -41,8 +41,8 @@ func (m Member) Validate() error {
 		return &FieldError{"name", "must be UTF-8 text without control characters"}
 	case utf8.RuneCountInString(m.Name) > MaxNameLength:
 		return &FieldError{"name", fmt.Sprintf("must be at most %d characters", MaxNameLength)}
-	case m.Role != Tutor && m.Role != Student:
-		return &FieldError{"role", `must be "tutor" or "student"`}
+	case m.Role != Tutor && m.Role != Student && m.Role != Observer:
+		return &FieldError{"role", `must be "tutor", "student" or "observer"`}
 	}
 	return nil
 }
@@ -52,8 +52,8 @@ func (r Room) Validate() error {
 	if err := ValidateID("room", r.ID); err != nil {
 		return err
 	}
-	if len(r.Members) > MaxMembers {
-		return ErrFull
+	if err := r.CheckSize(); err != nil {
+		return err
 	}
 	for i, m := range r.Members {
 		if err := m.Validate(); err != nil {

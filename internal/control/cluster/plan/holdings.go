@@ -208,7 +208,7 @@ func (h *held) weighed(now time.Duration) *held {
 // age lets go of what was only kept for a while.
 func (hs *holdings) age(now time.Duration) {
 	for _, h := range hs.held {
-		if h.running && h.Owner == hs.relay && len(h.Clients) < max(len(h.Members), 2) {
+		if h.running && h.Owner == hs.relay && len(h.Clients)*(len(h.Clients)-1) < cost(h.Room) {
 			hs.tally(h, -1)
 			hs.tally(h.weighed(now), 1)
 		}

@@ -23,8 +23,8 @@ const (
 
 // cost is a room's outgoing video streams with every member present.
 func cost(r room.Room) int {
-	n := max(len(r.Members), 2)
-	return n * (n - 1)
+	seated, watchers := r.Headcount()
+	return max(seated*(seated-1+watchers), 2)
 }
 
 // admissionLimit leaves space for one dead neighbour's share, when the rooms of

@@ -154,7 +154,7 @@ func count(h *held, standbys []*standby, sign int) {
 			return
 		}
 		if s.either += sign * cost(h.Room); i == 0 {
-			if s.first += sign * cost(h.Room); len(h.Members) <= 2 {
+			if s.first += sign * cost(h.Room); cost(h.Room) <= 2 {
 				s.pairs += sign * cost(h.Room)
 			}
 		}

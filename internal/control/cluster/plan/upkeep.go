@@ -150,5 +150,6 @@ func emptyFor(r room.Room, wall time.Time) time.Duration {
 
 // Expired reports whether a room's record can go. With an expiry of zero, only a deleted room's does.
 func (p *Planner) Expired(r room.Room, wall time.Time, expiry time.Duration) bool {
-	return silent(r) && (r.Closed || expiry > 0 && unusedFor(r, wall) > expiry && wall.After(r.Booked))
+	over := wall.After(r.Booked) && wall.After(r.Closes) && wall.After(r.Opens.Add(expiry))
+	return silent(r) && (r.Closed || expiry > 0 && unusedFor(r, wall) > expiry && over)
 }

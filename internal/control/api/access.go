@@ -1,0 +1,108 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// roomBody is a RoomChange as it is read. Its times stay undecoded, since null clears one and absence keeps it.
+type roomBody struct {
+	RoomChange
+	Opens  json.RawMessage `json:"opens"`
+	Closes json.RawMessage `json:"closes"`
+}
+
+func (b roomBody) applyRules(rules *room.Rules) error {
+	if err := cmp.Or(applyTime("opens", b.Opens, &rules.Opens), applyTime("closes", b.Closes, &rules.Closes)); err != nil {
+		return err
+	}
+	if rules.ClosedBy(rules.Opens) {
+		return invalid("closes", "is %s, and must be after opens, which is %s", rules.Closes.Format(time.RFC3339), rules.Opens.Format(time.RFC3339))
+	}
+	rules.NeedsTutor, rules.Record = *cmp.Or(b.NeedsTutor, &rules.NeedsTutor), *cmp.Or(b.Record, &rules.Record)
+	return nil
+}
+
+func applyTime(field string, given json.RawMessage, to *time.Time) error {
+	if given == nil {
+		return nil
+	}
+	var at time.Time
+	if string(given) != `""` && at.UnmarshalJSON(given) != nil {
+		return invalid(field, `must be an RFC 3339 time with its zone, such as "2027-03-01T16:00:00+01:00", or null`)
+	}
+	const firstYear, lastYear = 1970, 9999 // JSON has no form for a later one
+	if at = at.UTC(); !at.IsZero() && (at.Year() < firstYear || at.Year() > lastYear) {
+		return invalid(field, "must be in the years %d to %d", firstYear, lastYear)
+	}
+	*to = at
+	return nil
+}
+
+// applyMember adds a member or replaces one. It leaves the room's size unchecked, since two may be trading roles.
+func applyMember(m Member, record *room.Room) error {
+	permissions := Permissions{MayPublish: m.MayPublish, Waiting: m.Waiting}
+	next, exists := record.Member(m.ID)
+	if onlyPermissions := m.Name == "" && m.Role == "" && (m.MayPublish != nil || m.Waiting != nil); !exists || !onlyPermissions {
+		if m.Role != "" || next.Role != room.Observer { // a rename must not let an observer publish
+			next.Role = cmp.Or(m.Role, room.Student)
+		}
+		next.ID, next.Name = m.ID, m.Name
+	}
+	if err := applyPermissions(permissions, &next); err != nil {
+		return err
+	}
+	return record.PutMember(next)
+}
+
+func applyPermissions(p Permissions, m *room.Member) error {
+	m.Waiting = *cmp.Or(p.Waiting, &m.Waiting)
+	for i, source := range p.MayPublish {
+		if !slices.Contains(track.Sources, source) {
+			return &room.FieldError{Field: fmt.Sprintf("may_publish[%d]", i), Problem: `must be "microphone", "camera" or "screen"`}
+		}
+	}
+	switch {
+	case m.Role.Watches() && len(p.MayPublish) > 0:
+		return &room.FieldError{Field: "may_publish", Problem: "must be empty or left out, since an observer publishes nothing"}
+	case !m.Role.Watches() && p.MayPublish != nil:
+		m.Denied = track.AllSources &^ track.SetOf(p.MayPublish...)
+	}
+	return nil
+}
+
+// setPermissions never adds a member, so a mute cannot bring back one who was removed meanwhile.
+func (s *server) setPermissions(r *http.Request) (any, error) {
+	permissions, err := readBody[Permissions](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	var m room.Member
+	_, err = s.update(r, func(record *room.Room) error {
+		var exists bool
+		if m, exists = record.Member(r.PathValue("member")); !exists {
+			return room.ErrNoMember
+		}
+		if err := applyPermissions(permissions, &m); err != nil {
+			return err
+		}
+		return record.PutMember(m)
+	})
+	return s.memberOf(m), err
+}
+
+// memberOf shows no permissions until the cluster has them, since a caller may send the answer back to an older node.
+func (s *server) memberOf(m room.Member) Member {
+	shown := Member{ID: m.ID, Name: m.Name, Role: m.Role}
+	if room.Permissions.Check(s.Store.Version()) == nil || m.Denied != 0 || m.Waiting {
+		shown.MayPublish, shown.Waiting = m.MayPublish().List(), &m.Waiting
+	}
+	return shown
+}

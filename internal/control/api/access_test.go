@@ -1,0 +1,120 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// newRaisedRig has a cluster version with permissions, and the room "a".
+func newRaisedRig(t *testing.T) *rig {
+	r := newRig(t)
+	must(t, errOf(r.stores.Stores[0].UpdateRelay(t.Context(), "n0", func(entry *store.Relay) error { entry.Supports.Version = 2; return nil })))
+	must(t, r.RaiseVersion(t.Context(), 2))
+	r.lesson("a")
+	return r
+}
+
+// expect makes a call whose answer must have each of some texts.
+func (r *rig) expect(route, body string, status int, texts ...string) {
+	r.t.Helper()
+	got, answer := r.raw(route, body)
+	for _, text := range append(texts, "") {
+		if got != status || !strings.Contains(answer, text) {
+			r.t.Errorf("%s %s: got %d %s, want %d with %s", route, body, got, answer, status, text)
+			return
+		}
+	}
+}
+
+const pupil = " /v1/rooms/a/members/pupil"
+
+func TestEachRuleNeedsTheClusterVersion(t *testing.T) {
+	r := newRig(t)
+	r.lesson("a")
+	for _, body := range []string{
+		`{"opens":"2027-03-01T16:00:00Z"}`, `{"closes":"2027-03-01T16:00:00Z"}`, `{"needs_tutor":true}`, `{"record":true}`,
+		`{"members":[{"id":"x","role":"observer"}]}`, `{"members":[{"id":"x","waiting":true}]}`, `{"members":[{"id":"x","may_publish":[]}]}`,
+	} {
+		r.expect("PUT /v1/rooms/a", body, http.StatusConflict, "cluster_version")
+	}
+	if _, answer := r.raw("GET /v1/rooms/a", ""); strings.Contains(answer, "may_publish") || !strings.Contains(answer, "pupil") {
+		t.Errorf("an older node would refuse the members of %s", answer)
+	}
+}
+
+func TestACallThatLeavesARuleOutKeepsIt(t *testing.T) {
+	r := newRaisedRig(t)
+	r.expect("PUT /v1/rooms/a", `{"opens":"2027-03-01T16:00:00+01:00","closes":"2027-03-01T16:00:00Z","needs_tutor":true,"record":true}`, http.StatusOK)
+	r.expect("PATCH"+pupil, `{"may_publish":["screen","camera","camera"]}`, http.StatusOK, "Zoë")
+	r.expect("PUT"+pupil, `{"waiting":true}`, http.StatusOK, "Zoë")
+	r.expect("PUT /v1/rooms/a/members/mum", `{"role":"observer"}`, http.StatusCreated)
+	r.expect("PUT"+pupil, `{"name":"Zoe"}`, http.StatusOK)
+	kept := []string{
+		`"role":"student","may_publish":["camera","screen"],"waiting":true`, `"name":"Mum","role":"observer","may_publish":[]`,
+		`"opens":"2027-03-01T15:00:00Z","closes":"2027-03-01T16:00:00Z","needs_tutor":true,"record":true`,
+	}
+	r.expect("PUT /v1/rooms/a", `{"members":[{"id":"pupil"},{"id":"mum","name":"Mum"}]}`, http.StatusOK, kept...)
+
+	backup, err := r.Backup(t.Context(), "")
+	must(t, err)
+	must(t, r.DeleteRoom(t.Context(), "a"))
+	must(t, errOf(r.Restore(t.Context(), backup)))
+	r.expect("GET /v1/rooms/a", "", http.StatusOK, kept...)
+
+	r.expect("PUT /v1/rooms/a", `{"opens":null,"record":false}`, http.StatusOK)
+	got, err := r.PutRoom(t.Context(), "a", RoomChange{Closes: &time.Time{}})
+	if err != nil || !got.Opens.IsZero() || !got.Closes.IsZero() || got.Record || !got.NeedsTutor {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestARoomThatIsMadeAgainHasNoRules(t *testing.T) {
+	r := newRaisedRig(t)
+	r.expect("PUT /v1/rooms/a", `{"needs_tutor":true,"record":true}`, http.StatusOK)
+	r.cluster.stuck.Store(true)
+	r.expect("PATCH"+pupil, `{"may_publish":[]}`, http.StatusServiceUnavailable, "pending")
+	wantCode(t, "deletion", r.DeleteRoom(t.Context(), "a"), CodePending)
+	r.cluster.stuck.Store(false)
+	r.expect("PUT /v1/rooms/a", `{}`, http.StatusCreated, `"needs_tutor":false,"record":false`)
+}
+
+func TestAWrongRuleNamesItsField(t *testing.T) {
+	r := newRaisedRig(t)
+	for body, field := range map[string]string{
+		`{"opens":"2027-03-01 16:00"}`:           "opens",
+		`{"closes":1803913200}`:                  "closes",
+		`{"closes":"9999-12-31T23:59:59-05:00"}`: "closes",
+		`{"needs_tutor":"yes"}`:                  "needs_tutor",
+		`{"members":[{"id":"_recorder"}]}`:       "members[0].id",
+
+		`{"opens":"2027-03-01T16:00:00Z","closes":"2027-03-01T16:00:00Z"}`:    "closes",
+		`{"members":[{"id":"x","role":"recorder"}]}`:                          "members[0].role",
+		`{"members":[{"id":"x","may_publish":["camera","mic"]}]}`:             "members[0].may_publish[1]",
+		`{"members":[{"id":"x","role":"observer","may_publish":["camera"]}]}`: "members[0].may_publish",
+	} {
+		r.expect("PUT /v1/rooms/a", body, http.StatusBadRequest, fmt.Sprintf(`"field":%q`, field))
+	}
+	r.expect("PATCH /v1/rooms/a/members/nobody", `{"waiting":false}`, http.StatusNotFound)
+}
+
+func TestFourObserversFitBesideEightSeats(t *testing.T) {
+	r, ctx := newRaisedRig(t), t.Context()
+	members := make([]Member, room.MaxMembers+room.MaxObservers)
+	for i := range members {
+		if members[i].ID = fmt.Sprint("m", i); i < room.MaxObservers {
+			members[i].Role = room.Observer
+		}
+	}
+	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members, Record: new(true)})))
+	for _, m := range []Member{{ID: "x"}, {ID: "x", Role: room.Observer}, {ID: "m0", Role: room.Student}, {ID: "m11", Role: room.Observer}} {
+		wantCode(t, fmt.Sprint(m), errOf(r.PutMember(ctx, "a", m)), CodeRoomFull)
+	}
+	members[0].Role, members[11].Role = room.Student, room.Observer
+	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})))
+}

@@ -1,0 +1,79 @@
+package room
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// RecorderID names the participant that a room has while its Record flag is set. It is no valid ID, so no member has it.
+const RecorderID = "_recorder"
+
+// Rules are what a room's application has decided for the whole lesson. The zero value restricts nothing.
+type Rules struct {
+	// Opens and Closes, unless zero, bound the time in which anybody may be in the room. They are in UTC.
+	Opens  time.Time `json:"opens,omitzero"`
+	Closes time.Time `json:"closes,omitzero"`
+	// NeedsTutor keeps students from reaching each other while no tutor is in the lesson.
+	NeedsTutor bool `json:"needs_tutor,omitempty"`
+	// Record lets the recorder join.
+	Record bool `json:"record,omitempty"`
+}
+
+// OpensAfter reports whether it is too early to join.
+func (r Rules) OpensAfter(now time.Time) bool { return now.Before(r.Opens) }
+
+// ClosedBy reports whether the lesson's time is over.
+func (r Rules) ClosedBy(now time.Time) bool { return !r.Closes.IsZero() && !now.Before(r.Closes) }
+
+// Watches reports whether the role only receives. It then takes no seat, and nobody adapts to its link.
+func (r Role) Watches() bool { return r == Observer || r == Recorder }
+
+// MayPublish is what the member may send once they do not wait.
+func (m Member) MayPublish() track.SourceSet {
+	if m.Role.Watches() {
+		return 0
+	}
+	return track.AllSources &^ m.Denied
+}
+
+// MayReach reports whether anything of one participant's, media or a message, may go to another.
+func (r Rules) MayReach(from, to Member, tutorPresent bool) bool {
+	unsupervised := r.NeedsTutor && !tutorPresent && from.Role == Student && to.Role == Student
+	return !from.Waiting && !to.Waiting && !unsupervised
+}
+
+// Headcount counts the members who have a seat, and the participants who only watch, the recorder included.
+func (r Room) Headcount() (seated, watchers int) {
+	watchers = r.observers()
+	seated = len(r.Members) - watchers
+	if r.Record {
+		watchers++
+	}
+	return seated, watchers
+}
+
+func (r Room) observers() (n int) {
+	for _, m := range r.Members {
+		if m.Role == Observer {
+			n++
+		}
+	}
+	return n
+}
+
+// CheckSize returns ErrFull if the room has too many members of either kind.
+func (r Room) CheckSize() error {
+	if observers := r.observers(); observers > MaxObservers || len(r.Members)-observers > MaxMembers {
+		return ErrFull
+	}
+	return nil
+}
+
+// recorder is not among the Members, so it costs no write, and no list of members shows or removes it.
+func (r Room) recorder() (Member, bool) {
+	if !r.Record || r.Closed {
+		return Member{}, false
+	}
+	return Member{ID: RecorderID, Role: Recorder, Incarnation: "R" + r.Identity}, true
+}

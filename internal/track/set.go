@@ -1,0 +1,41 @@
+package track
+
+import (
+	"encoding/json"
+	"slices"
+)
+
+// SourceSet is a set of sources. In JSON it is a list of their names.
+type SourceSet uint8
+
+// AllSources has each of Sources.
+const AllSources SourceSet = 1<<3 - 1
+
+// SetOf leaves out any name that is not among Sources.
+func SetOf(sources ...Source) (set SourceSet) {
+	for i, source := range Sources {
+		if slices.Contains(sources, source) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// Has reports whether a source is in the set.
+func (s SourceSet) Has(source Source) bool { return s&SetOf(source) != 0 }
+
+// List is in the order of Sources, and never nil.
+func (s SourceSet) List() []Source {
+	return slices.DeleteFunc(slices.Clone(Sources), func(source Source) bool { return !s.Has(source) })
+}
+
+// MarshalJSON writes an array.
+func (s SourceSet) MarshalJSON() ([]byte, error) { return json.Marshal(s.List()) }
+
+// UnmarshalJSON reads an array, as SetOf does.
+func (s *SourceSet) UnmarshalJSON(data []byte) error {
+	var sources []Source
+	err := json.Unmarshal(data, &sources)
+	*s = SetOf(sources...)
+	return err
+}
