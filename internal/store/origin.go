@@ -5,7 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -14,29 +19,34 @@ type Origin = room.Origin
 
 // Origin describes this store for a backup of a revision.
 func (s *Store) Origin(ctx context.Context, revision int64) (Origin, error) {
-	relays, err := s.Relays(ctx)
+	registry, err := s.readPrefix(ctx, layout.Relays)
 	if err != nil {
 		return Origin{}, err
 	}
 	waits, err := s.Waits(ctx)
-	return originOf(s.Identity(), revision, relays, waits), err
+	return originOf(s.Identity(), revision, registry.Kvs, waits), err
 }
 
-func originOf(identity string, revision int64, relays []Relay, waits []Wait) Origin {
-	origin := Origin{Store: identity, Revision: revision, Relays: []string{}, URLs: map[string]string{}}
+// originOf lists all that may outlive the store: its relays, and whatever it still awaits.
+// A node of cluster version 1 that restores the backup awaits only the names in Relays.
+func originOf(identity string, revision int64, registry []*mvccpb.KeyValue, waits []Wait) Origin {
+	var names []string
+	urls := map[string]string{}
+	relays, _ := decodeAll(registry, decodeRelay, func(error) { names = append(names, UnknownRelays) })
 	for _, entry := range relays {
-		origin.Relays, origin.URLs[entry.Name] = append(origin.Relays, entry.Name), entry.URL
+		urls[entry.Name] = entry.URL
 	}
-	// The relays that this store still awaits may outlive it too.
 	for _, wait := range waits {
+		names = append(names, wait.Name)
 		for name, url := range wait.URLs {
-			if known, taken := origin.URLs[name]; taken && known != url {
+			if known, taken := urls[name]; taken && known != url {
 				name += "/" + digestOf(url)
 			}
-			origin.URLs[name] = url
+			urls[name] = url
 		}
 	}
-	return origin
+	names = slices.DeleteFunc(slices.AppendSeq(names, maps.Keys(urls)), func(name string) bool { return room.ValidateID("relay", name) != nil })
+	return Origin{Store: identity, Revision: revision, Relays: append([]string{}, sortedSet(names)...), URLs: urls}
 }
 
 // OriginOfRooms tells a backup that names no origin from other such backups.

@@ -96,14 +96,21 @@ func TestALiveBackupAndOneFromTheDiskNameTheStoreAndItsRelays(t *testing.T) {
 	s, ctx := c.Stores[0], t.Context()
 	_, err := s.UpdateRelay(ctx, "a", func(r *store.Relay) error { r.URL = "https://a"; return nil })
 	must(t, err)
-	beginRestore(t, s, store.Origin{Store: "earlier", URLs: map[string]string{"a": "https://earlier-a", "b": "https://b"}}, "")
+	wait := beginRestore(t, s, store.Origin{Store: "earlier", URLs: map[string]string{"a": "https://earlier-a", "b": "https://b"}}, "")
 	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
 	c.Stop(0)
 	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
 	must(t, err)
 	for _, origin := range []store.Origin{live, *salvaged.Origin} {
-		if origin.Store != s.Identity() || origin.Revision == 0 || !slices.Equal(origin.Relays, []string{"a"}) || origin.URLs["a"] != "https://a" {
+		if origin.Store != s.Identity() || origin.Revision == 0 || origin.URLs["a"] != "https://a" {
 			t.Errorf("a backup has %+v", origin)
+		}
+		if !slices.Equal(origin.Relays, []string{"a", "b", wait}) {
+			t.Errorf("a node of cluster version 1 would await only %v", origin.Relays)
+		}
+		next := storetest.New(t)
+		if waits := expectWaits(t, next, "in the next store", beginRestore(t, next, origin, "")); !maps.Equal(waits[0].URLs, origin.URLs) {
+			t.Errorf("the next store listens at %v", waits[0].URLs)
 		}
 		if urls := slices.Sorted(maps.Values(origin.URLs)); !slices.Equal(urls, []string{"https://a", "https://b", "https://earlier-a"}) {
 			t.Errorf("a backup lacks the relays that its store awaits: %v", origin.URLs)
@@ -126,5 +133,15 @@ func TestABackupIsMadeBesideUnreadableRecordsOfRelays(t *testing.T) {
 	must(t, err)
 	if live.URLs["a"] != "https://a" || salvaged.Origin.URLs["a"] != "https://a" {
 		t.Errorf("the backups have %+v and %+v", live, salvaged.Origin)
+	}
+}
+
+func TestABackupAwaitsARelayWhoseEntryCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c, key := storetest.NewCluster(t, 1), layout.Relays+"b"
+	putRaw(t, c, key, checksum.Add([]byte(key), []byte(`{"v":"none"}`)))
+	origin := patiently(t, func() (store.Origin, error) { return c.Stores[0].Origin(t.Context(), 1) })
+	if !slices.Equal(origin.Relays, []string{store.UnknownRelays}) {
+		t.Errorf("a node of cluster version 1 would await %v", origin.Relays)
 	}
 }

@@ -28,13 +28,13 @@ func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ err
 	}
 	ignore := func(error) {} // badKeys has them
 	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
-	relays, _ := decodeAll(found.Responses[1].GetResponseRange().Kvs, decodeRelay, ignore)
+	registry := found.Responses[1].GetResponseRange().Kvs
 	var waits []Wait
 	for _, kv := range found.Responses[2].GetResponseRange().Kvs {
 		waits = decodeWaits(kv, ignore).open()
 	}
 	return Backup{
 		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, relays, waits)),
+		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, waits)),
 	}, sortedSet(badKeys, unreadable), nil
 }
