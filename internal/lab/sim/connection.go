@@ -142,6 +142,7 @@ func (c *connection) relayReceives(arrival time.Duration, d datagram) {
 
 func (c *connection) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
 	p, l := c.person, c.person.lesson
+	c.hashSend(header, payload, index, expires)
 	if expires != 0 && l.relayNow() > expires-udp.ExpiryMargin {
 		l.counts[expiredAtSocket]++
 		return
@@ -155,6 +156,7 @@ func (c *connection) SendRTP(header, payload []byte, index uint64, expires time.
 }
 
 func (c *connection) SendRTCP(packet []byte) {
+	c.hashSend(nil, packet, 0, 0)
 	c.person.sendDown(datagram{data: c.person.lesson.hold(nil, packet), connection: c, port: c.port, rtcp: true})
 }
 

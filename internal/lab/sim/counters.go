@@ -27,6 +27,7 @@ const (
 	upPackets
 	upLost
 	upQueueDrops
+	sentHash
 	counterCount
 )
 
@@ -38,6 +39,7 @@ func counterName(c media.Counter) string {
 		"socket: expired", "srtp: undecryptable", "srtp: reconnects",
 		"downlink: packets", "downlink: lost", "downlink: queue drops",
 		"uplink: packets", "uplink: lost", "uplink: queue drops",
+		"hash of all sends",
 	}[c-media.NumCounters]
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,6 +68,19 @@ func TestResultFollowsFromTheSeedAlone(t *testing.T) {
 	s.Seed++
 	if other := run(t, s, sim.Options{}); other.Report.Total == first.Report.Total {
 		t.Error("another seed gave the same figures")
+	}
+}
+
+func TestHashNoticesAnExpiryThatMovesByANanosecond(t *testing.T) {
+	s := parse(t, "{duration: 1s, rooms: [{name: pair, people: [{link: clean}, {link: mobile15}]}]}")
+	usual := run(t, s, sim.Options{}).Counters["pair"]
+	moved := run(t, s, sim.Options{OnRoom: func(r *media.Room) {
+		budget := media.DefaultBudget
+		budget.MaxAge++
+		r.SetBudget(budget)
+	}}).Counters["pair"]
+	if hash := len(usual) - 1; usual[hash] == moved[hash] || !slices.Equal(usual[:hash], moved[:hash]) {
+		t.Errorf("the hash alone should differ:\n%v\n%v", usual, moved)
 	}
 }
 
