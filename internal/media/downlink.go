@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// unreportedGain is the pace, over the media rate, for a subscriber who reports no arrivals.
-	unreportedGain = 1.5
-	// leastCarefulPace keeps audio and its repair from taking all of a pace that follows thin media.
-	leastCarefulPace = 350 * unit.Kbps
 	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
 	tutorLead = 100 * ms
 	// heldUntil is how long before its deadline a packet that an outage holds is sent after all.
@@ -32,6 +28,7 @@ type downlink struct {
 	core          *Core
 	subscriptions []*subscription // those in the send loop
 
+	orders    orders
 	pacer     pacer.Pacer
 	gather    gathering
 	rush      bwe.Rush
@@ -65,10 +62,10 @@ func (d *downlink) tick(now time.Duration) {
 	}
 	d.dueAt = unit.Never
 	d.watchSilence(now)
-	pace := d.pace(now)
+	pace := d.ordersAt(now).pace
 	d.pacer.Refill(now, pace, d.peer.room.burst)
 	d.rush.SetPace(now, pace)
-	d.beginGathering(now)
+	d.beginGathering()
 
 	if d.path.Down.Share() >= gatherLoss {
 		d.sendAudio(now)
@@ -95,9 +92,12 @@ func (d *downlink) watchRepairs() {
 
 // watchSilence stops video while the link is dark, and starts it again from keyframes.
 func (d *downlink) watchSilence(now time.Duration) {
-	wasDark := d.path.Dark()
+	wasDark, wasGentle, reported := d.path.Dark(), d.path.Gentle(), d.path.Reports()
 	if d.path.WatchSilence(d.core.listenedUntil(now), !d.repair.Congested && d.backlog < TickInterval) {
 		d.core.count(counter.Outages)
+	}
+	if d.path.Gentle() != wasGentle || d.path.Reports() != reported {
+		d.reconsider()
 	}
 	if d.path.Dark() == wasDark {
 		return
@@ -111,21 +111,6 @@ func (d *downlink) watchSilence(now time.Duration) {
 			sub.stop(now)
 		}
 	}
-}
-
-func (d *downlink) pace(now time.Duration) unit.Rate {
-	pace := d.estimator.Pace()
-	switch {
-	case d.estimator.Probing(now):
-		return d.estimator.ProbePace()
-	case d.estimator.Dipping(now) && !d.opening:
-		return min(pace, bwe.DipPace(d.repair.Demand))
-	case !d.path.Reports():
-		return min(pace, max(max(d.peakDemand, d.repair.PageDemand)*unreportedGain, leastCarefulPace))
-	case d.path.Gentle():
-		return min(pace, max(d.path.GentlePace(max(d.peakDemand, d.repair.PageDemand)), leastCarefulPace))
-	}
-	return pace
 }
 
 // sendVideo sends repairs and new video, by rank.
@@ -212,7 +197,7 @@ func (d *downlink) sendRepairs(now time.Duration, repairs []repair.Due, upTo tim
 
 // sendProbe fills what the pacer has left with padding.
 func (d *downlink) sendProbe(now time.Duration) {
-	if !d.estimator.Probing(now) {
+	if !d.orders.probing {
 		return
 	}
 	d.dueAt = now

@@ -16,6 +16,7 @@ const backloggedAfter = 100 * ms
 
 // onFeedback takes a transport-wide report.
 func (d *downlink) onFeedback(now time.Duration, report wire.RTCP) {
+	d.reconsider()
 	d.path.Overflows = d.pageOverflows()
 	switch d.path.Read(now, report, d.core.arrivals[:], &d.estimator) {
 	case feedback.Invalid:

@@ -44,15 +44,11 @@ type gathering struct {
 }
 
 // beginGathering starts a tick.
-func (d *downlink) beginGathering(now time.Duration) {
+func (d *downlink) beginGathering() {
 	d.gather = gathering{}
-	if d.untroubled(now) {
+	if d.orders.gathers {
 		d.gather.mostBytes = int(d.pacer.Rate().BytesIn(TickInterval))
 	}
-}
-
-func (d *downlink) untroubled(now time.Duration) bool {
-	return d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now)
 }
 
 // left takes the size of a packet's first copy.

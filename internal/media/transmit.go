@@ -150,7 +150,7 @@ func (d *downlink) enter(now time.Duration, s feedback.Send, udpBytes int) {
 	if d.rush.Rushed() {
 		s.Flags |= feedback.Rushed
 	}
-	if d.estimator.Probing(now) {
+	if d.ordersAt(now).probing {
 		s.Flags |= feedback.Probe
 	}
 	d.path.Enter(s)

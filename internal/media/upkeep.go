@@ -51,6 +51,7 @@ func (d *downlink) measureDemand(now time.Duration) {
 		}
 	}
 	d.estimator.Expect(now, d.repair.Demand)
+	d.reconsider()
 }
 
 // longestWait is the age of the oldest video that has not been sent. overdue leaves out what a screen may wait on a link that is large enough.
@@ -90,6 +91,7 @@ func (d *downlink) allocate(now time.Duration) {
 func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 	link := d.link()
 	link.Proven = proven
+	d.reconsider()
 	switch raised, needed := d.allocator.Raise(now, link); {
 	case raised:
 		d.measureDemand(now)

@@ -205,7 +205,7 @@
   package: internal/media/repair
   test: TestOnlyAFirstKeyframeMaySpendTheReserve
 - name: opening-no-dip
-  file: downlink.go
+  file: orders.go
   text: " && !d.opening"
   with: ""
   package: internal/lab/edgecases
@@ -343,7 +343,7 @@
   package: internal/media
   test: TestThinVideoIsPacedForItsKeyframe
 - name: gentle
-  file: downlink.go
+  file: orders.go
   text: "d.path.Gentle():"
   with: "false && d.path.Gentle():"
   package: scenarios
@@ -409,13 +409,13 @@
   package: scenarios
   test: TestUntunedLinks/^storm-dark$
 - name: least-careful-pace
-  file: downlink.go
+  file: orders.go
   text: "leastCarefulPace = 350"
   with: "leastCarefulPace = 0"
   package: scenarios
   test: TestUntunedLinks/^thin-video$
 - name: unreported-pace
-  file: downlink.go
+  file: orders.go
   text: "!d.path.Reports():"
   with: "false && !d.path.Reports():"
   package: scenarios
@@ -626,7 +626,7 @@
   test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt
 - name: gather-untroubled
   file: gather.go
-  text: "if d.untroubled(now) {"
+  text: "if d.orders.gathers {"
   with: "if true {"
   package: internal/lab/edgecases
   test: TestFrameLeavesTogetherOnlyWhereTheLinkCanTakeIt

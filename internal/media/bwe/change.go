@@ -1,0 +1,18 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// NextChange is when Probing, Dipping or LimitedLately next changes with time alone. The send loop does not ask sooner.
+func (e *Estimator) NextChange(now time.Duration) time.Duration {
+	next := unit.Never
+	for _, at := range [...]time.Duration{e.prober.endsAt, e.dip.until, e.limitedAt + limitMemory} {
+		if at > now {
+			next = min(next, at)
+		}
+	}
+	return next
+}
