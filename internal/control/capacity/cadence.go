@@ -11,8 +11,6 @@ const (
 	tickShare = 1.0 / 3
 	// longestCadence saves three quarters of that. Longer batches harm lossy links, and save next to nothing more.
 	longestCadence = 20 * time.Millisecond
-	// fullyStretched is the load at which ticks are that far apart. It still leaves signalling a tenth of the core.
-	fullyStretched = 0.9
 	// stretchesIn is long enough that the saving which follows a longer batch does not set the cadence swinging.
 	stretchesIn = 3 * Window
 )
@@ -30,7 +28,7 @@ func (c *Cadence) Interval() time.Duration {
 	if c.busy <= targetBusy {
 		return 0
 	}
-	stretch := min((c.busy-targetBusy)/(fullyStretched-targetBusy), 1)
+	stretch := min((c.busy-targetBusy)/(saturated-targetBusy), 1)
 	return media.TickInterval + time.Duration(stretch*float64(longestCadence-media.TickInterval))
 }
 

@@ -10,18 +10,6 @@ import (
 
 // A price is the share of a core that one stream of a pair takes.
 const (
-	// targetBusy is the share of its cores that a full relay's shards use. The promises are given up to it.
-	// The rest is for heartbeats, signalling and handshakes.
-	targetBusy = 0.75
-	// takeoverBusy is the load that lessons which have begun may bring. Longer batches then keep up with a core that slows
-	// down by half, or by a sixth while a takeover's signalling takes leastLeft of it.
-	takeoverBusy = 0.825
-	// survivedBusy is what admission lets a death bring. It leaves room for others to take a third of each core just then,
-	// also where longer batches save little, as with AES in software.
-	survivedBusy = 0.58
-	// leastLeft, in cores, is what the store's member and signalling were seen to take from a shard that never slept,
-	// in a takeover or a crowd. That does not shrink with the relay: journal/short-of-cpu.md.
-	leastLeft = 0.28
 	// priorPrice is that of a slow server core. Fast ones take half as much.
 	priorPrice   = targetBusy / priorStreams
 	priorStreams = 260

@@ -5,10 +5,6 @@ import "time"
 const (
 	// recently is a few ticks. Work that crowds a shard out must stop before a frame is late.
 	recently = 25 * time.Millisecond
-	// leastSpare, as a share of the cores, lets people in and out of a saturated relay.
-	leastSpare = 0.03
-	// mostBusy leaves a shard the time to catch up after a collection.
-	mostBusy = 0.95
 	// halvesAt is a wait for the processor that is still far below the silence that means a relay's death.
 	halvesAt = 10 * time.Millisecond
 	// saved is how much spare time may be spent at once: a few ticks' worth.

@@ -13,7 +13,6 @@ const (
 
 	// A shard that is never idle does more in each tick, and loses nothing until its socket overflows.
 	// At longTicks they have outgrown the longest Cadence, and lossy links lack the time for repair.
-	saturated = 0.9
 	longTicks = 30 * time.Millisecond
 	// From then on, and for thriftyFor longer, it sends no packet that is only a precaution.
 	thriftyFor = time.Second
@@ -31,8 +30,6 @@ const (
 	// cutShowsIn is how long ticks must stay long after a cut, without shrinking, before the next.
 	cutShowsIn = 3 * Window
 
-	// Videos come back while a shard's mean fullness is under calmBelow.
-	calmBelow = 0.95
 	// leastRefill, as a share of all video, gets a shard going that has paused nearly everything.
 	leastRefill = 0.05
 	// That average is taken over twice as long whenever a cut comes within onTrial of a refill.
@@ -169,7 +166,7 @@ func (s *Shedder) refillIfCalm(m Measure, wanted float64) {
 		return
 	}
 	mean := s.fullness / float64(s.windows)
-	if s.fullness, s.windows = 0, 0; mean >= calmBelow {
+	if s.fullness, s.windows = 0, 0; mean >= mostBusy {
 		return
 	}
 	// Audio costs the same either way, so scaling by all of its time errs on the safe side.
