@@ -29,7 +29,8 @@ type commands struct {
 	Backup  backupCommand  `cmd:"" help:"Save all rooms to a file."`
 	Restore restoreCommand `cmd:"" help:"Add the rooms of a backup that do not exist."`
 
-	Recordings recordingsCommand `cmd:"" help:"List, export and erase the recordings in an archive."`
+	CheckFastPath checkFastPathCommand `cmd:"" help:"Say whether a network device can use the fast path, or why not."`
+	Recordings    recordingsCommand    `cmd:"" help:"List, export and erase the recordings in an archive."`
 }
 
 func main() {

@@ -437,3 +437,21 @@ func TestWhatIsMissingIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalGivesTheDriversReason(t *testing.T) {
+	isolated(t, func(n *network) {
+		expect := func(device, want string) {
+			n.Helper()
+			if err := CheckFastPath(device); !strings.Contains(fmt.Sprint(err), want) {
+				n.Errorf("got %v, want %s", err, want)
+			}
+		}
+		n.nearIP("link add plain type bridge")
+		expect("plain", "plain refuses XDP: Underlying driver does not support XDP")
+		n.nearIP("link add few numrxqueues 1 numtxqueues 2 type veth peer name many numtxqueues 2")
+		expect("few", "few refuses XDP: veth: XDP expects number of rx queues")
+		expect("near", "<nil>")
+		n.speedUp(listen(n.T, "192.0.2.1"))
+		expect("near", "near already has an XDP program")
+	})
+}

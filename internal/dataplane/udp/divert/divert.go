@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 )
@@ -102,13 +103,16 @@ func (d *Diverter) load(ringBytes int) (err error) {
 	if _, err := d.maps.rings.BatchUpdate(numbers, rings, nil); err != nil {
 		return fmt.Errorf("list the BPF rings: %w", err)
 	}
-	// Without that flag, drivers refuse a device with jumbo frames.
-	spec := ebpf.ProgramSpec{Name: "brightrelay", Type: ebpf.XDP, Flags: unix.BPF_F_XDP_HAS_FRAGS, Instructions: program(&d.maps)}
-	if d.program, err = ebpf.NewProgram(&spec); err != nil {
+	if d.program, err = ebpf.NewProgram(programSpec(program(&d.maps))); err != nil {
 		return fmt.Errorf("load the BPF program: %w", err)
 	}
 	d.closers = append(d.closers, d.program)
 	return nil
+}
+
+// programSpec has the flag without which drivers refuse a device with jumbo frames.
+func programSpec(code asm.Instructions) *ebpf.ProgramSpec {
+	return &ebpf.ProgramSpec{Name: "brightrelay", Type: ebpf.XDP, Flags: unix.BPF_F_XDP_HAS_FRAGS, Instructions: code}
 }
 
 func counterAt(memory []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&memory[0])) }
@@ -159,13 +163,10 @@ func (d *Diverter) Attach(devices map[int]string) (errs error) {
 		}
 		// The kernel's stand-in for a driver without XDP would slow all the device's traffic.
 		attached, err := link.AttachXDP(link.XDPOptions{Program: d.program, Interface: index, Flags: link.XDPDriverMode})
-		switch {
-		case err == nil:
+		if err == nil {
 			d.attached[index] = attached
-		case errors.Is(err, unix.EBUSY), errors.Is(err, unix.EEXIST):
-			errs = errors.Join(errs, fmt.Errorf("%s already has an XDP program, perhaps another relay's", name))
-		default:
-			errs = errors.Join(errs, fmt.Errorf("the driver of %s has no XDP, or none with its present MTU and queues: %w", name, err))
+		} else {
+			errs = errors.Join(errs, explain(index, name, err))
 		}
 	}
 	return errs
