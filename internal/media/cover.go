@@ -27,7 +27,7 @@ func (sub *subscription) Patient() bool {
 // patient reports whether every viewer is.
 func (s *stream) patient() bool {
 	for _, sub := range s.subscriptions {
-		if sub.sought() && !sub.Patient() {
+		if sub.heeded() && !sub.Patient() {
 			return false
 		}
 	}

@@ -23,9 +23,9 @@ type Loads [NoVideo + 1]Load
 
 // Loads counts the encodings that are forwarded, or would be. Audio counts for everyone, since anyone may speak.
 func (r *Room) Loads(now time.Duration) (loads Loads) {
-	people := float64(len(r.peers))
+	speakers, listeners := float64(len(r.peers)-r.Watchers()), float64(len(r.peers)-1)
 	for limit := range loads {
-		loads[limit] = Load{In: people * audioLoad, Out: people * (people - 1) * audioLoad}
+		loads[limit] = Load{In: speakers * audioLoad, Out: speakers * listeners * audioLoad}
 	}
 	for _, p := range r.peers {
 		for _, s := range p.up.videos {

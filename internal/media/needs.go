@@ -31,6 +31,9 @@ func (u *uplink) tellNeeds(now time.Duration) {
 
 // needs reports whether the subscriber is sent the stream, or is waiting for room to resume on it.
 func (sub *subscription) needs() bool {
+	if !sub.inClass() && sub.stream.crowdsOut() {
+		return false
+	}
 	return sub.role >= leaving || sub.claim.viewed() && sub.claim.Awaits(&sub.stream.source)
 }
 

@@ -1,7 +1,6 @@
 package media
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -13,8 +12,13 @@ func (p *Peer) SetOff(now time.Duration, off []track.Source) {
 	if p.room == nil {
 		return
 	}
+	p.switchedOff = track.SetOf(off...)
+	p.applyOff(now)
+}
+
+func (p *Peer) applyOff(now time.Duration) {
 	for _, s := range p.up.streams {
-		s.setOff(now, slices.Contains(off, s.id))
+		s.setOff(now, (p.switchedOff | p.access.Denied).Has(s.id))
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 
 // opening reports whether the stream is a newcomer's large video, which some viewer has yet to see.
 func (s *stream) opening(now time.Duration) bool {
-	unseen := func(sub *subscription) bool { return sub.sought() && sub.repair.Opening() }
+	unseen := func(sub *subscription) bool { return sub.heeded() && sub.repair.Opening() }
 	return s.video && !s.small && s.up.peer.newcomer(now) && (s.keyframes.Newest() == 0 || slices.ContainsFunc(s.subscriptions, unseen))
 }
 

@@ -86,6 +86,9 @@ type Peer struct {
 	feedbackLimit meter.Allowance
 	tenure        budget.Tenure
 	sendingSince  time.Duration
+
+	access      Access
+	switchedOff track.SourceSet
 }
 
 type desyncState uint8

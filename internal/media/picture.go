@@ -82,9 +82,10 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 	if !d.peer.newcomer(now) {
 		need.Viewer = sub.viewer
 		need.Shared = slices.ContainsFunc(sub.stream.subscriptions, func(other *subscription) bool {
-			return other != sub && other.sought() && !other.flowing && !other.down.path.Dark()
+			return other != sub && other.heeded() && !other.flowing && !other.down.path.Dark()
 		})
 	}
+	need.Rationed = sub.rationed(now)
 	switch sub.stream.need(now, need) {
 	case keyframe.Granted:
 		d.totals.KeyframeRequests++
@@ -100,10 +101,10 @@ func (s *stream) need(now time.Duration, need keyframe.Need) keyframe.Answer {
 	return answer
 }
 
-// viewers is how many would get a keyframe.
+// viewers is how many of the class would get a keyframe.
 func (s *stream) viewers() (viewers int) {
 	for _, sub := range s.subscriptions {
-		if sub.sought() {
+		if sub.heeded() {
 			viewers++
 		}
 	}

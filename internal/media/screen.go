@@ -62,7 +62,7 @@ func (u *uplink) screenCap(now time.Duration) unit.Rate {
 		}
 		limit = min(limit, screenLimit, s.uplinkPageLimit())
 		for _, sub := range s.subscriptions {
-			if sub.sought() && !sub.missesPage(now) {
+			if sub.heeded() && !sub.missesPage(now) {
 				limit = min(limit, sub.pageLimit(now))
 			}
 		}

@@ -161,7 +161,7 @@ func (u *uplink) limit(now time.Duration) unit.Rate {
 func (s *stream) limit() (_ unit.Rate, voted bool) {
 	votes := make([]allocate.Vote, 0, 8) // a full class stays on the stack
 	for _, sub := range s.subscriptions {
-		if sub.claim.viewed() {
+		if sub.claim.viewed() && sub.inClass() {
 			votes = sub.claim.AppendVote(votes, &s.source)
 		}
 	}

@@ -19,7 +19,7 @@ func (p *Peer) View(now time.Duration, from *Peer, id track.Source, size track.S
 // ViewEncodings is View for a subscriber who has listed the encodings that it accepts. It ignores
 // those of other peers. A view is only a ceiling, so repeating it undoes no choice of the relay's.
 func (p *Peer) ViewEncodings(now time.Duration, from *Peer, views []track.View) {
-	if p.room == nil || from.room != p.room || from == p {
+	if p.room == nil || from.room != p.room || from == p || !p.mayView(from) {
 		return
 	}
 	for _, t := range from.config.Tracks {

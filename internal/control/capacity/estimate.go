@@ -60,7 +60,8 @@ func (u *Usage) Add(r *Room, people int) {
 	if r.Shed() > 0 { // The rest of it is still to be paid for.
 		u.Booked += carried.asPairs()
 	} else {
-		u.Booked += Lessons{Streams: float64(people * (people - 1)), People: float64(people)}.asPairs()
+		seated := people - r.Watchers
+		u.Booked += Lessons{Streams: float64(seated * (people - 1)), People: float64(seated)}.asPairs()
 	}
 }
 

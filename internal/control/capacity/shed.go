@@ -68,6 +68,8 @@ type Room struct {
 	Place Place
 	// Held is the most that a Lender and the Network let it have.
 	Held media.VideoLimit
+	// Watchers counts those present who publish nothing.
+	Watchers int
 }
 
 // cost is that of the room's video under a limit. Each counts once on its way in, and once for each viewer.

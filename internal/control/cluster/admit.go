@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -62,8 +63,9 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 	patient, full := true, false
 	admit := func(r *room.Room) error {
 		var clients []string
+		outsideHours := lesson.OutsideHours(r.Rules, c.config.Clock.Now())
 		for _, j := range party {
-			if j.refusal = lesson.Admissible(*r, j.claims, j.client, j.seen); j.refusal == nil {
+			if j.refusal = cmp.Or(lesson.Admissible(*r, j.claims, j.client, j.seen), outsideHours); j.refusal == nil {
 				j.refusal = c.outrun(r, j.seen)
 			}
 			if j.refusal == nil {

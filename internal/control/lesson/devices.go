@@ -137,4 +137,5 @@ func (l *Lesson) leave(s *Session) {
 		l.devices[s.member()] = device.Leave(s.client)
 	}
 	l.end(s, nil)
+	l.reviewTutors(s.member())
 }

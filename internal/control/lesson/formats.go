@@ -19,14 +19,14 @@ type formatBar struct {
 
 // holds reports whether publishers must do without the format.
 func (b *formatBar) holds(l *Lesson, cannotPlay func(*Session) bool) bool {
-	if b.onOwner || slices.ContainsFunc(l.sessions, cannotPlay) {
+	if b.onOwner || slices.ContainsFunc(l.sessions, func(s *Session) bool { return !s.access.Watcher && cannotPlay(s) }) {
 		b.seenAt = l.now
 	}
 	b.onOwner = b.onOwner && !l.owned()
 	return l.since(b.seenAt) < formatAgainAfter
 }
 
-// allowedFormats are those that every member plays.
+// allowedFormats are those that every member plays. One who only watches has no say.
 func (l *Lesson) allowedFormats() negotiate.Formats {
 	return negotiate.Formats{
 		RED: !l.withoutRED.holds(l, func(s *Session) bool { return !s.features.TakesRED() }),

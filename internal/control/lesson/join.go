@@ -172,7 +172,7 @@ func (l *Lesson) reattach(s *Session, c *Channel) {
 	}
 	s.claims = c.Claims
 	l.attach(s, c)
-	l.send(s, l.rosterMessage())
+	l.send(s, l.rosterFor(s))
 	l.sendNeeds(s)
 	for _, video := range s.paused {
 		l.send(s, video.message(protocol.TypePaused))

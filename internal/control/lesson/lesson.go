@@ -35,6 +35,8 @@ type Config struct {
 	Random      *rand.Rand
 	// Version returns the cluster's.
 	Version func() compat.Version
+	// TimeOfDay returns the cluster's. It is asked only for a room that has hours.
+	TimeOfDay func() time.Time
 	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left it.
 	MediaLifetime time.Duration
 }
@@ -71,6 +73,7 @@ type Lesson struct {
 	histories  map[string]*quality.History
 	pathless   map[string]bool // their last connection here failed
 	misfits    misfits
+	tutors     supervision
 
 	mirroring              mirroring // on the owner
 	hosting                hosting   // on a standby

@@ -13,10 +13,10 @@ import (
 
 // MediaConfig has the fields of shard.RoomConfig.
 type MediaConfig struct {
-	Budget  media.Budget
-	Members int
-	Standby bool
-	Behind  string
+	Budget            media.Budget
+	Members, Watchers int
+	Standby           bool
+	Behind            string
 }
 
 // Media is the room on the packet path. shard.Room documents its methods.
@@ -36,6 +36,7 @@ type Peer interface {
 	// Connect fails only if the connection has ended.
 	Connect(answer *transport.Answer, published, offered []track.Track) error
 	SetTutor(bool)
+	SetAccess(media.Access)
 	SetOff([]track.Source)
 	SetViews([]track.View)
 	SetLinks(uplinkBps int, downlink media.Downlink)
@@ -62,6 +63,7 @@ func (l *Lesson) Connected(s *Session) {
 	delete(l.misfits, s.member())
 	delete(l.pathless, s.member())
 	l.settleJoin(s)
+	l.reviewTutors()
 }
 
 // Failed says that the packet path has closed a session. On a standby that is never final, since the owner's connection may work.

@@ -37,21 +37,13 @@ func newNegotiation(lastID uint64) negotiation {
 	return negotiation{id: lastID, stalls: firstStalls, answers: map[string]string{}, reopens: map[string]bool{}}
 }
 
-func (l *Lesson) memberIDs() []string {
-	members := make([]string, len(l.record.Members))
-	for i, member := range l.record.Members {
-		members[i] = member.ID
-	}
-	return members
-}
-
 // sendOffers brings each session's streams up to date, unless it has yet to answer its last offer.
 func (l *Lesson) sendOffers() {
-	members, due := l.memberIDs(), false
+	due := false
 	for _, s := range l.sessions {
 		switch {
 		case s.mirrored():
-			due = due || !l.owned() && s.party.OfferDue(members)
+			due = due || !l.owned() && s.party.OfferDue(l.publishersFor(s))
 		case s.negotiation.awaits == nothing:
 			if offer, due := l.nextOffer(s); due {
 				l.offer(s, offer)
@@ -96,7 +88,7 @@ func (l *Lesson) awaitAnswer(s *Session, within time.Duration, latest time.Time)
 
 // nextOffer returns the session's next offer, and whether one is due.
 func (l *Lesson) nextOffer(s *Session) (offer protocol.Message, due bool) {
-	members := l.memberIDs()
+	members := l.publishersFor(s)
 	if !s.party.OfferDue(members) {
 		return offer, false
 	}

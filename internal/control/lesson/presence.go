@@ -69,7 +69,7 @@ func (l *Lesson) Presence() room.Presence {
 
 // ready reports whether the session has a media path and, on a standby, could play every stream.
 func (l *Lesson) ready(s *Session) bool {
-	return s.hasPath() && (s.role == Active || !s.party.OfferDue(l.memberIDs()))
+	return s.hasPath() && (s.role == Active || !s.party.OfferDue(l.publishersFor(s)))
 }
 
 func (s *Session) hasPath() bool { return s.stage == connected && s.media.Silence() < readyFor }

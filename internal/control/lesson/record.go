@@ -26,6 +26,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 		return
 	}
 	old, rerouted, wasOwned := l.record, !sameRelays(route, l.route), l.owned()
+	awaitedTutor := l.awaitsTutor()
 	l.record, l.route = record, route
 	if record.Tenure() != old.Tenure() {
 		l.forgetTenure()
@@ -53,14 +54,24 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 	if l.media != nil && record.Budget != old.Budget {
 		l.media.SetBudget(record.Budget)
 	}
-	if l.owned() && !wasOwned {
+	if l.followRules(wasOwned); l.owned() && !wasOwned {
 		l.takeOver()
 	}
-	if !slices.Equal(record.Members, old.Members) {
+	if !slices.Equal(record.Members, old.Members) || record.Rules != old.Rules || l.awaitsTutor() != awaitedTutor {
 		l.tellEveryone()
 	} else if rerouted {
 		l.Remirror()
 	}
+}
+
+// followRules comes before a takeover starts any media.
+func (l *Lesson) followRules(wasOwned bool) {
+	if l.owned() && !wasOwned {
+		l.inheritTutors()
+	}
+	l.countTutors()
+	l.enforceHours()
+	l.enforceAccess()
 }
 
 // enforce holds one session to what the record allows its member.
@@ -69,9 +80,12 @@ func (l *Lesson) enforce(s *Session, old room.Room) {
 	if refusal == nil && l.device(member.ID).Replaces(s.client, s.revision) {
 		refusal = errReplaced
 	}
-	if refusal != nil {
+	switch was, _ := old.Member(member.ID); {
+	case refusal != nil:
 		l.end(s, refusal)
-	} else if was, _ := old.Member(member.ID); was.Role != member.Role {
+	case member.Waiting && !was.Waiting && s.role == Active && s.tunnelled():
+		l.end(s, errSentToWait)
+	case was.Role != member.Role:
 		s.media.SetTutor(member.Role == room.Tutor)
 	}
 }
@@ -80,6 +94,7 @@ func (l *Lesson) enforce(s *Session, old room.Room) {
 func (l *Lesson) Drop(revision int64) {
 	if old := l.record; revision >= old.Revision {
 		l.record = room.Room{ID: l.config.Room, Identity: old.Identity, Revision: revision}
+		l.tutors = nil
 		l.dismiss()
 		l.forgetTenure()
 		l.forgetSince(old)
@@ -105,6 +120,7 @@ func (l *Lesson) forgetSince(old room.Room) {
 			delete(l.histories, was.ID)
 			delete(l.pathless, was.ID)
 			delete(l.devices, was.ID)
+			delete(l.tutors, was.ID)
 		}
 	}
 }

@@ -35,6 +35,7 @@ func newRig(relay string, record room.Room) *rig {
 	r.Lesson = New(Config{
 		Room: "maths", Relay: relay, Credentials: r, Random: rand.New(rand.NewPCG(1, 1)), MediaLifetime: mediaLifetime,
 		Version:   func() compat.Version { return r.version },
+		TimeOfDay: func() time.Time { return r.now },
 		Emit:      func(a Action) { r.actions = append(r.actions, a) },
 		OpenMedia: func(config MediaConfig) Media { return &fakeMedia{active: !config.Standby} },
 	}, dawn)
@@ -129,6 +130,8 @@ func (m *fakeMedia) carries() int {
 type fakePeer struct {
 	closed    bool
 	announced uint64
+	access    media.Access
+	silence   time.Duration
 	downlink  media.Downlink
 	stats     media.PeerStats
 }
@@ -143,13 +146,14 @@ func (p *fakePeer) Close()                                              { p.clos
 func (p *fakePeer) Announce(epoch uint64)                               { p.announced = epoch }
 func (p *fakePeer) Downlink() (media.Downlink, bool)                    { return p.downlink, true }
 func (*fakePeer) Connect(_ *transport.Answer, _, _ []track.Track) error { return nil }
+func (p *fakePeer) SetAccess(access media.Access)                       { p.access = access }
 func (*fakePeer) SetTutor(bool)                                         {}
 func (*fakePeer) SetOff([]track.Source)                                 {}
 func (*fakePeer) SetViews([]track.View)                                 {}
 func (*fakePeer) SetLinks(int, media.Downlink)                          {}
 func (*fakePeer) Probe()                                                {}
 func (*fakePeer) Contact() (reach.Contact, bool)                        { return reach.Contact{}, false }
-func (*fakePeer) Silence() time.Duration                                { return 0 }
+func (p *fakePeer) Silence() time.Duration                              { return p.silence }
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
 func (*fakePeer) Narrow() bool                                          { return false }
 func (*fakePeer) SinceMedia() time.Duration                             { return 0 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // announceEvery keeps one member's flood of changes from reaching the others.
@@ -25,18 +27,42 @@ func (l *Lesson) tellEveryone() {
 	l.sendOffers()
 }
 
-func (l *Lesson) sendRoster() { l.broadcast(l.rosterMessage()) }
-
-func (l *Lesson) rosterMessage() protocol.Message {
-	var people []protocol.Person
-	for _, member := range l.record.Members {
-		if s := l.sessionOf(member.ID); s != nil {
-			person := protocol.Person{Member: member.ID, Name: member.Name, Role: string(member.Role)}
-			person.State, person.Tracks = s.party.Describe(s.state)
-			people = append(people, person)
+func (l *Lesson) sendRoster() {
+	for _, s := range l.sessions {
+		if s.channel != nil {
+			l.send(s, l.rosterFor(s))
 		}
 	}
-	return protocol.Message{Type: protocol.TypeRoster, People: people}
+}
+
+// rosterFor shows those who wait only to tutors, and shows them nobody else. A track that does not reach the viewer is shown as off.
+func (l *Lesson) rosterFor(to *Session) protocol.Message {
+	viewer := l.memberOf(to)
+	roster := protocol.Message{Type: protocol.TypeRoster, Lesson: protocol.LessonState{
+		Recording: l.record.Record, AwaitsTutor: l.awaitsTutor(), Closes: l.record.Closes,
+	}}
+	for _, member := range l.record.Members {
+		switch s := l.sessionOf(member.ID); {
+		case s == nil:
+		case s == to || !member.Waiting && !viewer.Waiting:
+			roster.People = append(roster.People, s.describe(member, s == to || l.mayReach(member, viewer)))
+		case viewer.Moderates():
+			roster.Waiting = append(roster.Waiting, s.describe(member, false))
+		}
+	}
+	return roster
+}
+
+func (s *Session) describe(member room.Member, reaches bool) protocol.Person {
+	person := protocol.Person{
+		Member: member.ID, Name: member.Name, Role: string(member.Role), Denied: track.AllSources &^ member.MayPublish(), Waiting: member.Waiting,
+	}
+	off := track.AllSources
+	if reaches {
+		off = s.deniedTracks(member)
+	}
+	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
+	return person
 }
 
 func (l *Lesson) setState(s *Session, state protocol.State) {
@@ -48,6 +74,7 @@ func (l *Lesson) showState(s *Session, state protocol.State) {
 	if s.state != state {
 		l.announceSoon()
 		s.state, l.announcement = state, rosterDue
+		l.limit(s)
 	}
 }
 
@@ -64,7 +91,7 @@ func (l *Lesson) announceSoon() {
 		l.announcement = noAnnouncement
 		for _, s := range l.sessions {
 			if l.owned() || !s.mirrored() {
-				s.party.SetScreen(s.party.Screen().After(s.state.Screen))
+				s.party.SetScreen(s.party.Screen().After(s.state.Without(s.access.Denied).Screen))
 			}
 		}
 		l.sendOffers()

@@ -67,6 +67,7 @@ type Session struct {
 	dialledOwner time.Time // when a channel of the client last reached the owner
 
 	media       Peer
+	access      media.Access // that its media has
 	party       *negotiate.Party
 	negotiation negotiation
 	state       protocol.State
@@ -102,8 +103,12 @@ func (l *Lesson) sessionOf(member string) *Session {
 
 // open gives a new session its media. The caller tells everyone.
 func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
+	if refusal := l.outsideHours(); refusal != nil {
+		return refusal
+	}
 	if l.media == nil {
-		l.media = l.config.OpenMedia(MediaConfig{Budget: l.record.Budget, Members: len(l.record.Members), Standby: !l.owned(), Behind: l.ahead()})
+		seated, watchers := l.record.Headcount()
+		l.media = l.config.OpenMedia(MediaConfig{Budget: l.record.Budget, Members: seated, Watchers: watchers, Standby: !l.owned(), Behind: l.ahead()})
 	}
 	member, _ := l.record.Member(s.member())
 	var err error
@@ -111,6 +116,7 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 		l.closeMediaIfUnused()
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
+	l.limit(s)
 	s.id, s.identity, s.revision = l.config.Credentials.SessionID(), l.record.Identity, l.record.Revision
 	s.negotiation = newNegotiation(0)
 	s.party = l.offers.Join(negotiate.Config{

@@ -27,6 +27,8 @@ type Mirror struct {
 	// NoRED says that a member, who may be no guest, cannot play redundant audio. NoAV1 says the same of that codec.
 	NoRED bool `json:"no_red,omitempty"`
 	NoAV1 bool `json:"no_av1,omitempty"`
+	// Tutors count as present. It is nil unless the room needs one.
+	Tutors []string `json:"tutors,omitzero"`
 }
 
 // Guest is one of those clients.
@@ -91,6 +93,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	defer func() { l.hosting.busy = false }()
 	l.withoutRED.onOwner, l.withoutAV1.onOwner = m.NoRED, m.NoAV1
 	l.reviewFormats()
+	l.followTutors(m.Tutors)
 	for _, s := range slices.Clone(l.sessions) {
 		if s.mirrored() && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -91,6 +92,7 @@ func (l *Lesson) sendQuality(s *Session) {
 	l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report})
 }
 
+// otherLinks leaves out those who only watch, since a publisher adapts to each link that it is told of.
 func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
@@ -101,7 +103,7 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 		if other.sampled.KnowsSmallOffset {
 			link.SmallOffset = new(other.sampled.SmallOffset)
 		}
-		if other != s {
+		if other != s && !other.access.Watcher && !slices.Contains(s.access.Hidden, other.member()) {
 			links[other.member()] = link
 		}
 	}

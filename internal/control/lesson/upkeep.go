@@ -38,6 +38,8 @@ func (l *Lesson) upkeep() {
 		l.sendQuality(s)
 	}
 	l.reviewFormats()
+	l.reviewTutors()
+	l.enforceHours()
 	if l.since(l.keepaliveAt) > keepaliveEvery {
 		l.keepaliveAt = l.now
 		l.broadcast(l.routeMessage())

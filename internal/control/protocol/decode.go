@@ -43,7 +43,7 @@ func (m *Message) relaysFields() map[string]any {
 			"id": &m.ID, "sdp": &m.SDP, "publish": &m.Publish, "tracks": &m.Tracks, "streams": &m.Streams, "preset": &m.Preset, "standbys": &m.Standbys,
 		}
 	case TypeRoster:
-		return map[string]any{"people": &m.People}
+		return map[string]any{"people": &m.People, "waiting": &m.Waiting, "lesson": &m.Lesson}
 	case TypePaused, TypeResumed:
 		return map[string]any{"member": &m.Member, "track": &m.Track}
 	case TypeQuality:

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Code says why a relay ended a session.
 type Code string
 
@@ -12,6 +14,8 @@ const (
 	CodeRemoved    Code = "removed"
 	CodeReplaced   Code = "replaced"
 	CodeFull       Code = "full"
+	CodeNotOpen    Code = "not_open"
+	CodeClosed     Code = "closed"
 )
 
 // After these, the client connects again by the latest route.
@@ -24,7 +28,7 @@ const (
 
 // Codes lists them all.
 var Codes = []Code{
-	CodeBadToken, CodeBadMessage, CodeBadVersion, CodeNoRoom, CodeRemoved, CodeReplaced, CodeFull,
+	CodeBadToken, CodeBadMessage, CodeBadVersion, CodeNoRoom, CodeRemoved, CodeReplaced, CodeFull, CodeNotOpen, CodeClosed,
 	CodeElsewhere, CodeUnavailable, CodeSSRCConflict, CodeReconnect,
 }
 
@@ -33,6 +37,8 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Final   bool   `json:"final"` // do not connect again
+	// At is when the room opens, with CodeNotOpen, or closed, with CodeClosed.
+	At time.Time `json:"at,omitzero"`
 }
 
 // NewError returns an Error that is final if its code is.

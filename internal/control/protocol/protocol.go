@@ -23,7 +23,7 @@ const (
 	TypeRoute    Type = "route"   // Route
 	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers
 	TypeOffer    Type = "offer"   // ID, SDP, Publish and Tracks or else Streams, Preset, Standbys
-	TypeRoster   Type = "roster"  // People
+	TypeRoster   Type = "roster"  // People, Waiting, Lesson
 	TypePaused   Type = "paused"  // Member, Track
 	TypeResumed  Type = "resumed" // Member, Track
 	TypeQuality  Type = "quality" // Quality
@@ -66,6 +66,8 @@ type Message struct {
 	Preset     SSRCs         `json:"preset,omitzero"`
 	Standbys   []StandbySDP  `json:"standbys,omitempty"`
 	People     []Person      `json:"people,omitempty"`
+	Waiting    []Person      `json:"waiting,omitempty"`
+	Lesson     LessonState   `json:"lesson,omitzero"`
 	State      *State        `json:"state,omitempty"`
 	Views      []View        `json:"views,omitempty"`
 	Quality    *Quality      `json:"quality,omitempty"`
@@ -135,10 +137,14 @@ type SSRCs struct {
 type Person struct {
 	Member string `json:"member"`
 	Name   string `json:"name"`
-	Role   string `json:"role"` // "tutor" or "student"
+	Role   string `json:"role"` // "tutor", "student" or "observer"
 	// State is that of the microphone, and of the one video that a plain client receives.
 	State  State         `json:"state"`
 	Tracks TrackStatuses `json:"tracks"`
+	// Denied is what they may not publish.
+	Denied track.SourceSet `json:"denied,omitempty"`
+	// Waiting says that they have yet to be let in.
+	Waiting bool `json:"waiting,omitempty"`
 }
 
 // State is what a member says about their own tracks.

@@ -31,8 +31,8 @@ type Config struct {
 // RoomConfig describes a room on this relay.
 type RoomConfig struct {
 	Budget media.Budget
-	// Members is how many people are expected. It only steers the choice of shard.
-	Members int
+	// Members is how many people are expected to publish, and Watchers how many more. They only steer the choice of shard.
+	Members, Watchers int
 	// Standby rooms connect, but carry no media until Activate.
 	Standby bool
 	// Behind names the relays that come before this one in a standby room's succession.

@@ -126,7 +126,7 @@ func (s *shard) endWindow(now time.Duration) {
 	affords := s.engine.affords.Load()
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
-		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit()}
+		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit(), Watchers: r.media.Watchers()}
 		seen.Place = m.lender.Follow(m.places[r], len(r.open), elapsed, affords > 0)
 		m.rooms = append(m.rooms, seen)
 		measured.Add(&seen, r.peers)

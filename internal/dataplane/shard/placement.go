@@ -14,10 +14,10 @@ type cohort struct {
 	behind  string
 }
 
-// weight is what a room is expected to hold. A room of n costs about n streams in and n(n-1) out.
+// weight is what a room is expected to hold. A room of n costs about n streams in and n(n-1) out, and n more for each watcher.
 type weight struct {
-	cohort cohort
-	people int
+	cohort           cohort
+	people, watchers int
 }
 
 // placement spreads each cohort evenly over the shards, so that they stay even whichever takes over.
@@ -67,7 +67,7 @@ func (p *placement) booked() capacity.Lessons {
 }
 
 func (p *placement) add(shard int, w weight, sign int) {
-	c, cost := w.cohort, sign*w.people*w.people
+	c, cost := w.cohort, sign*w.people*(w.people+w.watchers)
 	if !c.standby {
 		p.active.People += float64(sign * w.people)
 		p.active.Streams += float64(cost - sign*w.people)

@@ -19,6 +19,7 @@ type Room struct {
 	// are sent, which keeps them in order; the shard's thread never takes it.
 	mu       sync.Mutex
 	members  int
+	watchers int
 	standby  bool
 	behind   string
 	closed   bool
@@ -30,12 +31,13 @@ type Room struct {
 	media    *media.Room // nil on standby
 	open     []*Session
 	peers    int
+	streams  int           // as last added to the shard's
 	state    prefetch.List // as of the last sweep
 	arrivals []arrival     // only during a tick
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
-	r := &Room{shard: s, members: config.Members, standby: config.Standby, behind: config.Behind, budget: config.Budget}
+	r := &Room{shard: s, members: config.Members, watchers: config.Watchers, standby: config.Standby, behind: config.Behind, budget: config.Budget}
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
@@ -47,8 +49,8 @@ func newRoom(s *shard, config RoomConfig) *Room {
 // reweigh brings the shard's load up to date.
 func (r *Room) reweigh() {
 	var w weight
-	if n := max(2, r.members, len(r.sessions)); !r.closed {
-		w = weight{cohortOf(r.standby, r.behind), n}
+	if seated, watchers := r.headcount(); !r.closed {
+		w = weight{cohortOf(r.standby, r.behind), seated, watchers}
 	}
 	r.shard.engine.placement.replace(r.shard.index, r.weight, w)
 	r.weight = w
@@ -162,7 +164,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 func (r *Room) addPeers(n int) {
 	s, before := r.shard, r.peers
 	r.peers += n
-	s.shared.streams.Add(int64(r.peers*(r.peers-1) - before*(before-1)))
+	r.countStreams()
 	if before == 0 {
 		s.active = append(s.active, r)
 	} else if r.peers == 0 {

@@ -45,6 +45,7 @@ type Session struct {
 	strayProbed        time.Duration
 	views              []track.View
 	off                []track.Source
+	access             media.Access
 	uplinkBps          int
 	downlink           media.Downlink
 	numbering          media.Numbering   // of the epochs that it has served
@@ -61,6 +62,7 @@ type Session struct {
 	ice      transport.Credentials
 	probeKey probeKey
 	opened   time.Duration
+	watcher  bool // under the room's mu
 }
 
 type phase uint8
@@ -188,6 +190,7 @@ func (s *Session) join() {
 	})
 	peer.SetOrdered(s.leg != nil)
 	peer.SetOff(udp.Now(), s.off)
+	peer.SetAccess(udp.Now(), s.access)
 	if s.peer = peer; s.sender == nil {
 		s.sender = srtp.NewSender(s.keys.Send) // once for the key, whatever the epochs
 	}

@@ -34,6 +34,8 @@ const (
 	// On a viewer's word alone, others pay for wordBurst keyframes in a row, and then for one in 6 s.
 	// A decoder seldom fails unseen by the relay, and any keyframe cures all who asked.
 	wordBurst, wordsPerSecond = 3, 1.0 / 6
+	// All who only watch share so many keyframes in a row, and then one in 10 s. The last keptForJoins are for one who has just come.
+	rationBurst, keptForJoins, rationPerSecond = 5, 3, 0.1
 
 	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
 	// pays for it, so the threshold rises by as much again for each earlyViewers.
@@ -78,6 +80,8 @@ type Need struct {
 	Again bool
 	// Shared says that another viewer lacks the picture too, so the keyframe is not for this one alone.
 	Shared bool
+	// Rationed says that the viewer only watches, and that others would pay.
+	Rationed bool
 }
 
 // canWait reports a viewer's picture that has only just broken, or has yet to.
@@ -98,6 +102,7 @@ const (
 // Policy alone decides when the publisher of a video is asked for a keyframe. It asks until one comes.
 type Policy struct {
 	wanted    bool
+	prepaid   bool // the next request is, from the ration
 	nextAt    time.Duration
 	arrivedAt time.Duration
 	askedAt   time.Duration
@@ -106,6 +111,7 @@ type Policy struct {
 	allowance meter.Allowance
 	reserve   meter.Allowance // for rescues
 	words     meter.Allowance // of needs that are Unconfirmed
+	ration    meter.Allowance // of those that are Rationed
 
 	lastGranted, newest Viewer
 }
@@ -120,6 +126,9 @@ func (p *Policy) NewViewer() Viewer {
 func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 	if p.wanted || need.Risk < min(Certain, earlyRisk*(1+float64(viewers-1)/earlyViewers)) {
 		return Needless
+	}
+	if need.Rationed {
+		return p.weighRationed(now, need)
 	}
 	if need.canWait() && p.left(now) < keptForStanding {
 		return Refused
@@ -144,6 +153,19 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 	return Granted
 }
 
+// weighRationed grants nothing on a guess, and leaves the others' allowance as it was.
+func (p *Policy) weighRationed(now time.Duration, need Need) Answer {
+	if need.Risk < Certain {
+		return Needless
+	}
+	if p.ration.Refill(now, rationPerSecond, rationBurst); p.ration.Left() < 1 || need.Viewer != 0 && p.ration.Left() < keptForJoins+1 {
+		return Refused
+	}
+	p.ration.Charge(1)
+	p.wanted, p.prepaid, p.nextAt = true, true, max(p.nextAt, now)
+	return Granted
+}
+
 // rescue pays from the reserve, if the picture has stood long enough for what is left of it.
 func (p *Policy) rescue(now time.Duration, need Need) bool {
 	p.reserve.Refill(now, rescuesPerSecond, rescueBurst)
@@ -162,7 +184,7 @@ func (p *Policy) left(now time.Duration) float64 {
 }
 
 // Cancel stops asking.
-func (p *Policy) Cancel() { p.wanted, p.echoes = false, 0 }
+func (p *Policy) Cancel() { p.wanted, p.prepaid, p.echoes = false, false, 0 }
 
 // Arrived takes the first packet of a keyframe.
 func (p *Policy) Arrived(now time.Duration) {
@@ -200,6 +222,8 @@ func (p *Policy) Due(now time.Duration, loss float64, sending bool) (due, fresh 
 		p.echoes--
 	case !sending:
 		p.idleGap = min(2*p.idleGap+requestEchoGap, longestIdleGap)
+	case p.prepaid:
+		p.prepaid = false
 	case p.left(now) > 0:
 		p.allowance.Charge(1)
 	default:

@@ -37,6 +37,9 @@ func (m Member) MayPublish() track.SourceSet {
 	return track.AllSources &^ m.Denied
 }
 
+// Moderates reports whether the member is a tutor who may act as one.
+func (m Member) Moderates() bool { return m.Role == Tutor && !m.Waiting }
+
 // MayReach reports whether anything of one participant's, media or a message, may go to another.
 func (r Rules) MayReach(from, to Member, tutorPresent bool) bool {
 	unsupervised := r.NeedsTutor && !tutorPresent && from.Role == Student && to.Role == Student

@@ -158,6 +158,7 @@ func (*peer) Transport() transport.Offer         { return relayOffer }
 func (*peer) Downlink() (media.Downlink, bool)   { return media.Downlink{}, false }
 func (*peer) Narrow() bool                       { return false }
 func (*peer) SinceMedia() time.Duration          { return 0 }
+func (*peer) SetAccess(media.Access)             {}
 func (*peer) SetTutor(bool)                      {}
 func (*peer) SetOff([]track.Source)              {}
 func (*peer) SetViews([]track.View)              {}

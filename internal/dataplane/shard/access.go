@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+// SetAccess binds before it returns.
+func (s *Session) SetAccess(access media.Access) {
+	r := s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.watcher = access.Watcher
+	r.reweigh()
+	s.shard.call(func() {
+		if s.access = access; s.peer == nil {
+			return
+		}
+		s.peer.SetAccess(udp.Now(), access)
+		r.countStreams()
+		for _, publisher := range r.open {
+			s.view(publisher)
+		}
+	})
+}
+
+// headcount is the most that the room is expected to hold, of each kind. The caller holds mu.
+func (r *Room) headcount() (seated, watchers int) {
+	for _, s := range r.sessions {
+		if s.watcher {
+			watchers++
+		}
+	}
+	return max(2, r.members, len(r.sessions)-watchers), max(r.watchers, watchers)
+}
+
+// countStreams brings the shard's count of outgoing video streams up to date.
+func (r *Room) countStreams() {
+	streams := max(0, r.peers-r.media.Watchers()) * (r.peers - 1)
+	r.shard.shared.streams.Add(int64(streams - r.streams))
+	r.streams = streams
+}

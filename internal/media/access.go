@@ -1,0 +1,48 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// Access is what a peer may send and receive, whatever it asks for. The zero value allows everything.
+type Access struct {
+	// Denied are its own tracks that reach nobody.
+	Denied track.SourceSet
+	// Hidden has the IDs of the peers of whom it gets nothing.
+	Hidden []string
+	// Watcher says that no publisher adapts to its link: see watcher.go.
+	Watcher bool
+}
+
+// Equal reports whether the two are the same.
+func (a Access) Equal(b Access) bool {
+	return a.Denied == b.Denied && a.Watcher == b.Watcher && slices.Equal(a.Hidden, b.Hidden)
+}
+
+// SetAccess binds at once, queued packets and resends included. A peer that is no longer hidden must be viewed again.
+func (p *Peer) SetAccess(now time.Duration, access Access) {
+	if p.room == nil {
+		return
+	}
+	p.access = access
+	p.applyOff(now)
+	for _, s := range p.up.streams {
+		for _, sub := range s.subscriptions {
+			if access.Denied.Has(s.id) {
+				sub.repair.Spoil(0, sub.repair.Next())
+			}
+		}
+	}
+	for _, c := range p.down.claims {
+		for _, sub := range c.subscriptions {
+			if !p.mayView(c.from) {
+				c.withdraw(now, sub)
+			}
+		}
+	}
+}
+
+func (p *Peer) mayView(from *Peer) bool { return !slices.Contains(p.access.Hidden, from.config.ID) }
