@@ -19,7 +19,11 @@
  * FORGETS_A_RUNNER The operator forgets a relay whose process still runs.
  * KEPT_BY_MEDIA    A client takes any media on a kept connection for a takeover.
  * KEPT_BY_ROUTE    A client trusts a kept connection again once any node's route names its relay.
+ * BACK_FROM_LATER  An owner takes back, without the store, a client that has seen a higher epoch.
+ * BACK_UNLISTED    It takes back one that it has begun to take off the record.
+ * RELOAD_TELLS_ALL A client whose seat passes to its member's next page says `leave` to other nodes too.
  *
+ * With SEATS, an owner may let a member back in without the store.
  * With KEEPS, a move closes no connection. Both ends keep it, and it may serve a later epoch.
  * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
 
@@ -97,6 +101,9 @@ byte closedAt;             /* the revision of a closing whose record is still th
 bit acked;
 byte restarts, lineups, unlists, remakes, leaves, forgets;
 byte gone;                 /* the clients that have said `leave` */
+byte unlisted[RELAYS];     /* the clients that a relay has begun to take off the record */
+byte withheld[RELAYS];     /* those that have said `leave` to it alone. Their number now stands for the member's next page. */
+byte reloadedAt[CLIENTS];  /* the epoch whose list has the earlier page, for which the next one cannot speak */
 
 /* Scratch, which is zero between steps. */
 Record w, blank;
@@ -216,7 +223,7 @@ end:
 
 /* ---- A relay's steps: internal/control/cluster and internal/control/lesson ---- */
 
-inline forgetWords(forgetter) { for (j : 0 .. CLIENTS - 1) { LEFT(forgetter, j) = 0 } }
+inline forgetWords(forgetter) { unlisted[forgetter] = 0; withheld[forgetter] = 0; for (j : 0 .. CLIENTS - 1) { LEFT(forgetter, j) = 0 } }
 
 inline apply(learner, later) {
   if
@@ -225,6 +232,7 @@ inline apply(learner, later) {
 #ifndef STALE_WORDS
      if :: w.identity != VIEW(learner).identity -> forgetWords(learner) :: else fi;
 #endif
+     if :: w.epoch != VIEW(learner).epoch || w.life != VIEW(learner).life -> withheld[learner] = 0 :: else fi;
      if
 #ifdef KEEPS
      :: w.life != VIEW(learner).life || w.owner == learner && OWNS(learner) && w.epoch != VIEW(learner).epoch ->
@@ -267,9 +275,19 @@ inline apply(learner, later) {
     copy(w, stored[top]); isFormer(s); \
     if :: FIT_TO_STAND_BY -> printf("owner %d adds or drops the standby %d\n", r, s); w.standbys = w.standbys ^ BIT(s); lineups++; write() :: else fi }
 
+#if defined(SEATS) && !defined(BACK_UNLISTED)
+#define UNSEAT(c) unlisted[r] = unlisted[r] | BIT(c); withheld[r] = withheld[r] & ~BIT(c)
+#else
+#define UNSEAT(c) skip
+#endif
+/* Once the store is back, one write lists the next page in the place of the earlier. */
+#define RELIST(c) \
+  d_step { MAY_WRITE && STILL_OWNS && (withheld[r] & link[r] & BIT(c)) -> \
+    printf("owner %d lists the next page of client %d\n", r, c); withheld[r] = withheld[r] & ~BIT(c); reloadedAt[c] = 0; copy(w, stored[top]); write() }
+
 #define UNLIST(c) \
   d_step { MAY_WRITE && STILL_OWNS && unlists < UNLISTS && (stored[top].clients & BIT(c)) -> \
-    printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); \
+    printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); UNSEAT(c); \
     copy(w, stored[top]); w.clients = w.clients & ~BIT(c); write() }
 
 /* An entry goes on its relay's own word, or on that of its last client. The wait after that outlasts every held packet.
@@ -278,7 +296,7 @@ inline tend() {
   copy(w, stored[top]);
   for (i : 1 .. EPOCHS - 1) {
     for (j : 0 .. CLIENTS - 1) {
-      if :: LEFT(r, j) > i -> w.former[i] = w.former[i] & ~BIT(j) :: else fi
+      if :: LEFT(r, j) > i && reloadedAt[j] != i -> w.former[i] = w.former[i] & ~BIT(j) :: else fi
     }
     if :: !FORMER_CLIENTS(w.former[i]) || FORMER_RELAY(w.former[i]) == r && i < VIEW(r).epoch -> w.former[i] = 0 :: else fi;
     ok = ok || w.former[i] != stored[top].former[i]
@@ -332,6 +350,7 @@ end:
   :: d_step { MAY_WRITE && SAME_RECORD -> tend() }
   :: LINEUP(0) :: LINEUP(1) :: LINEUP(2)
   :: UNLIST(0) :: UNLIST(1)
+  :: RELIST(0) :: RELIST(1)
 
   :: d_step { MAY_WRITE && forgets < FORGETS && stored[top].identity && stored[top].epoch < EPOCHS -> forget() }
 
@@ -395,6 +414,30 @@ inline follow(route) {
   :: d_step { ADMITS_UNLISTED(r) && !(link[r] & BIT(c)) -> \
     printf("client %d joins relay %d on its token alone\n", c, r); follow(VIEW(r)); link[r] = link[r] | BIT(c) }
 
+#ifdef BACK_FROM_LATER
+#define SAW_NO_LATER(r) 1
+#else
+#define SAW_NO_LATER(r) (told[c] == VIEW(r).epoch || !HONEST(c))
+#endif
+#define SEATED(r) (OWNS(r) && VIEW(r).life == stay[c] && (VIEW(r).clients & ~unlisted[r] & BIT(c)) && SAW_NO_LATER(r))
+
+/* Without the store, an owner takes back a client that the record is sure to list, or any page of a member whose `leave` it withholds. */
+#define COME_BACK(r) \
+  d_step { stay[c] && (SEATED(r) || (withheld[r] & BIT(c))) && !(LIVE(r) & BIT(c)) -> \
+    printf("client %d comes back to relay %d without the store\n", c, r); \
+    if :: withheld[r] & BIT(c) -> closeAll() :: else fi; \
+    follow(VIEW(r)); link[r] = link[r] | BIT(c); kept[r] = kept[r] & ~BIT(c) }
+
+#ifdef RELOAD_TELLS_ALL
+#define LEAVE_OWNER gone = gone | BIT(c)
+#else
+#define LEAVE_OWNER reloadedAt[c] = (HONEST(c) -> told[c] : 0)
+#endif
+inline closeAll() { for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~(HONEST(c) -> BIT(c) : 0) } }
+#define RELOAD(r) \
+  d_step { stay[c] && SEATED(r) && !reloadedAt[c] && !(withheld[r] & BIT(c)) -> \
+    printf("client %d reloads, and says leave to relay %d\n", c, r); withheld[r] = withheld[r] | BIT(c); LEAVE_OWNER; closeAll(); told[c] = 0; uses[c] = NONE }
+
 /* Any node takes the `leave` of a client that it has refused, and writes it to the store at any time after that. */
 inline recordLeave() {
   copy(w, stored[top]);
@@ -402,7 +445,7 @@ inline recordLeave() {
 #ifdef LEAVE_FOR_ALL
     w.former[i] = 0;
 #endif
-    w.former[i] = w.former[i] & ~BIT(c);
+    if :: reloadedAt[c] != i -> w.former[i] = w.former[i] & ~BIT(c) :: else fi;
     if :: !FORMER_CLIENTS(w.former[i]) -> w.former[i] = 0 :: else fi;
     ok = ok || w.former[i] != stored[top].former[i]
   }
@@ -421,6 +464,10 @@ end:
   :: ANNOUNCED(0) :: ANNOUNCED(1) :: ANNOUNCED(2)
   :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
   :: JOIN(0) :: JOIN(1) :: JOIN(2)
+#ifdef SEATS
+  :: COME_BACK(0) :: COME_BACK(1) :: COME_BACK(2)
+  :: RELOAD(0) :: RELOAD(1) :: RELOAD(2)
+#endif
   fi; d_step { judge() } } od
 }
 
