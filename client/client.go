@@ -254,8 +254,11 @@ func (c *Client) end(err error) {
 	for _, media := range c.connections {
 		media.close()
 	}
+	epoch := c.machine.IsolatedEpoch()
 	for _, s := range c.sockets {
-		s.send(protocol.Message{Type: protocol.TypeLeave})
+		if epoch == 0 || s.relay == c.machine.Route().Owner.ID {
+			s.send(protocol.Message{Type: protocol.TypeLeave, Epoch: epoch})
+		}
 		s.close()
 	}
 	c.sockets, c.connections, c.used, c.live = nil, nil, nil, nil

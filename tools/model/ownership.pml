@@ -101,7 +101,7 @@ byte closedAt;             /* the revision of a closing whose record is still th
 bit acked;
 byte restarts, lineups, unlists, remakes, leaves, forgets;
 byte gone;                 /* the clients that have said `leave` */
-byte unlisted[RELAYS];     /* the clients that a relay has begun to take off the record */
+byte unlisted[RELAYS];     /* the clients that a relay has begun to take off the record, or whose next page it has never had */
 byte withheld[RELAYS];     /* those that have said `leave` to it alone. Their number now stands for the member's next page. */
 byte reloadedAt[CLIENTS];  /* the epoch whose list has the earlier page, for which the next one cannot speak */
 
@@ -242,7 +242,8 @@ inline apply(learner, later) {
 #endif
         link[learner] = 0; packets = packets & ~BIT(learner)
      :: else -> link[learner] = link[learner] & (OWNS(learner) -> VIEW(learner).clients : EVERYONE)
-     fi
+     fi;
+     unlisted[learner] = unlisted[learner] & ~link[learner]
   :: else
   fi
 }
@@ -410,7 +411,7 @@ inline follow(route) {
   d_step { MAY_WRITE && !(HONEST(c) && (gone & BIT(c))) && stored[top].life && (stored[top].owner == r || stored[top].owner == NONE) && (stay[c] != stored[top].life || !(link[r] & BIT(c))) -> \
     printf("client %d joins relay %d\n", c, r); copy(w, stored[top]); \
     if :: w.owner == NONE -> w.owner = r; for (i : 0 .. RELAYS - 1) { isFormer(i); w.standbys = w.standbys | (i != r && FIT_TO_STAND_BY -> BIT(i) : 0) } :: else fi; \
-    w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c); kept[r] = kept[r] & ~BIT(c) } \
+    w.clients = w.clients | BIT(c); write(); apply(r, top); follow(VIEW(r)); link[r] = link[r] | BIT(c); unlisted[r] = unlisted[r] & ~BIT(c); kept[r] = kept[r] & ~BIT(c) } \
   :: d_step { ADMITS_UNLISTED(r) && !(link[r] & BIT(c)) -> \
     printf("client %d joins relay %d on its token alone\n", c, r); follow(VIEW(r)); link[r] = link[r] | BIT(c) }
 
@@ -433,10 +434,11 @@ inline follow(route) {
 #else
 #define LEAVE_OWNER reloadedAt[c] = (HONEST(c) -> told[c] : 0)
 #endif
-inline closeAll() { for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~(HONEST(c) -> BIT(c) : 0) } }
+inline closeAll() { for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~(HONEST(c) -> BIT(c) : 0) }; skip }
 #define RELOAD(r) \
-  d_step { stay[c] && SEATED(r) && !reloadedAt[c] && !(withheld[r] & BIT(c)) -> \
-    printf("client %d reloads, and says leave to relay %d\n", c, r); withheld[r] = withheld[r] | BIT(c); LEAVE_OWNER; closeAll(); told[c] = 0; uses[c] = NONE }
+  d_step { stay[c] && uses[c] == r && SEATED(r) && !reloadedAt[c] && !(withheld[r] & BIT(c)) -> \
+    printf("client %d reloads, and says leave to relay %d\n", c, r); withheld[r] = withheld[r] | BIT(c); LEAVE_OWNER; closeAll(); told[c] = 0; uses[c] = NONE; \
+    for (j : 0 .. RELAYS - 1) { unlisted[j] = unlisted[j] | (j != r && HONEST(c) -> BIT(c) : 0) }; skip }
 
 /* Any node takes the `leave` of a client that it has refused, and writes it to the store at any time after that. */
 inline recordLeave() {

@@ -33,6 +33,9 @@ type Machine struct {
 	assumed        bool           // route comes from a standby's media, and no relay has confirmed it
 	announcedEpoch uint64         // the highest that has come by UDP
 
+	isolatedEpoch uint64 // whose owner last said that it cannot reach the store
+	isolatedAt    time.Duration
+
 	nodes       []*node // in the order in which a search tries them
 	sockets     []*socket
 	connections []*connection
@@ -60,6 +63,15 @@ func (m *Machine) Route() protocol.Route { return m.route }
 // Seen is the highest route that a relay has sent. Each dial names it.
 func (m *Machine) Seen() protocol.Seen {
 	return protocol.Seen{Epoch: m.told.Epoch, Revision: m.told.Revision}
+}
+
+// IsolatedEpoch is the route's epoch while its owner cannot reach the store, and otherwise zero. A client that leaves meanwhile
+// names it, and tells only the owner, which can then let the member back in after a reload.
+func (m *Machine) IsolatedEpoch() uint64 {
+	if m.isolatedEpoch == m.route.Epoch && m.now-m.isolatedAt < quickTry {
+		return m.isolatedEpoch
+	}
+	return 0
 }
 
 // Assumes reports whether that route is a guess, which no relay has confirmed yet.

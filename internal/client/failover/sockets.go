@@ -67,6 +67,7 @@ func (m *Machine) onSocket(s *socket, event Event) {
 	case Refused:
 		m.refused(s, event.Code, event.Final)
 	case Isolated:
+		m.isolatedEpoch, m.isolatedAt = s.epoch, m.now
 		if m.socketWith(m.firstStandby().ID) == nil {
 			m.search()
 		}

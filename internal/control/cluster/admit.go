@@ -26,12 +26,17 @@ const spaceWaits = 6
 var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
 
 // Admit implements signal.Directory. It always asks the store, so a relay that
-// has lost the room without knowing it lets nobody in.
+// has lost the room without knowing it lets nobody new in.
 //
 // Invariant: an owner stores a client before it lets that client in, so a successor knows whom to wait for.
 func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error) {
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
+	}
+	if seen.Epoch == 0 && ask(c, (*plan.Planner).Isolated) {
+		if route := c.guessRoute(ctx, claims, client); route.Owner.ID != "" {
+			return room.Room{}, route, store.ErrUnavailable
+		}
 	}
 	j := &joiner{claims: claims, client: client, seen: seen}
 	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
@@ -55,6 +60,19 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		return r, route, errors.New("the room's owner is not known here yet")
 	}
 	return r, route, nil
+}
+
+// guessRoute says where a running lesson was last known to be, if that is another relay. Its owner may let a member back in without the store.
+func (c *Cluster) guessRoute(ctx context.Context, claims token.Claims, client string) (route protocol.Route) {
+	var r room.Room
+	var held bool
+	if c.with(func(p *plan.Planner, _ time.Duration) { r, held = p.Room(claims.Room) }); !held {
+		r, _ = c.config.Store.Peek(ctx, claims.Room) // the client's next dial tries again
+	}
+	if r.Owner != c.name && len(r.Clients) > 0 && lesson.Admissible(r, claims, client, protocol.Seen{}) == nil {
+		c.with(func(p *plan.Planner, _ time.Duration) { route = p.Route(r) })
+	}
+	return route
 }
 
 // join makes sure that a room has an owner, and stores the members' clients if that is this relay.

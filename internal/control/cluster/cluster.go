@@ -147,7 +147,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
 		tasks.Go(func() { every(ctx, reach.UnheardEvery, c.reportUnheard) })
-		tasks.Go(func() { every(ctx, warnEvery, c.warnIfIsolated) })
+		tasks.Go(func() { every(ctx, plan.WarnEvery, c.warnIfIsolated) })
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.upkeep) })
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.storeDepartures) })
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })

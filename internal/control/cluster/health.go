@@ -13,9 +13,6 @@ const (
 	probeStoreEvery = 400 * time.Millisecond
 	// promptStore is far above a healthy read, and below an election.
 	promptStore = 400 * time.Millisecond
-	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
-	isolatedAfter = 2 * probeStoreEvery
-	warnEvery     = 500 * time.Millisecond
 	// tellWithin drops a report of lost touch that is too old to be compared with the standby's probes.
 	tellWithin = 3 * reach.UnheardEvery
 )
@@ -50,7 +47,7 @@ func (c *Cluster) probeStore(ctx context.Context) {
 // warnIfIsolated tells clients that their room may have moved without this relay
 // knowing. One that has no standby connection would never hear of it otherwise.
 func (c *Cluster) warnIfIsolated(context.Context) {
-	if ask(c, (*plan.Planner).Storeless) > isolatedAfter {
+	if ask(c, (*plan.Planner).Isolated) {
 		c.config.Hub.TellIsolated()
 	}
 }

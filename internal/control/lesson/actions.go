@@ -82,13 +82,14 @@ type (
 // The counters.
 const (
 	countStalled          Count = "sockets_stalled"
+	countReadmitted       Count = "joins_without_store"
 	countGuestFailed      Count = "guests_failed"
 	countOwnerUnsignalled Count = "owner_unsignalled"
 	countUnsignalledStays Count = "unsignalled_stays"
 )
 
 // Counts lists them.
-var Counts = []Count{countStalled, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays}
+var Counts = []Count{countStalled, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays}
 
 func (Accept) action()         {}
 func (Refuse) action()         {}

@@ -78,8 +78,10 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		l.switched(s, m.Epoch)
 		l.trustChannel(c)
 	case protocol.TypeLeave:
-		l.departed(s, room.EveryEpoch)
-		l.leave(s)
+		if !l.Vacate(s.member(), s.client, m.Epoch) {
+			l.departed(s, room.EveryEpoch)
+			l.leave(s)
+		}
 	default: // from a newer client
 	}
 	return c.attached()

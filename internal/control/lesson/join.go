@@ -30,7 +30,7 @@ type dial struct {
 	challenge challenge
 }
 
-// Admission is the store's answer to an Admit.
+// Admission is the store's answer to an Admit. A Route beside a Refusal is a guess.
 type Admission struct {
 	Record  room.Room
 	Route   protocol.Route
@@ -83,14 +83,25 @@ func (l *Lesson) Join(c *Channel) {
 		return
 	}
 	l.joining = append(l.joining, c)
-	// Or the client would take a slow store for an owner that it cannot reach. But only the
-	// store may raise its revision: a stale one would make a new client seem an earlier device.
-	if c.Join.Standbys && l.owned() && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
-		early := l.routeMessage()
-		early.Route.Revision = min(early.Route.Revision, c.Join.Seen.Revision)
-		l.emit(Send{c, early})
+	if l.readmits(c) {
+		l.emit(countReadmitted)
+		l.weighDevices(c)
+		return
+	}
+	// Or the client would take a slow store for an owner that it cannot reach.
+	if l.owned() && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
+		l.hint(c, l.route)
 	}
 	l.emit(Admit{c, c.Client()})
+}
+
+// hint sends a route that the store has not confirmed. Only the store may raise a client's
+// revision: a stale one would make a new client seem an earlier device.
+func (l *Lesson) hint(c *Channel, route protocol.Route) {
+	if c.Join.Standbys && route.Owner.ID != "" {
+		route.Revision = min(route.Revision, c.Join.Seen.Revision)
+		l.emit(Send{c, protocol.Message{Type: protocol.TypeRoute, Route: &route}})
+	}
 }
 
 // Admitted takes the result of an Admit.
@@ -101,6 +112,7 @@ func (l *Lesson) Admitted(c *Channel, a Admission) {
 	case s != nil && s.stage != ended && s.role != Spare && (a.Refusal == nil || l.owned()): // it may have taken over meanwhile
 		l.reattach(s, c)
 	case a.Refusal != nil:
+		l.hint(c, a.Route)
 		l.refuse(c, a.Refusal)
 	case s != nil:
 		l.Join(c)
@@ -134,7 +146,7 @@ func (l *Lesson) enter(c *Channel) {
 		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c,
 	}
 	refusal := errMoving // the record may have changed since it was read
-	if l.admits(l.record, c) && (!l.owned() || slices.Contains(l.record.Clients, s.client)) {
+	if l.admits(l.record, c) && (!l.owned() || slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {

@@ -68,12 +68,13 @@ type Lesson struct {
 	joins      map[string]time.Time   // by member and incarnation: see limitJoins
 	departures map[string][]departure // by client
 	// These are by member.
-	devices    map[string]room.Device // those that the record may lack
-	complaints map[string]complaint
-	histories  map[string]*quality.History
-	pathless   map[string]bool // their last connection here failed
-	misfits    misfits
-	tutors     supervision
+	devices      map[string]room.Device // those that the record may lack
+	complaints   map[string]complaint
+	histories    map[string]*quality.History
+	pathless     map[string]bool // their last connection here failed
+	misfits      misfits
+	reservations map[string]reservation
+	tutors       supervision
 
 	mirroring              mirroring // on the owner
 	hosting                hosting   // on a standby
@@ -82,6 +83,7 @@ type Lesson struct {
 	dials                  reach.Dials
 	unheardAt              time.Time // when the owner last said that it had lost touch with a member
 	steppedDown            uint64    // the epoch for which this relay last did
+	isolatedAt             time.Time
 	busyAt, keepaliveAt    time.Time
 	forgotten              bool
 }
@@ -95,14 +97,15 @@ type timer struct {
 func New(config Config, now time.Time) *Lesson {
 	l := &Lesson{
 		config: config, now: now, busyAt: now, keepaliveAt: now,
-		joins:      map[string]time.Time{},
-		departures: map[string][]departure{},
-		devices:    map[string]room.Device{},
-		complaints: map[string]complaint{},
-		histories:  map[string]*quality.History{},
-		pathless:   map[string]bool{},
-		misfits:    misfits{},
-		mirroring:  mirroring{run: config.Random.Uint64()},
+		joins:        map[string]time.Time{},
+		departures:   map[string][]departure{},
+		devices:      map[string]room.Device{},
+		complaints:   map[string]complaint{},
+		histories:    map[string]*quality.History{},
+		pathless:     map[string]bool{},
+		reservations: map[string]reservation{},
+		misfits:      misfits{},
+		mirroring:    mirroring{run: config.Random.Uint64()},
 	}
 	l.after(upkeepEvery, l.upkeep)
 	return l

@@ -104,6 +104,7 @@ func (l *Lesson) Drop(revision int64) {
 // forgetTenure drops what was learnt under another owner, or at another epoch.
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
+	clear(l.reservations)
 	for _, s := range l.sessions {
 		s.evidence.againstOwner = againstOwner{}
 	}
@@ -213,15 +214,6 @@ func (l *Lesson) useSpares() {
 // dismiss is for one that does not.
 func (l *Lesson) dismiss() {
 	l.endEach(errElsewhere, func(s *Session) bool { return s.role != Spare })
-}
-
-// Isolated tells everyone whose media this relay carries that it cannot reach the store.
-func (l *Lesson) Isolated() {
-	for _, s := range l.sessions {
-		if s.role == Active {
-			l.send(s, protocol.Message{Type: protocol.TypeIsolated})
-		}
-	}
 }
 
 func sameRelays(a, b protocol.Route) bool {

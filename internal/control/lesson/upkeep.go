@@ -21,7 +21,7 @@ const (
 )
 
 func (l *Lesson) upkeep() {
-	if len(l.sessions) == 0 && len(l.joining) == 0 && l.since(l.busyAt) > keepEmptyFor {
+	if len(l.sessions) == 0 && len(l.joining) == 0 && len(l.reservations) == 0 && l.since(l.busyAt) > keepEmptyFor {
 		l.forgotten = true
 		l.emit(Forget{})
 		return
@@ -49,6 +49,9 @@ func (l *Lesson) upkeep() {
 }
 
 func (l *Lesson) forgetLapsed() {
+	if l.since(l.isolatedAt) > isolatedFor {
+		clear(l.reservations)
+	}
 	maps.DeleteFunc(l.complaints, func(_ string, c complaint) bool { return l.since(c.at) > complaintLasts })
 	maps.DeleteFunc(l.joins, func(_ string, fullAt time.Time) bool { return !fullAt.After(l.now) })
 }

@@ -18,7 +18,7 @@ func (m *Message) fields(fromClient bool) map[string]any {
 		return map[string]any{"views": &m.Views}
 	case TypeComplain:
 		return map[string]any{"epoch": &m.Epoch, "id": &m.ID}
-	case TypeSwitched:
+	case TypeSwitched, TypeLeave:
 		return map[string]any{"epoch": &m.Epoch}
 	case TypePing:
 		return map[string]any{"id": &m.ID}

@@ -44,7 +44,7 @@ const (
 	TypeComplain  Type = "complain" // Epoch, ID
 	TypeSearching Type = "searching"
 	TypeReopen    Type = "reopen" // Relay
-	TypeLeave     Type = "leave"
+	TypeLeave     Type = "leave"  // Epoch, if only its isolated owner is told
 )
 
 // Message is one WebSocket text message, in either direction. decode.go lists the fields that each type is read for.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -29,8 +30,16 @@ func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
 	}
 	h.door.leave()
 	client := room.ClientKey(claims.Member, id)
-	h.with(claims.Room, func(l *lesson.Lesson) { l.Leave(claims.Member, client) })
-	h.left(claims, client)
+	epoch, _ := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64) // most have none
+	vacated := false
+	h.with(claims.Room, func(l *lesson.Lesson) {
+		if vacated = l.Vacate(claims.Member, client, epoch); !vacated {
+			l.Leave(claims.Member, client)
+		}
+	})
+	if !vacated {
+		h.left(claims, client)
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 

@@ -5,6 +5,8 @@ type Presence struct {
 	Epoch uint64
 	// Clients are connected or being admitted. They are sorted.
 	Clients []string
+	// Unlisted are those of them that an owner has let in without the store.
+	Unlisted []string
 	// Devices are those that the owner has confirmed, or seen leave, by member.
 	Devices map[string]Device
 	// Ready are those of them that have a media path and, on a standby, have answered the offer of every stream.

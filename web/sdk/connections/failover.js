@@ -130,6 +130,8 @@ export class Failover {
   #assumed = false;
   /** The highest that has come by UDP. */
   #announcedEpoch = 0;
+  /** The epoch whose owner last said that it cannot reach the store, and when. */
+  #isolated = { epoch: 0, at: 0 };
 
   /** @type {Node[]} in the order in which a search tries them */
   #nodes = [];
@@ -194,6 +196,16 @@ export class Failover {
     this.#tellOwner();
     this.#showFlow();
     return this.#actions;
+  }
+
+  /** The route's epoch while its owner cannot reach the store, or zero. A client that leaves meanwhile names it, and tells only the owner. */
+  get isolatedEpoch() {
+    const { epoch, at } = this.#isolated;
+    return epoch === this.#route.epoch && this.#now - at < QUICK_TRY_MS ? epoch : 0;
+  }
+
+  get ownerURL() {
+    return this.#owner.url;
   }
 
   /** The highest route that a relay has sent, as each dial names it. */
@@ -577,6 +589,7 @@ export class Failover {
         this.#refused(socket, event.code, event.final);
         break;
       case "isolated":
+        this.#isolated = { epoch: socket.epoch, at: this.#now };
         if (!this.#socketWith(this.#firstStandby.id)) this.#search();
         break;
     }

@@ -138,13 +138,18 @@ export class Relays {
     this.#network.close();
     this.#transport.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
+    // An owner that has no store lets us back in after a reload, but only if no other node knows that we left.
+    const { isolatedEpoch: epoch, ownerURL } = this.#machine;
     // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
     if (![...this.#sockets.values()].some(({ open }) => open)) {
       // A browser whose user has turned beacons off has no such method.
-      for (const url of this.#routed) navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}`, this.#token);
+      for (const url of epoch ? [ownerURL] : this.#routed) {
+        navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
+      }
     }
     for (const socket of this.#sockets.values()) {
-      socket.send({ type: "leave" });
+      if (!epoch) socket.send({ type: "leave" });
+      else if (socket.relay && socket.relay === this.owner?.relay) socket.send({ type: "leave", epoch });
       socket.close();
     }
     this.#connections.clear();

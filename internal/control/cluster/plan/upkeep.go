@@ -86,7 +86,8 @@ func (p *Planner) Tend(wall time.Time, r *room.Room, chores Chores, present room
 	if r.Owner != p.self.Name || r.Tenure() != inForce || p.rooms.held[r.ID] == nil {
 		return changed
 	}
-	changed = r.SetDevices(present.Devices) || changed
+	r.AddClients(present.Unlisted)
+	changed = r.SetDevices(present.Devices) || len(present.Unlisted) > 0 || changed
 	changed = dropDeparted(r, present, wall) || changed
 	if chores.release[r.ID] && len(r.Clients) == 0 && max(unusedFor(*r, wall), emptyFor(*r, wall)) > releaseAfter {
 		r.Release()

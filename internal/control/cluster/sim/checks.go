@@ -83,9 +83,9 @@ func (w *world) took(p *process, r room.Room, from string, why plan.Cause) {
 }
 
 func (w *world) refused(c *client) {
-	w.log("%s of %s is refused", c.key, c.class.id)
+	w.log("%s of %s is refused", c.key(), c.class.id)
 	if c.playedAt > 0 {
-		w.violate("refused", "%s was playing in %s", c.key, c.class.id)
+		w.violate("refused", "%s was playing in %s", c.key(), c.class.id)
 	}
 }
 
@@ -157,7 +157,7 @@ func (w *world) checkResume(c *client, limit time.Duration) {
 	case c.offline || c.confinedTo != nil || !w.promised && !c.playing:
 		c.playedAt = 0
 	case c.playedAt > 0 && gap > min(c.limit+w.store.slowWrite(), resumeWithin):
-		w.violate("resume", "%s of %s has had no media for %v", c.key, c.class.id, gap)
+		w.violate("resume", "%s of %s has had no media for %v", c.key(), c.class.id, gap)
 		c.playedAt = 0
 	case c.playing && !was && c.playedAt > 0:
 		w.resumes = append(w.resumes, gap)

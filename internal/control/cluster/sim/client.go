@@ -34,7 +34,7 @@ type class struct {
 // client runs the real failover.Machine, as package client does.
 type client struct {
 	class       *class
-	member, key string
+	member, id  string
 	delay       time.Duration // one way, to any node
 	began       time.Duration
 	machine     *failover.Machine // nil until it starts
@@ -70,7 +70,7 @@ func (w *world) newLesson(members int, within time.Duration) *class {
 	r := room.New(l.id, dawn.Add(w.now))
 	for i := range members {
 		member := fmt.Sprint("m", i)
-		c := &client{class: l, member: member, key: room.ClientKey(member, "c"), delay: w.between(5*ms, 40*ms)}
+		c := &client{class: l, member: member, id: "c", delay: w.between(5*ms, 40*ms)}
 		r.Members, l.clients = append(r.Members, room.Member{ID: member}), append(l.clients, c)
 		w.after(w.between(0, within), c.start)
 	}
@@ -103,9 +103,24 @@ func (l *class) tick() {
 }
 
 func (c *client) start() {
+	api := c.class.w.apiNode()
+	c.startAt(api.planner.JoinURLs(api.now(), c.class.w.store.rooms[c.class.id]))
+}
+
+// reload leaves, and has another client of the member dial some nodes.
+func (c *client) reload(urls ...string) *client {
+	next := &client{class: c.class, member: c.member, id: c.id + "c", delay: c.delay, confinedTo: c.confinedTo}
+	c.class.clients[slices.Index(c.class.clients, c)] = next
+	c.leave()
+	c.class.w.after(200*ms, func() { next.startAt(urls) })
+	return next
+}
+
+func (c *client) key() string { return room.ClientKey(c.member, c.id) }
+
+func (c *client) startAt(urls []string) {
 	w := c.class.w
-	api := w.apiNode()
-	c.began, c.machine = w.now, failover.New(w.now, api.planner.JoinURLs(api.now(), w.store.rooms[c.class.id]), w.random.Float64)
+	c.began, c.machine = w.now, failover.New(w.now, urls, w.random.Float64)
 	c.machine.KeepConnections()
 	c.step(failover.Event{Kind: failover.Tick})
 }
@@ -167,7 +182,7 @@ func (c *client) step(event failover.Event) {
 		return
 	}
 	for _, action := range c.machine.Step(c.class.w.now, event) {
-		c.class.w.log("%s of %s: %v", c.key, c.class.id, action)
+		c.class.w.log("%s of %s: %v", c.key(), c.class.id, action)
 		c.do(action)
 	}
 }
@@ -177,7 +192,7 @@ func (c *client) do(a failover.Action) {
 	switch a.Kind {
 	case failover.Dial:
 		c.sockets = append(c.sockets, c.dial(a.URL, protocol.Join{
-			Client: "c", Age: w.now - c.began, Tracks: track.Layout(track.Microphone), Features: protocol.Features{SaysAll: true},
+			Client: c.id, Age: w.now - c.began, Tracks: track.Layout(track.Microphone), Features: protocol.Features{SaysAll: true},
 			Standbys: true, Keeps: true, Connection: a.Connection, Unreached: a.Unreached, Seen: c.machine.Seen(),
 		}))
 	case failover.HangUp:
@@ -253,10 +268,11 @@ func (n *connection) answer(sdp string) string {
 	return answer.Marshal(offer)
 }
 
-// leave says so on each socket.
 func (c *client) leave() {
 	for _, s := range c.sockets {
-		s.say(protocol.Message{Type: protocol.TypeLeave})
+		if epoch := c.machine.IsolatedEpoch(); epoch == 0 || s.relay == c.machine.Route().Owner.ID {
+			s.say(protocol.Message{Type: protocol.TypeLeave, Epoch: epoch})
+		}
 	}
 	c.parting = !c.offline
 	c.vanish()

@@ -37,7 +37,7 @@ func (w *world) expectAllPlaying() {
 			return slices.ContainsFunc(l.clients, func(c *client) bool { waiting = c; return !c.gone && !c.playing })
 		})
 	}) {
-		w.violate("stranded", "%s of %s has no media", waiting.key, waiting.class.id)
+		w.violate("stranded", "%s of %s has no media", waiting.key(), waiting.class.id)
 	}
 }
 

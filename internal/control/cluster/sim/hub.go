@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -73,6 +74,14 @@ func (h *host) step(event func(*lesson.Lesson)) {
 				h.step((*lesson.Lesson).Tick)
 			}
 		})
+	}
+}
+
+func (p *process) warnIfIsolated() {
+	if p.planner.Isolated(p.now()) {
+		for _, id := range slices.Sorted(maps.Keys(p.hosts)) {
+			p.with(id, (*lesson.Lesson).Isolated)
+		}
 	}
 }
 

@@ -95,6 +95,7 @@ func (p *process) yield(until time.Duration) {
 	p.joined = true
 	p.every(reach.UnheardEvery, p.reportUnheard)
 	p.every(reach.UnreachedEvery, p.askReach)
+	p.every(plan.WarnEvery, p.warnIfIsolated)
 	p.loop(plan.UpkeepEvery, p.upkeep)
 }
 

@@ -55,11 +55,11 @@ func (w *world) disturb(l *class) {
 		}
 		w.newLesson(len(l.clients), time.Second)
 	case draw < 97 && !c.offline: // an outage of its own access link
-		w.log("%s of %s is offline", c.key, l.id)
+		w.log("%s of %s is offline", c.key(), l.id)
 		c.offline = true
 		w.after(w.between(300*ms, 900*ms), func() { c.offline = c.gone })
 	default:
-		w.log("%s of %s vanishes", c.key, l.id)
+		w.log("%s of %s vanishes", c.key(), l.id)
 		c.vanish()
 	}
 }

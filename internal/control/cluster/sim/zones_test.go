@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // simulateZones runs a scenario on 12 relays in three zones, each of which has a member of the store.
@@ -162,20 +161,6 @@ func TestAllWhoFitGetInWhenTheStoreReturns(t *testing.T) {
 			if epoch := w.store.rooms[l.id].Epoch; epoch > 16 {
 				w.violate("circling", "%s began at epoch %d", l.id, epoch)
 			}
-		}
-	})
-}
-
-func TestAMemberWhoseLinkDropsWhileTheStoreIsDownComesBack(t *testing.T) {
-	knownbug.Expect(t, "no-quorum-locks-members-out", func(t testing.TB) {
-		w := worldOf(1, 3)
-		l := w.newLesson(2, time.Second)
-		w.run(4 * time.Second)
-		w.store.down, l.clients[0].offline = true, true
-		w.run(6 * time.Second)
-		l.clients[0].offline = false
-		if w.run(5 * time.Second); !l.clients[0].playing {
-			t.Error("they have no media 5 s after their link has returned")
 		}
 	})
 }

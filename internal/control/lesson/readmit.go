@@ -1,0 +1,72 @@
+package lesson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
+
+// An owner that cannot reach the store lets members back into a running lesson. It may be a former owner without knowing it.
+//
+// Invariant: it does so only on a reservation, which names a client that the record lists and that no other node can take
+// off its list. So every change to the room still waits for this relay. See tools/model.
+
+// isolatedFor spans two missed calls of Isolated.
+const isolatedFor = 1500 * time.Millisecond
+
+// reservation is a member's place in the lesson while the store is away.
+type reservation struct {
+	client string
+	// open says that the client has left, and has told no other node. Any of the member's clients may come in its place.
+	open bool
+}
+
+// Isolated says that this relay cannot reach the store. It is repeated for as long as that lasts.
+func (l *Lesson) Isolated() {
+	l.isolatedAt = l.now
+	for _, s := range l.sessions {
+		if s.role != Active {
+			continue
+		}
+		if !l.reservations[s.member()].open {
+			l.reservations[s.member()] = reservation{client: s.client}
+		}
+		l.send(s, protocol.Message{Type: protocol.TypeIsolated})
+	}
+}
+
+// readmits reports whether a channel may enter without the store.
+func (l *Lesson) readmits(c *Channel) bool {
+	held, seen := l.reservations[c.Claims.Member], c.Join.Seen
+	// A client that has seen a later epoch has told that one's owner so, and is no longer waited for here.
+	isBack := held.client == c.Client() && seen.Epoch == l.record.Epoch
+	return (held.open || isBack) && !seen.After(l.route) && Admissible(l.record, c.Claims, c.Client(), seen) == nil
+}
+
+// Vacate takes a "leave" that names an epoch. Its client has seen none higher, and tells no other node.
+// It reports whether the member's place is kept. Otherwise the leave must be taken as any other.
+func (l *Lesson) Vacate(member, client string, epoch uint64) bool {
+	held := l.reservations[member]
+	if epoch != l.record.Epoch || held.client != client && !held.open {
+		return false
+	}
+	held.open = true
+	l.reservations[member] = held
+	l.Leave(member, client)
+	return true
+}
+
+// admitted returns the clients that an owner's record must list.
+func (l *Lesson) admitted() (clients []string) {
+	for _, s := range l.sessions {
+		if s.role == Active {
+			clients = append(clients, s.client)
+		}
+	}
+	for _, held := range l.reservations {
+		clients = append(clients, held.client)
+	}
+	slices.Sort(clients)
+	return clients
+}
